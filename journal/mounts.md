@@ -34,7 +34,7 @@ no request. It also tells a deleted `runs` from a hidden one, with no second hos
   refuses to make their folder anew while the log names parts in it.
 - **The last member cannot resign,** so it exits, and records nothing. Hosts that are outside the view then take the job over. It used to
   end the launch for them too.
-- **The links to the shared files** are held against the mount when they are made, and a host whose nodes cannot open the plan resigns and
+- **The links to the shared files** lie on the host. If they cannot, they are held against the mount when they are made, and a host whose nodes cannot open the plan resigns and
   loads it again. A host once made its links on a wrong mount, was mended, rejoined without them, and so failed the job.
 - **A host that starts with a wrong mount over the log exits,** naming it. Otherwise, once that was mended, it took the end of an
   earlier launch for the end of its own (seed 201017).
@@ -59,8 +59,8 @@ every host would meet, so it halted the job. Usually the host had exited by then
 On a loaded machine the halt came first, and the test of that case failed. The committer now looks at the mounts before it records such a halt.
 
 ## Limits
-- A host that *starts* alone, on a private folder in the place of the whole state, cannot know it. It runs a job
-  of its own there. If it starts on a copy and joins the others, its nodes know and it resigns, but should it
+- A host that *starts* alone, on a private folder in the place of the whole state, knows it only if it can reach other hosts of its
+  roster (`host/namesakes`). Otherwise it runs a job of its own there. If it starts on a copy and joins the others, its nodes know and it resigns, but should it
   propose an epoch before that, the record goes to the copy.
 - Before Linux 5.8 the device stands in for the mount, so a private folder of the same file system passes.
 - If the output is on another file system, a copy of the whole folder around it passes for a node that starts later.

@@ -19,12 +19,8 @@ To find what to discard we guess, and let the check of a resume decide: first th
 all. So a wrong guess costs work, and never the answer.
 
 ## Who may decide
-The planning host leaves a vote and gives way, as one does that cannot find a file. The next host plans too, and launches only if it has the
-same plan and the same differences. The two must have met each other or a third, and between them have seen most of the roster. Without that, hosts of the old run that
-start late, one after the other, would add up to two. The price is a second planning, and an epoch for the first host to join.
-
-At first the second host that failed to launch ended it for all. So a first host that was cut off from storage, or could not find an input,
-used up the try that the vote needs, and all three hosts of a job refused (the independent check's 130104). Now three hosts get a try.
+Another host must find the same plan and the same work to discard, in the [vote](second-opinions.md) that every plan gets. Most of the
+roster must be in the view that is proposed. Without that, hosts of the old run that start late, one after the other, would add up to two.
 
 The option applies only to the launch that a host found when it started. Otherwise a paused run that has it, as every Snakemake rule does,
 would wake and undo the newer one. At first such a run still waited behind the newer one while that had saved nothing, ready to take over.

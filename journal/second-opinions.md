@@ -29,3 +29,18 @@ host whose cache or client is at fault.
 An NFS client remembers that a name was absent. So a host could learn that the job was complete, fail to see
 the output, and advise deleting the state folder. Now it waits for the name, and no message advises that.
 Between two Linux clients, on NFS 3 and 4.2, the second host saw the output after 1 s and exited with 0.
+
+## Second opinions on inputs
+Code: `protocol/src/ballot.rs`, with `engine/src/launch/panel.rs` for plans and `protocol/src/coordinator/planner/inquiry.rs` for
+listings. Tests: `crates/cli/tests/processes/views.rs`.
+
+A missing mount looks like an empty folder, so it gives no error to ask about. Every plan and listing is therefore made several times.
+
+| Option | Outcome |
+| --- | --- |
+| Compare the file system of each folder | Not built. Its id is not the same on all clients of every file system, and jobs open their own files. |
+| Two hosts must agree | Not enough. With one host in a hundred bad, one of a thousand sources would often get two. |
+| Check the plan beside the first tasks | Only for a launch that had one host. A launch cannot change its plan, so a bad planner would end it for all. |
+| **Three hosts that are far apart in the roster, or most of five** | Chosen. Three bad ones that agree can still be drawn. |
+
+A refusal is a vote too. A host that cannot find a file loses a tie, since one that has read it knows more. An error that may pass is no vote.

@@ -66,7 +66,14 @@ pub trait Job: Send + Sync + 'static {
         false
     }
 
-    /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.
+    /// The options that name the inputs. Hosts that were given others do not work together. They may
+    /// change between launches, when it is the files that are compared.
+    fn input_options(&self) -> Vec<Setting> {
+        Vec::new()
+    }
+
+    /// Checks the inputs and cuts them into tasks. Runs on a few hosts, which must find the same, at
+    /// the start of each launch.
     fn plan(&self) -> Result<Plan>;
 
     /// For a job that has finished, and whose [`plan`](Self::plan) now fails. If that is only because

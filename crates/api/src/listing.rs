@@ -44,6 +44,9 @@ pub struct Source {
 pub struct Item {
     /// If one changes after a task of the item is saved, the job refuses to resume.
     pub files: Vec<(PathBuf, FileStamp)>,
+    /// Changes with the files' content, as [`Checksum::of_excerpts`](crate::Checksum::of_excerpts) does.
+    /// Two listings are compared by it if both have it.
+    pub excerpts: Option<u32>,
     /// How many tasks read them.
     pub tasks: u64,
     /// Set if the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
@@ -68,7 +71,20 @@ impl Item {
     /// One task that reads one file.
     pub fn file(path: PathBuf) -> Result<Self> {
         let stamp = FileStamp::at_a_glance(&path)?;
-        Ok(Self { files: vec![(path, stamp)], tasks: 1, sequence: None, data: Vec::new() })
+        Ok(Self {
+            files: vec![(path, stamp)],
+            excerpts: None,
+            tasks: 1,
+            sequence: None,
+            data: Vec::new(),
+        })
+    }
+
+    /// Whether it is another listing's item, as far as both tell.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let Self { files, excerpts, tasks, sequence, data } = self;
+        (files, tasks, sequence, data) == (&other.files, &other.tasks, &other.sequence, &other.data)
+            && excerpts.zip(other.excerpts).is_none_or(|(ours, theirs)| ours == theirs)
     }
 
     /// The size of its files.

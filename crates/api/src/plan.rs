@@ -155,6 +155,22 @@ impl Setting {
         Self { name, value, last_reduce_only: false, is_build: false }
     }
 
+    /// An option that names files. How they are spelt makes no difference, and a long list is cut short.
+    pub fn of_paths<'a>(name: &str, paths: impl IntoIterator<Item = &'a PathBuf>) -> Self {
+        const SHOWN: usize = 3;
+        let spell = |path: &PathBuf| {
+            let path = std::path::absolute(path).unwrap_or_else(|_| path.clone());
+            PathBuf::from_iter(path.components()).display().to_string()
+        };
+        let mut paths = Vec::from_iter(paths.into_iter().map(spell));
+        if paths.len() > SHOWN {
+            let rest = paths.split_off(SHOWN);
+            let sum = crc32fast::hash(rest.join("\0").as_bytes());
+            paths.push(format!("and {} more ({sum:08x})", rest.len()));
+        }
+        Self::new(name, if paths.is_empty() { "(none)".into() } else { paths.join(" ") })
+    }
+
     /// The digest of some of the job's code, as a build script makes it with `logstep-digest`. It
     /// keeps a build that would answer otherwise from going on with this one's work.
     pub fn build(code: &str, digest: &str) -> Self {

@@ -51,6 +51,9 @@ use self::{
 };
 use crate::view::{Epoch, Exclusion, Host, View};
 
+/// So many hosts try to launch a job, unless others are known to be able to.
+const LAUNCHERS: usize = 8;
+
 /// One host's part in deciding who takes part.
 #[derive(Debug)]
 pub struct Membership<O, E> {
@@ -232,21 +235,15 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.log_requests.under_way = false;
                 self.refuse(ending);
             }
-            Reply::CannotLaunch(ending, reason) => {
+            Reply::Outvoted(ending, reason) => self.yield_launch(ending, Some(reason)),
+            // An error that every host meets, such as a full disk, is not tried on all of them.
+            Reply::CannotLaunch(ending, _)
+                if self.host_state.roll.failed_launchers().count() + 1 >= LAUNCHERS =>
+            {
                 self.log_requests.under_way = false;
-                // Three hosts get a try. Besides one that is faulty, `--overwrite` needs two, of which
-                // the first only votes.
-                let has_successor = self.host_state.roll.failed_launchers().count() < 2;
-                match &mut self.role {
-                    Role::Outsider(outsider) if has_successor => {
-                        let address = self.host_state.entry.address;
-                        let exclusion = |reason| Exclusion::for_setup(address, reason);
-                        outsider.yield_launch(reason.map(exclusion));
-                        self.refusal = Some(ending);
-                    }
-                    _ => self.refuse(ending),
-                }
+                self.refuse(ending);
             }
+            Reply::CannotLaunch(ending, reason) => self.yield_launch(ending, reason),
             Reply::Looked(log_status) => {
                 self.log_requests.under_way = false;
                 self.log_requests.last_return = self.host_state.now;
@@ -312,6 +309,14 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     /// Whether this host is in the latest view that it knows.
     pub fn is_member(&self) -> bool {
         matches!(self.role, Role::Member(_))
+    }
+
+    /// Whether this host has a link to another that is in the latest view.
+    pub fn reaches_a_member(&self) -> bool {
+        let links = &self.host_state.links;
+        let members = self.opening.as_ref().map_or(&[][..], |opening| &opening.as_ref().hosts);
+        let mut peers = links.open().filter_map(|seat| links.heard(seat));
+        peers.any(|(id, _)| members.iter().any(|member| member.id == id))
     }
 
     /// Whether this host leads, and will propose a new epoch as soon as its leader's [`Admission`]
@@ -463,6 +468,16 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     fn end_epoch(&mut self, epoch: Epoch, ending: E) {
         if epoch >= self.epoch() && Some(epoch) > self.ended_before_start {
             self.end(Body::Ended { epoch, ending: ending.clone() }, ending);
+        }
+    }
+
+    /// Leaves the launch to the next host, which is to exclude this one if there is a `reason`.
+    fn yield_launch(&mut self, ending: E, reason: Option<String>) {
+        self.log_requests.under_way = false;
+        if let Role::Outsider(outsider) = &mut self.role {
+            let address = self.host_state.entry.address;
+            outsider.yield_launch(reason.map(|reason| Exclusion::for_setup(address, reason)));
+            self.refusal = Some(ending);
         }
     }
 

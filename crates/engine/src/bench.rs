@@ -26,7 +26,7 @@ use crate::host::{
     self, Bootstrap, Workload,
     messages::{Ending, Loaded, ToHost, ToNode},
 };
-use crate::launch::overwrite::Voters;
+use crate::launch::{Outset, panel::Panel};
 
 pub use self::{
     allgather::allgather,
@@ -170,7 +170,7 @@ impl Workload for Benchmark {
         &self.meeting_place
     }
 
-    fn prepare(&self, _: &Anchor, _: Option<&Voters>) -> Result<Launch> {
+    fn prepare(&self, _: &Anchor, _: Outset, _: &mut Panel) -> Result<Launch> {
         let (id, settings) = (fastrand::u64(..), vec![self.setting.clone()]);
         let share = |path: &PathBuf| {
             let stamp = FileStamp::of(path)?;

@@ -15,6 +15,7 @@ mod files;
 mod fitness;
 mod host_names;
 pub mod messages;
+mod namesakes;
 mod nodes;
 mod peers;
 mod pipe;
@@ -40,7 +41,13 @@ use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use self::messages::Ending;
-use crate::{allocator, launch::overwrite::Voters};
+use crate::{
+    allocator,
+    launch::{
+        Outset,
+        panel::{Finding, Panel, Question},
+    },
+};
 
 pub use child::{Bootstrap, HostLine};
 
@@ -77,9 +84,28 @@ pub trait Workload: Send + Sync + 'static {
         Build::default()
     }
 
-    /// Plans a launch, on one host. An error refuses the launch, and every host prints it.
-    /// Only with `voters` may it discard saved work.
-    fn prepare(&self, state: &Anchor, voters: Option<&Voters>) -> Result<Launch>;
+    /// Plans a launch, and has the `panel` confirm it. An error is this host's refusal.
+    fn prepare(&self, state: &Anchor, outset: Outset, panel: &mut Panel) -> Result<Launch>;
+
+    /// Answers as one of another host's panel.
+    fn answer(&self, _state: &Anchor, _question: &Question) -> Option<Finding> {
+        None
+    }
+
+    /// Checks a running launch that one host has planned alone.
+    fn second(&self, _state: &Anchor, _launch: &Launch, _panel: &mut Panel) -> Result<()> {
+        Ok(())
+    }
+
+    /// Refuses to take part in a running launch of other inputs, going by their names.
+    fn check_input_options(&self, _launch: &Launch) -> Result<()> {
+        Ok(())
+    }
+
+    /// Refuses a launch that has finished, if its inputs are no longer as it found them.
+    fn check_inputs(&self, _launch: &Launch) -> Result<()> {
+        Ok(())
+    }
 
     /// Refuses to take part in, or follow, a launch of some other work.
     fn check_settings(&self, _launch: &Launch) -> Result<()> {

@@ -2,9 +2,11 @@
 
 pub(crate) mod again;
 pub(crate) mod overwrite;
+pub(crate) mod panel;
 mod rerun;
 pub(crate) mod resume;
 pub(crate) mod safeguards;
+mod vanished;
 
 use std::{
     collections::BTreeMap,
@@ -15,15 +17,24 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Checksum, FileStamp, Input, Plan, Setting};
-use logstep_io::{fs, time::Instant};
+use logstep_io::fs;
 use logstep_protocol::{
-    message::record::{Launch, Sealed, SharedFile},
+    message::record::{Launch, OldOutput, Sealed, SharedFile, Sight},
     saved::ledger::Ledger,
     shape::Shape,
 };
-use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::create_dir_durably};
+use logstep_store::{
+    anchor::Anchor,
+    ranges::RangeSet,
+    run::MARKER,
+    storage::{create_dir_durably, refresh, until_seen},
+};
+use xxhash_rust::xxh3::xxh3_64;
 
-use self::overwrite::{History, Voters};
+use self::{
+    overwrite::{Discard, History, Unconfirmed},
+    panel::{Finding, Panel, Question},
+};
 use crate::{
     JobSpec,
     date::unix_ms,
@@ -39,7 +50,7 @@ use crate::{
         commit_log::CommitLog,
         files::Folders,
         plans::{self, Dependencies, NodePlan},
-        refusal::refuse,
+        refusal::{listed, refuse},
     },
 };
 
@@ -54,6 +65,22 @@ pub(crate) struct Planned {
 }
 
 impl Planned {
+    /// What hosts compare: all that the answer depends on, where it goes, and what is given up for it.
+    fn sight(&self, spec: &JobSpec, out: &Path, discard: Option<&Discard>) -> Result<Sight> {
+        let Dependencies { shape, settings, inputs, .. } = &self.dependencies;
+        // What comes of a host's environment, and not of storage, is for the job to check.
+        let settings = Vec::from_iter(settings.iter().filter(|it| !spec.job.may_be_hidden(it)));
+        let all = (shape, settings, inputs, &self.plan.sources, out, discard.map(|it| &it.tasks));
+        let summary = format!(
+            "{} inputs of {} bytes, for an output by way of {}{}",
+            inputs.len(),
+            self.dependencies.input_bytes(&[]),
+            out.display(),
+            discard.map(|it| format!(", discarding {}", it.account)).unwrap_or_default()
+        );
+        Ok(Sight { digest: xxh3_64(&postcard::to_stdvec(&all)?), summary })
+    }
+
     /// Gives the saved work that this plan can go on from once the tasks in `discards` are given
     /// up, or refuses the plan.
     pub fn resume(
@@ -73,15 +100,180 @@ impl Planned {
     }
 }
 
-/// Plans the job, checks the plan against the saved work, and writes it to storage for all hosts.
+/// Where the log stands, for a host that is about to launch.
+#[derive(Clone, Copy)]
+pub struct Outset {
+    /// How many records it has.
+    pub records: u64,
+    /// The launch whose work `--overwrite` may discard, if any.
+    pub overwrites: Option<u64>,
+    /// How many hosts have started, of how many that the user has named.
+    pub hosts: (usize, usize),
+}
+
+/// What a host would launch.
+struct Survey {
+    planned: Planned,
+    discard: Option<Discard>,
+    replaces: Option<OldOutput>,
+    /// See [`out_folder`].
+    out: PathBuf,
+    preview: Preview,
+}
+
+/// Plans the job, has other hosts confirm the plan, and writes it to storage for all.
 /// An error is a refusal to show to the user, and leaves the log unchanged.
-pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Result<Launch> {
+pub fn prepare(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    outset: Outset,
+    panel: &mut Panel,
+) -> Result<Launch> {
+    let (Outset { records, overwrites, hosts: (started, named) }, unix_ms) = (outset, unix_ms());
+    let question = Question::Launch { command: command_of(spec)?, records, overwrites };
+    let (survey, votes) =
+        panel.settle(&question, None, || survey(spec, anchor, records, overwrites.is_some()))?;
+    let Survey { planned, discard, replaces, out, preview } = survey;
+    // One host may have a wrong mount, a stale cache, or the command of an earlier run.
+    if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
+        ensure!(votes > 1 && 2 * started > named, Unconfirmed(discard.account.clone()));
+    }
+    Folders::new(anchor, &out, Arc::default()).create()?;
+    let is_seconded = votes > 1 && (out.starts_with(&spec.state) || is_shared(&out, panel)?);
+    let unseconded = match is_seconded {
+        true => None,
+        false => Some((panel.me, planned.sight(spec, &out, None)?)),
+    };
+    if let Some(discard) = &discard {
+        report::warn(&[format!("--overwrite discards {}", discard.account)]);
+    }
+
+    let Planned { plan, dependencies, mut shared, distrusts_cursors } = planned;
+    if distrusts_cursors {
+        cleanup::remove_cursors(&spec.state);
+    }
+    let (tasks, seen) = match preview {
+        Preview::All(size) => (size.tasks, size),
+        Preview::Some(size) => (0, size),
+    };
+    let id = fastrand::u64(..);
+    let node_plan = NodePlan {
+        shape: dependencies.shape.clone(),
+        combine: plan.combine,
+        layout: plan.layout,
+        task_bytes: seen.bytes / seen.tasks.max(1),
+        out,
+        data_bytes: plan.data.len(),
+    };
+    let data = postcard::to_extend(&plan.sources, plan.data)?;
+    shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
+    Ok(Launch {
+        id,
+        log: <_>::default(),
+        unix_ms,
+        settings: settings(spec),
+        input_options: spec.job.input_options(),
+        unseconded,
+        tasks,
+        shared,
+        discards: discard.map(|it| it.tasks).unwrap_or_default(),
+        replaces,
+    })
+}
+
+/// As [`prepare`], for the first launch of the only host.
+pub fn prepare_alone(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
+    let outset = Outset { records: 0, overwrites: None, hosts: (1, 1) };
+    let me = ([127, 0, 0, 1], 0).into();
+    prepare(spec, anchor, outset, &mut Panel::new(me, vec![me], &|_, _, _| {}, <_>::default()))
+}
+
+/// Gives this host's answer to another that plans.
+pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Finding> {
+    let sight = match question {
+        Question::Launch { command, .. } if *command != command_of(spec).ok()? => return None,
+        Question::Launch { records, overwrites, .. } => {
+            survey(spec, anchor, *records, overwrites.is_some()).map(|(_, sight)| sight)
+        }
+        Question::Plan => plan_again(spec, anchor),
+        Question::File(path) => look_for(path),
+    };
+    Finding::of(sight.as_ref().cloned())
+}
+
+/// Gives a running launch the second opinion that it has lacked. The error is that of [`Panel::settle`].
+pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
+    let Some((planner, planned)) = &launch.unseconded else { return Ok(()) };
+    let own = plan_again(spec, anchor);
+    if own.as_ref().is_ok_and(|own| own.digest == planned.digest) {
+        return Ok(());
+    }
+    let vote = (*planner, Finding::Sight(planned.clone()));
+    let (own, _) = panel.settle(&Question::Plan, Some(vote), || own.map(|it| (it.clone(), it)))?;
+    bail!(panel::Objection::Final(format!(
+        "host {} has planned the job alone, and found {}. Other hosts find {}. Check its mounts, \
+         then run the same command again",
+        planner.ip(),
+        Finding::Sight(planned.clone()),
+        Finding::Sight(own)
+    )))
+}
+
+/// What this host sees of the inputs and of the output's folder, while the job runs.
+fn plan_again(spec: &JobSpec, anchor: &Anchor) -> Result<Sight> {
+    let out = out_folder(&spec.output, anchor)?;
+    if !out.starts_with(&spec.state) && !is_seen(&out.join(MARKER))? {
+        return look_for(&out.join(MARKER));
+    }
+    plan(spec)?.sight(spec, &out, None)
+}
+
+/// Whether another host sees a file that this one makes in `folder`.
+fn is_shared(folder: &Path, panel: &mut Panel) -> Result<bool> {
+    // It is named as an old epoch's file, so a sweep deletes it if this host does not.
+    let probe = folder.join(format!("0-{:016x}.probe", fastrand::u64(..)));
+    fs::write(&probe, "").with_context(|| format!("cannot write in {}", folder.display()))?;
+    let settled =
+        panel.settle(&Question::File(probe.clone()), None, || Ok(((), look_for(&probe)?)));
+    let _ = fs::remove_file(probe);
+    Ok(settled?.1 > 1)
+}
+
+fn look_for(path: &Path) -> Result<Sight> {
+    let (is_there, folder) = (is_seen(path)?, path.parent().unwrap_or(path).display());
+    let summary = match is_there {
+        true => format!("the folder {folder}"),
+        false => format!("no folder {folder}, or another by that name"),
+    };
+    Ok(Sight { digest: is_there.into(), summary })
+}
+
+/// Whether a file that another host has just made shows here.
+fn is_seen(path: &Path) -> Result<bool> {
+    let look = || {
+        path.ancestors().skip(1).take(2).for_each(refresh);
+        fs::try_exists(path).map(|is_there| is_there.then_some(()))
+    };
+    Ok(until_seen(look).with_context(|| format!("cannot read {}", path.display()))?.is_some())
+}
+
+fn command_of(spec: &JobSpec) -> Result<u64> {
+    let command = (settings(spec), spec.job.input_options(), spec.options.overwrite);
+    Ok(xxh3_64(&postcard::to_stdvec(&command)?))
+}
+
+/// Plans the job, and checks the plan against the work that the first `records` have saved.
+fn survey(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    records: u64,
+    may_overwrite: bool,
+) -> Result<(Survey, Sight)> {
     let JobSpec { output, state, .. } = spec;
-    let (unix_ms, began) = (unix_ms(), Instant::now());
     // In a folder that is not the shared one, the log would seem empty.
     anchor.find(state)?;
     let commit_log = CommitLog::anchored(anchor, "planner");
-    let records = commit_log.count_without_gap()?;
+    commit_log.count_without_gap()?;
     let mut history = History::read(&commit_log, records)?;
     // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
     if let Some((_, sealed)) = &history.finished
@@ -96,61 +288,63 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
         Err(refusal)
     })?;
     let mut planned = plan(spec)?;
-    let discard = voters.map(|_| overwrite::assess(spec, &history, &planned));
-    let discard = discard.transpose()?.flatten();
+    let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
+    let mut discard = discard.transpose()?.flatten();
     ensure!(
         history.finished.is_none() || discard.is_some(),
         "the job in {} is finished, but could not be checked: run the same command again",
         state.display()
     );
     safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
-    if voters.is_some() {
+    if may_overwrite {
         safeguards::await_stillness(spec, &history, discard.is_some())?;
     }
     let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let out = out_folder(output, anchor)?;
     let saved = planned.resume(spec, &history, &discards)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
-    let Planned { plan, dependencies, mut shared, distrusts_cursors } = planned;
+    match vanished::find(spec, &history, &planned)? {
+        gone if may_overwrite && !gone.is_empty() => {
+            let account = format!("no saved task, but {}", listed(gone).join("; "));
+            discard.get_or_insert(Discard { tasks: RangeSet::default(), account });
+        }
+        gone => refuse(state, gone)?,
+    }
+    let Planned { plan, dependencies, shared, .. } = &planned;
     let preview = match &plan.sources[..] {
-        [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) }),
+        [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
         sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
     };
-    let (tasks, seen) = match preview {
-        Preview::All(size) => (size.tasks, size),
-        Preview::Some(size) => (0, size),
-    };
-    if let Some((voters, discard)) = voters.zip(discard) {
-        overwrite::confirm(state, voters, (records, &dependencies), &discard, began)?;
-        report::warn(&[format!("--overwrite discards {}", discard.account)]);
-    }
+    let sight = planned.sight(spec, &out, discard.as_ref())?;
+    Ok((Survey { planned, discard, replaces: history.old_output, out, preview }, sight))
+}
 
-    Folders::new(anchor, &out, Arc::default()).create()?;
-    if distrusts_cursors {
-        cleanup::remove_cursors(&spec.state);
+/// Refuses to take part in a running launch that was given other inputs.
+pub fn check_input_options(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    let ours = spec.job.input_options();
+    let changed = resume::changed_settings(&launch.input_options, &ours, |_| true);
+    ensure!(
+        changed.is_empty(),
+        "the job in {} is running with other inputs:\n  {}\nGive every host the same command. To \
+         change it, first stop all of them.",
+        spec.state.display(),
+        changed.join("\n  ")
+    );
+    Ok(())
+}
+
+/// Refuses to call a finished `launch` this command's, if the inputs have changed since it was planned.
+pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    if launch.input_options.is_empty()
+        && plan(spec).is_ok_and(|it| it.dependencies.inputs.is_empty())
+    {
+        return Ok(());
     }
-    let id = fastrand::u64(..);
-    let node_plan = NodePlan {
-        shape: dependencies.shape.clone(),
-        combine: plan.combine,
-        layout: plan.layout,
-        task_bytes: seen.bytes / seen.tasks.max(1),
-        out,
-        data_bytes: plan.data.len(),
-    };
-    let data = postcard::to_extend(&plan.sources, plan.data)?;
-    shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
-    let replaces = history.old_output;
-    Ok(Launch {
-        id,
-        log: <_>::default(),
-        unix_ms,
-        settings: settings(spec),
-        tasks,
-        shared,
-        discards,
-        replaces,
-    })
+    let check = || check_is_unchanged(spec, launch.id, &CommitLog::open(&spec.state, "checker"));
+    match logstep_launcher::host_number(&spec.options) {
+        Some(host) => rerun::check_once(&spec.state, host, check),
+        None => check(),
+    }
 }
 
 /// Refuses to join a launch that was started with another command.
@@ -217,15 +411,7 @@ pub fn finish(
     let mut fate = None;
     let mut check_and_publish = || {
         if !has_taken_part {
-            match plan(spec) {
-                Ok(planned) => check_finished(spec, launch.id, &commit_log, &planned)?,
-                Err(error) => {
-                    let by_output =
-                        panics::catch("plan", || spec.job.plan_by_output(&sealed.output))?;
-                    let planned = complete(spec, by_output.ok_or(error)?)?;
-                    resume::check_finished_but_for_tasks(state, launch.id, &planned.dependencies)?;
-                }
-            }
+            check_is_unchanged(spec, launch.id, &commit_log)?;
         }
         output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.
@@ -285,6 +471,8 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         let checksum = plan.checksums.get(file).cloned();
         if let Some(Checksum { crc32, .. }) = checksum {
             input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
+        } else {
+            input.version += &format!(", with excerpts {:08x}", Checksum::of_excerpts(file)?);
         }
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
@@ -294,6 +482,18 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
     let dependencies = Dependencies { shape, settings, inputs, repaired };
     Ok(Planned { plan, dependencies, shared, distrusts_cursors: false })
+}
+
+/// As [`check_finished`], with a new plan. If the inputs are gone, the job may go by its output.
+fn check_is_unchanged(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> Result<()> {
+    match plan(spec) {
+        Ok(planned) => check_finished(spec, launch, commit_log, &planned),
+        Err(error) => {
+            let by_output = panics::catch("plan", || spec.job.plan_by_output(&spec.output))?;
+            let planned = complete(spec, by_output.ok_or(error)?)?;
+            resume::check_finished_but_for_tasks(&spec.state, launch, &planned.dependencies)
+        }
+    }
 }
 
 /// Refuses any change to a job that `launch` has finished.

@@ -38,7 +38,7 @@ pub mod internals {
             epoch_log::{EpochLog, LoggedEpoch, Next},
             messages,
         },
-        launch::{finish, prepare},
+        launch::{finish, prepare_alone},
         node::lone_leader::LoneLeader,
         output::{
             assembly, checksums, notes::merge_all as merge_all_notes,

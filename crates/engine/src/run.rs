@@ -13,7 +13,10 @@ use logstep_store::anchor::Anchor;
 use crate::{
     JobSpec, dry_run,
     host::{self, Workload, builds},
-    launch::{self, overwrite::Voters},
+    launch::{
+        self, Outset,
+        panel::{Finding, Panel, Question},
+    },
     node, serial,
 };
 
@@ -59,8 +62,24 @@ impl Workload for JobSpec {
         builds::named_in(&self.job.settings())
     }
 
-    fn prepare(&self, state: &Anchor, voters: Option<&Voters>) -> Result<Launch> {
-        launch::prepare(self, state, voters)
+    fn prepare(&self, state: &Anchor, outset: Outset, panel: &mut Panel) -> Result<Launch> {
+        launch::prepare(self, state, outset, panel)
+    }
+
+    fn answer(&self, state: &Anchor, question: &Question) -> Option<Finding> {
+        launch::answer(self, state, question)
+    }
+
+    fn second(&self, state: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
+        launch::second(self, state, launch, panel)
+    }
+
+    fn check_input_options(&self, launch: &Launch) -> Result<()> {
+        launch::check_input_options(self, launch)
+    }
+
+    fn check_inputs(&self, launch: &Launch) -> Result<()> {
+        launch::check_inputs(self, launch)
     }
 
     fn check_settings(&self, launch: &Launch) -> Result<()> {

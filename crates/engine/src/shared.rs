@@ -2,6 +2,7 @@
 //!
 //! Each file is a sealed memfd of the host's command, so it is gone the moment that the command is,
 //! and no disk or `/dev/shm` need have room. A folder of symbolic links gives the files their names.
+//! It lies on the host too, or else, if that has no file system of its own, in the state folder.
 
 mod memory;
 mod originals;
@@ -28,7 +29,7 @@ use logstep_protocol::message::record::{Launch, SharedFile};
 use logstep_store::anchor::Anchor;
 use tokio::sync::{oneshot, watch};
 
-use self::originals::Originals;
+use self::{memory::Links, originals::Originals};
 use crate::{
     host::messages::Loaded,
     state::{commit_log::CommitLog, files},
@@ -39,7 +40,7 @@ use crate::{
 /// It has a thread of its own, so that gigabytes of copying never delay the host's heartbeats.
 #[derive(Debug)]
 pub struct SharedFiles {
-    dir: PathBuf,
+    links: Arc<Links>,
     replica: ReplicaSlot,
     outcome: Option<oneshot::Receiver<Result<Loaded>>>,
     /// Dropping it ends the thread.
@@ -63,12 +64,13 @@ impl SharedFiles {
         // This host's folder from an earlier load may be in the course of being removed.
         let dir =
             state.home().join(format!("hosts/{me}-{:x}-{:016x}", fastrand::u32(..), launch.id));
+        let links = Arc::new(Links::new(state.clone(), dir));
         let peers = Peers { endpoint, me, launch: launch.id, views, patience: suspect_after };
         let (report, outcome) = oneshot::channel();
         let (alive, dropped) = oneshot::channel();
         let (files, replica) = (launch.shared.clone(), ReplicaSlot::default());
         let work =
-            load_and_serve(files, state.clone(), dir.clone(), peers, replica.clone(), report);
+            load_and_serve(files, state.clone(), links.clone(), peers, replica.clone(), report);
 
         thread::spawn("allgather", move || {
             // If the loop cannot start, the report is dropped, which tells the host.
@@ -79,7 +81,7 @@ impl SharedFiles {
                 }
             });
         })?;
-        Ok(Self { dir, replica, outcome: Some(outcome), _alive: alive })
+        Ok(Self { links, replica, outcome: Some(outcome), _alive: alive })
     }
 
     /// How much of the files has arrived.
@@ -99,8 +101,7 @@ impl SharedFiles {
 
 impl Drop for SharedFiles {
     fn drop(&mut self) {
-        // Links that are left behind lead nowhere, and harm nothing.
-        _ = fs::remove_dir_all(&self.dir);
+        self.links.remove();
     }
 }
 
@@ -125,14 +126,14 @@ pub(crate) fn sweep(state: &Path, commit_log: &CommitLog, living: &[Host]) {
 async fn load_and_serve(
     files: Vec<SharedFile>,
     state: Anchor,
-    dir: PathBuf,
+    links: Arc<Links>,
     peers: Peers,
     slot: ReplicaSlot,
     report: oneshot::Sender<Result<Loaded>>,
 ) {
     let began = Instant::now();
-    match load(files.clone(), state, &dir, peers, slot).await {
-        Ok((mut allgather, replica, tally)) => {
+    match load(files.clone(), state, links, peers, slot).await {
+        Ok((mut allgather, replica, tally, dir)) => {
             let loaded = Loaded { dir, took: began.elapsed(), tally };
             // Go on supplying even a damaged file, so that the other hosts find that out too.
             _ = report.send(check(&files, &replica).map(|()| loaded));
@@ -155,19 +156,18 @@ fn check(files: &[SharedFile], replica: &Replica) -> Result<()> {
 async fn load(
     files: Vec<SharedFile>,
     state: Anchor,
-    dir: &Path,
+    links: Arc<Links>,
     peers: Peers,
     slot: ReplicaSlot,
-) -> Result<(Allgather, Arc<Replica>, Tally)> {
+) -> Result<(Allgather, Arc<Replica>, Tally, PathBuf)> {
     let bytes = files.iter().fold(0, |sum, file| file.stamp.bytes.saturating_add(sum));
     MemoryLimit::of_this_machine().check_shared(bytes)?;
     let (memfds, paths): (_, Vec<_>) = files.iter().map(memory::create).collect::<Result<_>>()?;
     let replica = Arc::new(Replica::new(memfds)?);
     _ = slot.set(Arc::clone(&replica));
 
-    let links = memory::links(&files, paths)?;
-    let (anchor, dir) = (state.clone(), dir.to_owned());
-    let naming = task::spawn_blocking(move || memory::name(&anchor, &dir, &links));
+    let names = memory::names(&files, paths)?;
+    let naming = task::spawn_blocking(move || links.make(&names));
 
     let originals = Originals::new(files.clone(), state);
     let mut allgather = Allgather::start(peers, Arc::clone(&replica), originals)?;
@@ -177,9 +177,9 @@ async fn load(
             .with_context(|| format!("cannot seal the copy of {}", file.name))?;
     }
     // Keep supplying other hosts while this one waits for the file system.
-    tokio::select! {
-        named = naming => named??,
-        () = allgather.serve() => {}
-    }
-    Ok((allgather, replica, tally))
+    let dir = tokio::select! {
+        dir = naming => dir??,
+        () = allgather.serve() => anyhow::bail!("the shared files are no longer wanted"),
+    };
+    Ok((allgather, replica, tally, dir))
 }

@@ -5,6 +5,7 @@ mod clock;
 mod files;
 mod folders;
 mod huge_pages;
+mod local_dir;
 mod orphans;
 mod processes;
 pub mod procfs;

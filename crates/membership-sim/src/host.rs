@@ -389,7 +389,7 @@ async fn errand(
             let next = epoch_log.consider(&view, heartbeat.as_ref()).await?;
             let launch = match &next {
                 Next::Yield => return Ok(epoch_log.log_status(heartbeat.as_ref())),
-                Next::Continue(launch) => launch.clone(),
+                Next::Continue(launch) => Launch::clone(launch),
                 Next::Launch => {
                     mount.pause(planning).await;
                     planned

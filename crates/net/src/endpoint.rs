@@ -45,9 +45,20 @@ pub struct Endpoint {
 impl Endpoint {
     /// Listens on `address` under the identity `me`, in a task of the current runtime.
     pub fn bind(address: SocketAddr, me: u64, secret: Secret) -> io::Result<Self> {
+        Self::bind_with_origin(address, me, secret, None)
+    }
+
+    /// The same for a host. `origin` stands for the path of its secret, so that two hosts can tell
+    /// when they have found different secrets at the same path.
+    pub fn bind_with_origin(
+        address: SocketAddr,
+        me: u64,
+        secret: Secret,
+        origin: Option<u64>,
+    ) -> io::Result<Self> {
         let listener = Listener::bind(address)?;
         let address = listener.address()?;
-        let credentials = Credentials { me, secret };
+        let credentials = Credentials { me, secret, origin };
         let lobby = Arc::<Lobby>::default();
         let mut answering = JoinSet::new();
         answering.spawn(answer_all(listener, credentials, Arc::clone(&lobby)));

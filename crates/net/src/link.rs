@@ -54,6 +54,9 @@ pub enum LinkError {
     /// The peer does not know the secret.
     #[error("the peer belongs to another job; give each job its own --port")]
     Stranger,
+    /// The peer does not know the secret, and says that it has read its own at the same path.
+    #[error("the peer has another state folder at the same path")]
+    Namesake,
     /// The peer belongs to this job, but is not the process that was asked for.
     #[error("another process has taken over the peer's port")]
     Replaced,

@@ -201,7 +201,9 @@ impl Coordinator {
         // that is being committed ahead of it.
         let may_deal = !self.commits.has_discard() && !self.health.is_swamped(&self.members);
         self.map.handle_claims(claims, may_deal, now);
-        let unlisted = self.map.handle_listings(listed, now).err();
+        let unlisted = self.map.handle_listings(listed, &self.members, now).map(|outvoted| {
+            outvoted.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
+        });
 
         let holdup = Holdup {
             needs_everyone: self.activity.needs_everyone(),
@@ -218,8 +220,9 @@ impl Coordinator {
         }
         // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
         // stopped and not as failed.
-        let failure =
-            || unlisted.or(report.failure).or_else(|| self.health.fatal(&self.members, false));
+        let failure = || {
+            unlisted.err().or(report.failure).or_else(|| self.health.fatal(&self.members, false))
+        };
         if let Some(halt) =
             report.stop.then_some(Halt::Stopped).or_else(|| failure().map(Halt::Failed))
         {

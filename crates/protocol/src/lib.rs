@@ -13,6 +13,7 @@ mod ages;
 pub mod aggregator;
 pub mod appended;
 pub mod attempt_history;
+pub mod ballot;
 pub mod broker;
 pub mod budget;
 pub mod coordinator;

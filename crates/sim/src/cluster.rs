@@ -16,6 +16,7 @@ use crate::{
 };
 
 pub const INPUTS: &str = "/data";
+pub const MORE_INPUTS: &str = "/data/more";
 pub const OUTPUT: &str = "/shared/out";
 pub const STATE: &str = "/shared/out.state";
 

@@ -36,6 +36,8 @@ pub const NEEDED: &str = "excuse: ";
 pub enum Excuse {
     /// A command fails, with one of these phrases in its cause.
     Failure(Vec<String>),
+    /// The same, but only on the machine that the fault has struck.
+    OwnFailure(String),
     /// A command saves and stops.
     Stop,
     /// Work is taken for stalled.
@@ -195,6 +197,14 @@ pub fn allow_failure(command: Pid, cause: &str) -> bool {
             && named_in(cause).chain([machine]).any(|it| grant.is_for(it))
             && grant.held_within(AFTERMATH + slept)
     };
+    let is_own = |grant: &Grant| {
+        matches!(&grant.excuse, Excuse::OwnFailure(phrase) if cause.contains(phrase))
+            && grant.is_for(machine)
+            && grant.held_within(AFTERMATH + slept)
+    };
+    if needed("a command failed for its own mount", any(is_own)) {
+        return true;
+    }
     // A host that has slept passes on the failure of the launch that it belonged to.
     let is_allowed = any(explains) || CAUSES.with_borrow(|causes| causes.contains(cause));
     CAUSES.with_borrow_mut(|causes| causes.extend(is_allowed.then(|| cause.to_owned())));

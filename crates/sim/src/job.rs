@@ -33,6 +33,7 @@ impl Job for Spec {
             |(path, tasks): (PathBuf, _)| Ok(Input::file(&path, FileStamp::of(&path)?, tasks));
         let tasks = match self.has_sources {
             true => Plan::of_sources(sources::all(self)?),
+            false if !self.sees_all_inputs()? => Plan::new(self.tasks.saturating_sub(1)),
             false => Plan {
                 groups: self.groups.clone(),
                 sequences: sources::stretches(self)

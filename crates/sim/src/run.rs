@@ -38,15 +38,24 @@ const LIFETIME: Duration = Duration::from_secs(3600);
 /// How long processes may outlive the last command.
 const CLEAN_UP: Duration = Duration::from_secs(10);
 
+/// In this seed and all later ones, a few hosts lack a mount from the start, and nothing else goes
+/// wrong. Other faults could leave one of those alone with the job, and it has no way to know.
+const FIRST_WITHOUT_MOUNTS: u64 = 1_000_000_000_000;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64) -> ! {
     chance::seed(seed);
     fake::install();
     verdict::watch_for_panics();
-    let job = Spec::draw();
+    let mut job = Spec::draw();
+    job.has_more_inputs = seed >= FIRST_WITHOUT_MOUNTS;
     note!(Events, "{job:?}");
     prepare(&job);
-    schedule::draw();
+    if job.has_more_inputs {
+        fault::leave_out_mounts()
+    } else {
+        schedule::draw()
+    }
     event::observe(|event| {
         checker(|checker| checker.observe(event));
         blame::observe(event);
@@ -97,7 +106,8 @@ fn launch() {
     if is_oversized {
         Excuse::failure(&["too large"]).grant(Whom::Everyone, Term::UntilRelaunch);
     }
-    let spread = Duration::from_millis(chance::among([1, 100, 100, 3000]));
+    let latest = if site(|site| site.job.has_more_inputs) { 500 } else { 3000 };
+    let spread = Duration::from_millis(chance::among([1, 100, 100, latest]));
     for machine in machines {
         site::cure_after(Term::For(chance::up_to(spread)), move || site::start(machine));
     }

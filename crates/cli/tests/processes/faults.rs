@@ -1,6 +1,7 @@
 //! Each kind of fault by itself, on the rig. The rest go on without waiting for it to heal.
 
 use crate::harness::{Host, Job, MIB, Rig, Signal, data, ms, wait_until};
+use std::path::PathBuf;
 
 const HOSTS: usize = 4;
 const TASKS: usize = 120;
@@ -78,16 +79,22 @@ fn the_first_host_is_killed() {
 }
 
 #[test]
-fn a_killed_hosts_links_to_the_shared_files_are_gone_once_the_job_is_complete() {
+fn a_killed_hosts_links_to_the_shared_files_are_gone_once_its_machine_runs_a_job_again() {
     let job = Job::paced(&data::skewed(MIB), 20).args(["--share", "expected"]);
     job.allow(0);
     let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1 --suspect-after 60s");
     wait_until("every host is at work", || job.attempts().len() >= 3);
+    let links_of = |host: &Host| {
+        let open = job.sh(&format!("readlink /proc/{}/fd/* | grep /logstep-shared-", host.pid()));
+        PathBuf::from(open.trim())
+    };
+    let folders = Vec::from_iter(hosts.iter().map(links_of));
+    assert!(folders.iter().all(|folder| folder.join("expected").is_symlink()));
     hosts.remove(0).kill();
-    assert_eq!(job.sh("ls out.state/hosts").lines().count(), 3);
     job.allow_all();
     job.finish(hosts);
-    assert_eq!(job.sh("ls out.state/hosts"), "");
+    Job::grouping(b"a\n").check("");
+    wait_until("the links are gone", || !folders.iter().any(|folder| folder.exists()));
 }
 
 #[test]

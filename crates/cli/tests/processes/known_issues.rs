@@ -5,4 +5,5 @@
 
 mod bam;
 mod index;
+mod inputs;
 mod stream;

@@ -49,4 +49,5 @@ mod strangers;
 mod strays;
 mod streaming;
 mod verify;
+mod views;
 mod watching;

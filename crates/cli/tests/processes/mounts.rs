@@ -1,6 +1,6 @@
 //! A host whose mount goes wrong in mid-job saves nothing that counts, and is named.
 
-use std::{fs::File, io::Write, thread};
+use std::thread;
 
 use crate::harness::{Host, Job, machine, wait_until};
 
@@ -130,14 +130,19 @@ fn a_mount_that_goes_wrong_during_planning_leaves_nothing_beside_the_output() {
     if !machine::have_root() {
         return;
     }
-    let job = Job::new().args(["logstep", "stream", "--input", "@list"]);
-    job.sh("echo line >in; mkfifo list");
-    let host = job.start_under(&["unshare", "--mount"], "");
-    // This returns once the host is planning.
-    let mut list = File::create(job.path("list")).unwrap();
+    let data = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
+    // Planning asks this program for its version.
+    job.write(
+        "bcftools",
+        "#!/bin/sh\ntouch planning; until [ -e go ]; do sleep 0.1; done; echo 1\n",
+    );
+    job.sh("chmod +x bcftools");
+    let wrapper = ["unshare", "--mount", "sh", "-c", r#"PATH=$PWD:$PATH exec "$@""#, "sh"];
+    let host = job.start_under(&wrapper, "--caller bcftools");
+    wait_until("the host is planning", || job.path("planning").exists());
     on_host(&job, &host, &copy("out.state"));
-    writeln!(list, "in").unwrap();
-    drop(list);
+    job.write("go", "");
     host.wait().assert_refused(&["not on the storage that the job shares"]);
     assert_eq!(job.sh("find . -name '.out.logstep-*'"), "");
 }
@@ -150,7 +155,8 @@ fn a_host_that_has_lost_its_links_to_the_shared_files_resigns_and_makes_them_aga
     let job = Job::numbered(TASKS, GATES, "");
     let hosts = start(&job, "");
     let node = &hosts[2].nodes()[0];
-    job.sh(&format!("find out.state/hosts -lname '/proc/{}/*' -delete", node.parent));
+    let folder = job.sh(&format!("readlink /proc/{}/fd/* | grep /logstep-shared-", node.parent));
+    job.sh(&format!("find {} -type l -delete", folder.trim()));
     job.sh(&format!("kill -9 {}", node.pid));
     wait_until("it is excluded", || !job.excluded().is_empty());
     job.assert_excluded(2, "cannot read the plan");
@@ -186,4 +192,39 @@ fn a_job_whose_runs_are_deleted_under_it_says_how_to_go_on() {
     host.wait().assert_refused(&["out.state/runs has been removed", "same command again"]);
     job.write("end", "");
     job.finish([job.start("--nodes 4")]);
+}
+
+#[test]
+fn commands_find_the_shared_files_while_the_state_folder_is_hidden() {
+    if !machine::have_root() {
+        return;
+    }
+    let map = r#"touch waiting; until [ -e hidden ]; do sleep 0.1; done
+        cat "$LOGSTEP_SHARED/tag" >seen; touch looked; until [ -e go ]; do sleep 0.1; done"#;
+    let job = Job::numbered(1, map, "").args(["--share", "tag"]);
+    job.write("tag", "there");
+    let host = job.start_under(&["unshare", "--mount"], "--threads 1");
+    wait_until("it maps", || job.path("waiting").exists());
+    on_host(&job, &host, &format!("{}; touch hidden", empty("out.state")));
+    wait_until("it has looked", || job.path("looked").exists());
+    assert_eq!(job.sh("cat seen"), "there");
+}
+
+#[test]
+fn a_host_whose_log_is_hidden_is_excluded_and_stays() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(TASKS, GATES, "");
+    let mut hosts = start(&job, "");
+    on_host(&job, &hosts[0], &copy("out.state/log"));
+    // The first host has to open the epoch that follows, so it is its command that meets the mount.
+    hosts.remove(2).kill();
+    wait_until("one host is left", || job.count("live_nodes") == 1);
+    job.assert_excluded(0, "not on the storage that the job shares");
+    job.write("go", "");
+    job.await_saved_over(TASKS - 2);
+    assert!(!hosts[0].has_exited());
+    job.write("end", "");
+    job.finish(hosts);
 }

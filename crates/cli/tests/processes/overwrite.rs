@@ -280,16 +280,19 @@ fn hosts_overwrite_together_and_never_alone() {
 }
 
 #[test]
-fn a_host_that_starts_after_the_first_vote_can_second_it() {
+fn two_hosts_of_three_overwrite_and_a_late_third_joins_them() {
     let mut job = job("old");
     job.finish([job.start(ONE)]);
-    change(&mut job, "new");
+    job.set("--map", "touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    job.sh("cat in/* >expected");
     let hosts = Job::loopback_hosts(3);
     let start = |index| job.start(&format!("{hosts} --host-index {index} --start-wait 2s {AGAIN}"));
     let [first, last] = [0, 2].map(start);
-    let has_voted = || !job.sh("find out.state -path '*/overwrite-*' -type f || true").is_empty();
-    wait_until("the first host has voted", has_voted);
-    job.finish([first, start(1), last]);
+    wait_until("the new run maps", || job.path("mapping").exists());
+    let late = start(1);
+    wait_until("the third has joined", || job.count("live_nodes") == 3);
+    job.write("go", "");
+    job.finish([first, late, last]);
 }
 
 #[test]

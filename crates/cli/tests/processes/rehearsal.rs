@@ -1,6 +1,11 @@
 //! A small form of `bench/rehearsal`: no message, record or folder grows with the lanes.
 
-use std::{fs, path::Path, thread};
+use std::{
+    fs,
+    path::Path,
+    thread,
+    time::{Duration, SystemTime},
+};
 
 use tempfile::TempDir;
 
@@ -37,8 +42,12 @@ fn rehearse(whole: usize, sliced: usize) -> Counts {
         let reads: String = (0..12).map(|at| read(whole + 12 * lane + at)).collect();
         job.write(&format!("lanes/s{lane}.fq"), reads);
     }
-    // Files that were written in the last minute would each be opened when they are listed.
-    job.sh("find lanes -type f -exec touch -d yesterday {} +");
+    // Files that were written in the last minute would each be opened when they are listed, and so would
+    // files of one size and date.
+    for (lane, entry) in (0..).zip(fs::read_dir(job.path("lanes")).unwrap()) {
+        let date = SystemTime::now() - Duration::from_secs(86_400 + lane);
+        fs::File::open(entry.unwrap().path()).unwrap().set_modified(date).unwrap();
+    }
     let mut sheet = String::from("patient,sample,lane,fastq_1,fastq_2\n");
     for name in (0..PATIENTS).map(|number| format!("p{number}")) {
         std::os::unix::fs::symlink("lanes", job.path(&name)).unwrap();

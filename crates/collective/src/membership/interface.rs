@@ -119,6 +119,8 @@ pub enum Reply<O, E> {
     /// The same, for a reason that may be this host's alone, such as a file that it cannot find. If
     /// another host can launch the job, this one is excluded for the reason given, if any.
     CannotLaunch(E, Option<String>),
+    /// The same, and other hosts are known to be able to. This one is excluded for the reason given.
+    Outvoted(E, String),
     /// Answers [`Action::Knock`].
     Knocked {
         /// Whether every address refused the connection, or was answered by another process.

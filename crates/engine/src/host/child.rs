@@ -117,7 +117,7 @@ pub(super) async fn run(
             "it cannot see its host's shared files in /proc. The kernel hides them if the program \
              is setgid or cannot be read: run a copy with mode 755"
         );
-        listen(node_config.address, identity(node_config.id), node_config.secret).await
+        listen(node_config.address, identity(node_config.id), node_config.secret, None).await
     };
     match listening
         .await

@@ -46,7 +46,7 @@ pub enum Next {
     Launch,
     /// [`EpochLog::open`] the view with this launch, which goes on because a host of the last view
     /// survives.
-    Continue(Launch),
+    Continue(Box<Launch>),
 }
 
 #[derive(Debug)]
@@ -113,7 +113,7 @@ impl<S: Storage> EpochLog<S> {
         };
         Ok(match (latest.filter(survives), &self.last) {
             (Some(latest), Last::Open) => {
-                Next::Continue(Launch { discards: <_>::default(), ..latest.launch.clone() })
+                Next::Continue(Launch { discards: <_>::default(), ..latest.launch.clone() }.into())
             }
             // No host survives, so start a new launch, unless the log has grown. That would show
             // that the hosts which were taken for dead are alive.
@@ -143,6 +143,11 @@ impl<S: Storage> EpochLog<S> {
             self.append(&Record::Halt(halt)).await?;
         }
         Ok(())
+    }
+
+    /// How many records it is known to have.
+    pub fn records(&self) -> u64 {
+        self.len
     }
 
     /// Where the log begins.

@@ -25,6 +25,12 @@ pub(super) enum Event {
     MountChecked(Option<String>),
     /// How long a trial took, unless it failed.
     Tried(TrialId, Option<Duration>),
+    /// The host in this seat has another state folder at the same path.
+    Namesake(Seat),
+    /// A request to the log has met a wrong mount.
+    LogHidden(Error),
+    /// This host does not find what the one that planned this launch did.
+    NotSeconded(u64, Error),
     /// This host cannot go on. The others may.
     Fatal(Error),
 }

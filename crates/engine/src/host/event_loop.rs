@@ -1,6 +1,7 @@
 //! The host's one loop. It connects membership to links, storage, nodes and the user.
 
 use std::{
+    net::SocketAddr,
     ops::ControlFlow,
     path::{Path, PathBuf},
     sync::Arc,
@@ -8,7 +9,7 @@ use std::{
 
 use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
-    membership::{Action, Config, Local, LogStatus, Membership, Seat},
+    membership::{Action, Config, LinkEvent, Local, LogStatus, Membership, Reply, Seat},
     view::{Epoch, HostId},
 };
 use logstep_io::{
@@ -36,23 +37,30 @@ use super::{
     console::Console,
     detached::detached,
     epoch_log::LoggedEpoch,
-    event::Event,
+    event::{Event, Events},
     failure,
     files::Files,
     fitness::Fitness,
     host_names::HostNames,
     messages::{Ending, NodeConfig, ToHost, ToNode},
+    namesakes::Namesakes,
     nodes::Nodes,
     peers::Peers,
     progress_reporter::ProgressReporter,
     recorder::Recorder,
     signals::{Stop, StopSignals},
     storage_threads::{LogClient, LogRequest, Sign, StorageThreads},
-    supervisor::{ProcessCommand, Supervisor},
+    supervisor::{ProcessCommand, ReapLock, Supervisor},
     watchdog::alive_period,
     witness::Witness,
 };
-use crate::errors::{is_not_found, wrong_mount_in};
+use crate::{
+    errors::{is_not_found, wrong_mount_in},
+    launch::panel::Objection,
+};
+
+/// So many of the most senior members check a launch that one host has planned alone.
+const SECONDERS: usize = 3;
 
 pub(super) struct EventLoop {
     workload: Arc<dyn Workload>,
@@ -65,10 +73,18 @@ pub(super) struct EventLoop {
     membership: Membership<LoggedEpoch, Ending>,
     /// The latest epoch that this host has entered.
     entered: Option<LoggedEpoch>,
+    /// The launch that was running when this host started. Its inputs may have changed in between.
+    launched_before: Option<u64>,
+    /// The launch whose plan this host has checked, or is checking, since it was last let in.
+    seconded: Option<u64>,
+    witness: Arc<Witness>,
+    sender: Events,
+    reap_lock: ReapLock,
     /// Set once the job is to save and stop. It is [`Stop::CtrlC`] if that was pressed on this host.
     stop: Option<Stop>,
     nodes: Nodes,
     peers: Peers,
+    namesakes: Namesakes,
     files: Files,
     fitness: Fitness,
     storage_threads: StorageThreads,
@@ -84,7 +100,7 @@ type Flow = ControlFlow<Ending>;
 impl EventLoop {
     pub fn new(
         config: Config,
-        log_client: LogClient,
+        mut log_client: LogClient,
         log_status: LogStatus<LoggedEpoch, Ending>,
         placement: Placement,
         endpoint: Endpoint,
@@ -96,10 +112,11 @@ impl EventLoop {
         let (sender, events) = unbounded_channel();
         let recorder = Recorder::start(workload.state(), id, &node_config.host_name)?;
         let console = Console::start(workload.options().quiet, recorder.clone())?;
-        let supervisor = Supervisor::start(sender.clone(), reap_lock, recorder.clone())?;
+        let supervisor = Supervisor::start(sender.clone(), reap_lock.clone(), recorder.clone())?;
         let roster = Arc::clone(&config.roster);
         let address = config.host.address;
-        let witness = Witness::start(endpoint.clone(), id, log_client.anchor.clone());
+        let witness = log_client.start_witness(endpoint.clone());
+        let launched_before = log_status.opening.as_ref().map(|it| it.opening.launch.id);
         let files =
             Files::new(Arc::clone(&workload), log_client.anchor.clone(), id, endpoint.clone());
         let started = Instant::now();
@@ -111,10 +128,15 @@ impl EventLoop {
             events,
             membership: Membership::new(config, started.elapsed(), log_status),
             entered: None,
-
+            launched_before,
+            seconded: None,
+            witness: Arc::clone(&witness),
+            sender: sender.clone(),
+            reap_lock,
             stop: None,
             fitness: Fitness::new(address, witness, sender.clone(), console.clone()),
             storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
+            namesakes: Namesakes::new(Arc::clone(&roster), launched_before.is_some()),
             peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
             nodes: Nodes::start(
                 placement.nodes,
@@ -135,10 +157,16 @@ impl EventLoop {
 
     /// Runs until the host exits. `Ok` is how the whole launch ended, and an error ends only this
     /// host.
-    pub async fn run(mut self, signals: StopSignals) -> Result<Ending> {
-        let ending = self.turn(signals).await;
+    pub async fn run(mut self, mut signals: StopSignals) -> Result<Ending> {
+        let mut ending = self.turn(&mut signals).await;
         self.peers.close().await;
         self.supervisor.kill_all().await;
+        if let Ok(Ending::Complete) = ending {
+            ending = tokio::select! {
+                checked = self.check_inputs_if_late() => checked.map(|()| Ending::Complete),
+                _ = signals.next() => Ok(Ending::Halted(Halt::Stopped)),
+            };
+        }
         // A wrong mount is no reason to end the launch: hosts outside the view may take it over.
         if let Err(error) = &ending
             && wrong_mount_in(error).is_none()
@@ -176,7 +204,15 @@ impl EventLoop {
         ending
     }
 
-    async fn turn(&mut self, mut signals: StopSignals) -> Result<Ending> {
+    /// A command that has joined a running launch may have been started because an input was edited.
+    async fn check_inputs_if_late(&self) -> Result<()> {
+        let epoch = self.latest_epoch().filter(|it| Some(it.launch.id) == self.launched_before);
+        let Some(epoch) = epoch else { return Ok(()) };
+        let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
+        detached(move || reap_lock.hold(|| workload.check_inputs(&epoch.launch))).await?
+    }
+
+    async fn turn(&mut self, signals: &mut StopSignals) -> Result<Ending> {
         let mut child_exits = Signals::catch(Signal::ChildExited)?;
         self.supervisor.ask(ProcessCommand::Reap);
         let mut rounds = interval(alive_period(self.workload.options().suspect_after));
@@ -232,9 +268,18 @@ impl EventLoop {
             Event::Peer(message) => self.membership.handle_message(now, message),
             Event::Link(id, event) if self.peers.note(id, event) => {
                 tracing::debug!(?id, ?event, "link");
+                if event == LinkEvent::Up {
+                    self.namesakes.handle_peer(id.0);
+                }
                 self.membership.handle_link(now, id.0, event);
             }
             Event::Link(..) => {}
+            Event::Namesake(seat) => {
+                self.namesakes.handle_namesake(seat);
+                if let Some(epoch) = self.latest_epoch().filter(|_| self.membership.is_member()) {
+                    self.namesakes.check(epoch.view.hosts.len(), self.workload.state())?;
+                }
+            }
             Event::Reply(reply) => self.membership.handle_reply(now, reply),
             Event::Node(serial, event) => {
                 if let Some(message) = self.nodes.handle(serial, event)? {
@@ -254,7 +299,24 @@ impl EventLoop {
                 self.load_again_if_failed()?;
             }
             Event::Tried(..) => {}
-            Event::Fatal(error) => return Err(error),
+            Event::LogHidden(error) if self.membership.reaches_a_member() => {
+                if self.membership.is_member() {
+                    self.resign(error)?;
+                }
+                self.membership.handle_reply(now, Reply::Looked(None));
+            }
+            Event::NotSeconded(launch, error)
+                if self.seconded == Some(launch) && self.membership.is_member() =>
+            {
+                match error.downcast_ref() {
+                    Some(Objection::Final(_)) => self.tell(Local::Ended(failure(&error))),
+                    Some(Objection::Outvoted(_)) => self.resign(error)?,
+                    // Storage has failed it, so it tries again in the next epoch.
+                    None => self.seconded = None,
+                }
+            }
+            Event::NotSeconded(..) => {}
+            Event::LogHidden(error) | Event::Fatal(error) => return Err(error),
         }
         Ok(())
     }
@@ -415,6 +477,7 @@ impl EventLoop {
             Action::Probe => self.storage_threads.probe(),
             Action::Look => self.visit_log(LogRequest::Look),
             Action::Propose(view) => {
+                self.namesakes.check(view.hosts.len(), self.workload.state())?;
                 let accusations = self.membership.accusations();
                 tracing::info!(epoch = %view.epoch, hosts = view.hosts.len(), ?accusations, "proposing");
                 self.visit_log(LogRequest::Propose(view));
@@ -425,6 +488,7 @@ impl EventLoop {
             }
             Action::Leave => {
                 self.progress_reporter.step_down();
+                self.seconded = None;
                 if self.nodes.inability().is_some() {
                     // The links to the shared files may have gone with a wrong mount.
                     self.files.forget();
@@ -449,6 +513,7 @@ impl EventLoop {
                 // An outsider may hear of the end of a launch that it never got to join.
                 if let (Ending::Complete, Some(epoch)) = (&ending, self.latest_epoch()) {
                     self.workload.check_settings(&epoch.launch)?;
+                    self.workload.check_input_options(&epoch.launch)?;
                 }
                 return Ok(Flow::Break(ending));
             }
@@ -460,6 +525,7 @@ impl EventLoop {
         let LoggedEpoch { opening, position } = opened.clone();
         tracing::debug!(epoch = %opening.view.epoch, position, "entering");
         self.workload.check_settings(&opening.launch)?;
+        self.workload.check_input_options(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
             let epoch = ToNode::Epoch { opening: Arc::clone(&opening), position };
@@ -467,6 +533,9 @@ impl EventLoop {
             self.tell_status();
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
+            }
+            if index < SECONDERS {
+                self.second(&opening, host.address);
             }
         }
         // It may have resigned for want of the shared files, and be needed all the same.
@@ -485,8 +554,26 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Checks the launch's plan beside the work, if another host has made it alone.
+    fn second(&mut self, epoch: &Arc<EpochRecord>, me: SocketAddr) {
+        let id = epoch.launch.id;
+        let is_due = epoch.launch.unseconded.as_ref().is_some_and(|(planner, _)| *planner != me);
+        if !is_due || self.seconded.replace(id) == Some(id) {
+            return;
+        }
+        let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
+        detached(move || {
+            let hosts = epoch.view.hosts.iter().map(|host| host.address).collect();
+            let checked = witness.with_panel(me, hosts, |workload, state, panel| {
+                workload.second(state, &epoch.launch, panel)
+            });
+            checked.map_err(|error| drop(events.send(Event::NotSeconded(id, error))))
+        });
+    }
+
     fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {
         self.workload.check_settings(&opened.opening.launch)?;
+        self.workload.check_input_options(&opened.opening.launch)?;
         self.files.follow(&opened.opening)?;
         self.offer_files();
         Ok(())

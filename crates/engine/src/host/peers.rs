@@ -75,6 +75,10 @@ impl Peers {
                     carry(link, messages).await;
                     LinkEvent::Down
                 }
+                Err(LinkError::Namesake) => {
+                    let _ = events.send(Event::Namesake(seat));
+                    LinkEvent::Refused
+                }
                 Err(error) if is_refusal(&error) => LinkEvent::Refused,
                 Err(_) => LinkEvent::Down,
             };
@@ -142,7 +146,7 @@ impl Dialer {
 fn is_refusal(error: &LinkError) -> bool {
     match error {
         LinkError::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
-        error => matches!(error, LinkError::Stranger),
+        error => matches!(error, LinkError::Stranger | LinkError::Namesake),
     }
 }
 

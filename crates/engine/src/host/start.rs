@@ -75,7 +75,8 @@ async fn take_part(
 ) -> Result<Ending> {
     let Findings { log_client, log_status, placement, absent, secret } = findings;
     check_room(&placement)?;
-    let endpoint = listen(placement.address(), id.0, secret).await?;
+    let origin = xxh3_64(workload.meeting_place().as_os_str().as_encoded_bytes());
+    let endpoint = listen(placement.address(), id.0, secret, Some(origin)).await?;
     let config = configure(workload, &placement, absent, id, endpoint.port());
     let node_config = NodeConfig {
         id: NodeId { host: id, serial: 0 },
@@ -93,7 +94,12 @@ async fn take_part(
 }
 
 /// Opens the port of a host or a node.
-pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Result<Endpoint> {
+pub(super) async fn listen(
+    address: SocketAddr,
+    me: u64,
+    secret: Secret,
+    origin: Option<u64>,
+) -> Result<Endpoint> {
     let mut next_look = Instant::now() + PORT_WAIT;
     loop {
         // Check for a dying holder before trying the port. Checked afterwards, it may have exited
@@ -103,7 +109,7 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
             is_last_attempt = !process::has_dying_namesake();
             next_look = Instant::now() + PORT_WAIT;
         }
-        match Endpoint::bind(address, me, secret) {
+        match Endpoint::bind_with_origin(address, me, secret, origin) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => ensure!(
                 !is_last_attempt,
                 "port {} is in use on {}: choose another --port, with a free one after it for \

@@ -18,6 +18,7 @@ use logstep_io::{
     time::Instant,
 };
 use logstep_launcher::Placement;
+use logstep_net::Endpoint;
 use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
@@ -36,11 +37,16 @@ use super::{
     failure,
     messages::Ending,
     supervisor::ReapLock,
+    witness::{Planner, Witness},
 };
 use crate::{
     date::unix_ms,
     errors::wrong_mount_in,
-    launch::overwrite::{Unconfirmed, Voters},
+    launch::{
+        Outset,
+        overwrite::Unconfirmed,
+        panel::{Finding, Objection},
+    },
     state::{
         heartbeat::{Heartbeat, HeartbeatReader},
         waiting::Waiting,
@@ -90,6 +96,8 @@ pub(super) struct LogClient {
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Option<u64>,
+    /// Asks other hosts, once this one listens.
+    witness: Option<Arc<Witness>>,
 }
 
 impl StorageThreads {
@@ -141,6 +149,7 @@ impl StorageThreads {
                     console.warn(format!("{error:#}; trying again"));
                     Event::Reply(Reply::Looked(None))
                 }
+                Err(error) if wrong_mount_in(&error).is_some() => Event::LogHidden(error),
                 Err(error) => Event::Fatal(error),
             });
         })?;
@@ -183,6 +192,7 @@ impl LogClient {
             placement: None,
             planning_since: Arc::default(),
             overwritable: None,
+            witness: None,
         }
     }
 
@@ -190,6 +200,14 @@ impl LogClient {
     /// missing hosts.
     pub fn learn_names(&mut self, placement: &Placement) {
         self.placement = Some(placement.clone());
+    }
+
+    /// Starts to answer other hosts' questions, and to ask them.
+    pub fn start_witness(&mut self, endpoint: Endpoint) -> Arc<Witness> {
+        let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
+        let planner = Planner { workload, reap_lock, overwritable: self.overwritable };
+        let witness = Witness::start(endpoint, self.me, self.anchor.clone(), planner);
+        Arc::clone(self.witness.insert(witness))
     }
 
     /// The look with which a host starts. With `--overwrite`, a finished job that would be refused, or
@@ -279,8 +297,8 @@ impl LogClient {
         let began = Instant::now();
         let launch = match &next {
             Next::Yield => None,
-            Next::Continue(launch) => Some(launch.clone()),
-            Next::Launch => match self.prepare(&view) {
+            Next::Continue(launch) => Some(Launch::clone(launch)),
+            Next::Launch => match self.prepare(&mut view) {
                 Ok(launch) => Some(launch),
                 Err(refusal) => {
                     // Another launch may have finished the job meanwhile, and made its output.
@@ -288,11 +306,7 @@ impl LogClient {
                     match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
                         Next::Yield => None,
                         _ if self.is_log_hidden() => None,
-                        _ if refusal.is::<Unconfirmed>() => {
-                            return Ok(Reply::CannotLaunch(failure(&refusal), None));
-                        }
-                        _ if view.hosts.len() == 1 => return Ok(Reply::Refused(failure(&refusal))),
-                        _ => return Ok(self.weigh_refusal(refusal)),
+                        _ => return Ok(self.weigh_refusal(refusal, &view)),
                     }
                 }
             },
@@ -314,28 +328,50 @@ impl LogClient {
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
     }
 
-    /// Plans a launch.
-    fn prepare(&self, view: &View) -> Result<Launch> {
-        let voters = self.placement.as_ref().filter(|_| self.may_overwrite()).map(|placement| {
-            let present = view.hosts.iter().map(|host| host.id).collect();
-            Voters { me: self.me, present, roster: placement.roster.len() }
-        });
-        *self.planning_since.lock() = Some(Instant::now());
-        let launch = self.call(|workload| workload.prepare(&self.anchor, voters.as_ref()));
-        *self.planning_since.lock() = None;
-        launch
+    /// Plans a launch. The hosts that are outvoted on the plan are left out of the view.
+    fn prepare(&self, view: &mut View) -> Result<Launch> {
+        let witness = self.witness.as_ref().expect("a host listens before it proposes");
+        let me = view.hosts.iter().find(|host| host.id == self.me).expect("it is in its view");
+        let overwrites = self.overwritable.filter(|_| self.may_overwrite());
+        let mut hosts = Vec::from_iter(view.hosts.iter().map(|host| host.address));
+        if overwrites.is_some() && hosts.len() == 1 {
+            // It takes two hosts to discard, so ask even one that was too slow to plan.
+            hosts.extend(view.excluded.iter().map(|it| it.address));
+        }
+        let named = self.placement.as_ref().map_or(1, |it| it.roster.len());
+        let started = view.hosts.len() + view.excluded.len();
+        let outset =
+            Outset { records: self.epoch_log.records(), overwrites, hosts: (started, named) };
+        let (launch, dissenters) =
+            witness.with_panel(me.address, hosts, |workload, state, panel| {
+                panel.looking_since = Arc::clone(&self.planning_since);
+                (workload.prepare(state, outset, panel), std::mem::take(&mut panel.dissenters))
+            });
+        let launch = launch?;
+        for (address, reason) in dissenters {
+            if view.hosts.extract_if(.., |host| host.address == address).count() > 0 {
+                view.excluded.push(Exclusion::for_setup(address, reason));
+            }
+        }
+        Ok(launch)
     }
 
-    /// Another host gets to plan if this one may have refused only for what its own mounts show.
-    fn weigh_refusal(&self, refusal: Error) -> Reply<LoggedEpoch, Ending> {
-        use io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
+    /// Another host gets to plan, unless the refusal is that of most.
+    fn weigh_refusal(&self, refusal: Error, view: &View) -> Reply<LoggedEpoch, Ending> {
+        match refusal.downcast_ref() {
+            Some(Objection::Outvoted(why)) => {
+                return Reply::Outvoted(failure(&refusal), why.clone());
+            }
+            Some(Objection::Final(_)) => return Reply::Refused(failure(&refusal)),
+            None if refusal.is::<Unconfirmed>() => {
+                return Reply::CannotLaunch(failure(&refusal), None);
+            }
+            None if view.hosts.len() == 1 => return Reply::Refused(failure(&refusal)),
+            None => {}
+        }
         let refusal = self.check_log_mount().err().unwrap_or(refusal);
-        let is_setup = match refusal.root_cause().downcast_ref().map(io::Error::kind) {
-            _ if wrong_mount_in(&refusal).is_some() => true,
-            // An error that may pass, such as a full disk, says nothing about the host.
-            Some(kind) => matches!(kind, NotFound | PermissionDenied | ReadOnlyFilesystem),
-            None => return Reply::Refused(failure(&refusal)),
-        };
+        // An error that may pass, such as a full disk, says nothing about the host.
+        let is_setup = wrong_mount_in(&refusal).is_some() || Finding::of(Err(&refusal)).is_some();
         let reason = format!("it cannot plan the job, and another host can: {refusal:#}");
         Reply::CannotLaunch(failure(&refusal), is_setup.then_some(reason))
     }
@@ -360,8 +396,7 @@ impl LogClient {
 
     /// Runs the job's own code.
     fn call<T>(&self, call: impl FnOnce(&dyn Workload) -> T) -> T {
-        let _reap_lock = self.reap_lock.lock();
-        call(&*self.workload)
+        self.reap_lock.hold(|| call(&*self.workload))
     }
 
     fn log_status(

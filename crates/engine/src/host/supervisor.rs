@@ -19,8 +19,19 @@ use super::{
     recorder::Recorder,
 };
 
-/// Held while the job's own code runs in the host, since it may start and await commands.
-pub(super) type ReapLock = Arc<Mutex<()>>;
+/// Counts the calls of the job's own code in the host, since those may start and await commands.
+#[derive(Clone, Default)]
+pub(super) struct ReapLock(Arc<Mutex<usize>>);
+
+impl ReapLock {
+    /// Meanwhile, no child is reaped but the nodes.
+    pub fn hold<T>(&self, call: impl FnOnce() -> T) -> T {
+        *self.0.lock() += 1;
+        let result = call();
+        *self.0.lock() -= 1;
+        result
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct Supervisor(mpsc::Sender<ProcessCommand>);
@@ -105,8 +116,8 @@ impl NodeProcesses {
     }
 
     fn reap(&mut self) {
-        let job_is_not_running = self.reap_lock.try_lock();
-        for (pid, exit) in self.children.reap(job_is_not_running.is_some()) {
+        let calls = self.reap_lock.0.lock();
+        for (pid, exit) in self.children.reap(*calls == 0) {
             if let Some(serial) = self.serials.remove(&pid) {
                 let _ = self.events.send(Event::Node(serial, NodeEvent::Exited(exit.to_string())));
             }

@@ -1,7 +1,8 @@
 //! What one host does for another that is in doubt about itself.
 //!
 //! An error of storage may come of a bad mount, or of a full disk. Only the first is the host's
-//! fault, so it asks a *witness* to try the same. A witness is also the other end of a trial.
+//! fault, so it asks a *witness* to try the same. A witness is also the other end of a trial, and
+//! sits on the [`Panel`] of a host that plans.
 
 use std::{
     io,
@@ -20,11 +21,15 @@ use logstep_io::{
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
 use logstep_protocol::probation::TRIAL_BYTES;
 use logstep_store::{anchor::Anchor, storage::refresh};
-use logstep_timing::SECOND_OPINION;
+use logstep_timing::{OVERDUE, SECOND_OPINION};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
-use super::detached::detached;
-use crate::state::files;
+use super::{Workload, detached::detached, supervisor::ReapLock};
+use crate::{
+    launch::panel::{Answers, Finding, Panel, Question},
+    state::files,
+};
 
 /// A trial sends blocks of this size there and back. Many round trips show loss as well as a low rate.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -37,6 +42,17 @@ pub(super) struct Witness {
     endpoint: Endpoint,
     me: HostId,
     state: Anchor,
+    planner: Planner,
+    questions: UnboundedSender<(SocketAddr, Question, Answers)>,
+}
+
+/// What a host needs to plan the job.
+#[derive(Clone)]
+pub(super) struct Planner {
+    pub workload: Arc<dyn Workload>,
+    pub reap_lock: ReapLock,
+    /// The only launch whose work it may agree to discard.
+    pub overwritable: Option<u64>,
 }
 
 /// What a host must be able to do on storage: read these files, and write one for this epoch.
@@ -53,19 +69,45 @@ enum Request {
     Echo,
     /// Try this, and answer whether it worked.
     Try(Chore),
+    /// Answer with a finding, if any.
+    Find(Question),
 }
 
 impl Witness {
-    pub fn start(endpoint: Endpoint, me: HostId, state: Anchor) -> Arc<Self> {
-        let witness = Arc::new(Self { endpoint, me, state });
+    pub fn start(endpoint: Endpoint, me: HostId, state: Anchor, planner: Planner) -> Arc<Self> {
+        let (questions, mut queue) = unbounded_channel();
+        let witness = Arc::new(Self { endpoint, me, state, planner, questions });
         let serving = Arc::clone(&witness);
         task::spawn(async move {
             loop {
-                let (_, link) = serving.endpoint.accept_any(Channel::Witness).await;
-                task::spawn(timeout(SECOND_OPINION, Arc::clone(&serving).answer(link)));
+                tokio::select! {
+                    (_, link) = serving.endpoint.accept_any(Channel::Witness) => {
+                        task::spawn(Arc::clone(&serving).answer(link));
+                    }
+                    Some((peer, question, answers)) = queue.recv() => {
+                        let witness = Arc::clone(&serving);
+                        task::spawn(async move {
+                            drop(answers.send((peer, witness.ask(peer, question).await)));
+                        });
+                    }
+                }
             }
         });
         witness
+    }
+
+    /// Runs the job's planning with a panel of `hosts`, of which this one is `me`. It blocks.
+    pub fn with_panel<T>(
+        &self,
+        me: SocketAddr,
+        hosts: Vec<SocketAddr>,
+        plan: impl FnOnce(&dyn Workload, &Anchor, &mut Panel) -> T,
+    ) -> T {
+        let Planner { workload, reap_lock, .. } = &self.planner;
+        let ask = &|peer, question, answers| drop(self.questions.send((peer, question, answers)));
+        let patience = workload.options().suspect_after.max(2 * OVERDUE);
+        let mut panel = Panel::new(me, hosts, ask, patience);
+        reap_lock.hold(|| plan(&**workload, &self.state, &mut panel))
     }
 
     /// Says what is wrong, if this host cannot do a chore that one of its `peers` can. A shared
@@ -135,16 +177,32 @@ impl Witness {
         Ok((sender, receiver))
     }
 
+    async fn ask(&self, peer: SocketAddr, question: Question) -> Option<Finding> {
+        let (_sender, mut receiver) = self.call(peer, &Request::Find(question)).await.ok()?;
+        postcard::from_bytes(&receiver.recv().await.ok()?).ok()?
+    }
+
     async fn answer(self: Arc<Self>, link: Link) -> Option<()> {
         let (mut sender, mut receiver) = link.split(TRIAL_BYTES);
-        match postcard::from_bytes(&receiver.recv().await.ok()?).ok()? {
+        let request = timeout(SECOND_OPINION, receiver.recv()).await.ok()?.ok()?;
+        let answer = match postcard::from_bytes(&request).ok()? {
             Request::Echo => loop {
-                sender.send(&receiver.recv().await.ok()?).await.ok()?;
+                let block = timeout(SECOND_OPINION, receiver.recv()).await.ok()?.ok()?;
+                sender.send(&block).await.ok()?;
             },
-            Request::Try(chore) => {
-                let has_worked = self.try_chore(chore).await?.is_ok();
-                sender.send(&postcard::to_stdvec(&has_worked).ok()?).await.ok()
+            Request::Try(chore) => postcard::to_stdvec(&self.try_chore(chore).await?.is_ok()),
+            Request::Find(question) => {
+                postcard::to_stdvec(&detached(move || self.find(&question)).await.ok()?)
             }
+        };
+        sender.send(&answer.ok()?).await.ok()
+    }
+
+    fn find(&self, question: &Question) -> Option<Finding> {
+        let Planner { workload, reap_lock, overwritable } = &self.planner;
+        match question {
+            Question::Launch { overwrites: Some(it), .. } if Some(*it) != *overwritable => None,
+            _ => reap_lock.hold(|| workload.answer(&self.state, question)),
         }
     }
 }

@@ -4,22 +4,13 @@
 //! launch is fenced like any other, and a kill leaves the work either kept or discarded. Nothing here
 //! deletes anything.
 
-use std::{collections::BTreeSet, path::Path};
-
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use logstep_api::Setting;
-use logstep_collective::view::HostId;
-use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::{
     message::record::{BadTasks, EpochRecord, OldOutput, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
 };
-use logstep_store::{
-    ranges::RangeSet,
-    storage::{refresh, replace},
-};
-use logstep_timing::POLL;
-use xxhash_rust::xxh3::xxh3_128;
+use logstep_store::ranges::RangeSet;
 
 use super::{Planned, check_build, check_finished, resume};
 use crate::{
@@ -28,8 +19,7 @@ use crate::{
     output,
     state::{
         commit_log::CommitLog,
-        files::{self, RERUNS},
-        plans::{self, Dependencies},
+        plans,
         refusal::{differences_in, listed},
     },
 };
@@ -42,23 +32,13 @@ pub struct Discard {
     pub account: String,
 }
 
-/// The hosts that are about to launch, as one of them sees them.
-pub struct Voters {
-    /// The host that plans.
-    pub me: HostId,
-    /// Those in the view that it will propose.
-    pub present: Vec<HostId>,
-    /// How many hosts the user has named.
-    pub roster: usize,
-}
-
-/// No other host has yet found that the same work must be discarded.
+/// No other host has found that the same work must be discarded.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "--overwrite would discard {0}. It does so only if most of the hosts have started, and two of \
      them find the same: check every host's command and mounts, and run it again"
 )]
-pub struct Unconfirmed(String);
+pub struct Unconfirmed(pub String);
 
 /// A job's log, as it was at one moment.
 pub struct History<'a> {
@@ -99,7 +79,8 @@ impl<'a> History<'a> {
 pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Option<Discard>> {
     let History { commit_log, records, finished, .. } = history;
     let Some((launch, sealed)) = finished else {
-        return match commit_log.ledger(*records)?.filter(Ledger::has_work) {
+        let is_binding = |it: &Ledger| it.has_work() || it.listings().next().is_some();
+        return match commit_log.ledger(*records)?.filter(is_binding) {
             Some(ledger) => {
                 assess_unfinished(spec, ledger, &commit_log.bad_tasks(*records)?, planned)
             }
@@ -181,49 +162,6 @@ fn check_nothing_is_hidden(spec: &JobSpec, old: &[Setting], new: &[Setting]) -> 
         listed(gone.into_iter().map(|it| it.name).collect()).join(", ")
     );
     Ok(())
-}
-
-/// Fails unless this host is the only one named, or another that has started with it has made the
-/// same plan and found the same `discard`. One host may have a wrong mount, a stale cache, or the
-/// command of an earlier run.
-///
-/// The first to plan leaves its vote and fails, which passes the launch to the next host. If planning
-/// is slow, two plan at once. So each waits for as long again as it has taken since it `began`.
-pub fn confirm(
-    state: &Path,
-    voters: &Voters,
-    (records, plan): (u64, &Dependencies),
-    discard: &Discard,
-    began: Instant,
-) -> Result<()> {
-    if voters.roster == 1 {
-        return Ok(());
-    }
-    let Voters { me, present, roster } = voters;
-    let motion = (records, plan, &discard.tasks, &discard.account);
-    let name = format!("overwrite-{:032x}", xxh3_128(&postcard::to_stdvec(&motion)?));
-    let folder = state.join(RERUNS).join(name);
-    fs::create_dir_all(&folder)?;
-    replace(&folder.join(me.to_string()), postcard::to_stdvec(&(me, present))?, |_| Ok(()))?;
-
-    let seconds = |(other, beside): (HostId, Vec<HostId>)| {
-        let together: BTreeSet<_> = present.iter().chain(&beside).collect();
-        // A host that starts after the first has given way meets only those that were with it.
-        let have_a_host_in_common = present.iter().any(|host| beside.contains(host));
-        other != *me && have_a_host_in_common && 2 * together.len() > *roster
-    };
-    let patience = 2 * began.elapsed();
-    loop {
-        refresh(&folder);
-        let votes = files::list(&folder, |_| true)?.into_iter().flat_map(fs::read);
-        if votes.flat_map(|bytes| postcard::from_bytes(&bytes)).any(seconds) {
-            return Ok(());
-        }
-        if began.elapsed() > patience {
-            bail!(Unconfirmed(discard.account.clone()));
-        }
-        thread::sleep(POLL.having_waited(began.elapsed()));
-    }
 }
 
 /// Refuses an output folder that is neither free, nor the job's old one with leave to replace it.

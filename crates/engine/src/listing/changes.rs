@@ -1,13 +1,20 @@
-//! Compares a new listing with the one that saved work was based on, an item at a time.
+//! Compares a new listing with the last one, an item at a time.
+//!
+//! What saved work has read must be as it was. Any other file may change or appear, but not vanish:
+//! that is how a folder looks when no host has its mount.
 
-use std::{ops::Range, path::Path};
+use std::{collections::HashSet, ops::Range, path::Path};
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use logstep_api::{Item, Job, Source};
-use logstep_protocol::saved::listing::{Expected, Totals};
+use logstep_protocol::saved::listing::{Expected, Listing, Totals};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::pages::{self, Numbered};
-use crate::state::refusal::refuse;
+use crate::{
+    errors::{is_not_found, system_errors},
+    state::refusal::{refusal, refuse},
+};
 
 /// Lists source number `place` as [`list`](super::list) does. If it differs from what is
 /// `expected`, fails with an error that names the file.
@@ -26,7 +33,7 @@ pub fn list_checked(
         .filter(|item| item.as_ref().map_or(true, |(tasks, _)| is_settled(tasks)));
     let mut damage = None;
     let mut compare = |new: Option<&Numbered>| {
-        if damage.is_some() {
+        if damage.is_some() || settled.is_empty() {
             return Ok(());
         }
         match old.next().transpose() {
@@ -37,7 +44,9 @@ pub fn list_checked(
             }
         }
     };
+    let mut files = HashSet::new();
     let totals = super::list(job, source, |tasks, item| {
+        files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
         let new = (tasks, item);
         if is_settled(&new.0) {
             compare(Some(&new))?;
@@ -46,14 +55,53 @@ pub fn list_checked(
     })?;
     compare(None)?;
     // An old listing that cannot be read is not needed, if the new one has the same digest.
-    match damage.filter(|_| totals != listing.totals) {
-        Some(error) => Err(error.context(format!(
-            "the files of {} have changed, and it is unknown whether saved work has read those: \
-             undo the change, or start again with another --state",
-            source.1.name
-        ))),
-        None => Ok(totals),
+    if totals == listing.totals {
+        return Ok(totals);
     }
+    match damage {
+        Some(error) if !is_lost(&error) => Err(error),
+        Some(error) => Err(refusal(
+            state,
+            vec![format!(
+                "the files of {} have changed, and it is unknown whether saved work has read \
+                 those ({error:#})",
+                source.1.name
+            )],
+        )),
+        // Files may have been taken off the source on purpose.
+        None if digest_of(source.1)? != listing.source_digest => Ok(totals),
+        None => refuse(state, vanished(listing, &files, state)?).map(|()| totals),
+    }
+}
+
+/// See [`Listing::source_digest`].
+pub fn digest_of(source: &Source) -> Result<u64> {
+    Ok(xxh3_64(&postcard::to_stdvec(&(&source.name, &source.data))?))
+}
+
+/// Names the first few files of the `old` listing that are not among `files`.
+fn vanished(old: &Listing, files: &HashSet<u64>, state: &Path) -> Result<Vec<String>> {
+    const NAMED: usize = 100;
+    let mut gone = Vec::new();
+    for item in pages::items(old, state) {
+        let item = match item {
+            Err(error) if is_lost(&error) => break,
+            item => item?.1,
+        };
+        let paths = item.files.iter().map(|(path, _)| path);
+        let paths = paths.filter(|path| !files.contains(&hash_of(path))).take(NAMED - gone.len());
+        gone.extend(paths.map(|path| format!("{} was an input, and has vanished", path.display())));
+    }
+    Ok(gone)
+}
+
+/// Whether an error shows that a listing is damaged or gone, and not that storage has failed.
+fn is_lost(error: &Error) -> bool {
+    is_not_found(error) || system_errors(error).next().is_none()
+}
+
+fn hash_of(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_encoded_bytes())
 }
 
 fn difference(old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> {
@@ -62,7 +110,7 @@ fn difference(old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> 
         None => format!("task {}", tasks.start),
     };
     let (old, new) = match (old, new) {
-        _ if old == new => return None,
+        (Some(old), Some(new)) if old.0 == new.0 && old.1.is_like(&new.1) => return None,
         (Some(old), Some(new)) => (old, new),
         (Some(old), None) => return Some(format!("{} is no longer an input", name(old))),
         (None, new) => return new.map(|new| format!("{} is a new input", name(new))),
@@ -74,6 +122,9 @@ fn difference(old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> 
         }
         Some(((was, _), (is, _))) => {
             format!("{} is now in the place of {} among the inputs", is.display(), was.display())
+        }
+        None if old.1.excerpts != new.1.excerpts => {
+            format!("{} or its mate has other content, though the same size and date", name(new))
         }
         None => format!("{} is read by other tasks than it was", name(new)),
     })

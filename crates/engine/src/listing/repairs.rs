@@ -69,7 +69,8 @@ pub fn find(
 /// If the repair gives the later items of the source other numbers, their work is dropped too.
 fn to_redo(old: &Numbered, new: Option<&Numbered>, end: u64) -> Option<Range<u64>> {
     let is_large = |(_, item): &(_, Item)| item.sequence.is_some();
-    let is_repaired = new != Some(old) && (is_large(old) || new.is_some_and(is_large));
+    let is_same = new.is_some_and(|new| new.0 == old.0 && new.1.is_like(&old.1));
+    let is_repaired = !is_same && (is_large(old) || new.is_some_and(is_large));
     let end = new.filter(|new| new.0 == old.0).map_or(end, |new| new.0.end);
     is_repaired.then_some(old.0.start..end)
 }
@@ -83,7 +84,7 @@ mod tests {
     fn item(modified_ns: i64, tasks: u64) -> Numbered {
         let files = vec![("b".into(), FileStamp { bytes: 1, modified_ns })];
         let sequence = (tasks > 1).then_some(Width::Narrow);
-        (10..10 + tasks, Item { files, tasks, sequence, data: Vec::new() })
+        (10..10 + tasks, Item { files, excerpts: None, tasks, sequence, data: Vec::new() })
     }
 
     #[test]

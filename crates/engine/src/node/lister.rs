@@ -87,9 +87,19 @@ fn list(
                 writer.add(tasks, item)?;
                 Ok(write(writer.take_bytes(WRITE_BYTES)).map(drop)?)
             })?;
+        let source_digest = changes::digest_of(source)?;
         let (source, directory) = (*place, writer.end_listing()?);
         let sequences = Sequences::summary(&sequences, SEQUENCE_RANGES);
-        listings.push(Listing { source, launch, batch: id, directory, totals, sequences });
+        listings.push(Listing {
+            source,
+            source_digest,
+            lone_lister: None,
+            launch,
+            batch: id,
+            directory,
+            totals,
+            sequences,
+        });
     }
     write(writer.take_bytes(0))?;
     file.sync()?;

@@ -3,6 +3,7 @@
 use std::{
     io,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -27,7 +28,7 @@ pub(super) fn seal(memfd: &File, file: &SharedFile) -> io::Result<()> {
 }
 
 /// Each file's name, with the path of its copy.
-pub(super) fn links(files: &[SharedFile], copies: Vec<PathBuf>) -> Result<Vec<(String, PathBuf)>> {
+pub(super) fn names(files: &[SharedFile], copies: Vec<PathBuf>) -> Result<Vec<(String, PathBuf)>> {
     let link = |(file, copy): (&SharedFile, PathBuf)| {
         let name = file.name.clone();
         let plain = Path::new(&name).file_name().is_some_and(|last| *last == *name);
@@ -37,21 +38,51 @@ pub(super) fn links(files: &[SharedFile], copies: Vec<PathBuf>) -> Result<Vec<(S
     files.iter().zip(copies).map(link).collect()
 }
 
-/// Makes the folder of links, in the state folder. On a wrong mount, they would be gone as soon as
-/// that was mended.
-pub(super) fn name(state: &Anchor, dir: &Path, links: &[(String, PathBuf)]) -> Result<()> {
-    let make = || {
-        fs::create_dir_all(dir)?;
-        links.iter().try_for_each(|(name, target)| fs::symlink(target, dir.join(name)))?;
-        state.open(dir).map(drop)
-    };
-    // If this host starts just as the job ends, cleanup may delete the folder while it is being
-    // filled. Try once more.
-    let again = |_| {
-        _ = fs::remove_dir_all(dir);
+/// The folder of links.
+#[derive(Debug)]
+pub(super) struct Links {
+    state: Anchor,
+    /// Where it goes in the state folder, if it has to.
+    on_storage: PathBuf,
+    /// The folder on this host, with the file that keeps it.
+    local: OnceLock<(File, PathBuf)>,
+}
+
+impl Links {
+    pub fn new(state: Anchor, on_storage: PathBuf) -> Self {
+        Self { state, on_storage, local: OnceLock::new() }
+    }
+
+    /// Makes it, and says where.
+    pub fn make(&self, names: &[(String, PathBuf)]) -> Result<PathBuf> {
+        let fill =
+            |dir: &Path| names.iter().try_for_each(|(name, to)| fs::symlink(to, dir.join(name)));
+        if let Ok((keeper, dir)) = File::create_local_dir() {
+            if fill(&dir).is_ok() {
+                return Ok(self.local.get_or_init(|| (keeper, dir)).1.clone());
+            }
+            _ = fs::remove_dir_all(dir);
+        }
+        let dir = &self.on_storage;
+        let make = || {
+            fs::create_dir_all(dir)?;
+            fill(dir)?;
+            // On a wrong mount, the links would be gone as soon as that was mended.
+            self.state.open(dir).map(|_| dir.clone())
+        };
+        // If this host starts just as the job ends, cleanup may delete the folder while it is being
+        // filled. Try once more.
+        let again = |_| {
+            _ = fs::remove_dir_all(dir);
+            make()
+        };
         make()
-    };
-    make()
-        .or_else(again)
-        .with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
+            .or_else(again)
+            .with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
+    }
+
+    /// Links that are left behind lead nowhere, and harm nothing.
+    pub fn remove(&self) {
+        _ = fs::remove_dir_all(self.local.get().map_or(&self.on_storage, |(_, dir)| dir));
+    }
 }

@@ -43,7 +43,7 @@ async fn other_processes_open_the_copies_by_name_and_cannot_change_them() {
     let dir = TempDir::new().unwrap();
     let index: Vec<u8> = (0..3_000_000u32).flat_map(u32::to_le_bytes).collect();
     let mut hosts = start(&dir, 3, vec![share(&dir, "empty", b""), share(&dir, "index", &index)]);
-    let mut read_bytes = 0;
+    let (mut read_bytes, mut folders) = (0, Vec::new());
     for host in &mut hosts {
         let loaded = host.loaded().await.unwrap();
         read_bytes += loaded.tally.read_bytes;
@@ -51,10 +51,11 @@ async fn other_processes_open_the_copies_by_name_and_cannot_change_them() {
         assert!(cat.unwrap().stdout == index);
         let copy = fs::File::options().write(true).open(loaded.dir.join("index"));
         assert!(copy.and_then(|mut copy| copy.write_all(b"x")).is_err());
+        folders.push(loaded.dir);
     }
     assert_eq!(read_bytes, index.len() as u64);
     drop(hosts);
-    assert_eq!(fs::read_dir(dir.path().join("hosts")).unwrap().count(), 0);
+    assert!(!folders.iter().any(|folder| folder.exists()));
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use logstep_engine::{
     internals::{
         EpochLog, LoggedEpoch, LoneLeader, Next, finish,
         messages::{Ending, NodeConfig, ToHost},
-        prepare,
+        prepare_alone,
     },
 };
 use logstep_io::fs;
@@ -62,7 +62,7 @@ impl Setting {
         let (spec, mut launches) = (job::spec(scenario.stages), Vec::new());
         for host in 0..3 {
             fastrand::seed(host);
-            let launch = prepare(&spec, &Anchor::new(&spec.state), None)?;
+            let launch = prepare_alone(&spec, &Anchor::new(&spec.state))?;
             fs::create_dir(shared_folder(&launch))?;
             for file in &launch.shared {
                 fs::hard_link(&file.path, shared_folder(&launch).join(&file.name))?;

@@ -51,6 +51,11 @@ impl File {
         machine::current().files.create_in_memory(bytes).map(|(file, path)| (Self(file), path))
     }
 
+    /// See [`FileSystem::create_local_dir`](crate::traits::FileSystem::create_local_dir).
+    pub fn create_local_dir() -> io::Result<(Self, PathBuf)> {
+        machine::current().files.create_local_dir().map(|(file, path)| (Self(file), path))
+    }
+
     /// Options with nothing set.
     pub fn options() -> OpenOptions {
         OpenOptions::default()

@@ -56,6 +56,12 @@ pub trait FileSystem: Sync {
     /// machine's other processes can open it, for as long as this one has it open.
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)>;
 
+    /// Makes a private folder for symbolic links on a file system of this machine, if it has one. Once
+    /// the file that comes with it is closed, a later call may remove it.
+    fn create_local_dir(&self) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
     /// How many calls this process has made since it last asked that may have to reach a file server.
     /// It is only reported, so a simulated machine need not count.
     fn take_request_count(&self) -> u64 {

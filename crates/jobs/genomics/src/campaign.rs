@@ -152,6 +152,16 @@ impl Job for Campaign {
         [self.options.settings(), digests::settings(&self.options)].concat()
     }
 
+    fn input_options(&self) -> Vec<Setting> {
+        vec![
+            Setting::of_paths("--reference", [&self.reference]),
+            Setting::of_paths("--samples", [&self.sheet]),
+            Setting::of_paths("--targets", &self.options.targets),
+            Setting::of_paths("--par", &self.options.par),
+            Setting::of_paths("--reuse", &self.options.reuse),
+        ]
+    }
+
     fn plan(&self) -> Result<Plan> {
         self.folders.clear();
         plan::make(&self.reference, &self.sheet, &self.options)

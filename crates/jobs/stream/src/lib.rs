@@ -137,6 +137,11 @@ impl Job for Stream {
         Scripts::have_made(setting)
     }
 
+    fn input_options(&self) -> Vec<Setting> {
+        let Options { inputs, shared, .. } = &self.options;
+        vec![Setting::of_paths("--input", inputs), Setting::of_paths("--share", shared)]
+    }
+
     fn plan(&self) -> Result<Plan> {
         let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
             &self.options;

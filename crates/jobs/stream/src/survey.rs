@@ -6,7 +6,7 @@
 use std::{fs::File, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slice};
 
 use anyhow::{Context, Result, bail};
-use logstep_api::FileStamp;
+use logstep_api::{Checksum, FileStamp};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
 use memchr::memchr_iter;
 
@@ -17,6 +17,8 @@ const HEAD_BYTES: usize = 512;
 pub struct InputFile<'a> {
     pub path: &'a Path,
     pub stamp: FileStamp,
+    /// See [`Checksum::of_excerpts`].
+    pub excerpts: u32,
     pub format: Format,
     /// Of the file, and so of its text if it is plain.
     last_byte: Option<u8>,
@@ -49,7 +51,8 @@ pub struct Survey {
 impl<'a> InputFile<'a> {
     /// A file whose content is none of our business.
     pub fn opaque(path: &'a Path) -> Result<Self> {
-        Ok(Self { path, stamp: FileStamp::of(path)?, format: Format::Plain, last_byte: None })
+        let (stamp, excerpts) = (FileStamp::of(path)?, Checksum::of_excerpts(path)?);
+        Ok(Self { path, stamp, excerpts, format: Format::Plain, last_byte: None })
     }
 
     /// Refuses a file that plainly does not hold lines.
@@ -59,7 +62,7 @@ impl<'a> InputFile<'a> {
         let glanced = glance(&file, path, stamp);
         stamp.check(&file, path)?;
         let (format, last_byte) = glanced.with_context(|| unreadable(path))?;
-        Ok(Self { path, stamp, format, last_byte })
+        Ok(Self { path, stamp, excerpts: Checksum::of_excerpts(path)?, format, last_byte })
     }
 
     /// Roughly how much text it holds.

@@ -35,6 +35,8 @@ pub(super) type Nonce = [u8; 16];
 pub(super) struct Credentials {
     pub me: u64,
     pub secret: Secret,
+    /// Stands for the path at which the secret was found. It is no secret itself.
+    pub origin: Option<u64>,
 }
 
 /// The caller's first message.
@@ -57,7 +59,7 @@ impl Hello {
 /// The caller's whole part. `None` if the right peer answered, and then hung up.
 pub(super) async fn call(
     mut stream: Stream,
-    Credentials { me, secret }: Credentials,
+    Credentials { me, secret, origin }: Credentials,
     expected: Option<u64>,
     label: Label,
     patience: Duration,
@@ -76,7 +78,8 @@ pub(super) async fn call(
 
     let (answer, tag) = read(&mut stream).await?;
     if tag != secret.tag(Step::Answer, &hello, &answer) {
-        return Err(LinkError::Stranger);
+        let is_namesake = origin.is_some() && answer == encode(&origin)?;
+        return Err(if is_namesake { LinkError::Namesake } else { LinkError::Stranger });
     }
     let Answer { answerer, .. } = decode(&answer)?;
     if expected.is_some_and(|expected| expected != answerer) {
@@ -108,9 +111,9 @@ pub(super) async fn hear(stream: &mut Stream, ours: Credentials) -> Result<Hello
         return Err(LinkError::Stranger);
     }
     if tag != ours.secret.tag(Step::Hello, &hello, &[]) {
-        // This is another job's process. A blank answer tells it so. If the connection were just
+        // This is another job's process. An unsigned answer tells it so. If the connection were just
         // closed, it would dial again.
-        write(stream, &BLANK, [0; blake3::OUT_LEN].into()).await?;
+        write(stream, &encode(&ours.origin)?, [0; blake3::OUT_LEN].into()).await?;
         return Err(LinkError::Stranger);
     }
     decode(&hello)
@@ -119,7 +122,7 @@ pub(super) async fn hear(stream: &mut Stream, ours: Credentials) -> Result<Hello
 /// The second half of the answerer's part.
 pub(super) async fn challenge(
     mut stream: Stream,
-    Credentials { me, secret }: Credentials,
+    Credentials { me, secret, .. }: Credentials,
     hello: &Hello,
 ) -> Result<Link, LinkError> {
     let Hello { caller, is_within_host, .. } = *hello;

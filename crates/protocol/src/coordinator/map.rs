@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use logstep_collective::view::Rank;
+use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
 
 use super::{
     planner::Planner, scheduler::Scheduler, second_attempts::SecondAttempts, throttle::Throttle,
 };
 use crate::{
+    judge::Fault,
     members::Members,
     message::{
         orders::Assignment,
@@ -34,7 +35,7 @@ impl Map {
         task_bytes: u64,
     ) -> Self {
         Self {
-            planner: Planner::new(ledger),
+            planner: Planner::new(ledger, members),
             scheduler: Scheduler::new(ledger.saved_tasks(), members, second_attempts),
             throttle: Throttle::new(task_bytes),
         }
@@ -53,13 +54,14 @@ impl Map {
         self.scheduler.handle_claims(claims, now);
     }
 
-    /// Fails with a message for the user if a source cannot be listed on any host that has tried.
+    /// See [`Planner::handle_results`].
     pub fn handle_listings(
         &mut self,
         results: Vec<BatchResult>,
+        members: &Members,
         now: Duration,
-    ) -> Result<(), String> {
-        results.into_iter().try_for_each(|result| self.planner.handle_result(result, now))
+    ) -> Result<Vec<(HostId, Fault)>, String> {
+        self.planner.handle_results(results, members, now)
     }
 
     /// Gives batches for nodes to list, and listings to commit.

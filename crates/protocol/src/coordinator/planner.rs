@@ -1,19 +1,23 @@
 //! The leader's side of planning: having nodes list the job's sources, a batch at a time.
 //!
 //! Every launch lists every source, which is how it finds an input that is missing or has changed.
-//! A source's tasks are dealt as soon as its listing is committed, whatever the others do.
+//! A listing is committed once several hosts have found the same, unless only one is there. A source's
+//! tasks are dealt from then on, whatever the others do.
 
+mod inquiry;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range, time::Duration};
 
 use logstep_api::Source;
-use logstep_collective::view::Rank;
+use logstep_collective::view::{HostId, Rank, Trial};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{Backoff, FOR_EVER, LISTING_COMMITS, OVERDUE};
 
+use self::inquiry::{Conclusion, Inquiry};
 use crate::{
+    judge::Fault,
     members::Members,
     saved::{
         ledger::Ledger,
@@ -30,20 +34,21 @@ const MOST_BATCHES: usize = 256;
 const BATCH_TASKS: u64 = 8192;
 const MOST_SOURCES_A_BATCH: u64 = 256;
 
-/// A source is tried on this many hosts before the job fails for it, in case one has a bad mount.
-const TRIES: u8 = 3;
-
 /// Has the sources of one epoch listed. In a job without sources it has nothing to do.
 pub struct Planner {
     /// Sources that no node has been asked to list.
     waiting: RangeSet,
-    /// Sources that no node has listed yet.
+    /// Sources on which hosts have yet to agree.
     unfound: RangeSet,
     /// Sources whose listings are not committed yet.
     uncommitted: RangeSet,
+    /// Committed listings that one host has made alone, and that no other has been asked about.
+    unseconded: Vec<(SocketAddr, Listing)>,
+    /// By their first source.
+    inquiries: BTreeMap<u64, Inquiry>,
     attempts: BTreeMap<u32, Attempt>,
-    /// Attempts to be made again, on another host.
-    retries: Vec<Attempt>,
+    /// Whether an inquiry has failed, so that the listing will never be complete.
+    has_failed: bool,
     found: Vec<Listing>,
     last_commit: Option<Duration>,
     /// The tasks of the sources whose listings are committed.
@@ -53,7 +58,7 @@ pub struct Planner {
     /// The sequences among the committed sources' tasks.
     sequences: Sequences,
     next_serial: u32,
-    next_rank: u32,
+    next_host: usize,
     experience: Experience,
 }
 
@@ -65,34 +70,41 @@ struct Experience {
     longest: Option<Duration>,
 }
 
-#[derive(Clone)]
+/// One node's listing of an inquiry's sources.
 struct Attempt {
-    sources: RangeSet,
+    inquiry: u64,
+    host: SocketAddr,
     rank: Rank,
     since: Duration,
-    /// The attempts before it that failed, and those that were overdue.
-    failures: u8,
+    /// How many attempts of the inquiry had been overdue before it.
     stalls: u8,
     is_overdue: bool,
 }
 
 impl Planner {
     /// Counts no source as listed before [`handle_ledger`](Self::handle_ledger).
-    pub fn new(ledger: &Ledger) -> Self {
+    pub fn new(ledger: &Ledger, members: &Members) -> Self {
         let sources = RangeSet::from(0..ledger.shape().sources().into());
+        let has_another =
+            |lister: &SocketAddr| members.hosts().iter().any(|it| it.address != *lister);
+        let own = ledger.listings().filter(|listing| listing.launch == ledger.launch());
         Self {
             waiting: sources.clone(),
             unfound: sources.clone(),
+            unseconded: own
+                .filter_map(|it| Some((it.lone_lister.filter(has_another)?, it.clone())))
+                .collect(),
             tasks: if sources.is_empty() { ledger.shape().tasks() } else { RangeSet::default() },
             unlisted: numbers_of(&sources),
             uncommitted: sources,
             attempts: BTreeMap::new(),
-            retries: Vec::new(),
+            inquiries: BTreeMap::new(),
+            has_failed: false,
             found: Vec::new(),
             last_commit: None,
             sequences: ledger.shape().sequences().clone(),
             next_serial: 0,
-            next_rank: 0,
+            next_host: 0,
             experience: Experience::default(),
         }
     }
@@ -107,9 +119,11 @@ impl Planner {
         &self.sequences
     }
 
-    /// How many sources this launch has yet to list.
+    /// How many sources this launch has yet to list, or to have a second host list.
     pub fn sources_left(&self) -> u64 {
-        self.uncommitted.len()
+        let reviews = self.inquiries.values().filter(|inquiry| inquiry.is_review).count();
+        let left = self.uncommitted.len() + (self.unseconded.len() + reviews) as u64;
+        left.max(self.has_failed.into())
     }
 
     /// The task numbers that are not `done`, including those of sources that are still to be
@@ -134,28 +148,48 @@ impl Planner {
         new
     }
 
-    /// Takes the result of a batch. Returns an error for the user if the batch has now failed
-    /// [`TRIES`] times.
-    pub fn handle_result(&mut self, result: BatchResult, now: Duration) -> Result<(), String> {
-        let Some(attempt) = self.attempts.remove(&result.id.serial) else { return Ok(()) };
-        match result.listings {
-            Ok(mut listings) => {
-                listings.retain(|listing| self.unfound.contains(listing.source.into()));
-                self.unfound.remove(&sources_of(&listings));
-                let Experience { sources, tasks, longest } = &mut self.experience;
-                *sources += listings.len() as u64;
-                *tasks =
-                    listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.totals.tasks));
-                *longest = (*longest).max(Some(now - attempt.since));
-                self.found.extend(listings);
-                // Stop waiting for other attempts at the same sources, which may have hung.
-                self.attempts.retain(|_, other| other.sources.meets(&self.unfound));
-                self.retries.retain(|other| other.sources.meets(&self.unfound));
+    /// Takes the results of batches, and gives the hosts that have been outvoted. The error, for the
+    /// user, is that of a batch which most hosts cannot list, or on which they do not agree.
+    pub fn handle_results(
+        &mut self,
+        results: Vec<BatchResult>,
+        members: &Members,
+        now: Duration,
+    ) -> Result<Vec<(HostId, Fault)>, String> {
+        results.into_iter().for_each(|result| self.handle_result(result, now));
+        self.note_the_overdue(now);
+        let mut faults = Vec::new();
+        let is_over = |_: &_, inquiry: &mut Inquiry| inquiry.wanted(members) == 0;
+        for (key, inquiry) in Vec::from_iter(self.inquiries.extract_if(.., is_over)) {
+            // Stop waiting for its other attempts, which may have hung.
+            self.attempts.retain(|_, attempt| attempt.inquiry != key);
+            let Conclusion { listings, dissenters } = inquiry.conclude().inspect_err(|_| {
+                self.has_failed = true;
+            })?;
+            self.unfound.remove(&sources_of(&listings));
+            let Experience { sources, tasks, .. } = &mut self.experience;
+            *sources += listings.len() as u64;
+            *tasks = listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.totals.tasks));
+            self.found.extend(listings);
+            for (address, reason) in dissenters {
+                let host = members.hosts().iter().find(|host| host.address == address);
+                let fault = Fault { reason, trial: Trial::Write { within: None } };
+                faults.extend(host.map(|host| (host.id, fault)));
             }
-            Err(message) if attempt.failures + 1 >= TRIES => return Err(message),
-            Err(_) => self.retries.push(Attempt { failures: attempt.failures + 1, ..attempt }),
         }
-        Ok(())
+        Ok(faults)
+    }
+
+    fn handle_result(&mut self, result: BatchResult, now: Duration) {
+        let Some(attempt) = self.attempts.remove(&result.id.serial) else { return };
+        let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry) else { return };
+        match result.listings {
+            Ok(listings) => {
+                self.experience.longest = self.experience.longest.max(Some(now - attempt.since));
+                inquiry.handle_listings(attempt.host, listings);
+            }
+            Err(message) => inquiry.failures.push((attempt.host, message)),
+        }
     }
 
     /// Gives listings to commit, if it is time.
@@ -175,59 +209,83 @@ impl Planner {
         members: &Members,
         now: Duration,
     ) -> Vec<(Rank, Batch)> {
-        if self.unfound.is_empty() {
+        if self.sources_left() == 0 {
             return Vec::new();
         }
-        self.retry_the_overdue(now);
+        let a_node = (members.threads() / u64::from(members.nodes().max(1))).clamp(2, 4) as usize;
+        let room = MOST_BATCHES.min(a_node * members.nodes() as usize);
         let (settled, mut batches) = (ledger.settled_tasks(), Vec::new());
-        while let Some(attempt) = self.next_attempt(&settled, members, now) {
-            let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
-            let sources = attempt.sources.iter().map(|source| source as u32);
-            let sources = sources.map(|it| (it, ledger.expected_of(it, &settled))).collect();
-            batches.push((attempt.rank, Batch { id, sources }));
-            self.attempts.insert(self.next_serial, attempt);
-            self.next_serial += 1;
+        let mut older = Vec::from_iter(self.inquiries.keys().copied()).into_iter();
+        while self.live().count() < room
+            && let Some(key) = older.next().or_else(|| self.open_inquiry(&settled, members, room))
+        {
+            while let Some((host, rank)) = self.next_lister(key, members, a_node)
+                && let Some(inquiry) = self.inquiries.get_mut(&key)
+            {
+                let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
+                let expected = |it| ledger.expected_of(it, &settled).filter(|_| !inquiry.is_review);
+                let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
+                batches.push((rank, Batch { id, sources: sources.collect() }));
+                inquiry.asked.push(host);
+                let stalls = inquiry.stalls;
+                let attempt =
+                    Attempt { inquiry: key, host, rank, since: now, stalls, is_overdue: false };
+                self.attempts.insert(self.next_serial, attempt);
+                self.next_serial += 1;
+            }
         }
         batches
     }
 
     /// A source may simply be large, so each further attempt is given four times as long.
-    fn retry_the_overdue(&mut self, now: Duration) {
+    fn note_the_overdue(&mut self, now: Duration) {
         let first = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
         let patience = Backoff { first, factor: 4, limit: FOR_EVER };
         for attempt in self.attempts.values_mut().filter(|attempt| !attempt.is_overdue) {
-            if now - attempt.since > patience.after(attempt.stalls.into()) {
-                self.retries.push(Attempt { stalls: attempt.stalls + 1, ..attempt.clone() });
-                attempt.is_overdue = true;
+            attempt.is_overdue = now - attempt.since > patience.after(attempt.stalls.into());
+            if attempt.is_overdue
+                && let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry)
+            {
+                inquiry.stalls = inquiry.stalls.max(attempt.stalls + 1);
             }
         }
     }
 
-    fn next_attempt(
-        &mut self,
-        settled: &RangeSet,
-        members: &Members,
-        now: Duration,
-    ) -> Option<Attempt> {
-        let live = self.attempts.values().filter(|attempt| !attempt.is_overdue).count();
-        let a_node = (members.threads() / u64::from(members.nodes().max(1))).clamp(2, 4) as usize;
-        let room = MOST_BATCHES.min(a_node * members.nodes() as usize);
-        if live >= room {
+    fn live(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.values().filter(|attempt| !attempt.is_overdue)
+    }
+
+    /// Opens another, unless there are as many as there is `room` for batches.
+    fn open_inquiry(&mut self, settled: &RangeSet, members: &Members, room: usize) -> Option<u64> {
+        if self.inquiries.len() >= room {
             return None;
         }
-        if let Some(retry) = self.retries.pop() {
-            let hosts = members.hosts();
-            let next_host = hosts.iter().find(|host| host.ranks.start > retry.rank.0);
-            let rank = Rank(next_host.map_or(0, |host| host.ranks.start));
-            return Some(Attempt { rank, since: now, is_overdue: false, ..retry });
+        let inquiry = match self.take_sources(settled, room as u64) {
+            Some(sources) => Inquiry::new(sources, self.next_host % members.hosts().len()),
+            None => self.unseconded.pop().map(|(host, listing)| Inquiry::review(host, listing))?,
+        };
+        self.next_host += 1;
+        let key = inquiry.sources.first()?;
+        self.inquiries.insert(key, inquiry);
+        Some(key)
+    }
+
+    /// The node that is to list an inquiry's sources next, if another is wanted and has room.
+    fn next_lister(
+        &self,
+        key: u64,
+        members: &Members,
+        a_node: usize,
+    ) -> Option<(SocketAddr, Rank)> {
+        let inquiry = self.inquiries.get(&key)?;
+        let busy = Vec::from_iter(self.live().filter(|it| it.inquiry == key).map(|it| it.host));
+        if busy.len() >= inquiry.wanted(members) {
+            return None;
         }
-        let load = |rank: &Rank| self.attempts.values().filter(|it| it.rank == *rank).count();
-        let ranks =
-            (0..members.nodes()).map(|step| Rank((self.next_rank + step) % members.nodes()));
-        let rank = ranks.take(2 * MOST_BATCHES).find(|rank| load(rank) < a_node)?;
-        let sources = self.take_sources(settled, room as u64)?;
-        self.next_rank = rank.0 + 1;
-        Some(Attempt { sources, rank, since: now, failures: 0, stalls: 0, is_overdue: false })
+        let host = inquiry.next_host(members, &busy)?;
+        let load = |rank: &Rank| self.live().filter(|it| it.rank == *rank).count();
+        let rank = host.ranks.clone().map(Rank).min_by_key(load)?;
+        (load(&rank) < a_node).then_some((host.address, rank))
     }
 
     /// Chooses the sources for a new batch. Those with unsaved work come first, so that a resumed

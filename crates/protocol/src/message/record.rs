@@ -1,6 +1,6 @@
 //! The records of the commit log.
 
-use std::{path::PathBuf, time::SystemTime};
+use std::{net::SocketAddr, path::PathBuf, time::SystemTime};
 
 use logstep_api::{Checksum, FileStamp, Setting, Table};
 use logstep_collective::view::{Epoch, View};
@@ -60,6 +60,10 @@ pub struct Launch {
     pub unix_ms: u64,
     /// Every host compares these with its own before it does anything else.
     pub settings: Vec<Setting>,
+    /// The same goes for these, which name the inputs. They may change from one launch to the next.
+    pub input_options: Vec<Setting>,
+    /// The host that planned it and what it found, unless another host has found the same.
+    pub unseconded: Option<(SocketAddr, Sight)>,
     /// The number of map tasks, or 0 if that is unknown until the nodes have listed them.
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.
@@ -68,6 +72,15 @@ pub struct Launch {
     pub discards: RangeSet,
     /// What the job's output is to replace.
     pub replaces: Option<OldOutput>,
+}
+
+/// What one host has found on storage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sight {
+    /// Equal for hosts that have found the same.
+    pub digest: u64,
+    /// For people.
+    pub summary: String,
 }
 
 /// An output that a job made before `--overwrite` had it run again.

@@ -75,7 +75,9 @@ impl Ledger {
         self.listings.retain(|&source, _| source < shape.sources());
         match self.has_work() {
             true => Self { launch, shape, ..self },
-            false => Self { phases: self.phases, ..Self::new(launch, shape) },
+            false => {
+                Self { phases: self.phases, listings: self.listings, ..Self::new(launch, shape) }
+            }
         }
     }
 
@@ -99,8 +101,7 @@ impl Ledger {
     /// [`settled_tasks`]: Self::settled_tasks
     pub fn expected_of(&self, source: u32, settled: &RangeSet) -> Option<Expected> {
         let tasks = RangeSet::from(reserved_for(source)).within(settled);
-        let listing = self.listings.get(&source).filter(|_| !tasks.is_empty())?;
-        Some(Expected { listing: listing.clone(), tasks })
+        Some(Expected { listing: self.listings.get(&source)?.clone(), tasks })
     }
 
     /// The tasks that are known to exist.
@@ -251,10 +252,12 @@ impl Ledger {
         self.restart_last_stage();
     }
 
-    /// As [`Self::redo`], for any numbers, whether or not the job has such tasks.
+    /// As [`Self::redo`], for any numbers, whether or not the job has such tasks. A source that
+    /// they cover is forgotten with all its files.
     pub fn overwrite(&mut self, tasks: &RangeSet) {
         if !tasks.is_empty() {
             self.redo(&tasks.within(&self.shape.tasks()));
+            self.listings.retain(|&source, _| !tasks.covers(&reserved_for(source).into()));
             self.restart_last_stage();
         }
     }

@@ -1,6 +1,6 @@
 //! Listing a job's sources on the nodes: what the leader asks for, and what it gets.
 
-use std::{num::NonZeroUsize, ops::Range};
+use std::{net::SocketAddr, num::NonZeroUsize, ops::Range};
 
 use logstep_api::Source;
 use logstep_collective::view::Epoch;
@@ -17,6 +17,10 @@ pub const SEQUENCE_RANGES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 pub struct Listing {
     /// The source's place in the plan.
     pub source: u32,
+    /// Changes if the plan's description of the source does.
+    pub source_digest: u64,
+    /// The host that made it, unless another has found the same.
+    pub lone_lister: Option<SocketAddr>,
     /// The launch that listed it. A later one lists it again, to see what has changed.
     pub launch: u64,
     /// The batch that began the file which holds the items. A node adds its later batches to it.
@@ -54,14 +58,14 @@ pub struct BatchId {
 pub struct Batch {
     /// Its name.
     pub id: BatchId,
-    /// The sources, each with what saved work expects of it, if anything.
+    /// The sources, each with what its last listing expects of it, if it has one.
     pub sources: Vec<(u32, Option<Expected>)>,
 }
 
 /// What a new listing has to agree with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Expected {
-    /// The listing that the saved work was done by.
+    /// The last listing, by which any saved work was done.
     pub listing: Listing,
     /// The task numbers that must mean what they meant there.
     pub tasks: RangeSet,

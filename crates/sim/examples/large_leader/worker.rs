@@ -155,7 +155,16 @@ impl Worker {
             let sequences = Sequences::summary(sequence.as_slice(), SEQUENCE_RANGES);
             let totals = Totals { tasks, bytes: 1 << 40, digest: fastrand::u64(..) };
             let (launch, batch, directory) = (LAUNCH, batch.id, extent());
-            Listing { source, launch, batch, directory, totals, sequences }
+            Listing {
+                source,
+                source_digest: 0,
+                lone_lister: None,
+                launch,
+                batch,
+                directory,
+                totals,
+                sequences,
+            }
         };
         BatchResult { id: batch.id, listings: Ok(batch.sources.iter().map(listing).collect()) }
     }

@@ -16,7 +16,7 @@ use logstep_store::run::MARKER;
 use crate::{
     chance,
     check::checker,
-    cluster::{INPUTS, OUTPUT, STATE},
+    cluster::{INPUTS, MORE_INPUTS, OUTPUT, STATE},
     excuses::{Excuse, Whom},
     fake::{
         event::Call,
@@ -24,7 +24,7 @@ use crate::{
         processes,
         storage::{BadMount, Damage, Server, server},
     },
-    site::{Term, cure_after},
+    site::{Term, cure_after, site},
     trace::{self, note},
 };
 
@@ -77,8 +77,8 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
         BadMount::Empty if chance::one_in(6) => INPUTS,
         _ => chance::among(NAMES),
     };
-    // A command that starts on a private state folder cannot know it, and runs a job of its own. So
-    // the whole folder drops away only under one that has started its nodes, and is back for the next.
+    // A command that starts on a private state folder cannot know it, if other faults keep its peers
+    // away. So here the whole folder drops away only under one that has started its nodes.
     let is_at_work = || processes::on(machine).len() > 1;
     let folder = Path::new(STATE).join(name).components().collect::<PathBuf>();
     if name.is_empty() && !is_at_work() || !server(|it| it.spoil_mount(machine, &folder, fault)) {
@@ -86,10 +86,35 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
     }
     note!(Events, "machine {machine} sees {} wrongly", folder.display());
     trace::count(if name.is_empty() { "mounts that dropped away" } else { "mounts spoilt" }, 1);
-    for excuse in [Excuse::failure(&[&folder.to_string_lossy()]), Excuse::Exclusion] {
+    // The failure of a launch on one host is passed on by any other launch that waits behind it.
+    let failure =
+        match site(|it| it.clusters.iter().any(|it| it.machines == (machine..machine + 1))) {
+            true => Excuse::failure(&[&folder.to_string_lossy()]),
+            false => Excuse::OwnFailure(folder.to_string_lossy().into()),
+        };
+    for excuse in [failure, Excuse::Exclusion] {
         excuse.grant(Whom::Only(vec![machine]), term);
     }
     cure_after(term, move || server(|server| server.mend_mount(machine, &folder)));
+}
+
+/// Has fewer than half of the hosts lack the mount of some inputs, of all, or of the output and the state.
+/// The others must finish the job, and have no excuse.
+pub fn leave_out_mounts() {
+    server(|server| server.put(&Path::new(MORE_INPUTS).join("input"), Vec::new()));
+    let mut machines = site(|site| site.machines());
+    for _ in 0..(machines.len() - 1) / 2 {
+        let machine = machines.swap_remove(chance::index(machines.len()));
+        let folder = Path::new(chance::among([MORE_INPUTS, MORE_INPUTS, INPUTS, "/shared"]));
+        note!(Events, "machine {machine} lacks {}", folder.display());
+        trace::count("mounts left out", 1);
+        server(|server| server.spoil_mount(machine, folder, BadMount::Empty));
+        site(|site| site.invalids.insert(machine));
+        for excuse in [Excuse::OwnFailure(folder.to_string_lossy().into()), Excuse::Exclusion] {
+            excuse.grant(Whom::Only(vec![machine]), Term::UntilCommitted);
+        }
+        cure_after(Term::UntilCommitted, move || server(|it| it.mend_mount(machine, folder)));
+    }
 }
 
 /// Spills are not synced, so a crash of the file server may damage them. Saved files must survive it.

@@ -34,6 +34,9 @@ pub fn all(spec: &Spec) -> Result<Vec<Source>> {
 /// job's own counting.
 pub fn list(spec: &Spec, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
     let stretch: Range<u64> = postcard::from_bytes(&source.data)?;
+    if stretch.end == spec.tasks && !spec.sees_all_inputs()? {
+        return Ok(());
+    }
     let sequence = spec.sequence_width();
     let tasks = if sequence.is_some() { (stretch.end - stretch.start).max(1) } else { 1 };
     for task in stretch.step_by(tasks as usize) {

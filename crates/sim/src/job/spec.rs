@@ -44,6 +44,9 @@ pub struct Spec {
     pub has_sources: bool,
     /// Whether each task of a stretch needs a cursor from the one before.
     pub has_sequences: bool,
+    /// Whether its last task is left out if the folder [`MORE_INPUTS`](crate::cluster::MORE_INPUTS) is
+    /// empty, as the files of any input folder would be.
+    pub has_more_inputs: bool,
     /// One key in so many has a file of its own.
     named_outputs: Option<u64>,
     pairs_a_task: u64,
@@ -95,6 +98,7 @@ impl Spec {
             has_large_pairs,
             has_sources: chance::one_in(10) || chance::among([false, true]),
             has_sequences: chance::one_in(5),
+            has_more_inputs: false,
             named_outputs: chance::among([None, None, None, None, Some(16), Some(1)]),
             pairs_a_task: chance::among([1, 4, 12]),
             keys: chance::among([2, 10, 100]),
@@ -139,6 +143,12 @@ impl Spec {
     pub fn input_files(&self) -> impl Iterator<Item = (PathBuf, Range<u64>)> {
         let file = |first| (self.input_of(first).0, first..self.tasks.min(first + TASKS_A_FILE));
         (0..self.tasks).step_by(TASKS_A_FILE as usize).map(file)
+    }
+
+    /// Whether this machine sees the inputs of the last task.
+    pub fn sees_all_inputs(&self) -> std::io::Result<bool> {
+        Ok(!self.has_more_inputs
+            || logstep_io::fs::read_dir(crate::cluster::MORE_INPUTS)?.next().is_some())
     }
 
     /// Where a task's word of input lies.

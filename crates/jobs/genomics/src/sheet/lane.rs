@@ -49,7 +49,13 @@ impl Lane {
             Format::Fastq => Width::Wide,
             Format::Bam => Width::Narrow,
         };
-        Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(width), data })
+        Ok(Item {
+            files: self.files,
+            excerpts: None,
+            tasks,
+            sequence: (tasks > 1).then_some(width),
+            data,
+        })
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

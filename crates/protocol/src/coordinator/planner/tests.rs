@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use logstep_api::{Plan, Stage};
 use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_store::run::Extent;
@@ -25,48 +27,70 @@ impl Bench {
     }
 
     fn resuming(ledger: Ledger) -> Self {
+        Self::on(3, ledger)
+    }
+
+    fn on(hosts: u64, ledger: Ledger) -> Self {
         let host = |id| Host {
             id: HostId(id),
-            address: ([127, 0, 0, 1], 1).into(),
+            address: ([127, 0, 0, id as u8], 1).into(),
             build: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],
         };
-        let members = Members::of(&View::new(Epoch(1), (0..3).map(host).collect()));
-        let mut planner = Planner::new(&ledger);
+        let members = Members::of(&View::new(Epoch(1), (0..hosts).map(host).collect()));
+        let mut planner = Planner::new(&ledger, &members);
         planner.handle_ledger(&ledger);
         Self { planner, ledger, members, now: Duration::ZERO }
     }
 
     fn batches(&mut self) -> Vec<(Rank, Batch)> {
+        self.planner.handle_results(Vec::new(), &self.members, self.now).unwrap();
         self.planner.poll_batches(&self.ledger, &self.members, self.now)
     }
 
-    /// Finds five tasks in each source, and commits them.
-    fn succeed(&mut self, batch: &Batch) {
+    /// Finds so many tasks in each source, and commits what is settled. Gives the outvoted hosts.
+    fn find(&mut self, batch: &Batch, tasks: u64) -> Result<Vec<HostId>, String> {
         let listing = |&(source, _): &(u32, _)| Listing {
             source,
+            source_digest: 0,
+            lone_lister: None,
             launch: self.ledger.launch(),
             batch: batch.id,
             directory: Extent::of(&[], 0),
-            totals: crate::saved::listing::Totals { tasks: 5, ..Default::default() },
+            totals: crate::saved::listing::Totals { tasks, ..Default::default() },
             sequences: Default::default(),
         };
         let listings = Ok(batch.sources.iter().map(listing).collect());
         self.now += LISTING_COMMITS;
-        self.planner.handle_result(BatchResult { id: batch.id, listings }, self.now).unwrap();
+        let results = vec![BatchResult { id: batch.id, listings }];
+        let faults = self.planner.handle_results(results, &self.members, self.now)?;
         if let Some(listings) = self.planner.poll_commit(self.now) {
             self.ledger.apply(Entry::Listed(listings));
             self.planner.handle_ledger(&self.ledger);
         }
+        Ok(faults.into_iter().map(|(host, _)| host).collect())
     }
 
-    fn list_all(&mut self) {
-        while self.planner.sources_left() > 0 {
-            self.batches().iter().for_each(|(_, batch)| self.succeed(batch));
-        }
+    fn succeed(&mut self, batch: &Batch) {
+        self.find(batch, 5).unwrap();
     }
+
+    /// The `blind` ranks find three tasks in each source, and the others five.
+    fn list_all(&mut self, blind: &[u32]) -> Result<BTreeSet<HostId>, String> {
+        let mut outvoted = BTreeSet::new();
+        while self.planner.sources_left() > 0 {
+            for (rank, batch) in self.batches() {
+                outvoted.extend(self.find(&batch, if blind.contains(&rank.0) { 3 } else { 5 })?);
+            }
+        }
+        Ok(outvoted)
+    }
+}
+
+fn is_of(source: u32) -> impl Fn(&(Rank, Batch)) -> bool {
+    move |(_, batch)| batch.sources[0].0 == source
 }
 
 #[test]
@@ -74,7 +98,10 @@ fn a_sources_tasks_are_dealt_and_its_group_completes_before_the_others_are_liste
     let mut bench = Bench::new();
     let batches = bench.batches();
     assert_eq!(batches.len(), 6);
-    bench.succeed(&batches[2].1);
+    for (_, batch) in batches.into_iter().filter(is_of(2)) {
+        assert!(bench.planner.tasks().is_empty(), "one host's word was taken");
+        bench.succeed(&batch);
+    }
     let tasks = RangeSet::from(20_000_000..20_000_005);
     assert_eq!(*bench.planner.tasks(), tasks);
     let waited_for = bench.planner.unfinished(&tasks);
@@ -83,14 +110,19 @@ fn a_sources_tasks_are_dealt_and_its_group_completes_before_the_others_are_liste
 
 #[test]
 fn a_source_fails_the_job_only_once_it_has_failed_on_three_hosts() {
-    let mut bench = Bench::new();
-    let (mut attempt, mut ranks) = (bench.batches().remove(0), Vec::new());
+    let (mut bench, mut ranks) = (Bench::new(), Vec::new());
     loop {
-        ranks.push(attempt.0.0);
-        let result = BatchResult { id: attempt.1.id, listings: Err("missing".into()) };
-        match bench.planner.handle_result(result, bench.now) {
-            Ok(()) => attempt = bench.batches().remove(0),
-            Err(message) => break assert_eq!((&*message, ranks), ("missing", vec![0, 1, 2])),
+        for attempt in bench.batches() {
+            if !is_of(0)(&attempt) {
+                bench.succeed(&attempt.1);
+                continue;
+            }
+            ranks.push(attempt.0.0);
+            let result = BatchResult { id: attempt.1.id, listings: Err("missing".into()) };
+            if let Err(why) = bench.planner.handle_results(vec![result], &bench.members, bench.now)
+            {
+                return assert_eq!((&*why, ranks), ("missing", vec![0, 1, 2]));
+            }
         }
     }
 }
@@ -100,28 +132,90 @@ fn a_batch_that_stalls_is_listed_elsewhere_and_counts_once() {
     let mut bench = Bench::new();
     let mut batches = bench.batches();
     let (stalled_rank, stalled) = batches.remove(0);
-    batches.iter().for_each(|(_, batch)| bench.succeed(batch));
-    bench.batches().iter().for_each(|(_, batch)| bench.succeed(batch));
-    assert!(bench.batches().is_empty());
+    while bench.planner.sources_left() > 1 {
+        batches.iter().for_each(|(_, batch)| bench.succeed(batch));
+        batches = bench.batches();
+        assert!(!batches.iter().any(is_of(0)), "it was not overdue yet");
+    }
     bench.now += 10 * OVERDUE;
     let (rank, again) = bench.batches().remove(0);
     assert!(rank != stalled_rank && again.sources[0].0 == 0);
     bench.succeed(&again);
+    let listed = bench.ledger.clone();
     bench.succeed(&stalled);
-    assert_eq!(bench.ledger.listings().next().unwrap().batch, again.id);
+    assert_eq!((bench.planner.sources_left(), bench.ledger), (0, listed));
 }
 
 #[test]
 fn a_new_epoch_lists_nothing_again_and_a_new_launch_all_with_the_unsaved_first() {
     let mut bench = Bench::new();
-    bench.list_all();
+    bench.list_all(&[]).unwrap();
     bench.ledger.apply(reduced(Stage::FIRST, 0..7, None, 1));
     assert!(Bench::resuming(bench.ledger.clone()).batches().is_empty());
 
     let shape = bench.ledger.shape().clone();
     let mut bench = Bench::resuming(bench.ledger.resumed_by(2, shape));
-    let asked = bench.batches().into_iter().flat_map(|(_, batch)| batch.sources);
-    let asked: Vec<_> = asked.map(|(source, expected)| (source, expected.is_some())).collect();
-    assert_eq!(asked, [(7, false), (8, false), (9, false), (0, true), (1, true), (2, true)]);
+    let mut asked = Vec::new();
+    while asked.len() < 6 {
+        for (_, batch) in bench.batches() {
+            let (source, expected) = &batch.sources[0];
+            let entry = (*source, !expected.as_ref().unwrap().tasks.is_empty());
+            asked.extend((!asked.contains(&entry)).then_some(entry));
+            bench.succeed(&batch);
+        }
+    }
+    assert_eq!(asked[..6], [(7, false), (8, false), (9, false), (0, true), (1, true), (2, true)]);
     assert_eq!(bench.ledger.progress(<_>::default()).saved_tasks, 35);
+}
+
+#[test]
+fn the_few_hosts_that_list_other_files_are_outvoted_and_a_tie_stops_the_job() {
+    for (hosts, blind) in [(3, &[0][..]), (5, &[0, 1]), (40, &[1, 2])] {
+        let mut bench = Bench::on(hosts, Bench::new().ledger);
+        let outvoted = bench.list_all(blind).unwrap();
+        assert_eq!(outvoted, blind.iter().map(|&rank| HostId(rank.into())).collect());
+        assert_eq!(bench.planner.tasks().len(), 50);
+    }
+    let mut bench = Bench::on(2, Bench::new().ledger);
+    let message = bench.list_all(&[1]).unwrap_err();
+    assert!(message.contains("in 3 tasks") && message.contains("in 5 tasks"), "{message}");
+    assert!(bench.planner.tasks().is_empty());
+}
+
+#[test]
+fn what_a_host_has_listed_alone_is_listed_again_once_another_is_there() {
+    let alone = |blind| {
+        let mut bench = Bench::on(1, Bench::new().ledger);
+        bench.list_all(blind).unwrap();
+        Bench::on(3, bench.ledger)
+    };
+    let mut bench = alone(&[]);
+    assert_eq!((bench.planner.tasks().len(), bench.planner.sources_left()), (50, 10));
+    bench.list_all(&[]).unwrap();
+    assert_eq!(Bench::on(3, bench.ledger).planner.sources_left(), 0);
+
+    let mut bench = alone(&[0]);
+    assert!(bench.list_all(&[0]).unwrap_err().contains("different files"));
+    assert!(bench.planner.sources_left() > 0);
+}
+
+#[test]
+fn a_host_that_fails_at_once_does_not_end_the_job_before_another_has_answered() {
+    let mut bench = Bench::on(2, Bench::new().ledger);
+    let mut slow = Vec::new();
+    while bench.planner.sources_left() > 0 {
+        let (failing, sound): (Vec<_>, _) = bench.batches().into_iter().partition(|it| it.0.0 == 0);
+        slow.extend(sound);
+        if failing.is_empty() {
+            slow.drain(..).for_each(|(_, batch)| bench.succeed(&batch));
+        }
+        let fail =
+            |(_, batch): (_, Batch)| BatchResult { id: batch.id, listings: Err("no".into()) };
+        let results = failing.into_iter().map(fail).collect();
+        bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
+        if let Some(listings) = bench.planner.poll_commit(bench.now + LISTING_COMMITS) {
+            bench.ledger.apply(Entry::Listed(listings));
+            bench.planner.handle_ledger(&bench.ledger);
+        }
+    }
 }

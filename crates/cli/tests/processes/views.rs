@@ -1,0 +1,247 @@
+//! No one host's view of storage, and no other command's job, decides the output.
+
+use tempfile::TempDir;
+
+use crate::harness::{Host, Job, machine, wait_until};
+
+/// A grouping of the folder `in`, half of which lies in `in/b`. Its output is `results/out`.
+fn two_folders(map: &str) -> Job {
+    let mut job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "5"]);
+    job.sh("mkdir -p in/a in/b results; seq 10 29 >in/a/1; seq 30 49 >in/b/1; seq 10 49 >expected");
+    job.store_in(&job.path("results"));
+    job.args(["--map", map])
+}
+
+/// Starts a host that has an empty folder in the place of `hidden`, unless that is "".
+fn start_without(job: &Job, hidden: &str, options: &str) -> Host {
+    let script = format!("[ -z '{hidden}' ] || mount -t tmpfs none '{hidden}' && exec \"$@\"");
+    job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], options)
+}
+
+/// Starts so many hosts, of which those that are `blind` lack the folder `hidden`.
+fn start(job: &Job, count: usize, (blind, hidden): (&[usize], &str), options: &str) -> Vec<Host> {
+    let list = Job::loopback_hosts(count);
+    let start = |index| {
+        let options = format!("{list} --host-index {index} --threads 1 --start-wait 5m {options}");
+        start_without(job, if blind.contains(&index) { hidden } else { "" }, &options)
+    };
+    (0..count).map(start).collect()
+}
+
+/// Waits for the sound hosts to give the right answer, and checks that the others were named.
+fn finish_without(job: &Job, hosts: Vec<Host>, blind: &[usize]) {
+    let (_blind, sound): (Vec<_>, Vec<_>) =
+        hosts.into_iter().enumerate().partition(|(index, _)| blind.contains(index));
+    job.finish(sound.into_iter().map(|(_, host)| host));
+    let named = job.sh("cat host-*.log | grep -c 'is excluded'");
+    assert!(named.trim().parse::<usize>().unwrap() >= blind.len());
+}
+
+#[test]
+fn hosts_that_lack_some_or_all_inputs_are_outvoted() {
+    if !machine::have_root() {
+        return;
+    }
+    for (count, blind, hidden) in [(3, &[0][..], "in/b"), (5, &[0, 1], "in/b"), (5, &[0, 1], "in")]
+    {
+        let job = two_folders("cat");
+        finish_without(&job, start(&job, count, (blind, hidden), ""), blind);
+    }
+}
+
+#[test]
+fn two_hosts_that_differ_stop_and_name_both_views() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    for host in start(&job, 2, (&[0], "in/b"), "") {
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+    }
+    job.assert_no_output();
+}
+
+#[test]
+fn the_output_goes_to_the_folder_that_most_hosts_see() {
+    if !machine::have_root() {
+        return;
+    }
+    let elsewhere = TempDir::new_in("/dev/shm").unwrap();
+    for state in ["state".to_owned(), format!("{}/state", elsewhere.path().display())] {
+        let job = two_folders("cat");
+        finish_without(&job, start(&job, 3, (&[0], "results"), &format!("--state {state}")), &[0]);
+        assert_eq!(job.sh("ls -A results"), "out\n");
+    }
+}
+
+#[test]
+fn a_host_that_lacks_the_inputs_does_not_stop_an_overwrite() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = two_folders("sed s/^/old/");
+    job.run("").assert_success();
+    job.set("--map", "cat");
+    finish_without(&job, start(&job, 5, (&[0], "in"), "--overwrite"), &[0]);
+}
+
+#[test]
+fn a_plan_that_one_host_has_made_alone_is_checked_by_those_that_join() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let list = format!("{} --threads 1 --start-wait 100ms", Job::loopback_hosts(2));
+    let first = start_without(&job, "in/b", &format!("{list} --host-index 0"));
+    wait_until("it maps", || job.path("mapping").exists());
+    for host in [job.start(&format!("{list} --host-index 1")), first] {
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+    }
+    job.assert_no_output();
+}
+
+/// A campaign with half of each sample's lanes in `data/run2`. The serial run has seen them all.
+fn two_runs() -> (Job, TempDir) {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job = Job::call(data.path(), "--patients 4 --genome-size 30000 --task-pairs 1000");
+    std::os::unix::fs::symlink(data.path(), job.path("data")).unwrap();
+    job.sh(&format!(
+        "cd data; echo patient,sample,lane,fastq_1,fastq_2 >samples.csv; mv reads run2
+         for name in $(ls run2); do
+             mkdir -p run1/$name; mv run2/$name/00000_* run1/$name
+             echo \"$name,$name,L,run*/$name/*_R1.fq.gz,run*/$name/*_R2.fq.gz\" >>samples.csv
+         done
+         logstep call --reference $PWD/ref.fa --samples $PWD/samples.csv --output serial --serial
+         (cd serial && {}) >'{}'",
+        job.answer,
+        job.path("expected").display()
+    ));
+    (job, data)
+}
+
+#[test]
+fn no_lane_is_lost_with_the_mount_of_a_host_that_lists() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    finish_without(&job, start(&job, 3, (&[1], "data/run2"), ""), &[1]);
+}
+
+#[test]
+fn a_lane_that_was_listed_and_has_vanished_is_refused_unless_it_is_to_be_overwritten() {
+    let (job, _data) = two_runs();
+    let bad = job.sh("ls data/run2/*/*_R1.fq.gz | tail -n 1");
+    job.sh(&format!("echo 'not FASTQ' >{bad}"));
+    job.run("--keep-going").assert_refused(&["_R1.fq.gz"]);
+    job.sh(&format!("rm {}", bad.replace("_R1", "_R?")));
+    let name = bad.trim().strip_prefix("data/").unwrap();
+    job.run("").assert_refused(&[name, "has vanished", "--overwrite"]);
+    let exit = job.run("--overwrite");
+    exit.assert_success();
+    assert!(exit.stderr.contains(name), "{}", exit.stderr);
+}
+
+#[test]
+fn so_is_a_file_of_a_folder() {
+    let job = two_folders("false");
+    job.run("").assert_refused(&["failed"]);
+    let mut job = job;
+    job.set("--map", "cat");
+    job.sh("rm in/b/1; seq 10 29 >expected");
+    job.run("").assert_refused(&["in/b/1", "has vanished"]);
+    job.finish([job.start("--overwrite")]);
+}
+
+#[test]
+fn an_overwrite_gets_past_a_listing_that_is_lost() {
+    let (job, _data) = two_runs();
+    let bad = job.sh("ls data/run2/*/*_R1.fq.gz | tail -n 1");
+    job.sh(&format!("mv {0} good; echo 'not FASTQ' >{0}", bad.trim()));
+    job.run("--keep-going").assert_refused(&["_R1.fq.gz"]);
+    let saved = job.count("saved_tasks");
+    job.sh(&format!("mv good {}; find out.state -name '*.listing' -delete", bad.trim()));
+    job.finish([job.start("--overwrite")]);
+    assert!(job.reported("tasks_run") < saved as f64 / 2.0);
+}
+
+/// Runs a job on the first of two hosts, and has `second` start the other meanwhile.
+fn join(second: impl FnOnce(&mut Job)) -> (Job, Host, Host) {
+    let map = "sleep 0.1; until [ $LOGSTEP_TASK != 7 -o -e go ]; do sleep 0.1; done; cat";
+    let mut job = two_folders(map);
+    let list = format!("{} --threads 1 --save-every 100ms", Job::loopback_hosts(2));
+    let [first, other] = [0, 1].map(|at| job.start(&format!("{list} --host-index {at}")));
+    job.await_saved_over(5);
+    other.kill();
+    wait_until("all but the last task is saved", || {
+        job.count("saved_tasks") == 7 && job.count("live_nodes") == 1
+    });
+    second(&mut job);
+    let second = job.start(&format!("{list} --host-index 1 --overwrite"));
+    (job, first, second)
+}
+
+#[test]
+fn a_host_that_was_given_other_inputs_does_not_join() {
+    let (job, first, mut second) = join(|job| job.set("--input", "in/a"));
+    wait_until("it is in or out", || second.has_exited() || job.count("live_nodes") == 2);
+    job.write("go", "");
+    second.wait().assert_refused(&["--input", "in/a"]);
+    job.finish([first]);
+}
+
+#[test]
+fn a_host_that_started_after_an_input_was_edited_does_not_take_the_output_for_its_own() {
+    let (job, first, second) = join(|job| drop(job.sh("seq 50 69 >in/a/1")));
+    wait_until("it has joined", || job.count("live_nodes") == 2);
+    job.write("go", "");
+    second.wait().assert_refused(&["in/a/1"]);
+    job.finish([first]);
+}
+
+#[test]
+fn a_host_with_a_state_folder_of_its_own_runs_no_job_there() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("until [ -e go ]; do sleep 0.1; done; cat");
+    let list = format!("{} --start-wait 100ms", Job::loopback_hosts(3));
+    let sound = [0, 1].map(|index| job.start(&format!("{list} --host-index {index} --nodes 1")));
+    wait_until("the job runs", || job.count("live_nodes") == 2);
+    let mut private = start_without(&job, "results", &format!("{list} --host-index 2"));
+    wait_until("it has decided", || {
+        private.has_exited() || job.sh("cat host-2.log").contains("epoch")
+    });
+    job.write("go", "");
+    private.wait().assert_refused(&["sees another folder at", "results/out.state"]);
+    job.finish(sound);
+}
+
+#[test]
+fn files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not() {
+    let job = two_folders("[ $LOGSTEP_TASK != 7 -o -e go ] && cat");
+    job.sh("touch -d 2020-01-01 in/*/1");
+    job.run("--keep-going").assert_refused(&["task 7"]);
+    let swap = "mv in/a/1 spare; mv in/b/1 in/a/1; mv spare in/b/1; touch go";
+    job.sh(swap);
+    job.run("").assert_refused(&["in/a/1 was"]);
+    job.sh(&format!("{swap}; cp -a in copy; rm -r in; mv copy in; chmod 400 in/*/1"));
+    job.finish([job.start("")]);
+    assert_eq!(job.reported("tasks_run"), 1.0);
+}
+
+#[test]
+fn so_is_a_lane_with_other_content() {
+    let (job, _data) = two_runs();
+    let bad = job.sh("ls data/run2/*/*_R1.fq.gz | tail -n 1");
+    job.sh(&format!("mv {0} good; echo 'not FASTQ' >{0}", bad.trim()));
+    job.run("--keep-going").assert_refused(&["_R1.fq.gz"]);
+    let saved = job.sh("ls data/run1/*/*_R1.fq.gz | head -n 1");
+    let (bad, saved) = (bad.trim(), saved.trim());
+    job.sh(&format!(
+        "mv good {bad}; mv {saved} kept; tr A C <kept >{saved}; touch -r kept {saved}"
+    ));
+    job.run("").assert_refused(&[saved.strip_prefix("data/").unwrap(), "other content"]);
+    job.sh(&format!("cp -p kept {saved}"));
+    job.finish([job.start("")]);
+}

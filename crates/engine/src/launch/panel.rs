@@ -1,0 +1,228 @@
+//! Second opinions on a plan.
+//!
+//! The host that plans has a few others do the same meanwhile, and they [vote](Ballot). So no one
+//! host's mounts decide which inputs there are, where the output goes, what `--overwrite` discards,
+//! or that the command is refused.
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Error, Result};
+use logstep_io::{
+    sync::{Mutex, mpsc},
+    time::Instant,
+};
+use logstep_protocol::{
+    ballot::{Ballot, far_apart},
+    message::record::Sight,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::errors::{system_errors, wrong_mount_in};
+
+/// No more hosts are asked one question, however many give no answer.
+const MOST_ASKED: usize = 8;
+
+/// What a host is asked to find out for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// What it would launch after so many `records` of the log.
+    Launch {
+        /// A digest of the command. A host with another has no opinion.
+        command: u64,
+        /// How many records the log has.
+        records: u64,
+        /// The launch whose work may be discarded.
+        overwrites: Option<u64>,
+    },
+    /// What it would plan in the place of the launch that is running.
+    Plan,
+    /// Whether it sees this file.
+    File(PathBuf),
+}
+
+/// An answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Finding {
+    /// It would go ahead with this.
+    Sight(Sight),
+    /// It refuses, because of something that it sees.
+    Refusal(String),
+    /// It refuses, because it cannot find or use some file.
+    Blind(String),
+}
+
+/// Where a host's answer goes. It has none if it cannot be reached, or if storage has failed it.
+pub type Answers = mpsc::Sender<(SocketAddr, Option<Finding>)>;
+
+/// The hosts that one host may ask.
+pub struct Panel<'a> {
+    /// The host that asks.
+    pub me: SocketAddr,
+    /// It and all that it may ask, in the roster's order.
+    hosts: Vec<SocketAddr>,
+    /// Sends a question, and returns at once.
+    ask: &'a dyn Fn(SocketAddr, Question, Answers),
+    /// How much longer another host may take than it should.
+    patience: Duration,
+    /// When this host began the look that it is at. The wait for other hosts does not count.
+    pub looking_since: Arc<Mutex<Option<Instant>>>,
+    /// The hosts that have been outvoted, each with the reason.
+    pub dissenters: Vec<(SocketAddr, String)>,
+}
+
+/// Why a host does not go ahead with what it has found.
+#[derive(Debug, thiserror::Error)]
+pub enum Objection {
+    /// Most hosts would go ahead with something else, so the fault is this host's.
+    #[error("{0}")]
+    Outvoted(String),
+    /// Most hosts refuse, or it cannot be told who is right.
+    #[error("{0}")]
+    Final(String),
+}
+
+impl<'a> Panel<'a> {
+    /// One that has yet to be asked anything.
+    pub fn new(
+        me: SocketAddr,
+        hosts: Vec<SocketAddr>,
+        ask: &'a dyn Fn(SocketAddr, Question, Answers),
+        patience: Duration,
+    ) -> Self {
+        let (looking_since, dissenters) = Default::default();
+        Self { me, hosts, ask, patience, looking_since, dissenters }
+    }
+
+    /// Has other hosts answer `question` while this one does, by `look`. Gives what it has found if
+    /// that wins, with the number of hosts that agree. A vote that is `known` counts too.
+    ///
+    /// The error is an [`Objection`], unless no other host has an opinion on it.
+    pub fn settle<T>(
+        &mut self,
+        question: &Question,
+        known: Option<(SocketAddr, Finding)>,
+        look: impl FnOnce() -> Result<(T, Sight)>,
+    ) -> Result<(T, usize)> {
+        let mut ballot = Ballot::default();
+        known.into_iter().for_each(|(host, finding)| ballot.cast(host, finding));
+        let first = self.hosts.iter().position(|&host| host == self.me).unwrap_or(0);
+        let order = far_apart(first, self.hosts.len()).map(|place| self.hosts[place]);
+        let unasked = order.filter(|host| *host != self.me && !ballot.has_voted(host));
+        let mut unasked = Vec::from_iter(unasked.take(MOST_ASKED)).into_iter();
+        let voters = 1 + ballot.votes().len() + unasked.len();
+        let (answers, inbox) = mpsc::channel();
+        let mut ask_more = |awaited: &mut Vec<_>, wanted: usize| {
+            for host in unasked.by_ref().take(wanted.saturating_sub(awaited.len())) {
+                (self.ask)(host, question.clone(), answers.clone());
+                awaited.push((host, Instant::now()));
+            }
+        };
+        let (mut awaited, began) = (Vec::new(), Instant::now());
+        ask_more(&mut awaited, ballot.wanted(voters).saturating_sub(1));
+
+        *self.looking_since.lock() = Some(began);
+        let own = look();
+        *self.looking_since.lock() = None;
+        let patience = 3 * began.elapsed() + self.patience;
+        let sight = own.as_ref().map(|(_, sight)| sight.clone());
+        let Some(finding) = Finding::of(sight) else { return own.map(|(found, _)| (found, 1)) };
+        ballot.cast(self.me, finding.clone());
+        while ballot.wanted(voters) > 0 {
+            ask_more(&mut awaited, ballot.wanted(voters));
+            let Some(&(oldest, since)) = awaited.first() else { break };
+            let answer = inbox.recv_timeout(patience.saturating_sub(since.elapsed()));
+            let (host, answer) = answer.unwrap_or((oldest, None));
+            awaited.retain(|&(other, _)| other != host);
+            answer.into_iter().for_each(|answer| ballot.cast(host, answer));
+        }
+        if ballot.votes().len() > 1 {
+            self.weigh(&ballot, &finding)?;
+        }
+        own.map(|(found, _)| (found, ballot.support(&finding)))
+    }
+
+    /// Fails unless this host's `own` finding has won, and is no refusal.
+    fn weigh(
+        &mut self,
+        ballot: &Ballot<SocketAddr, Finding>,
+        own: &Finding,
+    ) -> Result<(), Objection> {
+        // A host that cannot find a file yields to as many others that can.
+        let mut seeing = Ballot::default();
+        for (host, finding) in ballot.votes() {
+            if !matches!(finding, Finding::Blind(_)) {
+                seeing.cast(*host, finding);
+            }
+        }
+        let winner = ballot.winner().map(|(_, finding)| finding);
+        let Some(winner) = winner.or(seeing.winner().map(|&(_, finding)| finding)) else {
+            return Err(Objection::Final(tie(ballot.votes())));
+        };
+        let reason = |odd: &Finding| match odd {
+            Finding::Sight(_) => format!("it finds {odd}, and other hosts find {winner}"),
+            _ => format!("it cannot plan the job, and another host can: {odd}"),
+        };
+        let odd = ballot.votes().iter().filter(|(_, finding)| finding != winner);
+        match winner {
+            Finding::Sight(_) if winner == own => {
+                self.dissenters.extend(odd.map(|(host, finding)| (*host, reason(finding))));
+                Ok(())
+            }
+            Finding::Sight(_) => Err(Objection::Outvoted(reason(own))),
+            _ if winner == own => Err(Objection::Final(own.to_string())),
+            _ => {
+                let refusers = ballot.votes().iter().filter(|(_, finding)| finding == winner);
+                let refusers = Vec::from_iter(refusers.map(|(host, _)| host.ip().to_string()));
+                Err(Objection::Final(format!("on host {}: {winner}", refusers.join(" and "))))
+            }
+        }
+    }
+}
+
+impl Finding {
+    /// What the result of a look says about storage. An error that may pass says nothing, and nor does
+    /// a mount that is known to be wrong.
+    pub fn of(looked: Result<Sight, &Error>) -> Option<Self> {
+        use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+        let error = match looked {
+            Ok(sight) => return Some(Self::Sight(sight)),
+            Err(error) if wrong_mount_in(error).is_some() => return None,
+            Err(error) => error,
+        };
+        match system_errors(error).last().map(std::io::Error::kind) {
+            None => Some(Self::Refusal(format!("{error:#}"))),
+            Some(NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem) => {
+                Some(Self::Blind(format!("{error:#}")))
+            }
+            Some(_) => None,
+        }
+    }
+}
+
+/// Refusals agree whatever their words, which may name the host.
+impl PartialEq for Finding {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Sight(ours), Self::Sight(theirs)) => ours.digest == theirs.digest,
+            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        }
+    }
+}
+
+impl std::fmt::Display for Finding {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Sight(sight) => write!(f, "{} ({:08x})", sight.summary, sight.digest as u32),
+            Self::Refusal(why) | Self::Blind(why) => f.write_str(why),
+        }
+    }
+}
+
+fn tie(votes: &[(SocketAddr, Finding)]) -> String {
+    let views = votes.iter().map(|(host, finding)| format!("\n  on host {}: {finding}", host.ip()));
+    format!(
+        "the hosts see different files, and it cannot be told which are right:{}\n\
+         Check their mounts, and that no input is being written. Then run the same command again.",
+        String::from_iter(views)
+    )
+}

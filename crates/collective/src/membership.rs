@@ -213,7 +213,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,
             (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),
-            (Local::Ended(ending), Role::Member(_)) => self.end_epoch(self.epoch(), ending),
+            (Local::Ended(ending), Role::Member(_)) | (Local::Objected(ending), _) => {
+                self.end_epoch(self.epoch(), ending)
+            }
             _ => {}
         }
     }

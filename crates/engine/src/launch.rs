@@ -208,6 +208,10 @@ pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Pane
     if own.as_ref().is_ok_and(|own| own.digest == planned.digest) {
         return Ok(());
     }
+    // The end of the job takes the output's folder away.
+    if CommitLog::anchored(anchor, "checker").last_seal()?.is_some() {
+        return Ok(());
+    }
     let vote = (*planner, Finding::Sight(planned.clone()));
     let (own, _) = panel.settle(&Question::Plan, Some(vote), || own.map(|it| (it.clone(), it)))?;
     bail!(panel::Objection::Final(format!(
@@ -339,6 +343,15 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
         && plan(spec).is_ok_and(|it| it.dependencies.inputs.is_empty())
     {
         return Ok(());
+    }
+    if let Some((planner, _)) = &launch.unseconded {
+        ensure!(
+            is_seen(&spec.output)?,
+            "host {} has planned the job alone and finished it, but this host finds no {}: check \
+             the mounts of both",
+            planner.ip(),
+            spec.output.display()
+        );
     }
     let check = || check_is_unchanged(spec, launch.id, &CommitLog::open(&spec.state, "checker"));
     match logstep_launcher::host_number(&spec.options) {

@@ -100,6 +100,22 @@ fn a_plan_that_one_host_has_made_alone_is_checked_by_those_that_join() {
     job.assert_no_output();
 }
 
+#[test]
+fn so_is_the_folder_that_it_has_chosen_for_the_output() {
+    if !machine::have_root() {
+        return;
+    }
+    let elsewhere = TempDir::new_in("/dev/shm").unwrap();
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let (hosts, state) = (Job::loopback_hosts(2), elsewhere.path().join("state"));
+    let list = format!("{hosts} --threads 1 --start-wait 100ms --state {}", state.display());
+    let first = start_without(&job, "results", &format!("{list} --host-index 0"));
+    wait_until("it maps", || job.path("mapping").exists());
+    for host in [job.start(&format!("{list} --host-index 1")), first] {
+        host.wait().assert_refused(&["no folder", "results/.out.logstep-"]);
+    }
+}
+
 /// A campaign with half of each sample's lanes in `data/run2`. The serial run has seen them all.
 fn two_runs() -> (Job, TempDir) {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();

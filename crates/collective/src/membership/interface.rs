@@ -88,6 +88,8 @@ pub enum Local<E> {
     Stop,
     /// A node says that the launch is over.
     Ended(E),
+    /// This host has found that the launch must not go on. That holds even if it has been left out since.
+    Objected(E),
 }
 
 /// Whether a new epoch is worth opening only to let hosts in. One that opens for any other reason

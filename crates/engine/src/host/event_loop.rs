@@ -306,13 +306,15 @@ impl EventLoop {
                 self.membership.handle_reply(now, Reply::Looked(None));
             }
             Event::NotSeconded(launch, error)
-                if self.seconded == Some(launch) && self.membership.is_member() =>
+                if self.latest_epoch().is_some_and(|it| it.launch.id == launch) =>
             {
                 match error.downcast_ref() {
-                    Some(Objection::Final(_)) => self.tell(Local::Ended(failure(&error))),
-                    Some(Objection::Outvoted(_)) => self.resign(error)?,
-                    // Storage has failed it, so it tries again in the next epoch.
-                    None => self.seconded = None,
+                    Some(Objection::Final(_)) => self.tell(Local::Objected(failure(&error))),
+                    Some(Objection::Outvoted(_)) if self.membership.is_member() => {
+                        self.resign(error)?
+                    }
+                    // It checks again in its next epoch.
+                    _ => self.seconded = None,
                 }
             }
             Event::NotSeconded(..) => {}

@@ -64,7 +64,7 @@ impl SharedFiles {
         // This host's folder from an earlier load may be in the course of being removed.
         let dir =
             state.home().join(format!("hosts/{me}-{:x}-{:016x}", fastrand::u32(..), launch.id));
-        let links = Arc::new(Links::new(state.clone(), dir));
+        let links = Arc::new(Links::new(me, state.clone(), dir));
         let peers = Peers { endpoint, me, launch: launch.id, views, patience: suspect_after };
         let (report, outcome) = oneshot::channel();
         let (alive, dropped) = oneshot::channel();

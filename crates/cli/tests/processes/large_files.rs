@@ -67,9 +67,10 @@ fn a_job_resumes_from_the_middle_of_a_file() {
     job.await_saved_over(10);
     host.kill();
     job.sh("test -n \"$(ls out.state/scratch/cursors)\" && cp -a out.state backup");
-    // With the start of each file spoilt, only a job that does not go back there can succeed.
+    // With the start of each file spoilt, only a job that does not go back there can succeed. The first
+    // 4 KiB are spared, since a resume compares those.
     job.sh("for f in R1 R2; do cp -p $f $f.whole
-            head -c 5000 /dev/zero | dd of=$f seek=1 conv=notrunc; touch -r $f.whole $f; done");
+            head -c 5000 /dev/zero | dd of=$f seek=8 conv=notrunc; touch -r $f.whole $f; done");
     job.finish([job.start("--nodes 3 --threads 1")]);
 
     // Cursors are only a help.

@@ -48,14 +48,14 @@ fn name_and_replace_a_reducer(hosts: usize, options: &str) {
 fn a_save_whose_write_never_returns_is_done_again() {
     let job = Job::numbered(
         40,
-        "until [ -e go ]; do sleep 0.1; done; [ $LOGSTEP_TASK != 39 ] || until [ -e end ]; do sleep 0.1; done",
+        "touch ${LOGSTEP_SHARED##*/}; until [ -e go ]; do sleep 0.1; done; [ $LOGSTEP_TASK != 39 ] || until [ -e end ]; do sleep 0.1; done",
         "",
     );
     let hosts = job.start_numbered(3, "--threads 1 --save-every 500ms");
-    wait_until("every host is at work", || job.attempts().len() >= 3);
+    wait_until("every host is at work", || job.sh("ls").matches("logstep-shared-").count() == 3);
     // Opening a pipe that nobody reads never returns. A host writes nothing in a save that finds
     // none of its tasks finished, so there is one for each pack that it may write in this epoch.
-    job.sh("host=$(ls out.state/hosts | head -n 1 | cut -d- -f1)
+    job.sh("host=$(ls logstep-shared-* | head -n 1 | cut -d- -f3)
         for save in $(seq 40); do
             mkdir -p out.state/runs/1/$save && mkfifo out.state/runs/1/$save/1-$save-$host.pack
         done && touch go");

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_collective::view::HostId;
 use logstep_io::fs::{self, File};
 use logstep_protocol::message::record::SharedFile;
 use logstep_store::anchor::Anchor;
@@ -41,6 +42,7 @@ pub(super) fn names(files: &[SharedFile], copies: Vec<PathBuf>) -> Result<Vec<(S
 /// The folder of links.
 #[derive(Debug)]
 pub(super) struct Links {
+    host: HostId,
     state: Anchor,
     /// Where it goes in the state folder, if it has to.
     on_storage: PathBuf,
@@ -49,15 +51,15 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub fn new(state: Anchor, on_storage: PathBuf) -> Self {
-        Self { state, on_storage, local: OnceLock::new() }
+    pub fn new(host: HostId, state: Anchor, on_storage: PathBuf) -> Self {
+        Self { host, state, on_storage, local: OnceLock::new() }
     }
 
     /// Makes it, and says where.
     pub fn make(&self, names: &[(String, PathBuf)]) -> Result<PathBuf> {
         let fill =
             |dir: &Path| names.iter().try_for_each(|(name, to)| fs::symlink(to, dir.join(name)));
-        if let Ok((keeper, dir)) = File::create_local_dir() {
+        if let Ok((keeper, dir)) = File::create_local_dir(&self.host.to_string()) {
             if fill(&dir).is_ok() {
                 return Ok(self.local.get_or_init(|| (keeper, dir)).1.clone());
             }

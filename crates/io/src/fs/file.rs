@@ -52,8 +52,8 @@ impl File {
     }
 
     /// See [`FileSystem::create_local_dir`](crate::traits::FileSystem::create_local_dir).
-    pub fn create_local_dir() -> io::Result<(Self, PathBuf)> {
-        machine::current().files.create_local_dir().map(|(file, path)| (Self(file), path))
+    pub fn create_local_dir(label: &str) -> io::Result<(Self, PathBuf)> {
+        machine::current().files.create_local_dir(label).map(|(file, path)| (Self(file), path))
     }
 
     /// Options with nothing set.

@@ -111,10 +111,10 @@ impl FileSystem for Linux {
         Ok((Box::new(memfd), path.into()))
     }
 
-    fn create_local_dir(&self) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
+    fn create_local_dir(&self, label: &str) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
         let places = super::local_dir::PLACES.into_iter().map(Path::new);
         let mut local = places.filter(|place| self.volume(place).is_ok_and(|it| it.is_local));
-        let made = local.find_map(|place| super::local_dir::create(place).ok());
+        let made = local.find_map(|place| super::local_dir::create(place, label).ok());
         let (lock, path) = made.ok_or(io::ErrorKind::Unsupported)?;
         Ok((Box::new(lock), path))
     }

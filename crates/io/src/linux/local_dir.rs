@@ -21,7 +21,7 @@ pub(super) const PLACES: [&str; 3] = ["/tmp", "/dev/shm", "/var/tmp"];
 const PREFIX: &str = "logstep-shared-";
 
 /// Makes one in `place`. The file holds the lock.
-pub(super) fn create(place: &Path) -> io::Result<(File, PathBuf)> {
+pub(super) fn create(place: &Path, label: &str) -> io::Result<(File, PathBuf)> {
     for entry in fs::read_dir(place)?.flatten() {
         if entry.file_name().to_str().is_some_and(|name| name.starts_with(PREFIX)) {
             _ = remove_if_abandoned(&entry.path());
@@ -29,7 +29,7 @@ pub(super) fn create(place: &Path) -> io::Result<(File, PathBuf)> {
     }
     loop {
         let number = u64::from_le_bytes(crate::process::random_bytes()?);
-        let path = place.join(format!("{PREFIX}{number:016x}"));
+        let path = place.join(format!("{PREFIX}{label}-{number:016x}"));
         DirBuilder::new().mode(0o700).create(&path)?;
         // Until it is locked, another process may take it for abandoned.
         match lock(&path, FlockOperation::LockExclusive) {

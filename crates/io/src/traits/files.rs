@@ -57,8 +57,8 @@ pub trait FileSystem: Sync {
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)>;
 
     /// Makes a private folder for symbolic links on a file system of this machine, if it has one. Once
-    /// the file that comes with it is closed, a later call may remove it.
-    fn create_local_dir(&self) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
+    /// the file that comes with it is closed, a later call may remove it. Its name has the `label`.
+    fn create_local_dir(&self, _label: &str) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
         Err(ErrorKind::Unsupported.into())
     }
 

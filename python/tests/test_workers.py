@@ -133,3 +133,15 @@ def test_a_script_without_srun_in_an_allocation_gets_one_warning(run, monkeypatc
             job.run(job.run([(0, 0)]))
     """)
     assert said.count("logstep: warning: Slurm has allocated 4 hosts") == 1
+
+
+def test_a_slow_task_is_not_started_a_second_time(run):
+    run("""
+        def work(n):
+            open("ran", "a").write(f"{n}\\n")
+            # Six times as long as it takes to be overdue.
+            time.sleep(0 if n else 3)
+            yield n, 0
+        with logstep.Job("out", threads=2) as job: job.run(range(20), map=work)
+    """)
+    assert ran().count("0") == 1

@@ -36,6 +36,8 @@ impl CpuWatch {
             self.looked = Instant::now();
             if self.ticks.abs_diff(before) >= LEAST_TICKS {
                 cx.note_progress();
+            } else {
+                cx.note_idleness(OVERDUE);
             }
         }
     }

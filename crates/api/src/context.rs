@@ -7,6 +7,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use logstep_io::sync::{Condvar, Mutex};
@@ -66,6 +67,7 @@ struct Call {
     cancelled: Arc<AtomicBool>,
     counters: Mutex<Counters>,
     has_progressed: AtomicBool,
+    idle_time: Mutex<Duration>,
 }
 
 /// A lock whose guard may pass from thread to thread.
@@ -196,6 +198,18 @@ impl Context {
     /// stalled, and is tried again elsewhere.
     pub fn note_progress(&self) {
         self.call.has_progressed.store(true, Ordering::Relaxed);
+        *self.call.idle_time.lock() = Duration::ZERO;
+    }
+
+    pub(crate) fn note_idleness(&self, time: Duration) {
+        *self.call.idle_time.lock() += time;
+    }
+
+    /// For how long a [`CpuWatch`](crate::CpuWatch) has seen it wait since it was last at work. Time
+    /// in which the engine has held the call up, or its node was paused, is not seen.
+    #[doc(hidden)]
+    pub fn idle_time(&self) -> Duration {
+        *self.call.idle_time.lock()
     }
 
     /// Whether it has said so since this was last asked.

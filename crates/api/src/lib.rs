@@ -66,6 +66,13 @@ pub trait Job: Send + Sync + 'static {
         false
     }
 
+    /// Whether a map task may write files of its own. No second attempt is then started beside a
+    /// slow one. Instead, an attempt fails if its [`CpuWatch`] finds it idle for long, or if it takes
+    /// far too long.
+    fn has_side_effects(&self) -> bool {
+        false
+    }
+
     /// The options that name the inputs. Hosts that were given others do not work together. They may
     /// change between launches, when it is the files that are compared.
     fn input_options(&self) -> Vec<Setting> {

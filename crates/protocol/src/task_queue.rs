@@ -51,6 +51,17 @@ pub struct TaskQueue {
     pace: Pace,
     last_assignment: Duration,
     tick: Duration,
+    attempts: Attempts,
+}
+
+/// How many attempts at a task may run at a time while no node is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Attempts {
+    /// A task that is overdue is also started on an idle thread.
+    #[default]
+    Several,
+    /// A second would spoil the files of the first. So one that seems to hang is ended, and fails.
+    One,
 }
 
 /// Tasks for one thread to run in a row.
@@ -69,6 +80,8 @@ pub struct Batch {
 struct Running {
     batch: Batch,
     since: Duration,
+    /// It has been taken for hung, and is to be cancelled.
+    is_hung: bool,
     /// Its tasks that can no longer count. If there are any, it is to be cancelled.
     revoked: RangeSet,
 }
@@ -90,6 +103,17 @@ impl Running {
     /// Whether its output may be used.
     fn counts(&self) -> bool {
         self.batch.mode != Mode::Trial
+    }
+
+    /// It may just be long. So a later attempt may compute for ever, and wait ten times as long as
+    /// all before it.
+    fn seems_hung(&self, idle: Duration, usual: Option<Duration>, now: Duration) -> bool {
+        let tenfold = |time: Duration| time.saturating_mul(10);
+        let patience = UNTIMED_STRAGGLING.max(tenfold(usual.unwrap_or(UNTIMED_STRAGGLING)));
+        match self.batch.is_watched {
+            true => idle > tenfold(patience.max(self.since)),
+            false => idle > patience || usual.is_some() && now - self.since > tenfold(patience),
+        }
     }
 }
 
@@ -116,7 +140,14 @@ impl TaskQueue {
             pace: Pace::default(),
             last_assignment: Duration::ZERO,
             tick: Duration::ZERO,
+            attempts: Attempts::default(),
         }
+    }
+
+    /// The same, for a job that allows so many attempts.
+    #[must_use]
+    pub fn with(self, attempts: Attempts) -> Self {
+        Self { attempts, ..self }
     }
 
     /// Tasks that the leader has accepted from this node, and that are not yet saved.
@@ -177,7 +208,8 @@ impl TaskQueue {
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let waited = oldest.map_or(Duration::ZERO, |(_, waited)| waited);
-        let overdue = self.overdue(now).filter(|running| running.counts());
+        let may_second = self.attempts == Attempts::Several;
+        let overdue = self.overdue(now).filter(|running| may_second && running.counts());
         let overdue: RangeSet = overdue.map(|running| &running.batch.tasks).collect();
         // A retry must not wait behind an overdue task, which may never end. Return it to the
         // leader, which will find it another node.
@@ -204,6 +236,18 @@ impl TaskQueue {
             reserve: self.reserve.wanted(task_time),
             ..mem::take(&mut self.news)
         }
+    }
+
+    /// Takes for how long a running batch has used no processor.
+    pub fn handle_idleness(&mut self, batch: u64, idle: Duration, now: Duration) {
+        let Some(running) = self.running.iter_mut().find(|it| it.batch.id == batch) else { return };
+        running.is_hung |=
+            self.attempts == Attempts::One && running.seems_hung(idle, self.pace.task_time, now);
+    }
+
+    /// Whether a batch is to be cancelled, and its task to fail, since it seems to hang.
+    pub fn is_hung(&self, batch: u64) -> bool {
+        self.running.iter().any(|running| running.batch.id == batch && running.is_hung)
     }
 
     /// How long its tasks have taken lately, at most once a round.
@@ -325,6 +369,7 @@ impl TaskQueue {
         self.running.push(Running {
             batch: batch.clone(),
             since: now,
+            is_hung: false,
             revoked: RangeSet::default(),
         });
         Some(batch)
@@ -334,7 +379,7 @@ impl TaskQueue {
     /// rest are queued again.
     pub fn handle_batch_end(&mut self, batch: u64, done: &RangeSet, now: Duration) -> RangeSet {
         let at = self.running.iter().position(|running| running.batch.id == batch);
-        let Some(Running { batch, since, revoked }) = at.map(|at| self.running.swap_remove(at))
+        let Some(Running { batch, since, revoked, .. }) = at.map(|at| self.running.swap_remove(at))
         else {
             return RangeSet::default();
         };

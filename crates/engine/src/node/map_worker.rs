@@ -122,12 +122,18 @@ impl<'a> Worker<'a> {
             is_trial: batch.mode == Mode::Trial,
         };
         let watched = runtime.node_state.monitor.watch_call(Work::Map(batch.tasks.clone()), call);
-        match self.run_batch(&batch.tasks, cx) {
+        let result = self.run_batch(&batch.tasks, cx);
+        let is_hung =
+            result.is_err() && runtime.node_state.mapper.state.lock().task_queue.is_hung(batch.id);
+        let hung = || anyhow::anyhow!("it seemed to hang, and was ended so as to be tried again");
+        match if is_hung { Err(hung()) } else { result } {
             Ok(output) => {
                 watched.succeed();
                 Some(output)
             }
-            Err(_) if cx.is_cancelled() && !watched.has_timed_out() => Some(Output::default()),
+            Err(_) if cx.is_cancelled() && !watched.has_timed_out() && !is_hung => {
+                Some(Output::default())
+            }
             Err(error) => {
                 cx.log(Some(TaskId(first)), &format!("the attempt failed: {error:#}"));
                 watched.fail_task(first, input(), &error);

@@ -7,7 +7,7 @@ use logstep_io::{
     sync::{Condvar, Mutex},
     time::{Instant, timeout},
 };
-use logstep_protocol::task_queue::{Batch, TaskQueue};
+use logstep_protocol::task_queue::{Attempts, Batch, TaskQueue};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::LONGEST_TICK;
 use tokio::sync::Notify;
@@ -27,8 +27,9 @@ pub struct State {
 }
 
 impl Mapper {
-    pub fn new(threads: usize, suspect_after: Duration) -> Self {
-        let state = State { task_queue: TaskQueue::new(threads, suspect_after), calls: Vec::new() };
+    pub fn new(threads: usize, suspect_after: Duration, attempts: Attempts) -> Self {
+        let task_queue = TaskQueue::new(threads, suspect_after).with(attempts);
+        let state = State { task_queue, calls: Vec::new() };
         Self {
             state: Mutex::new(state),
             work_dealt: Condvar::new(),
@@ -41,10 +42,12 @@ impl Mapper {
     pub fn with_task_queue<T>(&self, act: impl FnOnce(&mut TaskQueue, Duration) -> T) -> T {
         let State { task_queue, calls } = &mut *self.state.lock();
         let result = act(task_queue, self.started.elapsed());
-        calls
-            .iter()
-            .filter(|(batch, _)| task_queue.is_revoked(*batch))
-            .for_each(|(_, cx)| cx.cancel());
+        for (batch, cx) in calls {
+            task_queue.handle_idleness(*batch, cx.idle_time(), self.started.elapsed());
+            if task_queue.is_revoked(*batch) || task_queue.is_hung(*batch) {
+                cx.cancel();
+            }
+        }
         if task_queue.has_queue() {
             self.work_dealt.notify_all();
         }

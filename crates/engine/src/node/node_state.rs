@@ -6,7 +6,9 @@ use logstep_api::NodeContext;
 use logstep_collective::view::View;
 use logstep_io::sync::Mutex;
 use logstep_net::Endpoint;
-use logstep_protocol::{budget::Budget, coordinator::Memory, message::usage::Usage};
+use logstep_protocol::{
+    budget::Budget, coordinator::Memory, message::usage::Usage, task_queue::Attempts,
+};
 
 use super::{
     handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, meter::Meter,
@@ -49,7 +51,11 @@ impl NodeState {
         Self {
             memory_bytes: node_config.memory_bytes,
             budget,
-            mapper: Mapper::new(budget.threads, spec.options.suspect_after),
+            mapper: Mapper::new(
+                budget.threads,
+                spec.options.suspect_after,
+                if spec.job.has_side_effects() { Attempts::One } else { Attempts::Several },
+            ),
             monitor: Monitor::new(node_config, to_host, spec.options.task_timeout),
             handovers: HandoverService::start(
                 endpoint.clone(),

@@ -91,6 +91,10 @@ impl Job for Step {
         named.map(setting).chain(builds).collect()
     }
 
+    fn has_side_effects(&self) -> bool {
+        true
+    }
+
     fn plan(&self) -> Result<Plan> {
         let mut plan = Plan::new(self.options.tasks);
         let Some(table) = &self.options.inputs else { return Ok(plan) };

@@ -136,7 +136,7 @@ impl Worker {
         let (kind, number, cpu) = match request {
             Request::Map { task } => {
                 self.mapped.insert(task);
-                (b'm', task, None)
+                (b'm', task, Some(CpuWatch::new(self.pid)))
             }
             Request::Reduce => (b'r', 0, Some(CpuWatch::new(self.pid))),
             Request::Check { inputs } => (b'c', inputs, Some(CpuWatch::new(self.pid))),

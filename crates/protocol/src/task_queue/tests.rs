@@ -194,3 +194,31 @@ fn a_retry_is_given_back_if_it_waits_behind_a_trial_that_hangs() {
     let claims = task_queue.poll_claims(true, NOW + 2 * UNTIMED_STRAGGLING);
     assert_eq!((claims.returned, claims.overdue), (1.into(), RangeSet::default()));
 }
+
+/// A queue that allows one attempt, and runs a batch since `NOW`. Tasks usually take a second.
+fn running_alone(is_retry: bool) -> (TaskQueue, u64) {
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER).with(Attempts::One);
+    let pace = Pace { task_time: Some(Duration::from_secs(1)), ..Pace::default() };
+    tick(&mut task_queue, Assignment { pace, ..dealing(0..1) });
+    let retry = is_retry.then_some(Retry { task: 1, mode: Mode::Shared });
+    task_queue.handle_health(0, retry, &Default::default());
+    let batch = task_queue.poll_batch(NOW).unwrap().id;
+    (task_queue, batch)
+}
+
+#[test]
+fn a_task_with_side_effects_is_never_seconded_but_is_ended_if_it_hangs() {
+    let minutes_until_hung = |is_retry, computes| {
+        let (mut task_queue, batch) = running_alone(is_retry);
+        (1..1000).find(|&minutes| {
+            let now = Duration::from_secs(60 * minutes + 1);
+            assert!(task_queue.poll_claims(true, now).overdue.is_empty());
+            task_queue.handle_idleness(batch, if computes { NOW } else { now }, now);
+            task_queue.is_hung(batch)
+        })
+    };
+    assert_eq!(minutes_until_hung(false, false), Some(1));
+    assert_eq!(minutes_until_hung(false, true), Some(10));
+    assert_eq!(minutes_until_hung(true, false), Some(10));
+    assert_eq!(minutes_until_hung(true, true), None);
+}

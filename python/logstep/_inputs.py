@@ -22,6 +22,7 @@ from ._storage import (
     Notes,
     digest,
     exists,
+    glance,
     names_in,
     recall,
     remember,
@@ -33,13 +34,14 @@ from ._storage import (
 # host reads them, and a script that writes its own inputs changes their dates.
 _CONTENT_FILES = 1000
 _FILES_NAMED = 5
+_FOLDER = "a folder"
 # What a worker has seen a function do to a file. One that it updates is an input too.
 READ, UPDATED, WRITTEN = "read", "updated", "written"
 
 
 def existing(texts: Iterable[Any]) -> Iterator[tuple[Any, str]]:
     """Those that are paths, each with its path. Most are mere words, which one listing rules out."""
-    here = {"", ".", "..", *names_in(".")}
+    here = {"", ".", "..", *_listing(".")}
     for text in texts:
         if len(text) < 4096:
             name = text if type(text) is str else os.fsdecode(text)
@@ -55,9 +57,12 @@ def accesses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         is_written = flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL)
         how = WRITTEN if is_written else UPDATED if flags & os.O_RDWR else READ
         paths = arguments[:1]
-    elif event in ("os.remove", "os.rmdir", "os.truncate", "os.mkdir"):
+    elif event == "os.truncate":
+        how, paths = WRITTEN, arguments[:1]
+    # Not with a `dir_fd`, as in `rmtree`: the name is then one in another folder.
+    elif event in ("os.remove", "os.rmdir", "os.mkdir") and arguments[-1] == -1:
         how, paths = UPDATED if event == "os.mkdir" else WRITTEN, arguments[:1]
-    elif event == "os.rename":
+    elif event == "os.rename" and arguments[2:] == (-1, -1):
         how, paths = WRITTEN, arguments[:2]
     else:
         return []
@@ -200,8 +205,8 @@ class Inputs:
         self._notes.add([(path, how) for path in new])
 
     def _is_unchanged(self, path: str) -> bool:
-        whole, (glance, expected) = os.path.join(self._here, path), self._glances[path]
-        if (now := _glance(whole)) != glance and stamp(whole, self._limit) != expected:
+        whole, (before, expected) = os.path.join(self._here, path), self._glances[path]
+        if (now := glance(whole)) != before and stamp(whole, self._limit) != expected:
             return False
         self._glances[path] = now, expected
         return True
@@ -265,7 +270,9 @@ class Inputs:
         page, doubts, judge = [], [], None
         for root, files in found.items():
             known = self._ledger.get(root, {})
-            stamps = {path: self._stamp(path, files[path], known.get(path)) for path in files}
+            # Only inputs are worth reading.
+            inputs = {it for it in files if not self._pages or known.get(it, _UNKNOWN).version}
+            stamps = {path: self._stamp(path, files[path], path in inputs) for path in files}
             changed = [
                 path
                 for path in sorted(files.keys() | known.keys())
@@ -277,17 +284,19 @@ class Inputs:
                 judge = judge or _Judge(*self._lives.last(has_just_run), self._notes.read())
                 own = judge.own_changes(root, changed, files, known, doubts)
             for path in changed:
+                if path in files and path not in inputs and path not in own:
+                    stamps[path] = self._stamp(path, files[path], True)
                 version = known.get(path, _UNKNOWN).version if path in own else stamps.get(path)
                 page.append([root, path, stamps.get(path), version])
         return page, doubts
 
-    def _stamp(self, path: str, file: _File, entry: _Entry | None) -> str | None:
+    def _stamp(self, path: str, file: _File, is_input: bool) -> str | None:
         if file.is_folder:
-            return "a folder"
-        glance, now = _glance(path), stamp(path, self._limit)
-        if not entry or entry.version:
-            self._glances[path] = glance, now
-        return now
+            return _FOLDER
+        if not is_input:
+            return stamp(path, 0)
+        self._glances[path] = glance(path), stamp(path, self._limit)
+        return self._glances[path][1]
 
 
 class _Judge(NamedTuple):
@@ -306,7 +315,7 @@ class _Judge(NamedTuple):
         known: dict[str, _Entry],
         doubts: list[str],
     ) -> set[str]:
-        has_inputs = any(it.version not in (None, "a folder") for it in known.values())
+        has_inputs = any(it.version not in (None, _FOLDER) for it in known.values())
         own = {path for path in changed if self._is_own(root, path, files.get(path), known, False)}
         unseen = [path for path in sorted(own & files.keys()) if not self._is_seen(path)]
         # After a kill, the last second's files come after the last sign of life. That excuses them
@@ -353,12 +362,6 @@ def _ranges(numbers: list[int]) -> Iterator[tuple[int, int]]:
         if following != number + 1:
             yield start, number + 1
             start = following
-
-
-def _glance(path: str) -> Any:
-    """Changes whenever the file does, and costs little."""
-    status = status_of(path)
-    return status and (status.st_size, status.st_mtime_ns, status.st_ctime_ns)
 
 
 def _listing(folder: str) -> list[str]:

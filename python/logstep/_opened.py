@@ -21,7 +21,7 @@ from . import _result
 from ._inputs import READ, UPDATED, WRITTEN, accesses
 from ._life import SCRIPT_BEGAN, Lives
 from ._own_code import is_own_file
-from ._storage import Notes, digest, names_in, stamp, status_of
+from ._storage import Notes, digest, glance, names_in, stamp, status_of
 
 # Smaller files count by their content, and larger ones by size and date.
 _CONTENT_BYTES = 1 << 20
@@ -34,7 +34,7 @@ _SYSTEM = "/bin/", "/etc/", "/lib/", "/lib64/", "/opt/", "/run/", "/sbin/", "/us
 _LOCAL = "/dev/", "/proc/", "/sys/", "/tmp/"
 # For each audit event that hands paths to code which we cannot watch, the argument that has them.
 _HANDED_ON = {"subprocess.Popen": 1, "os.system": 0, "sqlite3.connect": 0, "ctypes.dlopen": 0}
-_LISTED, _ABSENT = "listed", "absent"
+_LISTED, _GIVEN, _ABSENT = "listed", "given to other code", "absent"
 _LISTING = "a listing "
 
 
@@ -55,6 +55,8 @@ class Opened:
         self._room = _FILES_A_WORKER
         # What the present call has done to each path.
         self._in_call: dict[str, str] = {}
+        # How each looked that it has given to other code, which may read it or write it.
+        self._before: dict[str, Any] = {}
         self._is_noting = self._is_in_child = False
 
     def changes(self) -> dict[str, str]:
@@ -106,6 +108,8 @@ class Opened:
             ):
                 return
             for path, how in uses:
+                if how == _GIVEN and path not in self._before:
+                    self._before[path] = glance(path)
                 if how == WRITTEN and not os.path.exists(path) and path not in self._in_call:
                     # A new file is never taken for an input, by its date.
                     continue
@@ -133,10 +137,15 @@ class Opened:
             self._room -= len(new)
             self._notes.add(new)
             self._in_call.clear()
+            self._before.clear()
         finally:
             self._is_noting = False
 
     def _new_note(self, path: str, how: str) -> tuple[str, str] | None:
+        if how == _GIVEN and (before := self._before.get(path)) != glance(path):
+            if before is None or os.path.isdir(path):
+                return None
+            how = WRITTEN
         path = path if how == WRITTEN else _source_of(path)
         # A project that is moved keeps its notes.
         name = path[len(self._here) :] if path.startswith(self._here) else path
@@ -193,7 +202,7 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         texts = [os.fsdecode(it) for it in (given if isinstance(given, (list, tuple)) else [given])]
         # Not what follows `>`, which the command writes.
         parts = re.findall(r">+\s*\S+|([^\s'\"<>|;&()=:?,]+)", " ".join(texts))
-        how, words = "handed on", [*texts, *filter(None, parts)][:_WORDS_A_COMMAND]
+        how, words = _GIVEN, [*texts, *filter(None, parts)][:_WORDS_A_COMMAND]
     else:
         return []
     with suppress(FileNotFoundError):

@@ -15,13 +15,17 @@ from __future__ import annotations
 
 import ast
 import hashlib
+import os
 import re
 import sys
+import warnings
+from functools import lru_cache
 from pathlib import Path
+from types import ModuleType
 from typing import Any, Iterator, NamedTuple
 
-from ._own_code import is_own, would_be_own
-from ._storage import digest, stamp
+from ._own_code import is_own_file, would_be_own
+from ._storage import digest
 
 _FUNCTIONS = "map", "combine", "reduce"
 
@@ -39,22 +43,21 @@ class _Piece(NamedTuple):
 
 
 # By path. A file counts as it was when it was first seen, since it may be edited while the script runs.
-_SOURCES: dict[str, Any] = {}
+_SOURCES: dict[str, bytes] = {}
+_VARIABLES = vars(ModuleType)["__dict__"].__get__
 
 
 def read_sources() -> dict[str, str]:
     """The path of each of the user's own modules that is loaded."""
     paths = {}
     for name, module in list(sys.modules.items()):
-        path = getattr(module, "__dict__", {}).get("__file__")
-        if isinstance(path, str) and is_own(name) and Path(path).is_file():
-            paths[name] = path
-            if path not in _SOURCES:
-                _SOURCES[path] = (
-                    Path(path).read_bytes()
-                    if path.endswith(".py") or name == "__main__"
-                    else stamp(path, 1 << 30)
-                )
+        # Not by `getattr`, on which a lazy module would be loaded.
+        path = isinstance(module, ModuleType) and _VARIABLES(module).get("__file__")
+        if isinstance(path, str) and name.partition(".")[0] != "logstep" and is_own_file(path):
+            if path not in _SOURCES and os.path.isfile(path):
+                _SOURCES[path] = Path(path).read_bytes()
+            if path in _SOURCES:
+                paths[name] = path
     return paths
 
 
@@ -72,14 +75,14 @@ class Outline:
             name: [it for it in _pieces(path) if it.line <= ends.get((path, it.scope), it.line)]
             for name, path in read_sources().items()
         }
-        mentioned, waiting = running, [piece for pieces in modules.values() for piece in pieces]
-        while counted := [it for it in waiting if mentioned.issuperset(it.needs)]:
-            waiting = [it for it in waiting if not mentioned.issuperset(it.needs)]
-            mentioned = mentioned.union(*(it.mentions for it in counted))
-        return {
-            name: digest([it.text for it in pieces if mentioned.issuperset(it.needs)])
-            for name, pieces in modules.items()
-        }
+        mentioned = _mentioned([piece for pieces in modules.values() for piece in pieces], running)
+        # Hosts must agree on the script, whichever modules each has loaded.
+        in_script = _mentioned(modules.get("__main__", []), running)
+        digests = {}
+        for name, pieces in modules.items():
+            names = in_script if name == "__main__" else mentioned
+            digests[name] = digest([it.text for it in pieces if names.issuperset(it.needs)])
+        return digests
 
     def _ends(self) -> tuple[dict[tuple[str, int], int], set[str]]:
         """The line at which each scope is that is running for the first time, and all their names."""
@@ -94,17 +97,23 @@ class Outline:
         return ends, running
 
 
+def _mentioned(waiting: list[_Piece], names: set[str]) -> set[str]:
+    """These names, and all in the pieces that count."""
+    while counted := [it for it in waiting if names.issuperset(it.needs)]:
+        waiting = [it for it in waiting if not names.issuperset(it.needs)]
+        names = names.union(*(it.mentions for it in counted))
+    return names
+
+
+@lru_cache(maxsize=None)
 def _pieces(path: str) -> list[_Piece]:
-    if not isinstance(source := _SOURCES[path], list):
-        try:
-            _SOURCES[path] = list(
-                _split(ast.parse(source if type(source) is bytes else "?").body, (), 0)
-            )
-        except (SyntaxError, ValueError):
-            # It is compiled.
-            whole = hashlib.sha256(repr(source).encode()).hexdigest()
-            _SOURCES[path] = [_Piece((), 0, 0, whole, frozenset())]
-    return _SOURCES[path]
+    try:
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")
+            return list(_split(ast.parse(_SOURCES[path]).body, (), 0))
+    except (SyntaxError, ValueError):
+        # It is compiled.
+        return [_Piece((), 0, 0, hashlib.sha256(_SOURCES[path]).hexdigest(), frozenset())]
 
 
 def _split(statements: list[Any], needs: tuple[str, ...], scope: int) -> Iterator[_Piece]:
@@ -122,7 +131,7 @@ def _split(statements: list[Any], needs: tuple[str, ...], scope: int) -> Iterato
             for alias in node.names:
                 module = getattr(node, "module", None) or alias.name
                 if alias.name == "*" or getattr(node, "level", 0) or would_be_own(module):
-                    yield piece(module, mentions=())
+                    yield piece(module)
                 name = alias.asname or alias.name.partition(".")[0]
                 yield piece([module, alias.name, name], name, mentions=(alias.name,))
         elif isinstance(node, ast.Assign) and (names := _defined_by(node)):

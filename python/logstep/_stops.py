@@ -13,6 +13,8 @@ from typing import Any, Callable, Iterator, NoReturn
 SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
 # The exit status of a job that has saved its work and stopped.
 STOPPED = 75
+# By signal, the handler that forks are not to inherit.
+_KEPT: dict[int, Any] = {}
 
 
 def stop() -> NoReturn:
@@ -34,21 +36,23 @@ def keep_from_children(number: int) -> None:
 
     A `Pool` ends its forks with SIGTERM, which may come before one has run its first line.
     """
-    handler = signal.getsignal(number)
 
     def unblock() -> None:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [number])
 
     def in_child() -> None:
-        if signal.getsignal(number) is handler:
+        if signal.getsignal(number) is _KEPT[number]:
             signal.signal(number, signal.SIG_DFL)
         unblock()
 
-    os.register_at_fork(
-        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [number]),
-        after_in_parent=unblock,
-        after_in_child=in_child,
-    )
+    # Only once, or an earlier hook would unblock the signal while the handler is still there.
+    if number not in _KEPT:
+        os.register_at_fork(
+            before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [number]),
+            after_in_parent=unblock,
+            after_in_child=in_child,
+        )
+    _KEPT[number] = signal.getsignal(number)
 
 
 def _stop_now(*_: Any) -> None:

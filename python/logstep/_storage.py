@@ -56,6 +56,12 @@ def status_of(path: str | Path) -> os.stat_result | None:
         raise
 
 
+def glance(path: str) -> tuple[int, int, int] | None:
+    """Changes whenever the file does, and costs little."""
+    status = status_of(path)
+    return status and (status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
 def stamp(path: str, content_bytes: int = CONTENT_BYTES) -> str | None:
     """Tells one version of a file from another. None if there is no such file."""
     status = status_of(path)

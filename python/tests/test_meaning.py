@@ -165,14 +165,20 @@ def test_a_stop_between_steps_gives_75(start, stop):
     assert script.wait(60) == 75
 
 
-def test_a_fork_of_the_script_dies_of_a_stop_that_comes_before_its_first_line(run):
+def test_a_fork_dies_of_a_stop_that_comes_before_its_first_line(run):
     said = run("""
-        with logstep.Job("out", threads=1):
-            for _ in range(50):
-                if (child := os.fork()) == 0:
-                    time.sleep(60)
-                    os._exit(0)
-                os.kill(child, 15)
-                print(os.waitpid(child, 0)[1])
+        def fork(_):
+            if (child := os.fork()) == 0:
+                os._exit(0)
+            yield 0, os.waitpid(child, 0)[1]
+        # The first of all hooks, as a signal from the parent might be.
+        STOPS = []
+        os.register_at_fork(after_in_child=lambda: STOPS and os.kill(os.getpid(), 15))
+        def stopped(_):
+            STOPS.append(1)
+            yield from fork(0)
+            STOPS.clear()
+        with logstep.Job("out", threads=1) as job:
+            print(list(stopped(0)), list(job.run([0], map=stopped)))
     """)
-    assert set(said.split()) == {"15"}
+    assert said.startswith("[(0, 15)] [(0, 15)]")

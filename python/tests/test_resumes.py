@@ -224,3 +224,31 @@ def test_what_tasks_write_does_not_stop_a_resume_after_a_lost_engine(start, run,
     Path("go").touch()
     assert run(script).startswith("9\n") and ran().count("0") == 1
     assert run(script, "overwrite").startswith("9\n") and "is reused" in run(script)
+
+
+def test_a_file_that_a_function_removes_elsewhere_is_not_taken_for_its_input(run):
+    script = """
+        import shutil
+        def work(path):
+            os.mkdir("scratch"), shutil.copy(path, "scratch"), shutil.rmtree("scratch")
+            yield 0, 0
+        with logstep.Job("out", threads=1) as job: job.run(["data"], map=work)
+    """
+    write("data", "old")
+    run(script)
+    write("data", "new")
+    assert "its `tasks` changed (data)" in run(script, status=1)
+
+
+def test_a_file_that_is_replaced_after_its_task_fails_the_step(run):
+    script = """
+        def read(path):
+            open("ran", "a").write(f"{path}\\n")
+            if path == "b": os.system("echo new >$(echo a)")
+            yield path, open(path).read().strip()
+        with logstep.Job("out", threads=1, overwrite=len(sys.argv) > 1) as job:
+            print(list(job.run(["a", "b"], map=read)))
+    """
+    write("a", "old"), write("b", "same")
+    assert "a changed while the step ran" in run(script, status=1)
+    assert run(script, "overwrite").startswith("[('a', 'new'), ('b', 'same')]")

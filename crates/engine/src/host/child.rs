@@ -43,7 +43,11 @@ pub struct Bootstrap {
 
 /// A node's way to tell its host something, from any thread.
 #[derive(Clone, Debug)]
-pub struct HostLine(UnboundedSender<Outgoing>);
+pub struct HostLine {
+    line: UnboundedSender<Outgoing>,
+    /// Whether it ends in this process, where a message has arrived as soon as it is sent.
+    is_tapped: bool,
+}
 
 #[derive(Debug)]
 enum Outgoing {
@@ -61,18 +65,21 @@ impl HostLine {
                 return Some(message);
             }
         };
-        (Self(line), next)
+        (Self { line, is_tapped: true }, next)
     }
 
     /// Queues a message. With the host gone it is lost, and this process is about to end.
     pub fn tell(&self, message: ToHost) {
-        let _ = self.0.send(Outgoing::Message(message));
+        let _ = self.line.send(Outgoing::Message(message));
     }
 
     /// Blocks until the host is sure to get what it has been told, even if this process then dies.
     pub fn flush(&self) {
+        if self.is_tapped {
+            return;
+        }
         let (written, waiting) = oneshot::channel();
-        let _ = self.0.send(Outgoing::Flush(written));
+        let _ = self.line.send(Outgoing::Flush(written));
         let _ = thread::block_on(waiting);
     }
 }
@@ -92,7 +99,7 @@ pub(super) async fn run(
     allocator::tune(node_config.memory_bytes);
 
     let (to_host, outbox) = unbounded_channel();
-    let to_host = HostLine(to_host);
+    let to_host = HostLine { line: to_host, is_tapped: false };
     let (inbox, from_host) = unbounded_channel();
     task::spawn(speak(writer, outbox, alive_period(options.suspect_after)));
     // Pass stop signals on. The host usually gets them too, but Slurm may signal only some

@@ -73,7 +73,7 @@ const FORMS: [&str; 44] = [
     "{ fN() { Z; }; fN; }",
     "{ function gN\n( Z )\nv=gN; $v; }",
     "{ { L; } | cat; }",
-    "{ C | tr a-z A-Z | sort; }",
+    "{ C | tr t T | sort; }",
     "{ echo in | { cat; Z; }; }",
     "{ C | while read -r x; do echo \"<$x>\"; done; }",
     "{ { { L; } 2>/dev/null; echo e >&2; } 2>/dev/null |& # it's a comment\n cat; }",

@@ -58,6 +58,7 @@ a MooseFS file server on one machine.
 - [When the caller should doubt](doubt.md): lost reads, tandem duplications, and libraries without proper pairs.
 - [Divergent haplotypes](divergent-haplotypes.md): guessed seeds, assembly and breakpoints, and what minibwa's index earns.
 - [Unreliable regions](unreliable-regions.md): masking a missing paralogue's calls, and not a true haplotype's.
+- [Thinning](thinning.md): what must not notice it, and the accuracy at 300x.
 - [Split reads](split-reads.md): supplementary records, so that delly can use our CRAM.
 - [Genotyping a cohort](joint-genotyping.md): any number of alleles, one set of bytes, and joint bcftools.
 - [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.

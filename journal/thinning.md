@@ -4,3 +4,48 @@ Piles are thinned to about 250 reads, so a genome of 300x is thinned everywhere.
 [no mask](bugs/large-inputs-01-no-mask-in-deep-samples.md), [wrong duplications](bugs/large-inputs-03-deep-duplications-heterozygous.md)
 and [starved neighbours](bugs/calls-03-thinning-starves-neighbour.md). The rule now is that whatever compares one depth with another
 undoes the thinning first. Shares at one position, such as `AB`, `FS` and `QD`, need not. `DP` and `AD` stay thinned.
+
+| What counts reads | How it allows for thinning |
+| --- | --- |
+| The usual depth, a SNP's score, `RD`, and so `LowMQ` | The evidence has the factor for each position (`evidence/thinning.rs`) |
+| Dips in depth, and the weight of shadows against the depth | The same factor, and each read's `stands_for` |
+| The genotype of a long duplication | Each read's `stands_for` |
+| The sex, from the depth of X | The factor, in place of a measure of its own above 100x |
+
+## Accuracy
+
+Errors in SNPs and indels together, where a wrong genotype counts as two. The sets are those of `bench/accuracy --small --seed 561204`,
+made once at each depth by setting the `depth` of their `Library`, and without the rivals. "Before" is 27d24a8. They are a quarter of the
+usual size, and of one seed, so a few errors either way are chance.
+
+| | Of | 30x, before | after | 300x, before | after |
+| --- | --- | --- | --- | --- | --- |
+| HG001, plain | 940 | 0 | 0 | 0 | 0 |
+| HG001 with stutter | 940 | 5 | 5 | 0 | 1 |
+| One haplotype at 5% | 2,126 | 0 | 0 | 0 | 0 |
+| One at 10% | 4,168 | 43 | 43 | 35 | 35 |
+| Both at 10% | 4,202 | 109 | 109 | 73 | 82 |
+| HLA | 4,843 and 6,052 | 504 | 504 | 796 | 759 |
+| *H. pylori* | 4,269 | 489 | 489 | 468 | 468 |
+| Segmental duplications | 897 | 158 | 158 | 150 | 149 |
+| Missing paralogues | 782 | 169 | 169 | 308 | 152 |
+| Beside structural variants | 645 | 0 | 0 | 0 | 0 |
+| SNP sites in 15 people with a missing paralogue | 870 and 862 | 7 | 7 | 53 | 2 |
+
+Nothing has changed at 30x. The two depths draw other people for HLA. A tenth of the reads of those at 300x gives 696 errors, so
+**HLA is still 9% worse at 300x than at 30x.** Most of the difference is one kilobase beyond the genes, which in two people has 43 false
+calls each at 300x and almost none at 30x. Its cause was not found. No other set is worse at 300x.
+
+| Wrong genotypes in tandem duplications of 80 to 250 bases, of 240 | 30x | 100x | 300x | 600x |
+| --- | --- | --- | --- | --- |
+| Homozygotes, before | 2 | 0 | 33 | 40 |
+| after | 2 | 0 | 0 | 0 |
+| Heterozygotes, before | 36 | 27 | 1 | 0 |
+| after | 36 | 8 | 2 | 6 |
+
+## The cost
+
+The evidence grows by 0.1% at 30x and 0.7% at 300x, and by 16 bytes for each file of reads. Its format is now 2, and `--reuse` refuses older outputs.
+
+CPU time did not change beyond the noise of a crowded machine. In five alternating serial runs of development builds over 500 kb, the median was 2.86 s before
+and 2.84 s after at 300x (ranges 2.66 to 3.02, and 2.58 to 3.03), and 0.34 s and 0.31 s at 30x.

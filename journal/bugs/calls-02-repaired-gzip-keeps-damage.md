@@ -5,9 +5,9 @@ The same command then called the sound file corrupt, and once `STATE/scratch` wa
 
 **Cause.** A lane's saved slices were dropped only if its stamp had changed, and its cursors carried the wrong running checksum.
 
-**Fix.** The log says which bad tasks failed by the job's own verdict, with no error of the system behind it. A resume does their
-sequences again whatever their stamps, and if a stamp is the same it also deletes the cursors. An outage of storage still costs no
-saved work.
+**Fix.** A task that finds its input malformed fails with `Damage`, and the log says which bad tasks did. A resume does their
+sequences again whatever their stamps, and if a stamp is the same it also deletes the cursors. Any other failure still costs no
+saved work: taking every error of the job for damage broke that promise in the simulator.
 
 **Test.** `no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time`.
 

@@ -16,6 +16,7 @@
 mod checksum;
 mod computing;
 mod context;
+mod damage;
 mod handover;
 mod listing;
 mod named_output;
@@ -31,6 +32,7 @@ pub use anyhow::{Error, Result};
 pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
+pub use damage::Damage;
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId, Width};

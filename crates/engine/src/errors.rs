@@ -6,6 +6,7 @@ use std::io::{
 };
 
 use anyhow::Error;
+use logstep_api::Damage;
 use logstep_protocol::message::health::Origin;
 use logstep_store::{anchor::WrongMount, log::LogError, run, storage::is_io_error};
 
@@ -39,13 +40,10 @@ pub fn is_storage_error(error: &Error) -> bool {
 /// the host's own.
 pub fn origin_of(error: &Error) -> Origin {
     let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
-    let is_ours = || is_storage_error(error) || wrong_mount_in(error).is_some();
     match system_errors(error).next() {
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
         Some(it) if is_io_error(it) => Origin::Io,
-        _ if system_errors(error).all(|it| it.raw_os_error().is_none()) && !is_ours() => {
-            Origin::Job
-        }
+        _ if error.chain().any(|link| link.is::<Damage>()) => Origin::Damage,
         _ => Origin::Unknown,
     }
 }

@@ -440,7 +440,7 @@ impl Coordinator {
         }
         let halt = match (halt, self.health.bad_tasks()) {
             (Halt::Failed(cause), bad) if !bad.is_empty() => {
-                let tasks = BadTasks { all: bad.clone(), rejected: self.health.rejected_tasks() };
+                let tasks = BadTasks { all: bad.clone(), damaged: self.health.damaged_tasks() };
                 Halt::BadTasks { cause, tasks }
             }
             (halt, _) => halt,

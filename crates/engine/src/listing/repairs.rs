@@ -3,7 +3,7 @@
 //! Earlier tasks of that file may already be saved, which would normally forbid any change to it.
 //! But a file that makes the job fail has to change, so those tasks are dropped and done again.
 //!
-//! So they are if the job has rejected what the file held, even if its stamp is the same. Damage may
+//! So they are if the task has reported [damage](logstep_api::Damage), even if its stamp is the same. Damage may
 //! show only at a checksum at the end, and a file that is restored may keep its size and its time.
 
 use std::{collections::BTreeMap, ops::Range, path::Path};
@@ -24,7 +24,7 @@ pub struct Repairs {
     pub distrusts_cursors: bool,
 }
 
-/// Finds the sequences that have a `bad` task, and have been rejected or changed since they were listed.
+/// Finds the sequences that have a `bad` task, and are damaged or have changed since they were listed.
 pub fn find(
     job: &dyn Job,
     sources: &[Source],
@@ -33,11 +33,11 @@ pub fn find(
     state: &Path,
 ) -> Result<Repairs> {
     let (saved, mut redone) = (ledger.map(Ledger::saved_tasks).unwrap_or_default(), Vec::new());
-    let mut with_old_cursors = bad.rejected.clone();
+    let mut with_old_cursors = bad.damaged.clone();
     for listing in ledger.iter().flat_map(|ledger| ledger.listings()) {
         let (place, tasks) = (listing.source, listing.task_range().into());
         let is_at_stake =
-            bad.all.meets(&tasks) && (saved.meets(&tasks) || bad.rejected.meets(&tasks));
+            bad.all.meets(&tasks) && (saved.meets(&tasks) || bad.damaged.meets(&tasks));
         let Some(source) = sources.get(place as usize).filter(|_| is_at_stake) else { continue };
         // The old items with a bad task, by their first task, and the new ones in their places.
         let mut items = BTreeMap::new();
@@ -56,13 +56,13 @@ pub fn find(
             let is_same = |(_, new): &Numbered| new.files == item.files;
             if item.sequence.is_none() || !new.as_ref().is_some_and(is_same) {
                 with_old_cursors = with_old_cursors.minus(&tasks.clone().into());
-            } else if bad.rejected.meets(&tasks.clone().into()) {
+            } else if bad.damaged.meets(&tasks.clone().into()) {
                 redone.push(tasks.clone());
             }
             redone.extend(to_redo(old, new.as_ref(), end));
         }
     }
-    let distrusts_cursors = !sources.is_empty() && !with_old_cursors.is_empty();
+    let distrusts_cursors = !with_old_cursors.is_empty();
     Ok(Repairs { tasks: redone.into_iter().collect(), distrusts_cursors })
 }
 

@@ -113,7 +113,7 @@ impl CommitLog {
             match record? {
                 Record::Halt(Halt::BadTasks { tasks, .. }) => {
                     bad.all.add(&tasks.all);
-                    bad.rejected.add(&tasks.rejected);
+                    bad.damaged.add(&tasks.damaged);
                 }
                 Record::Phase(_) => break,
                 _ => {}

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, FileStamp};
+use logstep_api::{Context, Damage, FileStamp};
 
 use self::{buffer::Buffer, source::Source};
 use crate::slice::Slice;
@@ -124,7 +124,7 @@ impl<'a> Reader<'a> {
 
 impl Reads for Reader<'_> {
     fn fill(&mut self, batch: &mut Batch) -> Result<()> {
-        Reader::fill(self, batch)
+        Reader::fill(self, batch).map_err(Damage::unless_io)
     }
 }
 

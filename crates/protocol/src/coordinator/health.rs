@@ -313,9 +313,9 @@ impl Health {
         self.tasks.bad()
     }
 
-    /// Those of them that the job itself has found fault with.
-    pub fn rejected_tasks(&self) -> RangeSet {
-        self.tasks.rejected()
+    /// Those of them that have found damage in their input.
+    pub fn damaged_tasks(&self) -> RangeSet {
+        self.tasks.damaged()
     }
 
     /// Why the job has to fail, if it does. `is_idle` says that all other work is done.

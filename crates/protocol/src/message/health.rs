@@ -125,8 +125,8 @@ pub enum Cause {
 pub enum Origin {
     /// Anything but those below.
     Unknown,
-    /// The job's own verdict, with no error of the system behind it. That is how damaged input shows.
-    Job,
+    /// The job has found [damage](logstep_api::Damage) in its input.
+    Damage,
     /// An I/O error. A file server in trouble gives those to every host at random.
     Io,
     /// The storage that all hosts share is full.

@@ -144,8 +144,8 @@ pub enum Halt {
 pub struct BadTasks {
     /// All of them. Their input may be about to be repaired.
     pub all: RangeSet,
-    /// Those that have failed by [the job's own verdict](super::health::Origin::Job) at least once.
-    pub rejected: RangeSet,
+    /// Those that have found [damage](logstep_api::Damage) in it.
+    pub damaged: RangeSet,
 }
 
 impl Halt {

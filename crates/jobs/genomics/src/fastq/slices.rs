@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, Cursor, FileStamp, Handover, SequenceId};
+use logstep_api::{Context, Cursor, Damage, FileStamp, Handover, SequenceId};
 use logstep_compressed::{Bookmark, End, Reader, Skim, Skimmed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -54,7 +54,7 @@ pub fn open<'a>(
             Some(records) => part.in_second_file(records),
         };
         stamp.check(&file, &path)?;
-        let (text, found) = found.with_context(|| unreadable(&path))?;
+        let (text, found) = found.with_context(|| unreadable(&path)).map_err(Damage::unless_io)?;
         sources.push(Source { path, records_before: found.start, text });
         records = Some(found);
     }

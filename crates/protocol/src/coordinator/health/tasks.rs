@@ -48,8 +48,8 @@ pub struct FailedTasks {
     /// Those that have failed for good, each with its name and its error.
     verdicts: BTreeMap<u64, (String, String)>,
     bad: RangeSet,
-    /// Those whose error has been the job's own verdict.
-    rejected: RangeSet,
+    /// Those of them that have found damage in their input.
+    damaged: RangeSet,
     /// Tasks that were running when a node died.
     watched: RangeSet,
     /// The batches that were given up as stalled, and are not done.
@@ -147,8 +147,8 @@ impl FailedTasks {
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
             self.bad.add(&task.into());
-            if case.failures.iter().any(|failure| failure.origin == Origin::Job) {
-                self.rejected.add(&task.into());
+            if case.failures.iter().any(|failure| failure.origin == Origin::Damage) {
+                self.damaged.add(&task.into());
             }
             self.verdicts.extend(case.verdict().map(|verdict| (task, verdict)));
         }
@@ -239,8 +239,8 @@ impl FailedTasks {
         &self.bad
     }
 
-    pub fn rejected(&self) -> RangeSet {
-        self.rejected.within(&self.bad)
+    pub fn damaged(&self) -> RangeSet {
+        self.damaged.within(&self.bad)
     }
 
     pub fn watched(&self) -> &RangeSet {

@@ -149,6 +149,7 @@ impl Setting {
                         Claim::Halted
                     }
                     ToHost::Fenced => Claim::Fenced(view.epoch),
+                    ToHost::CallStarted(_) | ToHost::CallEnded { .. } => continue,
                     ToHost::WrongMount(_) => Claim::WrongMount(view.epoch),
                     other => bail!("its leader said {other:?}"),
                 };

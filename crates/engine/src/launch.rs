@@ -136,7 +136,7 @@ pub fn prepare(
     let Survey { planned, discard, replaces, out, preview } = survey;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
-        ensure!(votes > 1 && 2 * started > named, Unconfirmed(discard.account.clone()));
+        ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
     }
     Folders::new(anchor, &out, Arc::default()).create()?;
     let is_seconded = votes > 1 && (out.starts_with(&spec.state) || is_shared(&out, panel)?);

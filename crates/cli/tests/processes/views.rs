@@ -1,8 +1,13 @@
 //! No one host's view of storage, and no other command's job, decides the output.
 
+use rustix::io::Errno;
 use tempfile::TempDir;
 
-use crate::harness::{Host, Job, machine, wait_until};
+use crate::harness::{
+    Host, Job,
+    file_faults::{Calls, Fault},
+    machine, wait_until,
+};
 
 /// A grouping of the folder `in`, half of which lies in `in/b`. Its output is `results/out`.
 fn two_folders(map: &str) -> Job {
@@ -83,6 +88,18 @@ fn a_host_that_lacks_the_inputs_does_not_stop_an_overwrite() {
     job.run("").assert_success();
     job.set("--map", "cat");
     finish_without(&job, start(&job, 5, (&[0], "in"), "--overwrite"), &[0]);
+}
+
+#[test]
+fn nor_does_one_whose_storage_fails_it_once_as_it_plans() {
+    let mut job = two_folders("sed s/^/old/");
+    job.run("").assert_success();
+    job.set("--map", "cat");
+    let list = format!("{} --threads 1 --start-wait 5m --overwrite", Job::loopback_hosts(2));
+    let (calls, fault) = (Calls::first("opendir", "in/b"), Fault::Error(Errno::IO));
+    let first = job.start_faulty(calls, fault, &format!("{list} --host-index 0"));
+    job.finish([first, job.start(&format!("{list} --host-index 1"))]);
+    assert_ne!(job.sh("cat faults.log"), "");
 }
 
 #[test]
@@ -213,6 +230,23 @@ fn a_host_that_started_after_an_input_was_edited_does_not_take_the_output_for_it
     job.write("go", "");
     second.wait().assert_refused(&["in/a/1"]);
     job.finish([first]);
+}
+
+#[test]
+fn a_late_host_that_is_excluded_for_not_seeing_the_inputs_ends_as_the_others_do() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = two_folders("until [ -e go ]; do sleep 0.1; done; cat");
+    job.set("--input", "in/a/1");
+    job.sh("seq 10 29 >expected");
+    let list = format!("{} --threads 1 --start-wait 100ms", Job::loopback_hosts(2));
+    let first = job.start(&format!("{list} --host-index 0"));
+    wait_until("the job runs", || job.count("live_nodes") == 1);
+    let late = start_without(&job, "in", &format!("{list} --host-index 1"));
+    wait_until("it is excluded", || job.sh("cat host-1.log").contains("is excluded"));
+    job.write("go", "");
+    job.finish([first, late]);
 }
 
 #[test]

@@ -207,7 +207,9 @@ impl EventLoop {
     /// A command that has joined a running launch may have been started because an input was edited.
     async fn check_inputs_if_late(&self) -> Result<()> {
         let epoch = self.latest_epoch().filter(|it| Some(it.launch.id) == self.launched_before);
-        let Some(epoch) = epoch else { return Ok(()) };
+        // One that has been excluded from the work may not see the inputs, and ends as the others do.
+        let is_unfit = self.entered.is_some() && self.fitness.is_on_probation();
+        let Some(epoch) = epoch.filter(|_| !is_unfit) else { return Ok(()) };
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
         detached(move || reap_lock.hold(|| workload.check_inputs(&epoch.launch))).await?
     }

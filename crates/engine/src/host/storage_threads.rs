@@ -334,11 +334,12 @@ impl LogClient {
         let me = view.hosts.iter().find(|host| host.id == self.me).expect("it is in its view");
         let overwrites = self.overwritable.filter(|_| self.may_overwrite());
         let mut hosts = Vec::from_iter(view.hosts.iter().map(|host| host.address));
-        if overwrites.is_some() && hosts.len() == 1 {
-            // It takes two hosts to discard, so ask even one that was too slow to plan.
-            hosts.extend(view.excluded.iter().map(|it| it.address));
+        let roster = self.placement.as_ref().map_or(&[][..], |it| &it.roster);
+        let named = roster.len().max(1);
+        if overwrites.is_some() && 2 * hosts.len() <= named {
+            // It takes most hosts to discard, so ask those too that have left the launch to this one.
+            hosts = roster.to_vec();
         }
-        let named = self.placement.as_ref().map_or(1, |it| it.roster.len());
         let started = view.hosts.len() + view.excluded.len();
         let outset =
             Outset { records: self.epoch_log.records(), overwrites, hosts: (started, named) };

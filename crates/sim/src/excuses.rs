@@ -44,6 +44,8 @@ pub enum Excuse {
     Stall,
     /// A commit is taken for stalled.
     StalledCommit,
+    /// A shuffle is taken for stalled, wherever it last moved.
+    StalledShuffle,
     /// A host is excluded.
     Exclusion,
     /// A host is excluded because its reducers were killed.
@@ -248,10 +250,10 @@ pub fn allow_stall(line: &str) -> bool {
         let is_for_this_work = match grant.excuse {
             Excuse::Stall => true,
             Excuse::StalledCommit => line.contains("a commit on "),
+            Excuse::StalledShuffle => line.contains("a shuffle on "),
             _ => false,
         };
-        // A shuffle waits for every host.
-        let is_there = line.contains("a shuffle on ") || named_in(line).any(|it| grant.is_for(it));
+        let is_there = named_in(line).any(|it| grant.is_for(it));
         is_for_this_work && is_there && grant.held_within(silence)
     };
     let is_allowed = any(explains);

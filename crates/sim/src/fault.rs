@@ -4,7 +4,7 @@ mod effects;
 mod files;
 pub mod schedule;
 
-use std::{cell::RefCell, mem, time::Duration};
+use std::{cell::RefCell, time::Duration};
 
 pub use effects::{hang, hang_in_storage, note_mishap};
 pub use files::{excuse_missing_output, is_staging};
@@ -27,6 +27,9 @@ use crate::{
     site::{self, Term, cure_after, site},
     trace::{self, note},
 };
+
+/// The engine's patience with a third would outlast the simulator's.
+const MOST_STALLS: u32 = 2;
 
 /// One kind of fault. Its victim is a process, or that process's machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +82,12 @@ pub enum Fault {
     LateWrite,
     /// None of its writes returns, though it can read.
     ChokedWrites,
+    /// None of its reads returns, though it can write.
+    ChokedReads,
+    /// The next read of one of its nodes never returns.
+    StuckRead,
+    /// Every commit takes about half a minute, on any machine.
+    SlowCommits,
     /// Calls fail, though half of them take effect.
     StorageErrors,
     DiskFull,
@@ -104,8 +113,11 @@ pub fn struck() -> Vec<(Fault, MachineId)> {
 impl Fault {
     /// Lets it happen now.
     pub fn strike(self, victim: Pid) {
-        if self.is_stall() && site(|site| mem::replace(&mut site.has_stalled, true)) {
-            return;
+        if self.is_stall() {
+            if site(|site| site.stalls) == MOST_STALLS {
+                return;
+            }
+            site(|site| site.stalls += 1);
         }
         let machine = machines::of(victim);
         let term = self.draw_term(machine);
@@ -184,6 +196,11 @@ impl Fault {
                 machines::change(machine, |health| health.next_write_delay = delay);
             }
             Self::ChokedWrites => sicken(machine, term, |it| &mut it.writes_hang, true),
+            Self::ChokedReads => sicken(machine, term, |it| &mut it.reads_hang, true),
+            Self::StuckRead => machines::change(machine, |health| health.next_read_hangs = true),
+            Self::SlowCommits => {
+                afflict_server(term, |it| &mut it.manifest_delay, Duration::from_secs(12));
+            }
             Self::StorageErrors => {
                 afflict_server(term, |it| &mut it.error_rate, chance::among([0.02, 0.2]));
             }
@@ -197,12 +214,15 @@ impl Fault {
     }
 
     /// Work that stalls once is done again. If it stalls again the engine takes it for long work,
-    /// and waits ten times longer, so a run has only one such fault.
+    /// and waits ten times longer, so a run has only [`MOST_STALLS`] such faults.
     fn is_stall(self) -> bool {
         matches!(
             self,
             Self::StuckWrite
                 | Self::ChokedWrites
+                | Self::ChokedReads
+                | Self::StuckRead
+                | Self::SlowCommits
                 | Self::MapMishap(Mishap::Hangs)
                 | Self::ReduceMishap(Mishap::Hangs)
         )
@@ -210,6 +230,9 @@ impl Fault {
 
     /// Around the time after which a host is given up, since that is where the races are.
     fn draw_term(self, machine: MachineId) -> Term {
+        if self == Self::SlowCommits {
+            return Term::For(Duration::from_secs(chance::among([60, 200])));
+        }
         let can_last = schedule::SICKNESSES.contains(&self)
             || matches!(self, Self::PauseHost | Self::Isolate | Self::StorageCut);
         site(|site| {

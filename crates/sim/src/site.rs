@@ -27,8 +27,8 @@ pub struct Site {
     pub is_epidemic: bool,
     /// When a fault last began or ended.
     pub last_fault: Duration,
-    /// Whether some work has been made to hang.
-    pub has_stalled: bool,
+    /// How many faults have made work stall.
+    pub stalls: u32,
     /// The process in which it hangs.
     pub hung: Option<Pid>,
     /// How each fault that is in force will end.
@@ -68,7 +68,7 @@ pub fn open(job: Spec) {
         invalids: BTreeSet::new(),
         is_epidemic: false,
         last_fault: Duration::ZERO,
-        has_stalled: false,
+        stalls: 0,
         hung: None,
         cures: BTreeMap::new(),
         faults_begun: 0,

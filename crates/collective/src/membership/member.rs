@@ -173,7 +173,10 @@ impl Member {
             host_state.links.ping(doubt.seat, keep_until);
         }
         self.speak(host_state, view);
-        host_state.probe.handle_complaint(host_state.roll.last.stall);
+        if host_state.probe.handle_complaint(host_state.roll.last.stall) {
+            // The turn may pass to a member that has had none of that time.
+            self.called_for = Duration::ZERO;
+        }
         self.count_the_wait(host_state);
         let turn = self.turn(host_state);
         let verdict =

@@ -61,11 +61,14 @@ impl Probe {
         self.unanswered_since.is_some_and(|since| now > since + limit)
     }
 
-    /// Takes the time at which a member last said that storage had stopped answering it.
-    pub fn handle_complaint(&mut self, at: Duration) {
-        if self.complaint.0 != at {
+    /// Takes the time at which a member last said that storage had stopped answering it, and says whether
+    /// that is news.
+    pub fn handle_complaint(&mut self, at: Duration) -> bool {
+        let is_news = self.complaint.0 != at;
+        if is_news {
             self.complaint = (at, Duration::ZERO);
         }
+        is_news
     }
 
     /// Whether this host's probes show that the stall of the last complaint is its host's own.

@@ -138,16 +138,19 @@ impl<'a> ViewPlanner<'a> {
         passed_over: &BTreeSet<usize>,
         hosts: &[&Host],
     ) -> Vec<Exclusion> {
-        let HostState { probe, evictions, now, .. } = self.host_state;
+        let HostState { probe, evictions, timing, now, .. } = self.host_state;
         let leaves = |index: &usize| !stay.contains(index) && !self.unfit.contains_key(index);
         let exclusion = |index: usize| {
             let host = &self.view.hosts[index];
             let says = self.statement(index);
             let is_stalled = self.is_here(index) && says.is_some_and(|says| says.stalled);
-            if is_stalled || passed_over.contains(&index) {
-                if probe.has_errors(*now) || says.is_some_and(|says| says.has_errors) {
-                    return None;
-                }
+            let is_passed_over = passed_over.contains(&index);
+            let has_errors = probe.has_errors(*now) || says.is_some_and(|says| says.has_errors);
+            if has_errors && (is_stalled || is_passed_over) {
+                return None;
+            }
+            // A shorter stall may be a hiccup of the whole server, which this host has missed.
+            if is_passed_over || is_stalled && timing.suspect_after >= OVERDUE {
                 let reason =
                     "its storage is slow, or does not answer, while that of other hosts does";
                 let trial = Trial::Write { within: Some(OVERDUE) };

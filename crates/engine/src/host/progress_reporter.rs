@@ -126,8 +126,12 @@ impl ProgressReporter {
         })
     }
 
-    /// The next heartbeat, if one is due.
+    /// The next heartbeat, if one is due. A host that storage has failed may still be able to write it,
+    /// and would then keep outsiders from taking over.
     pub fn poll_heartbeat(&mut self) -> Option<Heartbeat> {
+        if self.wait.as_ref().is_some_and(|wait| wait.kind == discriminant(&Waiting::Storage)) {
+            return None;
+        }
         let heartbeat =
             self.heartbeat.as_mut().filter(|_| Instant::now() >= self.next_heartbeat)?;
         self.next_heartbeat = Instant::now() + HEARTBEAT.mul_f64(0.8);

@@ -112,7 +112,8 @@ impl StorageThreads {
         let (since, patience) = (Arc::clone(&busy_since), Patience::default());
         serve("probe", probe_queue, move |()| {
             let asked = Instant::now();
-            // A host that can read, but none of whose writes returns, must not go on holding the job.
+            // A host that can look up names, but whose writes or reads never return, must not go on
+            // holding the job.
             let is_in_doubt = since.lock().is_some_and(|since| since.elapsed() > OVERDUE);
             let answered = knock(workload.state()).is_ok()
                 && (!is_in_doubt || does_a_write_return(workload.state(), &patience));
@@ -461,12 +462,13 @@ fn serve<T: Send + 'static>(
     thread::spawn(name, || queue.into_iter().for_each(handle))
 }
 
-/// An error counts as a return. A host that has come as far as writing has made the folder of plans.
+/// Reads it back too. An error counts as a return. A host that has come as far as writing has made the folder of plans.
 fn does_a_write_return(state: &Path, patience: &Patience) -> bool {
     let path = state.join(format!("plans/{:016x}.probe", fastrand::u64(..)));
     let write = move || {
         let mut file = fs::File::create(&path)?;
         let written = file.write_all(b"\n").and_then(|()| file.sync_all());
+        let written = written.and_then(|()| fs::read(&path).map(drop));
         fs::remove_file(&path).and(written)
     };
     !matches!(patience.wait_for(write), Ok(None))

@@ -36,6 +36,10 @@ pub struct Health {
     pub next_write_delay: Duration,
     /// Whether all its writes hang, while its other calls to storage are answered.
     pub writes_hang: bool,
+    /// The same for its reads.
+    pub reads_hang: bool,
+    /// Whether its next read will never return.
+    pub next_read_hangs: bool,
 }
 
 #[derive(Default)]

@@ -3,6 +3,8 @@
 
 use std::{cell::Cell, future::pending, time::Duration};
 
+use logstep_timing::STALL;
+
 use super::Fault;
 use crate::{
     excuses::{self, Excuse, Whom},
@@ -31,13 +33,14 @@ impl Fault {
             _ => {}
         }
         match self {
-            Self::PauseProcess
-            | Self::PauseHost
-            | Self::SlowLink
-            | Self::SlowProcessor
-            | Self::SlowStorage
-            | Self::ChokedWrites
-            | Self::StorageCut => [Excuse::Stall, Excuse::Exclusion].into_iter().for_each(here),
+            Self::PauseProcess | Self::PauseHost | Self::SlowLink | Self::SlowProcessor => {
+                [Excuse::Stall, Excuse::Exclusion].into_iter().for_each(here);
+                everywhere(Excuse::StalledShuffle, term);
+            }
+            Self::SlowCommits => everywhere(Excuse::StalledCommit, term),
+            Self::SlowStorage | Self::ChokedWrites | Self::ChokedReads | Self::StorageCut => {
+                [Excuse::Stall, Excuse::Exclusion].into_iter().for_each(here)
+            }
             Self::Isolate | Self::OneWayCut | Self::CutOneLink | Self::LossyLink => {
                 here(Excuse::Exclusion);
             }
@@ -67,7 +70,9 @@ pub fn hang() -> ! {
 
 /// The same in a call to storage, which may also be held against the host.
 pub fn hang_in_storage() -> ! {
-    Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), AN_INSTANT);
+    // A second stall may be noticed only after ten times as long.
+    let term = if site(|site| site.stalls) > 1 { Term::For(STALL.after(1)) } else { AN_INSTANT };
+    Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), term);
     hang()
 }
 

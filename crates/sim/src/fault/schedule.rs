@@ -51,6 +51,9 @@ const WEIGHTS: &[(Fault, u32)] = &[
     (Fault::StuckWrite, 2),
     (Fault::LateWrite, 3),
     (Fault::ChokedWrites, 2),
+    (Fault::ChokedReads, 2),
+    (Fault::StuckRead, 2),
+    (Fault::SlowCommits, 1),
     (Fault::StorageStall, 2),
     (Fault::StorageCut, 3),
     (Fault::SlowStorage, 1),
@@ -73,6 +76,7 @@ pub const SICKNESSES: &[Fault] = &[
     Fault::SlowProcessor,
     Fault::SlowStorage,
     Fault::ChokedWrites,
+    Fault::ChokedReads,
 ];
 
 /// The faults that make a host or a task sick in other ways, and those that only look as if they did.
@@ -80,6 +84,7 @@ const AILMENTS: &[Fault] = &[
     Fault::BadMount(BadMount::Empty),
     Fault::BadMount(BadMount::Copy),
     Fault::StuckWrite,
+    Fault::SlowCommits,
     Fault::BadTask(Mishap::Fails),
     Fault::BadTask(Mishap::CrashesItsNode),
     Fault::StorageStall,

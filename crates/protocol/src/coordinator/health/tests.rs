@@ -550,3 +550,14 @@ fn a_task_is_not_given_up_for_errors_of_earlier_epochs_alone() {
     bench.fail(1, shared(7));
     assert!(bench.health.fatal(&bench.members, false).is_some());
 }
+
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "the job still waits")]
+fn a_task_that_fails_on_two_hosts_of_three_and_hangs_on_the_last_is_named() {
+    let mut bench = Bench::of(3);
+    (0..6).for_each(|attempt| drop(bench.fail(attempt % 2, shared(7))));
+    bench.replay(Work::Map(7.into()), Cause::Stall, &[(6, 2), (7, 2), (8, 2)]);
+    bench.fail(0, shared(7));
+    assert!(bench.health.fatal(&bench.members, false).is_some(), "the job still waits");
+}

@@ -17,6 +17,7 @@ use crate::{
     fake::{
         event::{self, Call, Event},
         machines::{self, MachineId},
+        processes,
     },
     fault,
     trace::{self, note},
@@ -37,6 +38,8 @@ pub struct Server {
     pub is_full: bool,
     /// The share of calls that fail. Half of them take effect all the same.
     pub error_rate: f64,
+    /// How much longer it takes to sync a manifest, or a folder of them.
+    pub manifest_delay: Duration,
     pub(super) tree: Tree,
     pub(super) mounts: BTreeMap<MachineId, Mount>,
 }
@@ -64,8 +67,16 @@ pub fn call<T>(
         trace::count("writes that never returned", 1);
         fault::hang_in_storage();
     }
-    if call == Call::Write {
-        hold_up_write(machine);
+    match call {
+        Call::Write => hold_up_write(machine),
+        Call::Read => hold_up_read(machine, path),
+        Call::Sync if path.iter().any(|name| name == "manifests") => {
+            let delay = server(|server| server.manifest_delay);
+            if !delay.is_zero() {
+                executor::sleep(delay);
+            }
+        }
+        _ => {}
     }
     travel(machine);
     let (fails, is_full) = server(|server| (chance::happens(server.error_rate), server.is_full));
@@ -97,6 +108,19 @@ fn hold_up_write(machine: MachineId) {
         executor::sleep(delay);
     }
     while machines::health(machine).writes_hang {
+        executor::sleep(chance::up_to(Duration::from_millis(500)));
+    }
+}
+
+fn hold_up_read(machine: MachineId, path: &Path) {
+    if !processes::is_command(executor::current_pid())
+        && machines::change(machine, |it| std::mem::take(&mut it.next_read_hangs))
+    {
+        note!(Events, "machine {machine}: a read of {} never returns", path.display());
+        trace::count("reads that never returned", 1);
+        fault::hang_in_storage();
+    }
+    while machines::health(machine).reads_hang {
         executor::sleep(chance::up_to(Duration::from_millis(500)));
     }
 }

@@ -1,8 +1,8 @@
 //! A task that fails wherever it runs is named, and neither its neighbours nor its hosts are blamed.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs};
 
-use crate::harness::{Host, Job};
+use crate::harness::{Host, Job, wait_until};
 
 /// Kills the node that runs it, which is the nearest ancestor with the program's name. If that
 /// node has been replaced meanwhile, the ancestor is its host, which is spared.
@@ -162,4 +162,22 @@ fn a_reducer_that_takes_down_its_whole_host_is_named() {
         exits.iter().filter(|exit| exit.stderr.contains("failed: tried")).collect();
     assert!(survivors.len() >= 4, "{} hosts lived to name it", survivors.len());
     survivors.iter().for_each(|exit| exit.assert_refused(&["reducer", "its whole host was lost"]));
+}
+
+#[test]
+fn over_a_thousand_long_errors_keep_the_leader_within_its_memory() {
+    let job = job(1200, "*", &format!("printf %02000d 1 >&2; exit 1; : {}", "0".repeat(12_000)));
+    let mut host = job.start("--nodes 1 --threads 4 --memory 16MiB --keep-going -q");
+    let mut peak_kib = 0;
+    wait_until("it ends", || {
+        for node in host.nodes() {
+            let status =
+                fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap_or_default();
+            let kib = status.split("RssAnon:").nth(1).and_then(|it| it.split_whitespace().next());
+            peak_kib = kib.map_or(0, |kib| kib.parse().unwrap()).max(peak_kib);
+        }
+        host.has_exited()
+    });
+    host.wait().assert_refused(&["1200 tasks have failed"]);
+    assert!(peak_kib <= (16 + 48) << 10, "{peak_kib} KiB");
 }

@@ -28,6 +28,9 @@ const LONG_STREAK: usize = 3;
 /// bursts, so the rate of failures so far says nothing about them.
 const LONGEST_STREAK: usize = 32;
 
+/// Only so many of a streak's latest failures are kept. Some may turn out to be their tasks' fault.
+const KEPT_FAILURES: usize = 8 * LONGEST_STREAK;
+
 /// The accepted chance of excluding a healthy host for one streak, in a job whose tasks fail at
 /// random.
 const FALSE_POSITIVES: f64 = 1e-4;
@@ -72,7 +75,10 @@ impl FailingHosts {
         match streak.failures.iter_mut().find(|known| failure.is_crash() && same_crash(known)) {
             Some(known) if failure.attempt.is_trial => *known = failure.clone(),
             Some(_) => {}
-            None => streak.failures.push(failure.clone()),
+            None => streak.failures.push(failure.clone().in_brief()),
+        }
+        if streak.failures.len() > KEPT_FAILURES {
+            streak.failures.remove(0);
         }
     }
 

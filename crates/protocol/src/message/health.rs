@@ -12,6 +12,9 @@ const DELAYS: usize = 8;
 /// The longest that the message of one failure may be.
 const MESSAGE_BYTES: usize = 16 << 10;
 
+/// The same for one that is kept in brief.
+const BRIEF_BYTES: usize = 1200;
+
 /// How much text the failures in a sum of reports keep. A wrong command fails on every thread of the
 /// cluster at once, and a few of those messages are enough to show why.
 const TEXT_BYTES: usize = 2 << 20;
@@ -293,12 +296,13 @@ impl fmt::Display for Attempt {
 impl Failure {
     /// Leaves out the middle of a message that is too long to be reported.
     pub fn abridge(message: String) -> String {
-        if message.len() <= MESSAGE_BYTES {
-            return message;
-        }
-        let start = &message[..message.floor_char_boundary(MESSAGE_BYTES / 2)];
-        let end = &message[message.ceil_char_boundary(message.len() - MESSAGE_BYTES / 4)..];
-        format!("{start} [{} bytes left out] {end}", message.len() - start.len() - end.len())
+        abridge(message, MESSAGE_BYTES)
+    }
+
+    /// The same failure with a short message, to be kept among thousands.
+    #[must_use]
+    pub fn in_brief(self) -> Self {
+        Self { message: abridge(self.message, BRIEF_BYTES), ..self }
     }
 
     /// Identifies the failure, so that a repeated report of it is recognised.
@@ -361,6 +365,15 @@ impl Delays {
             self.shuffle.take().into_iter().chain(other.shuffle).min_by_key(|it| it.silence);
         self.harmless_silence = self.harmless_silence.max(other.harmless_silence);
     }
+}
+
+fn abridge(message: String, most_bytes: usize) -> String {
+    if message.len() <= most_bytes {
+        return message;
+    }
+    let start = &message[..message.floor_char_boundary(most_bytes / 2)];
+    let end = &message[message.ceil_char_boundary(message.len() - most_bytes / 4)..];
+    format!("{start} [{} bytes left out] {end}", message.len() - start.len() - end.len())
 }
 
 /// In how many epochs these failures were.

@@ -41,6 +41,9 @@ const CANDIDATES: usize = 64;
 /// number and input.
 const SPELLED_OUT: usize = 20;
 
+/// Beyond so many tasks that await a verdict, failures are kept only in brief.
+const TOLD_IN_FULL: usize = 64;
+
 /// The tasks that have failed in this launch, and are not done.
 #[derive(Default)]
 pub struct FailedTasks {
@@ -86,6 +89,8 @@ impl FailedTasks {
             return;
         };
         if !self.bad.contains(task) {
+            let is_one_of_many = self.unsettled.range(..task).nth(TOLD_IN_FULL).is_some();
+            let failure = if is_one_of_many { failure.in_brief() } else { failure };
             let new_case = || Case { first_failure: now, ..Case::default() };
             let case = self.unsettled.entry(task).or_insert_with(new_case);
             let earlier = case.failures.len() as u32;
@@ -151,6 +156,13 @@ impl FailedTasks {
                 self.damaged.add(&task.into());
             }
             self.verdicts.extend(case.verdict().map(|verdict| (task, verdict)));
+            // Only the lowest are spelled out, and this one may have pushed another from among them.
+            let is_late = self.verdicts.range(..task).nth(SPELLED_OUT - 1).is_some();
+            let unspelled = match is_late {
+                true => self.verdicts.get_mut(&task),
+                false => self.verdicts.values_mut().nth(SPELLED_OUT),
+            };
+            unspelled.into_iter().for_each(|(_, error)| *error = String::new());
         }
     }
 
@@ -250,7 +262,7 @@ impl FailedTasks {
     /// An error message that names up to `most` tasks that have failed for good, if there are any.
     pub fn error_message(&self, most: usize) -> Option<String> {
         let line = |(at, (name, error)): (usize, &(String, String))| match at {
-            ..SPELLED_OUT => format!("{name} failed: {error}"),
+            ..SPELLED_OUT if !error.is_empty() => format!("{name} failed: {error}"),
             _ => format!("{name} failed"),
         };
         match &self.verdicts.values().take(most).enumerate().map(line).collect::<Vec<_>>()[..] {

@@ -2,7 +2,7 @@
 
 use std::io::{
     self,
-    ErrorKind::{QuotaExceeded, StorageFull},
+    ErrorKind::{QuotaExceeded, StaleNetworkFileHandle, StorageFull},
 };
 
 use anyhow::Error;
@@ -42,7 +42,7 @@ pub fn origin_of(error: &Error) -> Origin {
     let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
     match system_errors(error).next() {
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
-        Some(it) if is_io_error(it) => Origin::Io,
+        Some(it) if is_io_error(it) || it.kind() == StaleNetworkFileHandle => Origin::Io,
         _ if error.chain().any(|link| link.is::<Damage>()) => Origin::Damage,
         _ => Origin::Unknown,
     }

@@ -1,8 +1,14 @@
 //! A host that is alive but unwell is excluded, and a cause that is everywhere excludes nobody.
 
+use rustix::io::Errno;
+
 use crate::{
     bad_tasks::CRASH,
-    harness::{Job, machine, ms, wait_until},
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        machine, ms, wait_until,
+    },
 };
 
 const MISSING_LIBRARY: &str = "echo 'libhts.so: not found' >&2; exit 127";
@@ -141,4 +147,18 @@ fn so_is_one_that_cannot_see_the_input_even_if_it_would_plan() {
             job.assert_excluded(sick, "data/more");
         }
     }
+}
+
+#[test]
+fn a_leader_whose_commits_meet_errors_that_no_other_host_does_hands_over() {
+    let job = Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "");
+    let hosts = Job::loopback_hosts(2);
+    let options = |index| format!("{hosts} --host-index {index} --threads 1");
+    // The calls are counted by the size of a file, so the errors begin once that is made large.
+    let listings = Calls { numbers: 1 << 20..=1 << 30, ..Calls::all("opendir", "*out.state/*") };
+    let _sick = job.start_faulty(listings, Fault::Error(Errno::STALE), &options(0));
+    let sound = job.start(&options(1));
+    wait_until("both hosts are at work", || job.attempts().len() >= 2);
+    job.sh("truncate -s 1M faults.log; touch go");
+    job.finish([sound]);
 }

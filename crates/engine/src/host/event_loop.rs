@@ -82,6 +82,8 @@ pub(super) struct EventLoop {
     reap_lock: ReapLock,
     /// Set once the job is to save and stop. It is [`Stop::CtrlC`] if that was pressed on this host.
     stop: Option<Stop>,
+    /// How the leader would have ended an epoch, had storage not failed it.
+    unrecorded: Option<(Epoch, Halt)>,
     nodes: Nodes,
     peers: Peers,
     namesakes: Namesakes,
@@ -134,6 +136,7 @@ impl EventLoop {
             sender: sender.clone(),
             reap_lock,
             stop: None,
+            unrecorded: None,
             fitness: Fitness::new(address, witness, sender.clone(), console.clone()),
             storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
             namesakes: Namesakes::new(Arc::clone(&roster), launched_before.is_some()),
@@ -172,6 +175,11 @@ impl EventLoop {
             && wrong_mount_in(error).is_none()
         {
             self.record_if_last(Halt::Failed(format!("{error:#}"))).await;
+        }
+        if let Some((epoch, halt)) = self.unrecorded.take()
+            && matches!(&ending, Ok(Ending::Halted(ended)) if *ended == halt)
+        {
+            self.record(epoch, halt).await;
         }
         let is_complete = matches!(ending, Ok(Ending::Complete));
         let output = self.workload.output().filter(|_| is_complete).map(Path::to_owned);
@@ -399,7 +407,10 @@ impl EventLoop {
             }
             ToHost::WrongMount(path) if self.has_company => self.resign(WrongMount(path).into())?,
             ToHost::CannotWork(cause) => self.handle_inability(cause),
-            ToHost::CannotRecord(halt) => self.check_mount(Some(Ending::Halted(halt)), None),
+            ToHost::CannotRecord(halt) => {
+                self.unrecorded = self.entered_epoch().map(|epoch| (epoch, halt.clone()));
+                self.check_mount(Some(Ending::Halted(halt)), None);
+            }
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, admission } => {
@@ -601,10 +612,14 @@ impl EventLoop {
     async fn record_if_last(&self, halt: Halt) {
         let Some(view) = self.entered.as_ref().map(AsRef::as_ref) else { return };
         if view.hosts.len() == 1 {
-            let (done, written) = oneshot::channel();
-            self.visit_log(LogRequest::Halt { epoch: view.epoch, halt, done });
-            let _ = timeout(FAREWELL, written).await;
+            self.record(view.epoch, halt).await;
         }
+    }
+
+    async fn record(&self, epoch: Epoch, halt: Halt) {
+        let (done, written) = oneshot::channel();
+        self.visit_log(LogRequest::Halt { epoch, halt, done });
+        let _ = timeout(FAREWELL, written).await;
     }
 
     fn tell(&mut self, local: Local<Ending>) {

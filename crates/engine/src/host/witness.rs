@@ -20,7 +20,11 @@ use logstep_io::{
 };
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
 use logstep_protocol::probation::TRIAL_BYTES;
-use logstep_store::{anchor::Anchor, storage::refresh};
+use logstep_store::{
+    anchor::Anchor,
+    log::Protocol,
+    storage::{Folder, Purpose, refresh},
+};
 use logstep_timing::{OVERDUE, SECOND_OPINION};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -142,6 +146,7 @@ impl Witness {
         let attempt = move || {
             files::check_state_mounts(&state).map_err(|wrong| wrong.to_string())?;
             chore.shared_files.iter().try_for_each(|file| insist(|| read_a_byte(file)))?;
+            insist(|| read_the_log(state.home()))?;
             let took = insist(|| write_durably(&path));
             // A file that is left behind is swept up by a later epoch.
             let _ = fs::remove_file(&path);
@@ -211,6 +216,14 @@ fn read_a_byte(path: &Path) -> Result<(), String> {
     path.parent().into_iter().for_each(refresh);
     let read = File::open(path).and_then(|file| file.read_at(&mut [0], 0));
     read.map(drop).map_err(|error| format!("it cannot read {}: {error}", path.display()))
+}
+
+/// Lists the log and reads its first record, as a leader must be able to.
+fn read_the_log(state: &Path) -> Result<(), String> {
+    let log = state.join("log");
+    let listed = fs::read_dir(&log).map(drop);
+    listed.map_err(|error| format!("it cannot list {}: {error}", log.display()))?;
+    read_a_byte(&Protocol::new(Folder::new(log, Purpose::Report), "witness", 0).path(0))
 }
 
 fn write_durably(path: &Path) -> io::Result<Duration> {

@@ -16,6 +16,7 @@ use crate::judge::Speeds;
 pub struct Memory {
     /// The hosts of the latest epoch, by seniority.
     hosts: Vec<(HostId, SocketAddr)>,
+    first_epoch: Option<Duration>,
 
     pub(super) losses: Losses,
     pub(super) speeds: Speeds,
@@ -27,6 +28,7 @@ pub struct Memory {
 impl Memory {
     /// Takes each epoch that the node is in. `now` is by the node's own clock.
     pub fn handle_epoch(&mut self, view: &View, now: Duration) {
+        self.speeds.handle_seniority(now - *self.first_epoch.get_or_insert(now));
         let members: BTreeSet<_> = view.hosts.iter().map(|host| host.id).collect();
         let excluded: BTreeSet<_> = view.excluded.iter().map(|it| it.address).collect();
         let is_lost =

@@ -32,6 +32,11 @@ pub struct Loading {
 }
 
 impl Loading {
+    /// Takes for how long the loading may have gone on under other leaders.
+    pub fn inherit(&mut self, head_start: Duration) {
+        self.head_start = head_start;
+    }
+
     /// Starts afresh, but for the time that the loading has taken so far. Sound hosts end it some
     /// seconds apart, however late in it an epoch begins.
     pub fn handle_epoch(&mut self, now: Duration) {

@@ -36,7 +36,13 @@ impl Silences {
         let before = mem::replace(&mut self.silent, silent.clone());
         // Reports pass through the tree, so a silent node hides the ranks after it. If most are
         // hidden, the leader's own host is the one that is cut off.
-        let is_most = |ranks: &RangeSet| ranks.len() > u64::from(members.nodes() / 2);
+        // It may have half of the nodes itself, so the same goes if all other hosts are.
+        let others =
+            RangeSet::from(u64::from(members.hosts()[0].ranks.end)..members.nodes().into());
+        let is_most = |ranks: &RangeSet| {
+            ranks.len() > u64::from(members.nodes() / 2)
+                || members.hosts().len() > 2 && ranks.covers(&others)
+        };
         self.began.retain(|&rank, _| match rank {
             Rank::LEADER => is_most(silent),
             Rank(rank) => silent.contains(rank.into()) && !is_most(silent),
@@ -53,5 +59,35 @@ impl Silences {
         let is_telling = members.hosts().len() > 3 || !holdup.needs_everyone;
         let long = self.began.extract_if(.., |_, since| now >= *since + ROUND);
         long.filter(|_| is_telling).filter_map(|(rank, _)| members.party_at(rank)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_collective::view::{Epoch, Host, HostId, Node, View};
+
+    use super::*;
+
+    #[test]
+    fn a_leader_that_hears_no_other_host_is_the_silent_one_though_it_has_half_of_the_nodes() {
+        let host = |(id, nodes): (u64, u32)| Host {
+            id: HostId(id),
+            address: ([10, 0, 0, id as u8], 1).into(),
+            build: Default::default(),
+            threads: 1,
+            memory_bytes: 1 << 20,
+            nodes: (0..nodes).map(|serial| Node { serial, port: 2 }).collect(),
+        };
+        let members = Members::of(&View::new(Epoch(1), (0..).zip([2, 1, 1]).map(host).collect()));
+        let (mut silences, nobody) = (Silences::default(), RangeSet::default());
+        let holdup = Holdup {
+            needs_everyone: false,
+            needs_leader: false,
+            at_step: &nobody,
+            at_save: &nobody,
+            silent: &(2..4).into(),
+        };
+        silences.watch(&holdup, &members, Duration::ZERO);
+        assert_eq!(silences.watch(&holdup, &members, ROUND), [Party::Host(HostId(0))].into());
     }
 }

@@ -88,6 +88,13 @@ struct Fresh {
 }
 
 impl Speeds {
+    /// Takes for how long this node has been a member. That matters if others have led so far.
+    pub(crate) fn handle_seniority(&mut self, member_for: Duration) {
+        if self.leader.is_none() {
+            self.loading.inherit(member_for);
+        }
+    }
+
     /// Forgets the parties that have left, and whatever is kept by rank, since ranks have changed.
     pub(super) fn handle_epoch(&mut self, members: &Members) {
         let is_here = |party: &Party| members.ranks_of(*party).is_some();

@@ -196,6 +196,19 @@ fn hosts_that_load_slowly_go_together_while_the_others_still_load() {
 
 #[test]
 fn an_epoch_late_in_the_loading_makes_no_sound_host_look_slow() {
+    judge_a_loading_across_two_epochs(|speeds| speeds);
+}
+
+#[test]
+fn nor_does_a_new_leader() {
+    judge_a_loading_across_two_epochs(|_| {
+        let mut speeds = Speeds::default();
+        speeds.handle_seniority(Duration::from_secs(40));
+        speeds
+    });
+}
+
+fn judge_a_loading_across_two_epochs(hand_on: fn(Speeds) -> Speeds) {
     let seconds_to_load = |rank: u32| if rank < 2 { 58 } else { 42 };
     let members = Campaign::new(50, |_| Ailment::None).members();
     let nobody = RangeSet::default();
@@ -214,7 +227,7 @@ fn an_epoch_late_in_the_loading_makes_no_sound_host_look_slow() {
             judge.handle_evidence(evidence, &holdup, &members, now);
             assert!(!judge.wants_an_epoch(&members, Milestone::default()), "at {second} s");
         }
-        speeds = judge.into_speeds();
+        speeds = hand_on(judge.into_speeds());
     }
 }
 

@@ -6,7 +6,7 @@ log, and the new command later exited 0 with that.
 **Cause.** No record said whose log it was for, and the two jobs used the same names.
 
 **Fix.** Every record has the id of its log, and a process that knows one log refuses the records of another. A writer makes its
-draft, checks the log, and then links the draft, so no pause lets it into another log. A manifest is likewise opened, checked for,
+draft, checks the log, and then links the draft, so no pause lets it into another log. A manifest or a listing is likewise opened, checked for,
 and then written. Staging folders carry their launch's id. Clean-ups go through the state folder that the process holds open, and
 not through its path.
 

@@ -8,7 +8,12 @@ use std::io::{
 use anyhow::Error;
 use logstep_api::Damage;
 use logstep_protocol::message::health::Origin;
-use logstep_store::{anchor::WrongMount, log::LogError, run, storage::is_io_error};
+use logstep_store::{
+    anchor::WrongMount,
+    log::LogError,
+    run,
+    storage::{self, is_io_error},
+};
 
 /// What the system said, however the store or the job has passed that on.
 pub fn system_errors(error: &Error) -> impl Iterator<Item = &io::Error> {
@@ -29,6 +34,11 @@ pub fn wrong_mount_in(error: &Error) -> Option<&WrongMount> {
 /// Whether it comes of a file that is not there.
 pub fn is_not_found(error: &Error) -> bool {
     system_errors(error).any(|it| it.kind() == io::ErrorKind::NotFound)
+}
+
+/// Whether it comes of a file server in trouble.
+pub fn is_trouble(error: &Error) -> bool {
+    system_errors(error).any(storage::is_trouble)
 }
 
 /// Whether it was the engine's own reading or writing that failed.

@@ -34,6 +34,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::{
     overwrite::{Discard, History, Unconfirmed},
     panel::{Finding, Panel, Question},
+    rerun::Errand,
 };
 use crate::{
     JobSpec,
@@ -355,7 +356,7 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     }
     let check = || check_is_unchanged(spec, launch.id, &CommitLog::open(&spec.state, "checker"));
     match logstep_launcher::host_number(&spec.options) {
-        Some(host) => rerun::check_once(&spec.state, host, check),
+        Some(host) => rerun::check_once(&spec.state, Errand::CheckInputs, host, check),
         None => check(),
     }
 }
@@ -437,8 +438,10 @@ pub fn finish(
         Ok(())
     };
     check_settings(spec, launch)?;
-    match logstep_launcher::host_number(&spec.options).filter(|_| !has_taken_part) {
-        Some(host) => rerun::check_once(state, host, check_and_publish)?,
+    // Hosts take turns even if they only publish, since the last check may read the whole output.
+    let errand = if has_taken_part { Errand::Publish(launch.id) } else { Errand::CheckInputs };
+    match logstep_launcher::host_number(&spec.options) {
+        Some(host) => rerun::check_once(state, errand, host, check_and_publish)?,
         None => check_and_publish()?,
     }
     // If another host did the check, publish here too. It has little left to do, but every host

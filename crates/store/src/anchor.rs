@@ -175,6 +175,15 @@ impl Anchor {
         }
     }
 
+    /// Fails if the shared folder has been moved or removed, and another has been made in its place.
+    pub fn check_is_not_replaced(&self) -> io::Result<()> {
+        let now = self.open(self.home())?.place()?;
+        match self.place().is_none_or(|held| held.inode == now.inode) {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("{} has been replaced", self.home().display()))),
+        }
+    }
+
     /// Raises the alarm, and gives the error.
     pub fn refuse(&self, path: &Path) -> io::Error {
         let wrong = WrongMount(path.to_owned());
@@ -233,6 +242,15 @@ fn open_if_there(path: &Path) -> io::Result<Option<File>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_folder_in_the_place_of_the_shared_one_is_noticed() {
+        let dir = tempfile::tempdir().unwrap();
+        let anchor = Anchor::new(dir.path());
+        anchor.check_is_not_replaced().unwrap();
+        std::fs::remove_dir(dir.path()).and_then(|()| std::fs::create_dir(dir.path())).unwrap();
+        assert!(anchor.check_is_not_replaced().is_err());
+    }
 
     #[test]
     fn a_folder_with_the_witness_is_still_refused_if_the_host_knows_another() {

@@ -23,7 +23,7 @@ pub use protocol::Protocol;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    anchor::Anchor,
+    anchor::{Anchor, WrongMount},
     storage::{Folder, Purpose, block_on, patiently, until_seen},
 };
 
@@ -120,7 +120,17 @@ impl Log {
 
     /// See [`Protocol::check_id`].
     pub fn check_id(&self, len: u64) -> Result<(), LogError> {
+        self.check_mount()?;
         block_on(self.0.check_id(len))
+    }
+
+    /// Fails if a wrong mount hides the log's folder. Its records would otherwise seem to be missing.
+    pub fn check_mount(&self) -> Result<(), LogError> {
+        let path = self.1.home().join("log");
+        match self.1.find(&path) {
+            Err(cause) if WrongMount::of(&cause).is_some() => Err(LogError::Io { path, cause }),
+            _ => Ok(()),
+        }
     }
 
     /// As [`Self::len`], but it also lists the log's last folder. So it does not take a gap for the end.

@@ -246,7 +246,8 @@ pub fn patiently<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
     call()
 }
 
-fn is_trouble(error: &io::Error) -> bool {
+/// Whether an error is one that a file server in trouble gives, and so says nothing of the file.
+pub fn is_trouble(error: &io::Error) -> bool {
     use ErrorKind::{Interrupted, StaleNetworkFileHandle, TimedOut};
     is_io_error(error) || matches!(error.kind(), StaleNetworkFileHandle | Interrupted | TimedOut)
 }

@@ -65,6 +65,15 @@ fn a_sealed_folder_that_cannot_be_seen_is_not_discarded() {
 }
 
 #[test]
+fn errors_that_pass_do_not_make_a_finished_job_look_changed() {
+    let job = Job::grouping(b"a\n");
+    job.finish([job.start(ONE)]);
+    let (calls, fault) = (Calls::first("open64", "*/out/part-00000"), Fault::Error(Errno::STALE));
+    job.finish([job.start_faulty(calls, fault, AGAIN)]);
+    assert!(job.matching_calls() > 1 && job.count("epoch") == 1);
+}
+
+#[test]
 fn the_work_is_done_again_if_the_sealed_output_is_deleted_but_not_if_it_was_published() {
     let job = job("old");
     kill_before_the_rename(&job, ONE);

@@ -1,8 +1,12 @@
 //! What one host sees, or fails to write, never costs saved work or the output.
 
-use std::{fs, thread, time::Instant};
+use std::{fs, time::Instant};
 
-use crate::harness::{Host, Job, MIB, data, machine, ms, wait_until};
+use crate::harness::{
+    Host, Job, MIB, Signal, data,
+    file_faults::{Calls, Fault},
+    machine, ms, procfs, wait_until,
+};
 
 const TASKS: usize = 60;
 
@@ -63,11 +67,12 @@ fn an_output_that_shows_late_is_waited_for_and_no_deletion_is_advised() {
     exit.assert_refused(&["out", "--overwrite"]);
     assert!(!exit.stderr.contains("remove "), "{}", exit.stderr);
 
-    // On a local disk it waits only those two seconds, and a busy machine can take as long to start `mv`.
-    let mut host = job.start("");
-    thread::sleep(ms(500));
-    assert!(!host.has_exited());
+    // It is stopped in the first look of its wait, which is the third in all, so no clock decides this.
+    let look = Calls { numbers: 3..=3, ..Calls::all("opendir", "*/out") };
+    let host = job.start_faulty(look, Fault::Stop, "");
+    wait_until("it has looked in vain", || procfs::is_stopped(host.pid()));
     fs::rename(job.path("hidden"), job.path("out")).unwrap();
+    host.signal_all(Signal::CONT);
     job.finish([host]);
 }
 

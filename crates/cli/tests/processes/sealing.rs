@@ -127,6 +127,15 @@ fn a_survivor_finds_damage_that_the_leader_did_not_live_to_see() {
     job.finish(hosts);
 }
 
+/// The last check may read the whole output, so thousands of hosts must not make it at once.
+#[test]
+fn survivors_take_turns_to_publish() {
+    let (job, mut hosts, _gate) = sealed_job();
+    hosts.remove(0).kill();
+    job.finish(hosts);
+    job.sh("test -e out.state/reruns/*/1/verdict");
+}
+
 #[test]
 fn so_does_the_next_launch_even_if_the_date_hides_it() {
     let (job, hosts, _gate) = sealed_job();

@@ -32,6 +32,7 @@ use super::{
     storage_threads::{LogClient, may_pass},
 };
 use crate::{
+    errors::is_trouble,
     state::ownership,
     status::{self, State, Status},
 };
@@ -212,7 +213,8 @@ fn patiently(
     let deadline = Instant::now() + STORAGE_WAIT;
     loop {
         match look(log_client) {
-            Err(error) if may_pass(&error) && Instant::now() < deadline => {}
+            Err(error) if (may_pass(&error) || is_trouble(&error)) && Instant::now() < deadline => {
+            }
             // An earlier launch's ending would show later, and pass for this one's.
             Ok(_) if log_client.is_log_hidden() && Instant::now() < deadline => {}
             result => return result,

@@ -41,7 +41,7 @@ use super::{
 };
 use crate::{
     date::unix_ms,
-    errors::wrong_mount_in,
+    errors::{is_trouble, wrong_mount_in},
     launch::{
         Outset,
         overwrite::Unconfirmed,
@@ -229,6 +229,8 @@ impl LogClient {
             self.epoch_log.outdate_seal();
         }
         match self.log_status(heartbeat.as_ref()) {
+            // This says nothing of whether the job has changed.
+            Err(error) if is_trouble(&error) || wrong_mount_in(&error).is_some() => Err(error),
             Err(error) if self.may_overwrite() && !may_pass(&error) => {
                 self.epoch_log.outdate_seal();
                 Ok(self.epoch_log.log_status(heartbeat.as_ref()))
@@ -393,7 +395,8 @@ impl LogClient {
             let first = self.epoch_log.first_path();
             io::Result::Ok(is_listed(&log)? && (!fs::try_exists(&log)? || is_listed(&first)?))
         };
-        self.epoch_log.opened().is_none() && patiently(is_hidden).unwrap_or(false)
+        self.epoch_log.opened().is_none()
+            && patiently(is_hidden).unwrap_or_else(|error| is_trouble(&error.into()))
     }
 
     /// Runs the job's own code.

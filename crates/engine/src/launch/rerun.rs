@@ -42,6 +42,15 @@ enum Verdict {
     },
 }
 
+/// What one host does for all. A verdict on one errand says nothing of the other.
+#[derive(Clone, Copy)]
+pub enum Errand {
+    /// It checks the inputs of this command line, and publishes.
+    CheckInputs,
+    /// It only publishes, for the hosts that have taken part in this launch.
+    Publish(u64),
+}
+
 /// The rounds of one command line, as one host sees them.
 struct Rounds {
     folder: PathBuf,
@@ -59,8 +68,17 @@ enum Turn {
 }
 
 /// Gives the result of `check`, as made by host number `host` or by another of the same run.
-pub fn check_once(state: &Path, host: u64, check: impl FnOnce() -> Result<()>) -> Result<()> {
-    let folder = state.join(RERUNS).join(format!("{:016x}", command_digest()));
+pub fn check_once(
+    state: &Path,
+    errand: Errand,
+    host: u64,
+    check: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let name = match errand {
+        Errand::CheckInputs => command_digest(),
+        Errand::Publish(launch) => launch,
+    };
+    let folder = state.join(RERUNS).join(format!("{name:016x}"));
     let rounds = Rounds { folder, host };
     match rounds.await_turn() {
         Ok(Turn::Accept(Verdict::Passed)) => Ok(()),
@@ -203,7 +221,8 @@ mod tests {
             true => Err(anyhow!("an input has changed")),
             false => Ok(()),
         };
-        let results = parallel::each(0..50, |host| check_once(state, host, check));
+        let results =
+            parallel::each(0..50, |host| check_once(state, Errand::CheckInputs, host, check));
         (checks.into_inner(), results.iter().filter(|result| result.is_err()).count())
     }
 
@@ -211,9 +230,9 @@ mod tests {
     fn a_second_opinion_does_not_serve_the_next_run_of_the_host_that_refused() {
         let state = tempfile::tempdir().unwrap();
         let refuse = || Err(anyhow!("an input has changed"));
-        assert!(check_once(state.path(), 0, refuse).is_err());
-        assert!(check_once(state.path(), 1, || Ok(())).is_ok());
-        assert!(check_once(state.path(), 0, refuse).is_err());
+        assert!(check_once(state.path(), Errand::CheckInputs, 0, refuse).is_err());
+        assert!(check_once(state.path(), Errand::CheckInputs, 1, || Ok(())).is_ok());
+        assert!(check_once(state.path(), Errand::CheckInputs, 0, refuse).is_err());
     }
 
     #[test]

@@ -8,7 +8,7 @@ use logstep_protocol::{
     saved::listing::{Batch, BatchId, BatchResult, Listing, SEQUENCE_RANGES},
     sequences::Sequences,
 };
-use logstep_store::run::Appender;
+use logstep_store::{run::Appender, storage::patiently};
 
 use super::{
     blocking::blocking,
@@ -69,7 +69,12 @@ fn list(
     runtime: &JobRuntime,
 ) -> Result<Vec<Listing>> {
     let (reused, state) = (idle.lock().pop(), &runtime.node_state.spec.state);
-    let begin = || runtime.folders.listings.write_from(batch.id.file(), 0);
+    let begin = || {
+        let file = runtime.folders.listings.write_from(batch.id.file(), 0)?;
+        // A later job in the same place would have a file of this name.
+        patiently(|| runtime.folders.listings.anchor().check_is_not_replaced())?;
+        anyhow::Ok(file)
+    };
     let ListingFile { id, file, bytes: start } = match reused {
         Some(file) => file,
         None => ListingFile { id: batch.id, file: begin()?, bytes: 0 },

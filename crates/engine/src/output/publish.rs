@@ -6,7 +6,7 @@
 
 use std::{io::ErrorKind, path::Path, sync::Arc, time::SystemTime};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use logstep_io::{fs, process, thread, time::Instant};
 use logstep_protocol::message::record::{Record, Sealed};
 use logstep_store::{
@@ -176,20 +176,18 @@ fn restage(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result
         check_output_is_free(output)?;
     }
     // On another file system than the state's, a missing folder may be this host's missing mount.
-    if staging.starts_with(commit_log.anchor().home()) {
-        folders.create()?;
-    }
+    let out = parent(staging);
+    ensure!(
+        out.starts_with(commit_log.anchor().home()) || files::describe(out)?.is_some(),
+        "this host cannot find the finished output in {}. Check its mounts, or, if that was deleted, \
+         make the folder again to have the work done again",
+        out.display()
+    );
+    folders.create()?;
     match fs::create_dir(staging) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        created => created.with_context(|| {
-            format!(
-                "this host cannot find the finished output in {}. Check its mounts, or, if that \
-                 was deleted, make the folder again to have the work done again",
-                parent(staging).display()
-            )
-        }),
-    }?;
-    Ok(folders.out.make()?)
+        created => created.with_context(|| format!("cannot create {}", staging.display())),
+    }
 }
 
 /// Locates a sealed folder, and waits for one that has left staging but that this host's cache may be

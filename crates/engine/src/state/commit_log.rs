@@ -60,7 +60,11 @@ impl CommitLog {
     /// Reads a record that is known to have been written.
     pub fn read(&self, position: u64) -> Result<Record> {
         let path = || self.0.path(position);
-        let Some(bytes) = until_seen(|| self.0.read(position))? else {
+        let look = || match self.0.read(position)? {
+            None => self.0.check_mount().map(|()| None),
+            found => Ok(found),
+        };
+        let Some(bytes) = until_seen(look)? else {
             bail!(
                 "{} is missing: check this host's mount, restore the file, or start again with another --state",
                 path().display()

@@ -123,7 +123,8 @@ impl<S: Storage> Protocol<S> {
         let created = self.storage.create(&draft, &ours.encode()).await;
         // If the log is replaced before this check, the check fails. If it is replaced after it, the
         // draft goes with it, and the link fails.
-        let checked = if position > 0 { self.id_on_storage(position).await } else { Ok(log) };
+        let is_checked = created.is_ok() && position > 0;
+        let checked = if is_checked { self.id_on_storage(position).await } else { Ok(log) };
         let linked = match created {
             Ok(()) if checked.is_ok() => self.storage.link(&draft, &name(position)).await,
             created => created,

@@ -40,10 +40,6 @@ impl<'a> Calls<'a> {
 impl Job {
     /// Starts a host whose `calls` meet a `fault`.
     pub fn start_faulty(&self, calls: Calls, fault: Fault, options: &str) -> Host {
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/file_faults.c");
-        if !self.path("faults.so").exists() {
-            self.sh(&format!("cc -shared -fPIC -o faults.so {source}"));
-        }
         self.write("faults.log", "");
         let fault = match fault {
             Fault::Error(error) => error.raw_os_error().to_string(),
@@ -53,7 +49,7 @@ impl Job {
         };
         let wrapper = [
             "env".into(),
-            format!("LD_PRELOAD={}", self.path("faults.so").display()),
+            self.preload("file_faults"),
             format!("FAULT_LOG={}", self.path("faults.log").display()),
             format!("FAULT_CALL={}", calls.name),
             format!("FAULT_PATH={}", calls.path),

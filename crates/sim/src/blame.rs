@@ -28,11 +28,17 @@ struct Record {
     epochs: u32,
     /// Whether a host has had an epoch to itself, with nobody to compare it with.
     was_alone: bool,
-    /// Whether the job has a pair that is too large, and so must fail on any host.
+    /// Whether the job has a pair that is too large, and so must fail on any host, or too few hosts
+    /// have agreed to `--overwrite`.
     was_refused: bool,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
+
+/// Starts afresh, for another job.
+pub fn forget_the_past() {
+    RECORD.take();
+}
 
 /// Judges an event.
 pub fn observe(event: Event<'_>) {
@@ -51,7 +57,7 @@ impl Record {
             self.epochs += u32::from(!struck().is_empty());
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
         }
-        self.was_refused |= line.contains("is too large");
+        self.was_refused |= line.contains("is too large") || line.contains("would discard");
         if line.contains("this host is excluded") && !excuses::allow_exclusion(machine, line) {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
         }

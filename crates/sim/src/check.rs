@@ -58,6 +58,10 @@ pub struct Checker {
     pub complaints: Vec<String>,
     /// The process that reads the log for the checker, and so is no command of the user's.
     pub log_reader: Option<Pid>,
+    /// How many of the log's records have been judged.
+    pub records_judged: u64,
+    /// The files of the output that the job is to replace.
+    old_output: Option<BTreeMap<PathBuf, Vec<u8>>>,
     /// Whether a stall has been reported, and excused.
     has_stalled: bool,
     tasks: u64,
@@ -87,6 +91,17 @@ impl Checker {
     /// For a job that has not started.
     pub fn new(job: &Spec) -> Self {
         Self { tasks: job.tasks, answer: reference::answer(job), ..Self::default() }
+    }
+
+    /// For an edited job, which is to replace the output.
+    pub fn begin_again(&mut self, job: &Spec) {
+        let (old_output, records_judged) = (self.committed.take(), self.records_judged);
+        *self = Self { old_output, records_judged, ..Self::new(job) };
+    }
+
+    /// Whether there is an old job, and no epoch of the edited one.
+    pub fn has_yet_to_discard(&self) -> bool {
+        self.old_output.is_some() && self.epoch == EpochSize::default()
     }
 
     /// Whether the output has appeared.
@@ -121,7 +136,7 @@ impl Checker {
 
     /// Judges what a power cut has left. It may undo a rename that nobody has been told of.
     pub fn after_power_cut(&mut self) {
-        let is_there = server(|server| server.exists(OUTPUT.as_ref()));
+        let is_there = server(|server| server.exists(OUTPUT.as_ref())) && !self.shows_old_output();
         if !is_there && !self.has_succeeded && !self.output_is_taken {
             self.committed = None;
         }
@@ -158,7 +173,13 @@ impl Checker {
             trace::count("seals withdrawn", 1);
             self.saved_work.note_withdrawal(path.with_extension("staging"));
         }
+        let is_in_grave =
+            path.ancestors().any(|it| it.extension().is_some_and(|it| it == "replaced"));
+        if call == Call::Remove && is_in_grave && self.committed.is_none() {
+            violation(format!("{} was deleted before the new output was there", path.display()));
+        }
         if call == Call::Rename && path == OUTPUT {
+            trace::count("outputs replaced", self.old_output.is_some().into());
             if self.committed.is_some() {
                 violation("the output was committed twice");
             }
@@ -202,7 +223,14 @@ impl Checker {
         self.committed = Some(files);
     }
 
+    fn shows_old_output(&self) -> bool {
+        self.old_output == Some(server(|server| server.read_all(OUTPUT.as_ref())))
+    }
+
     fn check_output_is_unchanged(&self) {
+        if self.committed.is_none() && self.shows_old_output() {
+            return;
+        }
         let files = server(|server| server.read_all(OUTPUT.as_ref()));
         let expected = self.committed.as_ref().filter(|_| !self.output_is_taken);
         if files != expected.cloned().unwrap_or_default() {
@@ -222,6 +250,9 @@ impl Checker {
     fn printed(&mut self, pid: Pid, line: &str) {
         if line.contains("remove the state folder") {
             violation(format!("the user is told to throw sound work away: {line}"));
+        }
+        if line.contains("--overwrite discards") && !line.contains("--seed was") {
+            violation(format!("nothing has changed, and yet: {line}"));
         }
         // The engine gets past a stall by itself, which would hide a hang of its own making.
         // The reason for an exclusion may repeat a stall that has been judged here already.

@@ -55,6 +55,7 @@ impl Cluster {
             start_wait: chance::among([suspect_after, 3 * suspect_after]),
             task_timeout: chance::one_in(4).then_some(Duration::from_secs(90)),
             keep_going: chance::one_in(4),
+            overwrite: job.is_edited,
             ..ClusterOptions::default()
         };
         let nodes = machines.clone().map(|_| chance::among([1, 1, 2, 2, 3])).collect();

@@ -14,7 +14,7 @@ pub use self::files::leave_out_mounts;
 use crate::{
     chance,
     check::checker,
-    cluster::{Cluster, MAX_HOSTS},
+    cluster::{Cluster, MAX_HOSTS, OUTPUT},
     excuses::{self, Excuse, Whom},
     executor::{self, Pid},
     fake::{
@@ -90,6 +90,8 @@ pub enum Fault {
     SlowCommits,
     /// Calls fail, though half of them take effect.
     StorageErrors,
+    /// Every call on one of the job's folders fails, with another error than `EIO`.
+    LastingErrors,
     DiskFull,
     /// The file server loses writes that were not synced, and the machines run on.
     ServerCrash,
@@ -108,6 +110,11 @@ thread_local!(static STRUCK: RefCell<Vec<(Fault, MachineId)>> = RefCell::default
 /// Each fault so far, with its victim's machine.
 pub fn struck() -> Vec<(Fault, MachineId)> {
     STRUCK.with_borrow(Vec::clone)
+}
+
+/// Forgets the faults so far, which have all ended.
+pub fn forget_the_past() {
+    STRUCK.take();
 }
 
 impl Fault {
@@ -204,11 +211,17 @@ impl Fault {
             Self::StorageErrors => {
                 afflict_server(term, |it| &mut it.error_rate, chance::among([0.02, 0.2]));
             }
+            Self::LastingErrors => {
+                let name = chance::among([".staging", ".staging", ".replaced", "/plans", OUTPUT]);
+                afflict_server(term, |it| &mut it.stale_folder, Some(name));
+            }
             Self::DiskFull => afflict_server(term, |it| &mut it.is_full, true),
             Self::ServerCrash => files::crash_server(),
             Self::BadMount(kind) => files::spoil_mount(machine, kind, term),
             Self::Damage => files::damage(),
             Self::StrayFile => files::leave_stray(),
+            // That would rightly have `--overwrite` run the job a third time.
+            Self::TakeOutput if site(|site| site.job.is_edited) => {}
             Self::TakeOutput => files::take_output(),
         }
     }

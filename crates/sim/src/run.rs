@@ -2,8 +2,10 @@
 //!
 //! The user never restarts a machine to get a job unstuck. Once the faults have ended, whatever is
 //! still running must finish by itself.
+//!
+//! In some seeds the user then edits the job, and does all that again with `--overwrite`.
 
-use std::{process::ExitCode, rc::Rc, time::Duration};
+use std::{mem, process::ExitCode, rc::Rc, time::Duration};
 
 use anyhow::Context;
 use logstep_engine::internals::CommitLog;
@@ -38,6 +40,9 @@ const LIFETIME: Duration = Duration::from_secs(3600);
 /// How long processes may outlive the last command.
 const CLEAN_UP: Duration = Duration::from_secs(10);
 
+/// The job is edited in one seed of so many.
+const EDITED: u64 = 4;
+
 /// In this seed and all later ones, a few hosts lack a mount from the start, and nothing else goes
 /// wrong. Other faults could leave one of those alone with the job, and it has no way to know.
 const FIRST_WITHOUT_MOUNTS: u64 = 1_000_000_000_000;
@@ -62,13 +67,44 @@ pub fn seed(seed: u64) -> ! {
         excuses::observe(event);
         schedule::observe(event);
     });
-    while !checker(|checker| checker.is_committed()) && !was_refused(&job) {
+    see_through(&job);
+    let is_edited = seed % EDITED == EDITED - 1 && seed < FIRST_WITHOUT_MOUNTS;
+    if is_edited && checker(|it| it.is_committed() && !it.output_is_taken) {
+        see_through(&edit(job));
+    }
+    verdict::pass()
+}
+
+fn see_through(job: &Spec) {
+    while !checker(|checker| checker.is_committed()) && !was_refused(job) {
         launch();
     }
     schedule::call_off();
-    finish(&job);
+    finish(job);
     checker(|checker| checker.conclude());
-    verdict::pass()
+}
+
+/// Gives a finished job other inputs and settings, and draws new faults for it.
+fn edit(old: Spec) -> Spec {
+    note!(Events, "the job is edited");
+    trace::count("jobs edited", 1);
+    let mut job = old;
+    (job.seed, job.is_edited) = (job.seed ^ 2, true);
+    server(|server| {
+        reference::inputs(&job).into_iter().for_each(|(path, bytes)| server.put(&path, bytes));
+        server.drop_caches();
+    });
+    checker(|checker| checker.begin_again(&job));
+    excuses::forget_the_past();
+    fault::forget_the_past();
+    blame::forget_the_past();
+    site(|site| {
+        site.clusters = vec![Cluster::draw(&job, 0, site.suspect_after)];
+        (site.job, site.is_epidemic) = (job.clone(), false);
+    });
+    schedule::draw();
+    schedule::draw_lasting_errors();
+    job
 }
 
 fn prepare(job: &Spec) {
@@ -106,6 +142,10 @@ fn launch() {
     if is_oversized {
         Excuse::failure(&["too large"]).grant(Whom::Everyone, Term::UntilRelaunch);
     }
+    // The guide says so, of hosts that do not start together.
+    if checker(|checker| checker.has_yet_to_discard()) {
+        Excuse::failure(&["--overwrite would discard"]).grant(Whom::Everyone, Term::UntilRelaunch);
+    }
     let latest = if site(|site| site.job.has_more_inputs) { 500 } else { 3000 };
     let spread = Duration::from_millis(chance::among([1, 100, 100, latest]));
     for machine in machines {
@@ -117,6 +157,11 @@ fn launch() {
         !site(|site| site.awaits_a_cure()) && (0..2 * MAX_HOSTS).all(is_gone)
     });
     site::cure_all(Term::UntilRelaunch);
+    // To discard anything takes most of the hosts.
+    if checker(|checker| checker.has_yet_to_discard()) {
+        site::cure_all(Term::UntilCommitted);
+        site(|site| site.invalids.clear());
+    }
     // The next allocation may be another one.
     if site(|site| site.invalids.is_empty()) && chance::one_in(2) {
         site(|site| site.clusters = vec![Cluster::draw(&site.job, 0, site.suspect_after)]);
@@ -194,7 +239,8 @@ fn read_log() {
 /// Judges each record that has saved work or given it up.
 fn check_records() -> anyhow::Result<()> {
     let log = CommitLog::open(STATE.as_ref(), "checker");
-    for position in 0..log.count()? {
+    let records = log.count()?;
+    for position in checker(|checker| mem::replace(&mut checker.records_judged, records))..records {
         let Record::Phase(SavedPhase { entry, .. }) = log.read(position)? else { continue };
         if let Some(manifest) = entry.manifest() {
             checker(|checker| checker.saved_work.check_save(manifest));

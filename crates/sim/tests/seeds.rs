@@ -29,6 +29,8 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
         "writes that never returned",
         "commands that stopped",
         "outputs taken",
+        "outputs replaced",
+        "fault: LastingErrors",
     ] {
         let count =
             printed.lines().find_map(|line| line.strip_suffix(corner)?.trim().parse::<u64>().ok());

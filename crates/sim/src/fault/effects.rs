@@ -29,7 +29,9 @@ impl Fault {
         let everywhere = |excuse: Excuse, term| excuse.grant(Whom::Everyone, term);
         match self {
             Self::PauseProcess | Self::PauseHost | Self::StorageCut => here(Excuse::StaleName),
-            Self::StorageStall | Self::StorageErrors => everywhere(Excuse::StaleName, term),
+            Self::StorageStall | Self::StorageErrors | Self::LastingErrors => {
+                everywhere(Excuse::StaleName, term)
+            }
             _ => {}
         }
         match self {
@@ -52,6 +54,10 @@ impl Fault {
             Self::BadTask(_) => everywhere(Excuse::failure(&["task "]), Term::UntilRelaunch),
             Self::StorageErrors => {
                 everywhere(Excuse::failure(&STORAGE_ERRORS), term);
+                everywhere(Excuse::StalledCommit, term);
+            }
+            Self::LastingErrors => {
+                everywhere(Excuse::failure(&["Stale file handle"]), term);
                 everywhere(Excuse::StalledCommit, term);
             }
             Self::DiskFull => everywhere(Excuse::failure(&["No space left"]), term),

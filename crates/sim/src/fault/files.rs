@@ -55,7 +55,7 @@ pub fn damage() {
     let mut files = unchecked_files();
     files.retain(|file| {
         let is_work = ["runs", "out"].iter().any(|it| file.starts_with(Path::new(STATE).join(it)));
-        is_work && !file.ends_with(MARKER)
+        is_work && !file.ends_with(MARKER) && file.extension().is_none_or(|it| it != "leaving")
     });
     let favoured = files.iter().filter(|file| file.extension().is_some_and(|it| it == kind));
     let Some(file) = chance::choose(favoured).or_else(|| chance::choose(&files)) else { return };
@@ -145,7 +145,7 @@ pub fn leave_stray() {
 }
 
 pub fn take_output() {
-    if server(|server| server.exists(OUTPUT.as_ref())) {
+    if is_output_there() {
         trace::count("outputs taken", 1);
         server(|server| server.rename(OUTPUT.as_ref(), "/shared/taken".as_ref()));
         checker(|checker| checker.output_is_taken = true);
@@ -160,16 +160,18 @@ pub fn excuse_missing_output() {
     }
 }
 
+/// An old one that is to be replaced does not count.
+fn is_output_there() -> bool {
+    checker(|checker| checker.is_committed()) && server(|server| server.exists(OUTPUT.as_ref()))
+}
+
 /// None from a last check on, since a part's bytes have a second name in the sealed folder.
 fn unchecked_files() -> Vec<PathBuf> {
+    let is_output_there = is_output_there();
     server(|server| {
         let is_checked = SEALED.with_borrow(|sealed| {
             sealed.iter().any(|(it, &is_checked)| is_checked && server.exists(it))
         });
-        if is_checked || server.exists(OUTPUT.as_ref()) {
-            Vec::new()
-        } else {
-            server.files(STATE.as_ref())
-        }
+        if is_checked || is_output_there { Vec::new() } else { server.files(STATE.as_ref()) }
     })
 }

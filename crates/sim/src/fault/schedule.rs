@@ -161,6 +161,18 @@ pub fn draw() {
     }
 }
 
+/// Adds errors that last to some runs of `--overwrite`, which could take them for a change.
+pub fn draw_lasting_errors() {
+    if chance::one_in(2) {
+        use Moment::*;
+        let (fault, moment) =
+            (Fault::LastingErrors, chance::among([Planning, Seal, Report, Commit]));
+        KINDS.with_borrow_mut(|kinds| kinds.push((fault, 1)));
+        let passes = chance::number(0..=moment.usual_count());
+        AMBUSHES.with_borrow_mut(|all| all.push(Ambush { fault, moment, passes, followers: 1 }));
+    }
+}
+
 /// Calls off the faults that have not struck.
 pub fn call_off() {
     KINDS.take();

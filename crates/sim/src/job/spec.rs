@@ -29,6 +29,8 @@ const MANY_KEYS: u64 = 1400;
 #[derive(Clone, Debug)]
 pub struct Spec {
     pub seed: u64,
+    /// Whether it replaces an earlier job, with `--overwrite`.
+    pub is_edited: bool,
     pub tasks: u64,
     pub groups: Vec<u64>,
     pub stages: u8,
@@ -85,6 +87,7 @@ impl Spec {
         let has_large_pairs = chance::one_in(6);
         let usual = Self {
             seed: chance::number(0..=u64::MAX),
+            is_edited: false,
             tasks,
             groups,
             stages: chance::among([1, 1, 2, 2, 3]),

@@ -25,6 +25,7 @@ use crate::{
 
 const EIO: i32 = 5;
 const ENOSPC: i32 = 28;
+const ESTALE: i32 = 116;
 
 /// The shared file system.
 #[derive(Default)]
@@ -40,6 +41,8 @@ pub struct Server {
     pub error_rate: f64,
     /// How much longer it takes to sync a manifest, or a folder of them.
     pub manifest_delay: Duration,
+    /// Every call fails on a folder whose path ends like this, and on all in it.
+    pub stale_folder: Option<&'static str>,
     pub(super) tree: Tree,
     pub(super) mounts: BTreeMap<MachineId, Mount>,
 }
@@ -80,7 +83,10 @@ pub fn call<T>(
     }
     travel(machine);
     let (fails, is_full) = server(|server| (chance::happens(server.error_rate), server.is_full));
+    let is_stale = server(|server| server.stale_folder)
+        .is_some_and(|end| path.ancestors().any(|it| it.to_string_lossy().ends_with(end)));
     let mut result = match call {
+        _ if is_stale => Err(io::Error::from_raw_os_error(ESTALE)),
         Call::Create | Call::Write if is_full => Err(io::Error::from_raw_os_error(ENOSPC)),
         _ if fails && chance::one_in(2) => Err(io::Error::from_raw_os_error(EIO)),
         _ => server(|Server { tree, mounts, caching, .. }| {

@@ -140,7 +140,10 @@ pub fn prepare(
         ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
     }
     Folders::new(anchor, &out, Arc::default()).create()?;
-    let is_seconded = votes > 1 && (out.starts_with(&spec.state) || is_shared(&out, panel)?);
+    let is_seconded = votes > 1
+        // A copy of the state folder has the same secret and the same log.
+        && is_shared(&spec.state.join("plans"), anchor, panel)?
+        && (out.starts_with(&spec.state) || is_shared(&out, anchor, panel)?);
     let unseconded = match is_seconded {
         true => None,
         false => Some((panel.me, planned.sight(spec, &out, None)?)),
@@ -197,7 +200,7 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Fi
             survey(spec, anchor, *records, overwrites.is_some()).map(|(_, sight)| sight)
         }
         Question::Plan => plan_again(spec, anchor),
-        Question::File(path) => look_for(path),
+        Question::File(path) => look_for(path, anchor),
     };
     Finding::of(sight.as_ref().cloned())
 }
@@ -228,24 +231,30 @@ pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Pane
 fn plan_again(spec: &JobSpec, anchor: &Anchor) -> Result<Sight> {
     let out = out_folder(&spec.output, anchor)?;
     if !out.starts_with(&spec.state) && !is_seen(&out.join(MARKER))? {
-        return look_for(&out.join(MARKER));
+        return look_for(&out.join(MARKER), anchor);
     }
     plan(spec)?.sight(spec, &out, None)
 }
 
 /// Whether another host sees a file that this one makes in `folder`.
-fn is_shared(folder: &Path, panel: &mut Panel) -> Result<bool> {
-    // It is named as an old epoch's file, so a sweep deletes it if this host does not.
+fn is_shared(folder: &Path, anchor: &Anchor, panel: &mut Panel) -> Result<bool> {
+    // It is named as an old epoch's file, so a sweep of the output's folder deletes it too.
     let probe = folder.join(format!("0-{:016x}.probe", fastrand::u64(..)));
-    fs::write(&probe, "").with_context(|| format!("cannot write in {}", folder.display()))?;
+    let write = fs::create_dir_all(folder).and_then(|()| fs::write(&probe, ""));
+    write.with_context(|| format!("cannot write in {}", folder.display()))?;
     let settled =
-        panel.settle(&Question::File(probe.clone()), None, || Ok(((), look_for(&probe)?)));
+        panel.settle(&Question::File(probe.clone()), None, || Ok(((), look_for(&probe, anchor)?)));
     let _ = fs::remove_file(probe);
     Ok(settled?.1 > 1)
 }
 
-fn look_for(path: &Path) -> Result<Sight> {
-    let (is_there, folder) = (is_seen(path)?, path.parent().unwrap_or(path).display());
+fn look_for(path: &Path, anchor: &Anchor) -> Result<Sight> {
+    let (mut is_there, folder) = (is_seen(path)?, path.parent().unwrap_or(path).display());
+    if path.starts_with(anchor.home()) {
+        // A host that knows its own mount to be wrong has no opinion.
+        let found = anchor.find(path).with_context(|| format!("cannot read {}", path.display()))?;
+        is_there = found.is_some();
+    }
     let summary = match is_there {
         true => format!("the folder {folder}"),
         false => format!("no folder {folder}, or another by that name"),

@@ -133,6 +133,21 @@ fn so_is_the_folder_that_it_has_chosen_for_the_output() {
     }
 }
 
+#[test]
+fn a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("[ -e go ] && cat");
+    job.run("").assert_refused(&["failed"]);
+    job.sh("cp -a results copy; touch go");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let script = r#"mount --bind copy results && exec "$@""#;
+    let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"];
+    let _first = job.start_under(&wrapper, &format!("{list} --host-index 0"));
+    job.finish([1, 2].map(|index| job.start(&format!("{list} --host-index {index}"))));
+}
+
 /// A campaign with half of each sample's lanes in `data/run2`. The serial run has seen them all.
 fn two_runs() -> (Job, TempDir) {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -204,11 +219,10 @@ fn join(second: impl FnOnce(&mut Job)) -> (Job, Host, Host) {
     let mut job = two_folders(map);
     let list = format!("{} --threads 1 --save-every 100ms", Job::loopback_hosts(2));
     let [first, other] = [0, 1].map(|at| job.start(&format!("{list} --host-index {at}")));
-    job.await_saved_over(5);
+    // The last task takes the first host's only thread, so nothing else may be left to do.
+    job.await_saved_over(6);
     other.kill();
-    wait_until("all but the last task is saved", || {
-        job.count("saved_tasks") == 7 && job.count("live_nodes") == 1
-    });
+    wait_until("one host is left", || job.count("live_nodes") == 1);
     second(&mut job);
     let second = job.start(&format!("{list} --host-index 1 --overwrite"));
     (job, first, second)

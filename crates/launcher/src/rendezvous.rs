@@ -58,11 +58,11 @@ pub(super) fn meet(
     })
 }
 
-/// Whether this task's rank is known to have met the others of its launch. `None` if no task of that
-/// launch has come yet.
+/// Whether this task's rank has met the others of its launch. `None` if none of them have met yet.
 pub(super) fn was_listed(state: &Path, task: &LauncherRank) -> Result<Option<bool>> {
     let board = Board { dir: state.join("rendezvous"), job: task.job, writer: 0 };
-    let post = board.read().with_context(|| format!("cannot read {}", board.file().display()))?;
+    let file = board.last_list();
+    let post = board.read_from(&file).with_context(|| format!("cannot read {}", file.display()))?;
     Ok(post.map(|it| matches!(it, Post::List(all) if all.iter().any(|it| it.rank == task.rank))))
 }
 
@@ -80,10 +80,19 @@ struct Meeting {
 
 impl Meeting {
     fn attend(&mut self, is_under_way: &mut dyn FnMut() -> bool) -> Result<HostEntry> {
-        if self.mine.rank == 0 {
+        self.arrive()?;
+        wait_for("most hosts to start", RENDEZVOUS + 4 * self.patience, || self.look(is_under_way))
+    }
+
+    /// The first host calls at once, unless the others have met without it: some may have yet to
+    /// read their list.
+    fn arrive(&mut self) -> Result<()> {
+        let lacks_first =
+            |post| matches!(post, Post::List(all) if all.iter().all(|it| it.rank > 0));
+        if self.mine.rank == 0 && !self.board.read()?.is_some_and(lacks_first) {
             self.call()?;
         }
-        wait_for("most hosts to start", RENDEZVOUS + 4 * self.patience, || self.look(is_under_way))
+        Ok(())
     }
 
     fn look(&mut self, is_under_way: &mut dyn FnMut() -> bool) -> Result<Option<HostEntry>> {
@@ -220,20 +229,33 @@ impl Board {
         self.dir.join(format!("job-{:016x}", self.job))
     }
 
+    /// A copy of the last list, which a late host's call does not replace.
+    fn last_list(&self) -> PathBuf {
+        self.file().with_extension("list")
+    }
+
     fn post(&self, post: &Post) -> Result<()> {
         let draft = self.file().with_extension(format!("draft-{:016x}", self.writer));
-        fs::write(&draft, postcard::to_stdvec(post)?)?;
-        Ok(fs::rename(draft, self.file())?)
+        let copy = matches!(post, Post::List(_)).then(|| self.last_list());
+        for file in copy.into_iter().chain([self.file()]) {
+            fs::write(&draft, postcard::to_stdvec(post)?)?;
+            fs::rename(&draft, file)?;
+        }
+        Ok(())
     }
 
     fn read(&self) -> io::Result<Option<Post>> {
+        self.read_from(&self.file())
+    }
+
+    fn read_from(&self, file: &Path) -> io::Result<Option<Post>> {
         // Opening a folder makes NFS forget what it remembers of the names in it.
         for dir in self.dir.ancestors().take(3) {
             if unless_absent(fs::File::open(dir))?.is_some() {
                 break;
             }
         }
-        let bytes = unless_absent(fs::read(self.file()))?;
+        let bytes = unless_absent(fs::read(file))?;
         Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()))
     }
 }
@@ -298,7 +320,11 @@ mod tests {
         let state = tempfile::tempdir().unwrap();
         launch(state.path(), 12, 80);
         launch(state.path(), 5, 81);
-        assert_eq!(fs::read_dir(state.path().join("rendezvous")).unwrap().count(), 1);
+        let board = Board { dir: state.path().join("rendezvous"), job: 1, writer: 0 };
+        let mut left: Vec<_> =
+            fs::read_dir(&board.dir).unwrap().map(|it| it.unwrap().path()).collect();
+        left.sort();
+        assert_eq!(left, [board.file(), board.last_list()]);
     }
 
     #[test]
@@ -309,6 +335,23 @@ mod tests {
         fs::write(board.tray(7).join("2,2,99,127.0.0.9:1,h9"), "").unwrap();
         board.post(&Post::Call { nonce: 7, answers: 1 }).unwrap();
         launch(state.path(), 3, 80);
+    }
+
+    #[test]
+    fn a_first_host_that_comes_just_too_late_leaves_the_list_to_its_readers() {
+        let state = tempfile::tempdir().unwrap();
+        let [mut first, caller, mut reader] = [0u32, 1, 2].map(|rank| Meeting {
+            board: Board { dir: state.path().to_owned(), job: 1, writer: rank.into() },
+            mine: format!("{rank},1,{rank},127.0.0.1:1,h").parse().unwrap(),
+            all_tasks: 3,
+            patience: RENDEZVOUS,
+            latest: (None, Instant::now()),
+            own_file: None,
+        });
+        caller.board.post(&Post::List(vec![caller.mine.clone(), reader.mine.clone()])).unwrap();
+        first.arrive().unwrap();
+        assert!(first.look(&mut || false).unwrap().is_none());
+        assert_eq!(reader.look(&mut || false).unwrap().map(|seat| seat.index), Some(1));
     }
 
     #[test]

@@ -2,7 +2,10 @@
 
 use std::{fs, os::unix::process::ExitStatusExt, process};
 
-use rustix::process::Signal;
+use rustix::{
+    process::Signal,
+    thread::{CpuSet, sched_getaffinity},
+};
 
 use crate::{
     harness::{Host, Job, MIB, Pipeline, data, machine, wait_until},
@@ -122,7 +125,11 @@ fn plain_mpirun_starts_a_node_for_each_task() {
 fn a_task_that_mpirun_binds_to_one_core_uses_all_of_its_host() {
     // `expected` has the count of cores that an unbound command sees.
     let job = Job::stream(&[b"line\n"], Pipeline { map: "cat; nproc", reduce: "" });
-    let bound = [&MPIRUN[..], &["-np", "1", "--bind-to", "hwthread"]].concat();
+    // mpirun chooses the machine's first core, which may not be one of ours, and would then add to them.
+    let ours = sched_getaffinity(None).unwrap();
+    let core = (0..CpuSet::MAX_CPU).find(|&core| ours.is_set(core)).unwrap().to_string();
+    let options = ["-np", "1", "--bind-to", "hwthread", "taskset", "--cpu-list", &core];
+    let bound = [&MPIRUN[..], &options].concat();
     job.finish([job.start_under(&bound, "")]);
 }
 
@@ -187,6 +194,23 @@ fn under_overwrite_a_late_task_starts_nothing_and_a_new_step_runs_the_job_again(
     assert!(job.attempts().is_empty());
 
     let step = Step::new(3, 1);
+    job.finish([0, 1, 2].map(|rank| step.start(&job, rank, "--threads 1 --overwrite")));
+    assert_eq!(job.tasks_since(0), 10);
+}
+
+#[test]
+fn a_late_host_does_not_make_the_others_seem_absent_to_the_next_command() {
+    let (job, step) = (Job::paced(&data::skewed(MIB), 10), Step::new(3, 1));
+    let start = |rank| step.start(&job, rank, "--threads 1 --start-wait 1s");
+    job.allow(0);
+    let early = [0, 1].map(start);
+    wait_until("the others run the job", || job.count("live_nodes") == 2);
+    let late = start(2);
+    wait_until("the late host knows", || job.sh("cat host-2.log").contains("came too late"));
+    job.allow_all();
+    job.finish(early.into_iter().chain([late]));
+
+    job.sh("rm ran");
     job.finish([0, 1, 2].map(|rank| step.start(&job, rank, "--threads 1 --overwrite")));
     assert_eq!(job.tasks_since(0), 10);
 }

@@ -115,6 +115,8 @@ enum Intent {
 #[derive(Debug, Default)]
 struct LogRequests {
     under_way: bool,
+    /// Whether the latest request was a proposal.
+    is_proposal: bool,
     last_return: Duration,
     look_now: bool,
     /// The earliest time for the next proposal, so that one which failed is not repeated at once.
@@ -251,6 +253,12 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.log_requests.last_return = self.host_state.now;
                 if let (Role::Outsider(outsider), None) = (&mut self.role, &self.refusal) {
                     outsider.resume_launching();
+                    // The error may be this host's alone, so the next gets a try, until this one has
+                    // looked at the log again.
+                    let has_successor = self.host_state.roll.able_applicants().nth(1).is_some();
+                    if log_status.is_none() && self.log_requests.is_proposal && has_successor {
+                        outsider.yield_launch(None);
+                    }
                 }
                 match log_status {
                     Some(log_status) => self.handle_log_status(log_status),
@@ -381,7 +389,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         };
         match intent {
             Some(Intent::Propose(view)) => {
-                log_requests.under_way = true;
+                (log_requests.under_way, log_requests.is_proposal) = (true, true);
                 log_requests.no_proposal_before = host_state.now + host_state.timing.quiet;
                 self.actions.push_back(Action::Propose(view));
             }
@@ -395,6 +403,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             look_every.is_some_and(|period| host_state.now >= log_requests.last_return + period);
         if !log_requests.under_way && (look_due || log_requests.look_now) {
             (log_requests.under_way, log_requests.look_now) = (true, false);
+            log_requests.is_proposal = false;
             self.actions.push_back(Action::Look);
         }
         if host_state.probe.start_if_due(host_state.now, probe_every) {

@@ -162,3 +162,13 @@ fn a_leader_whose_commits_meet_errors_that_no_other_host_does_hands_over() {
     job.sh("truncate -s 1M faults.log; touch go");
     job.finish([sound]);
 }
+
+#[test]
+fn a_first_host_that_cannot_write_the_log_leaves_the_launch_to_another() {
+    let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(3));
+    let options = |index| format!("{hosts} --host-index {index} --threads 1");
+    let appends = Calls::all("linkat", "*out.state/log/0*");
+    let _sick = job.start_faulty(appends, Fault::Error(Errno::STALE), &options(0));
+    job.finish([1, 2].map(|index| job.start(&options(index))));
+    assert!(job.matching_calls() > 0);
+}

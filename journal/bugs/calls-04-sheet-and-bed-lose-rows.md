@@ -5,10 +5,11 @@ file with CR line ends gave one interval, and a byte order mark hid the first li
 
 **Cause.** The CSV reader ends a cell at the end of the file, short rows were allowed, and BED files were split at LF alone.
 
-**Fix.** A cell with a line break is refused, and so is a short row that would be read as single reads. Any other short row either
-is right or names a file that is not there. BED files lose their mark, are split at CR too, and are inflated as the reads are,
+**Fix.** A cell of several lines is refused if one of them has the commas of a row. So is a short row of single reads in which
+another cell looks like their mates' file. Any other short row either is right or names a file that is not there. BED files lose their mark, are split at CR too, and are inflated as the reads are,
 which notices a BGZF file without its end. `**` is refused, and a file that is listed twice by way of a link gets a warning.
 
-**Test.** `each_mistake_is_refused_with_its_line_and_column` and `a_byte_order_mark_and_any_line_ends_lose_no_line`.
+**Test.** `each_mistake_is_refused_with_its_line_and_column`, `a_short_row_or_a_note_of_two_lines_is_refused_only_if_reads_may_be_lost`,
+`a_file_that_comes_again_through_a_link_is_named` and `a_byte_order_mark_and_any_line_ends_lose_no_line`.
 
-**Cost.** A row of single reads needs its trailing commas, and a note may not run over two lines.
+**Cost.** Single reads in a file without a suffix need their trailing commas. A note of several lines may have one comma on each.

@@ -170,6 +170,32 @@ fn no_file_that_is_there_is_ignored_whatever_else_is_gone() {
 }
 
 #[test]
+fn a_new_run_whose_files_have_the_old_names_does_not_pass_for_the_whole_sample() {
+    let job = sample_that_comes_in_parts();
+    job.write("sim/sheet.csv", format!("{HEADER}p,s,all,../run*/R1.fq.gz,../run*/R2.fq.gz\n"));
+    let deliver = |run: u32| {
+        let copy = format!("cp -p sim/reads/P0001/0000{run}_$m.fq.gz run{run}/$m.fq.gz");
+        job.sh(&format!("mkdir run{run}; for m in R1 R2; do {copy}; done"));
+    };
+    deliver(0);
+    keep_output_as(&job, "old", "");
+    deliver(1);
+    job.sh("mv run0 away");
+    job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
+    job.sh("mv away run0; touch run0/*");
+    job.run("--serial --reuse old").assert_success();
+}
+
+#[test]
+fn a_file_that_comes_again_through_a_link_is_named() {
+    let job = sample_that_comes_in_parts();
+    job.sh("sh deliver 0; for m in R1 R2; do ln -s 00000_$m.fq.gz s/again_$m.fq.gz; done");
+    let run = job.run("--serial");
+    run.assert_success();
+    assert!(run.stderr.contains("again_R1.fq.gz is the file ../s/00000_R1"), "{}", run.stderr);
+}
+
+#[test]
 fn of_two_outputs_the_one_with_all_of_the_sample_is_taken_or_else_neither() {
     let job = sample_that_comes_in_parts();
     for (name, lanes) in [("first", "0"), ("topped", "0 1"), ("other", "2")] {

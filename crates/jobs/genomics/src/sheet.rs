@@ -107,6 +107,13 @@ impl Row {
         Path::new(self.files.first().map_or("", |cell| &cell.text))
     }
 
+    /// See [`Lane::own_steps`]. They start at the first wildcard.
+    fn own_steps(&self) -> usize {
+        let is_fixed = |step: &&std::ffi::OsStr| !pattern::is_pattern(&step.to_string_lossy());
+        let steps = |cell: &Cell| Path::new(&cell.text).iter().skip_while(is_fixed).count();
+        self.files.iter().map(steps).fold(1, usize::max)
+    }
+
     fn is_plain(&self) -> bool {
         !self.files.iter().any(|cell| pattern::is_pattern(&cell.text))
     }
@@ -131,7 +138,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
     let mut reader =
         csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(text);
     let header = reader.headers().context("line 1")?.clone();
-    refuse_line_ends(&header, 1)?;
+    refuse_swallowed_rows(&header, 1)?;
     let headings = Headings::new(&header)?;
     let columns = [headings.require("patient")?, headings.require("sample")?];
     let file_columns = FileColumns::new(&headings)?;
@@ -146,7 +153,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
         if record.iter().all(str::is_empty) {
             continue;
         }
-        refuse_line_ends(&record, line)?;
+        refuse_swallowed_rows(&record, line)?;
         let (fields, expected) = (record.len(), header.len());
         ensure!(fields <= expected, "line {line}, column {}: it has no heading", expected + 1);
         let cell = |(column, heading)| Cell {
@@ -174,9 +181,9 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
         );
         phenotypes.read(&record, line, *number, &sample.text)?;
         let (format, files) = file_columns.read(cell)?;
-        // With a cell left out before them, the second of two files would pass for single reads.
+        let is_single = format == Format::Fastq && files.len() == 1;
         ensure!(
-            fields == expected || format != Format::Fastq || files.len() == 2,
+            fields == expected || !is_single || !may_hold_mate(&record, &files[0]),
             "line {line}: it has {fields} cells for the {expected} headings: fill in the one that is \
              missing, or for single reads add a comma for each empty cell at its end"
         );
@@ -192,9 +199,23 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
     Ok((samples, phenotypes, rows))
 }
 
-/// A quote that is not closed would take the rows after it into its cell.
-fn refuse_line_ends(record: &csv::StringRecord, line: u64) -> Result<()> {
-    match record.iter().position(|cell| cell.contains(['\n', '\r'])) {
+/// Whether another cell ends as `file` does, or as FASTQ files do. With a cell left out before a pair
+/// of files, the second would pass for single reads.
+fn may_hold_mate(record: &csv::StringRecord, file: &Cell) -> bool {
+    let others = record.iter().enumerate().filter(|&(column, _)| column != file.place.column);
+    others.map(|(_, text)| text).any(|text| {
+        Path::new(text).extension() == Path::new(&file.text).extension()
+            || [".fq", ".fastq"].iter().any(|suffix| text.contains(suffix))
+    })
+}
+
+/// A quote that is not closed takes the rows after it into its cell. A note may run over several
+/// lines too, but seldom has on one of them the two commas that every row has.
+fn refuse_swallowed_rows(record: &csv::StringRecord, line: u64) -> Result<()> {
+    let may_be_row = |text: &str| text.matches(',').count() >= 2;
+    let has_rows =
+        |cell: &str| cell.contains(['\n', '\r']) && cell.split(['\n', '\r']).any(may_be_row);
+    match record.iter().position(has_rows) {
         Some(column) => bail!(
             "line {line}, column {}: the cell runs on into the next line: close its quote, or take \
              out its line break",

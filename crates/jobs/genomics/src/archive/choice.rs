@@ -32,8 +32,8 @@ pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> R
         let mut unchanged = candidates.iter().filter(is_unchanged);
         unchanged.find(|it| it.will_do(found == Some(it.archived.receipt.reads)))
     } else {
-        let left = sets.iter().map(|set| set.files_left(folders)).collect::<Result<Vec<_>>>()?;
-        choose_by_files(&of_same_rows, &Inventory::of(left.iter().flatten()), &sample)?
+        let left = sets.iter().map(|set| set.files_left(folders)).collect::<Result<_>>()?;
+        choose_by_files(&of_same_rows, &left, &sample)?
     };
     if let Some(candidate) = evidence {
         return Ok(Choice::Evidence(candidate.archived.clone()));
@@ -78,7 +78,7 @@ fn choose_by_files<'c>(
     }
 
     let gone = files.files() - left.files();
-    let equals = fitting.iter().filter(|(_, other)| other == files);
+    let equals = fitting.iter().filter(|(_, other)| other.includes(files));
     let will_do =
         |it: &&Candidate| it.will_do(it.likeness == Likeness::Rows { has_same_lanes: true });
     let Some(chosen) = equals.map(|&&(it, _)| it).find(will_do) else {
@@ -91,7 +91,7 @@ fn choose_by_files<'c>(
         return Ok(None);
     };
     let output = chosen.output();
-    if let Some((lesser, _)) = fitting.iter().find(|(_, other)| other != files) {
+    if let Some((lesser, _)) = fitting.iter().find(|(_, other)| !other.includes(files)) {
         let lesser = lesser.output();
         print_line(&format!(
             "logstep: warning: {sample} is taken from {output}, which has more of it than {lesser}"

@@ -44,7 +44,7 @@ const INVENTORY: u64 = CRAM + 1;
 /// Says that the sample's evidence is made from the files of `lane`, among others.
 pub fn name_files(lane: &Lane, out: &mut dyn Emit) -> Result<()> {
     let tally = Tally { files: Digest::of(lane), ..Tally::default() };
-    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files), out)
+    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, lane.own_steps), out)
 }
 
 fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit) -> Result<()> {

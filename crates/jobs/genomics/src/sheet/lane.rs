@@ -20,6 +20,8 @@ pub struct Lane {
     pub format: Format,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
+    /// How many of the last steps of their paths tell them from the other files of their row.
+    pub own_steps: usize,
 }
 
 /// How a lane's reads are stored.
@@ -34,8 +36,8 @@ pub enum Format {
 impl Lane {
     /// The lane of an item, and its task's slice. See `bam::Task` for indexes past the last.
     pub fn of_item(item: Item, index: u64, size: Option<NonZeroU64>) -> Result<(Self, Slice)> {
-        let (sample, name, format) = postcard::from_bytes(&item.data)?;
-        let lane = Self { sample, name, format, files: item.files };
+        let (sample, name, format, own_steps) = postcard::from_bytes(&item.data)?;
+        let lane = Self { sample, name, format, files: item.files, own_steps };
         let slice = Slice { index, ..lane.first_slice(size) };
         Ok((lane, slice))
     }
@@ -44,7 +46,7 @@ impl Lane {
     pub fn into_item(self, size: Option<NonZeroU64>) -> Result<Item> {
         let slices = self.first_slice(size).count;
         let tasks = slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 };
-        let data = postcard::to_stdvec(&(self.sample, &self.name, self.format))?;
+        let data = postcard::to_stdvec(&(self.sample, &self.name, self.format, self.own_steps))?;
         let width = match self.format {
             Format::Fastq => Width::Wide,
             Format::Bam => Width::Narrow,

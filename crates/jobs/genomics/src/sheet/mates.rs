@@ -21,8 +21,12 @@ pub fn pair(patterns: [&str; 2], found: [Vec<PathBuf>; 2]) -> Result<Vec<Vec<Pat
     let differences = || firsts.iter().zip(&seconds).map(|(a, b)| difference(&a.text, &b.text));
     let [one, two] = patterns.map(|pattern| Path::new(pattern).file_name());
     let has_one_wildcard = |steps: &Vec<Step>| steps.iter().filter(|it| it.is_wild()).count() == 1;
-    let patterns_have_the_mark = one != two && steps.iter().all(has_one_wildcard);
-    let usual = differences().next().filter(|_| !patterns_have_the_mark).unwrap_or_default();
+    // Where the patterns have the mark already, a number that differs is that of a lane.
+    let may_be_mark = |difference: &[&[char]; 2]| {
+        let is_number = difference.concat().iter().all(char::is_ascii_digit);
+        one == two || !(is_number || steps.iter().all(has_one_wildcard))
+    };
+    let usual = differences().next().filter(may_be_mark).unwrap_or_default();
 
     let paired = differences().take_while(|&difference| difference == usual).count();
     let unpaired = [&firsts, &seconds].into_iter().filter_map(|files| files.get(paired));
@@ -41,7 +45,9 @@ pub fn pair(patterns: [&str; 2], found: [Vec<PathBuf>; 2]) -> Result<Vec<Vec<Pat
 fn matches(steps: &[Step], paths: Vec<PathBuf>) -> Vec<Match> {
     let matched = |path: PathBuf| {
         let letters: Vec<_> = path.to_string_lossy().chars().collect();
-        Match { text: wild_text(steps, &letters).unwrap_or_default(), path }
+        let text: String = wild_text(steps, &letters).into_iter().flatten().collect();
+        // Trim Galore marks each mate a second time, as in `x_R2_val_2.fq`.
+        Match { text: text.replace("_val_2", "_val_1").chars().collect(), path }
     };
     let mut matches: Vec<_> = paths.into_iter().map(matched).collect();
     matches.sort_by(|a, b| a.text.cmp(&b.text));

@@ -35,7 +35,8 @@ pub struct Digest {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory(Vec<Mark>);
 
-/// A hash of a file's name, and one of its stamp.
+/// A hash of a file's name and stamp, and one of its place among the files of its row. Each run of
+/// a sequencer may have a folder with the same names in it.
 type Mark = [[u8; 8]; 2];
 
 impl Sheet {
@@ -61,7 +62,7 @@ impl Sheet {
 impl Digest {
     /// That of the names, sizes and times of a lane's files.
     pub fn of(lane: &Lane) -> Self {
-        Self::new(&lane.name, lane.files.iter().map(|file| mark(file).concat()))
+        Self::new(&lane.name, lane.files.iter().map(|file| version(file).to_vec()))
     }
 
     fn new(lane: &str, files: impl Iterator<Item = Vec<u8>>) -> Self {
@@ -78,9 +79,13 @@ impl AddAssign for Digest {
 }
 
 impl Inventory {
-    /// That of these files.
-    pub fn of<'f>(files: impl IntoIterator<Item = &'f (PathBuf, FileStamp)>) -> Self {
-        Self::sorted(files.into_iter().map(mark).collect())
+    /// That of some files of one row, with its [`Lane::own_steps`].
+    pub fn of(files: &[(PathBuf, FileStamp)], own_steps: usize) -> Self {
+        let place = |path: &Path| {
+            let steps: PathBuf = path.iter().rev().take(own_steps).collect();
+            xxh3_64(steps.as_os_str().as_bytes()).to_le_bytes()
+        };
+        Self::sorted(files.iter().map(|file| [version(file), place(&file.0)]).collect())
     }
 
     /// That of any number of inventories' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
@@ -106,13 +111,15 @@ impl Inventory {
     /// Whether it has each file of `other`, unchanged.
     pub fn includes(&self, other: &Self) -> bool {
         let mut ours = self.0.iter();
-        other.0.iter().all(|theirs| ours.any(|mark| mark == theirs))
+        other.0.iter().all(|[theirs, _]| ours.any(|[version, _]| version == theirs))
     }
 
     /// Whether it has each file of `other`, changed or not.
     pub fn includes_names_of(&self, other: &Self) -> bool {
-        let mut ours = self.0.iter();
-        other.0.iter().all(|[theirs, _]| ours.any(|[name, _]| name == theirs))
+        let by_place = |files: &Self| {
+            Self::sorted(files.0.iter().map(|&[version, place]| [place, version]).collect())
+        };
+        by_place(self).includes(&by_place(other))
     }
 
     fn sorted(mut marks: Vec<Mark>) -> Self {
@@ -121,10 +128,15 @@ impl Inventory {
     }
 }
 
-fn mark((path, stamp): &(PathBuf, FileStamp)) -> Mark {
-    let name = xxh3_64(path.file_name().unwrap_or_default().as_bytes());
+impl FromIterator<Self> for Inventory {
+    fn from_iter<T: IntoIterator<Item = Self>>(parts: T) -> Self {
+        Self::sorted(parts.into_iter().flat_map(|part| part.0).collect())
+    }
+}
+
+fn version((path, stamp): &(PathBuf, FileStamp)) -> [u8; 8] {
     let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
-    [name, stamp].map(u64::to_le_bytes)
+    xxh3_64_with_seed(path.file_name().unwrap_or_default().as_bytes(), stamp).to_le_bytes()
 }
 
 /// Takes out `.` and `..` without asking the file system.

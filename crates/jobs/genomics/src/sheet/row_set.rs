@@ -12,7 +12,7 @@ use logstep_api::{FileStamp, print_line};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cell, Lane, Place, Row, mates,
+    Cell, Inventory, Lane, Place, Row, mates,
     pattern::{Folders, Glob},
     stamps,
 };
@@ -84,14 +84,17 @@ impl RowSet {
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = paths.into_iter().zip(&mut stamps).collect();
-            Lane { sample: row.sample, name: row.lane.clone(), format: row.format, files }
+            let (name, own_steps) = (row.lane.clone(), row.own_steps());
+            Lane { sample: row.sample, name, format: row.format, files, own_steps }
         };
         Ok(found.into_iter().map(lane).collect())
     }
 
-    /// Stamps those of its files that are there, with or without their mates.
-    pub fn files_left(&self, folders: &Folders) -> Result<Vec<(PathBuf, FileStamp)>> {
-        stamps::of_those_left(&self.with_places(&self.matches(folders)?), folders.root())
+    /// Those of its files that are there, with or without their mates.
+    pub fn files_left(&self, folders: &Folders) -> Result<Inventory> {
+        let matches = self.matches(folders)?;
+        let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
+        Ok(Inventory::of(&left, self.rows.first().map_or(1, Row::own_steps)))
     }
 
     fn cells(&self) -> impl Iterator<Item = &Cell> {

@@ -71,6 +71,34 @@ fn mates_are_paired_by_name_however_they_sort_and_wherever_their_mark_is() {
 }
 
 #[test]
+fn trimmed_mates_are_paired_and_two_lanes_are_not() {
+    let trimmed = ["x_R1_val_1.fq", "x_R2_val_2.fq"];
+    for patterns in ["x_R1*,x_R2*", "*_R1*,*_R2*"] {
+        let sheet = parse(&trimmed, &format!("{HEADER}p,S,1,{patterns}\n")).unwrap();
+        assert_eq!(lanes(&sheet), ["S: x_R1_val_1.fq x_R2_val_2.fq"]);
+    }
+    let halves = ["L001_R1_001.fq", "L002_R2_001.fq"];
+    let error = parse(&halves, &format!("{HEADER}p,S,1,*_R1_*,*_R2_*\n")).unwrap_err();
+    assert!(format!("{error:#}").contains("L001_R1_001.fq has no mate"));
+}
+
+#[test]
+fn a_short_row_or_a_note_of_two_lines_is_refused_only_if_reads_may_be_lost() {
+    let files = ["a.fq.gz", "b.fq.gz", "c.fq"];
+    let read = |rows| parse(&files, &format!("{},\"my\nnote\"\n{rows}", HEADER.trim()));
+    let rows = "p,S,H7.1,a.fq.gz\np,S,2,b.fq.gz,,\"low yield,\nredone\"\np,S,3,c.fq,\n";
+    assert_eq!(lanes(&read(rows).unwrap()), ["S: a.fq.gz", "S: b.fq.gz", "S: c.fq"]);
+    for (rows, error) in [
+        ("p,S,a.fq.gz,b.fq.gz\n", "line 3: it has 4 cells"),
+        ("p,S,c.fq,b.fq.gz,\n", "line 3: it has 5 cells"),
+        ("p,S,1,a.fq.gz,,\"redone\np,S,2,b.fq.gz\n", "line 3, column 6: the cell runs on"),
+        ("p,S,1,a.fq.gz,,\"x\np,S,2,b.fq.gz,,\"y\n", "line 3, column 6: the cell runs on"),
+    ] {
+        assert!(read(rows).unwrap_err().to_string().contains(error), "{rows}");
+    }
+}
+
+#[test]
 fn a_folder_that_could_not_be_listed_is_tried_again() {
     let folder = TempDir::new().unwrap();
     let (folders, link) = (Folders::new(folder.path().into()), folder.path().join("run"));

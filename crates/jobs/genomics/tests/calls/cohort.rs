@@ -97,7 +97,7 @@ impl Cohort {
             fs::write(self.path(&name), text).unwrap();
             write!(self.rows, ",{name}").unwrap();
         }
-        self.rows += if files.len() == 1 { ",\n" } else { "\n" };
+        self.rows.push('\n');
     }
 
     /// Runs the campaign serially into `out`, and gives the records' fields.

@@ -121,9 +121,8 @@ fn a_truncated_file_can_be_repaired_though_some_of_it_is_saved() {
     job.finish([job.start("--nodes 3 --threads 1")]);
 }
 
-#[test]
-fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
-    let _turn = machine::take_turn(8);
+/// A campaign with `R1.sound`, and `R1.damaged`, which only its last checksum gives away.
+fn campaign_with_hidden_damage() -> Job {
     // Stored blocks, in which one base can be changed in place.
     let job = campaign(
         "python3 -c 'import gzip, sys; sys.stdout.buffer.write(gzip.compress(sys.stdin.buffer.read(), 0))'",
@@ -135,6 +134,30 @@ fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
     }
     job.sh("mv R1 R1.sound");
     job.write("R1.damaged", damaged);
+    job
+}
+
+#[test]
+fn damage_that_is_repaired_before_any_task_has_noticed_it_is_not_committed() {
+    let _turn = machine::take_turn(8);
+    let job = campaign_with_hidden_damage();
+    job.sh("cp R1.damaged R1; touch -r R1.sound R1");
+    job.write("hold", "");
+    let held = ["env", &job.preload("held_reads")];
+    let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
+    job.await_saved_over(10);
+    host.kill();
+    job.sh("cp -p R1.sound R1; rm -r out.state/scratch");
+    job.run("--nodes 2 --threads 1").assert_refused(&["sample s", "touch", "--overwrite"]);
+    job.assert_no_output();
+    job.sh("touch R1");
+    job.finish([job.start("--nodes 2 --threads 1 --overwrite")]);
+}
+
+#[test]
+fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
+    let _turn = machine::take_turn(8);
+    let job = campaign_with_hidden_damage();
     for loss in ["true", "rm -r out.state/scratch"] {
         job.reset();
         job.sh("cp R1.damaged R1; touch -r R1.sound R1");

@@ -49,6 +49,14 @@ impl State {
         (bits, if bits == 0 { 0 } else { byte })
     }
 
+    /// That of the member's text before the block.
+    pub fn checksum(&self) -> u32 {
+        match self {
+            Self::InMember { sums, .. } => sums.0,
+            _ => 0,
+        }
+    }
+
     /// The text that the block may copy from.
     pub fn window(&self) -> &[u8] {
         match self {

@@ -11,6 +11,7 @@ mod text;
 use std::{collections::BTreeMap, fs::File, ops::Range};
 
 use anyhow::{Result, ensure};
+use crc32fast::Hasher;
 use memchr::memchr_iter;
 
 use self::scout::Stretch;
@@ -55,6 +56,8 @@ pub struct Skimmed {
     pub records: u64,
     /// Where the next slice starts.
     pub end: Bookmark,
+    /// That of the text before it, since the start of its member or frame. It is 0 in a plain file.
+    pub checksum: u32,
     /// The records.
     pub text: Text,
     /// How much of the file was read.
@@ -87,6 +90,7 @@ impl<'a> Skim<'a> {
         let mut decoder = Decoder::new(self.file.try_clone()?, self.size, start.unpack()?)?;
         let (mut buffer, mut scouted_bytes) = (vec![0; 2 * LEAST_ROOM], 0);
         let mut lines = Lines { end, record_lines, count: 0, is_mid_line: false };
+        let mut checksum = Hasher::new();
         let text_offset = loop {
             (self.check_wanted)()?;
             let before = decoder.text_offset;
@@ -102,7 +106,11 @@ impl<'a> Skim<'a> {
             };
             let stop = [next_stretch, slice_end].into_iter().flatten().filter(|&at| at > offset);
             decoder.input.expected_end = stop.min().or(slice_end).unwrap_or(self.size);
-            let Some(bytes) = decoder.decode_some(&mut buffer)? else {
+            let bytes = decoder.decode_some(&mut buffer)?;
+            if decoder.block.text_offset == before {
+                checksum = Hasher::new_with_initial(decoder.block.state.checksum());
+            }
+            let Some(bytes) = bytes else {
                 ensure!(before >= start.text_offset, "its text ends before a bookmark");
                 break before;
             };
@@ -110,6 +118,9 @@ impl<'a> Skim<'a> {
             let text = &buffer[skipped as usize..bytes];
             let wanted = &text[..lines.take(text, decoder.block.file_offset)];
             self.text.push_decoded(&decoder.block, before + skipped, wanted);
+            if decoder.format() != Format::Plain {
+                checksum.update(&buffer[..skipped as usize + wanted.len()]);
+            }
             if wanted.len() < text.len() {
                 break before + skipped + wanted.len() as u64;
             }
@@ -123,6 +134,7 @@ impl<'a> Skim<'a> {
             // The file's last line may lack its newline.
             records: lines.count.div_ceil(record_lines),
             end: Bookmark::new(block, text_offset),
+            checksum: checksum.finalize(),
             text: self.text,
             read_bytes: self.read.map_or(0, |read| read.end.saturating_sub(read.start)),
             scouted_bytes,

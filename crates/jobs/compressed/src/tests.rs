@@ -103,6 +103,7 @@ fn skim_in_slices(
         assert!(own.starts_with(&read_all(|out| again.text.read(out))?));
         text.extend(own);
         assert!(again.end == skimmed.end || skimmed.end.file_offset() == size);
+        assert!(again.checksum == skimmed.checksum || again.end.text_offset() < text.len() as u64);
         assert_eq!(skimmed.end.text_offset(), text.len() as u64);
         scouted_bytes += skimmed.scouted_bytes;
         ends.push(skimmed.end);

@@ -136,7 +136,9 @@ impl Campaign {
                 bam::Task { path: folder.join(path), stamp, slice, reference, cx }.run(align)
             }
             (_, files) => {
-                align(&mut Reader::open_slice(folder, files, slice, cx)?, files.len() == 2)
+                let mut reader = Reader::open_slice(folder, files, slice, cx)?;
+                align(&mut reader, files.len() == 2)?;
+                relay::note_seams(lane.sample, reader.seams(), out)
             }
         }
     }

@@ -10,6 +10,7 @@ mod tests;
 
 use std::{
     ffi::CStr,
+    num::Wrapping,
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -78,6 +79,13 @@ impl<'a> Reader<'a> {
             text: Buffer::new(TEXT_BYTES),
         };
         Ok(Self { files: sources.into_iter().map(file).collect() })
+    }
+
+    /// A hash of where the slice ends and of the text up to there, less the same for its start. Over a
+    /// lane's slices these cancel out, if each has gone on from what the one before it has read. Only
+    /// then does a checksum at the end of the file vouch for them all.
+    pub fn seams(&self) -> Wrapping<u64> {
+        self.files.iter().map(|file| file.source.seams).sum()
     }
 
     /// Replaces `batch` with the next reads. It is left empty at the end.

@@ -4,6 +4,8 @@
 //! in a chunk under the sample's key, to be written to the sample's own files. Under
 //! `--reuse`, the windows of an earlier output cross the first shuffle in place of the reads.
 
+use std::num::Wrapping;
+
 use anyhow::ensure;
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Result, Values};
@@ -40,6 +42,17 @@ const CRAM: u64 = PROFILE + 1;
 
 /// The order of a piece of the inventory of a sample's files, among its tallies and among its chunks.
 const INVENTORY: u64 = CRAM + 1;
+
+/// The order of a slice's [seams](crate::fastq::Reader::seams) among its sample's tallies.
+const SEAMS: u64 = INVENTORY + 1;
+
+/// Lets the sample's reducer check that the slices of each of its lanes fit together.
+pub fn note_seams(sample: u32, Wrapping(seams): Wrapping<u64>, out: &mut dyn Emit) -> Result<()> {
+    match seams {
+        0 => Ok(()),
+        _ => out.emit_ordered(&ReadKey::Tally { sample }.encode(), SEAMS, &seams.to_le_bytes()),
+    }
+}
 
 /// Says that the sample's evidence is made from the files of `lane`, among others.
 pub fn name_files(lane: &Lane, out: &mut dyn Emit) -> Result<()> {
@@ -119,13 +132,20 @@ impl<'a> Sender<'a> {
 
     /// Adds up the sample's tallies, and passes on the inventory that comes with them.
     pub fn sum_tallies(&self, values: &mut Values, out: &mut dyn Emit) -> Result<Tally> {
-        let mut sum = Tally::default();
+        let (mut sum, mut seams) = (Tally::default(), Wrapping(0));
         while let Some(pair) = values.next_pair()? {
             match pair.order {
                 INVENTORY => out.emit_ordered(&self.file_key, INVENTORY, pair.value)?,
+                SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
                 _ => sum += postcard::from_bytes(pair.value)?,
             }
         }
+        ensure!(
+            seams.0 == 0,
+            "the slices of a file of sample {} do not fit together: it was damaged or changed while \
+             some were read. Check the sample's large files, touch them, and run again with --overwrite",
+            self.study.samples[self.sample as usize].name
+        );
         Ok(sum)
     }
 

@@ -7,6 +7,7 @@
 
 use std::{
     fs::File,
+    num::Wrapping,
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -15,7 +16,7 @@ use anyhow::{Context as _, Result};
 use logstep_api::{Context, Cursor, Damage, FileStamp, Handover, SequenceId};
 use logstep_compressed::{Bookmark, End, Reader, Skim, Skimmed};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{
     pace::Pace,
@@ -54,8 +55,9 @@ pub fn open<'a>(
             Some(records) => part.in_second_file(records),
         };
         stamp.check(&file, &path)?;
-        let (text, found) = found.with_context(|| unreadable(&path)).map_err(Damage::unless_io)?;
-        sources.push(Source { path, records_before: found.start, text });
+        let (text, found, seams) =
+            found.with_context(|| unreadable(&path)).map_err(Damage::unless_io)?;
+        sources.push(Source { path, records_before: found.start, text, seams });
         records = Some(found);
     }
     Ok(sources)
@@ -67,8 +69,25 @@ struct Start {
     slice: u64,
     records: u64,
     bookmark: Bookmark,
+    /// See [`Skimmed::checksum`].
+    checksum: u32,
     pace: Pace,
 }
+
+impl Start {
+    /// See [`Reader::seams`](super::Reader::seams). A file's own start is no seam.
+    fn seam(&self) -> Wrapping<u64> {
+        let all = [self.slice, self.records, self.bookmark.text_offset(), self.checksum.into()];
+        Wrapping(if self.slice == 0 {
+            0
+        } else {
+            xxh3_64(all.map(u64::to_le_bytes).as_flattened())
+        })
+    }
+}
+
+/// A slice of one file: its text, the numbers of its records, and its last seam less its first.
+type Found<'a> = (Text<'a>, Range<u64>, Wrapping<u64>);
 
 /// One task's work on one file.
 struct Part<'f, 'a> {
@@ -83,8 +102,7 @@ struct Part<'f, 'a> {
 }
 
 impl<'f, 'a> Part<'f, 'a> {
-    /// Gives the slice's text, and the numbers of its records.
-    fn in_first_file(&mut self) -> Result<(Text<'a>, Range<u64>)> {
+    fn in_first_file(&mut self) -> Result<Found<'a>> {
         let (Slice { index, .. }, mut skim) = (self.slice, self.skim()?);
         let near = index.saturating_sub(MOST_LEAD);
         let mut start = self.wait_for(near)?;
@@ -107,7 +125,7 @@ impl<'f, 'a> Part<'f, 'a> {
 
     /// Where these `records` lie can only be guessed from an earlier cursor. So it begins with the
     /// middle of the guess, and works outwards as nearer cursors make it surer.
-    fn in_second_file(&mut self, records: Range<u64>) -> Result<(Text<'a>, Range<u64>)> {
+    fn in_second_file(&mut self, records: Range<u64>) -> Result<Found<'a>> {
         let (Slice { index, .. }, mut skim) = (self.slice, self.skim()?);
         let (mut near, mut is_fetched) = (index.saturating_sub(MOST_LEAD), false);
         let mut start = self.wait_for(near)?;
@@ -153,22 +171,26 @@ impl<'f, 'a> Part<'f, 'a> {
 
     fn wait_for(&mut self, least: u64) -> Result<Start> {
         Ok(match self.handover.wait_for(least, self.cx)? {
-            Cursor { position: 0, .. } => {
-                Start { slice: 0, records: 0, bookmark: Bookmark::default(), pace: self.pace }
-            }
+            Cursor { position: 0, .. } => Start {
+                slice: 0,
+                records: 0,
+                bookmark: Bookmark::default(),
+                checksum: 0,
+                pace: self.pace,
+            },
             Cursor { state, .. } => postcard::from_bytes(&state)?,
         })
     }
 
-    fn read(&mut self, skim: Skim, start: Start, end: End) -> Result<(Text<'a>, Range<u64>)> {
+    fn read(&mut self, skim: Skim, start: Start, end: End) -> Result<Found<'a>> {
         if self.slice.is_last() {
             source::set_read_ahead(self.file, true);
             // Reading to the very end verifies the last checksum, and finds reads without mates.
             let reader = Reader::at(self.file.try_clone()?, self.size, &start.bookmark)?;
-            return Ok((Text::rest(reader, self.cx), start.records..u64::MAX));
+            return Ok((Text::rest(reader, self.cx), start.records..u64::MAX, -start.seam()));
         }
         let (next, text) = self.advance(skim, &start, end, self.slice.index + 1)?;
-        Ok((Text::Skimmed(text), start.records..next.records))
+        Ok((Text::Skimmed(text), start.records..next.records, next.seam() - start.seam()))
     }
 
     /// Does what earlier tasks should have.
@@ -186,11 +208,11 @@ impl<'f, 'a> Part<'f, 'a> {
         end: End,
         slice: u64,
     ) -> Result<(Start, logstep_compressed::Text)> {
-        let Skimmed { records, end, text, read_bytes, scouted_bytes } =
+        let Skimmed { records, end, checksum, text, read_bytes, scouted_bytes } =
             skim.walk(&start.bookmark, end, 4)?;
         let bytes = end.file_offset().saturating_sub(start.bookmark.file_offset());
         let pace = start.pace.after(bytes, slice - start.slice);
-        let next = Start { slice, records: start.records + records, bookmark: end, pace };
+        let next = Start { slice, records: start.records + records, bookmark: end, checksum, pace };
         self.handover.publish(&Cursor::new(slice, postcard::to_stdvec(&next)?)?);
         self.cx.count_read(read_bytes);
         self.cx.count("text_bytes_inflated_ahead", scouted_bytes);

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io,
-    num::NonZero,
+    num::{NonZero, Wrapping},
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -28,6 +28,8 @@ pub struct Source<'a> {
     /// How many of the file's records come before these.
     pub records_before: u64,
     pub text: Text<'a>,
+    /// Its share of [`Reader::seams`](super::Reader::seams).
+    pub seams: Wrapping<u64>,
 }
 
 pub enum Text<'a> {
@@ -45,7 +47,7 @@ impl<'a> Source<'a> {
     pub fn whole(path: PathBuf, stamp: FileStamp, cx: &'a Context) -> Result<Self> {
         let reader = Reader::new(open(&path, stamp)?, stamp.bytes);
         let text = Text::rest(reader.with_context(|| unreadable(&path))?, cx);
-        Ok(Self { path, records_before: 0, text })
+        Ok(Self { path, records_before: 0, text, seams: Wrapping(0) })
     }
 
     /// Puts some text into `out`, and says how much: 0 only at the end.

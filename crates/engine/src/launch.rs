@@ -412,6 +412,11 @@ fn check_build(spec: &JobSpec, theirs: &[Setting], relevant: fn(&Setting) -> boo
     Ok(())
 }
 
+/// A sealed output has stayed in staging. That says nothing of whether the job has changed.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot put the output in place")]
+pub struct Unpublished;
+
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
 /// that has been withdrawn.
 ///
@@ -455,7 +460,11 @@ pub fn finish(
     }
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.
-    Ok(fate.unwrap_or_else(publish)? == Fate::Published)
+    let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {
+        Ok(Whereabouts::Staged) => error.context(Unpublished),
+        _ => error,
+    });
+    Ok(fate? == Fate::Published)
 }
 
 /// Each shared file by the name that the job will find it under.

@@ -71,6 +71,14 @@ fn errors_that_pass_do_not_make_a_finished_job_look_changed() {
     let (calls, fault) = (Calls::first("open64", "*/out/part-00000"), Fault::Error(Errno::STALE));
     job.finish([job.start_faulty(calls, fault, AGAIN)]);
     assert!(job.matching_calls() > 1 && job.count("epoch") == 1);
+
+    // Nor does one that keeps a sealed output from its place.
+    job.reset();
+    job.write("ran", "");
+    kill_before_the_rename(&job, ONE);
+    let (calls, fault) = (Calls::first("rename", "*.staging"), Fault::Error(Errno::ACCESS));
+    job.start_faulty(calls, fault, AGAIN).wait().assert_refused(&["denied"]);
+    job.finish([job.start(AGAIN)]);
 }
 
 #[test]

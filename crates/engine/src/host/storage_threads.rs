@@ -43,7 +43,7 @@ use crate::{
     date::unix_ms,
     errors::{is_trouble, wrong_mount_in},
     launch::{
-        Outset,
+        Outset, Unpublished,
         overwrite::Unconfirmed,
         panel::{Finding, Objection},
     },
@@ -229,7 +229,8 @@ impl LogClient {
             self.epoch_log.outdate_seal();
         }
         match self.log_status(heartbeat.as_ref()) {
-            // This says nothing of whether the job has changed.
+            // These say nothing of whether the job has changed.
+            Err(error) if error.is::<Unpublished>() => Err(error),
             Err(error) if is_trouble(&error) || wrong_mount_in(&error).is_some() => Err(error),
             Err(error) if self.may_overwrite() && !may_pass(&error) => {
                 self.epoch_log.outdate_seal();

@@ -185,7 +185,7 @@ pub fn prepare(
     })
 }
 
-/// As [`prepare`], for the first launch of the only host.
+/// Plans the first launch of the only host.
 pub fn prepare_alone(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
     let outset = Outset { records: 0, overwrites: None, hosts: (1, 1) };
     let me = ([127, 0, 0, 1], 0).into();

@@ -310,6 +310,10 @@ impl LogClient {
                     match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
                         Next::Yield => None,
                         _ if self.is_log_hidden() => None,
+                        // This ends only this host. Those that have given way to it have their own causes.
+                        _ if view.hosts.len() == 1 && wrong_mount_in(&refusal).is_some() => {
+                            return Err(refusal);
+                        }
                         _ => return Ok(self.weigh_refusal(refusal, &view)),
                     }
                 }

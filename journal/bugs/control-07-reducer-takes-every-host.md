@@ -13,3 +13,4 @@ hosts which are restarted in turn break the row.
 
 **Cost.** After two such losses, two hosts take no part in the next wave. If over an eighth of the hosts are lost at
 once, nothing is learnt from it.
+After one, the leader's host takes none, if there are six hosts or more.

@@ -214,7 +214,9 @@ impl Coordinator {
                 self.start_step(step, Activity::Wave(wave));
             }
             Next::Commit(reduced) => {
-                self.health.suspicion = Default::default();
+                if reduced.until.is_none() {
+                    self.health.suspicion = Default::default();
+                }
                 self.pacing.handle_wave_end(reduced.stage, reduced.measures.bytes, now);
                 let change = Change::Reduced(reduced);
                 match wave.is_partial() {

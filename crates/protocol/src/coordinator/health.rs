@@ -44,7 +44,7 @@ pub struct Health {
     keep_going: bool,
     /// Of the leader's host.
     pub host_status: HostStatus,
-    /// It lapses once a wave has succeeded.
+    /// It lapses once a wave has come to the end of its groups.
     pub suspicion: Suspicion,
     judge: Judge,
     tasks: FailedTasks,
@@ -294,7 +294,7 @@ impl Health {
     pub fn expects_crash(&self, now: Duration) -> bool {
         self.tasks.expects_crash(now)
             || self.steps.expects_crash(self.milestone())
-            || !self.suspicion.avoided.is_empty()
+            || self.suspicion.is_recurring
     }
 
     /// Whether the held tasks should be saved before their time.

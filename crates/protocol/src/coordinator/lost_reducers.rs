@@ -31,6 +31,8 @@ pub struct LostReducers {
 pub struct Suspicion {
     /// The ranks that are to reduce nothing. They include the leader's host, which alone has the leads.
     pub avoided: RangeSet,
+    /// Whether the same keys have been lost more than once.
+    pub is_recurring: bool,
     /// Why the job has to fail, if it does.
     pub verdict: Option<String>,
 }
@@ -69,12 +71,16 @@ impl LostReducers {
 
     pub fn suspicion(&self, members: &Members) -> Suspicion {
         let recurring = self.leads.iter().filter(|lead| lead.machines.len() > 1);
-        let places = recurring.flat_map(|lead| [0, lead.place]);
+        let is_recurring = recurring.clone().next().is_some();
+        // Among many hosts, sparing the leader's costs little.
+        let is_many = members.hosts().len() >= MACHINES;
+        let leader = (is_recurring || is_many && !self.leads.is_empty()).then_some(0);
+        let places = recurring.map(|lead| lead.place).chain(leader);
         let hosts: Vec<_> =
             places.filter_map(|place| Some(members.hosts().get(place)?.rank_set())).collect();
         let verdict =
             self.leads.iter().find(|lead| lead.machines.len() >= MACHINES).map(Lead::error_message);
-        Suspicion { avoided: hosts.iter().collect(), verdict }
+        Suspicion { avoided: hosts.iter().collect(), is_recurring, verdict }
     }
 }
 
@@ -127,7 +133,7 @@ mod tests {
             (Vec::from_iter((0..20).map(host)), LostReducers::default());
         (0..100).find(|_| {
             let mut members = Members::of(&View::new(Epoch(1), hosts.clone()));
-            let Suspicion { avoided, verdict } = lost_reducers.suspicion(&members);
+            let Suspicion { avoided, verdict, .. } = lost_reducers.suspicion(&members);
             members.set_avoided(avoided);
             let reducers = members.reducers();
             let start =

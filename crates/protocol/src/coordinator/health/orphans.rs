@@ -53,11 +53,12 @@ pub struct Orphans {
     sent: BTreeMap<u64, Sent>,
     /// Those of the hosts that each was sent to that have been lost.
     victims: BTreeMap<u64, Vec<Victim>>,
-    /// How many hosts have been lost in all.
+    leaders_lost_in_a_row: u32,
+    /// How many hosts have been lost under this leader.
     losses: u64,
     /// The most that there have been before a loss.
     most_hosts: usize,
-    /// When this node's first epoch began, and its latest, by its own clock.
+    /// When this leader's first epoch began, and its latest, by this node's clock.
     first_epoch: Option<Duration>,
     epoch: Duration,
 }
@@ -80,10 +81,16 @@ impl Orphans {
     pub fn handle_epoch(&mut self, lost: BTreeSet<HostId>, has_lost_leader: bool, now: Duration) {
         self.first_epoch.get_or_insert(now);
         (self.epoch, self.losses) = (now, self.losses + lost.len() as u64);
+        if !lost.is_empty() {
+            self.leaders_lost_in_a_row =
+                if has_lost_leader { self.leaders_lost_in_a_row + 1 } else { 0 };
+        }
         self.lost.extend(lost);
         // What the old leader knew is gone with it, and the next may be the task's next victim.
         if has_lost_leader {
             self.earlier = (0..u64::MAX).into();
+            // Nor is it known any more which of the losses so far a task explains.
+            (self.losses, self.first_epoch) = (0, Some(now));
         }
     }
 
@@ -124,7 +131,7 @@ impl Orphans {
         let mut crashes = Vec::new();
         for (task, sent) in orphaned {
             let explained = by_all.unwrap_or_else(|| self.explained_by([task], attempts));
-            let is_unlikely = self.chance(explained, &sent, members) < LIKELY;
+            let is_unlikely = self.chance(explained, &sent) < LIKELY;
             let victims = self.victims.entry(task).or_default();
             let is_known =
                 victims.iter().any(|it| it.address == sent.address && it.is_held_against_task);
@@ -168,8 +175,11 @@ impl Orphans {
         let mut orphans = dealt.map_or_else(|| pending.clone(), |dealt| pending.within(&dealt));
         let orphans = orphans.take(REMEMBERED);
         let earlier = mem::replace(&mut self.earlier, orphans.plus(doubled));
-        // Suspects skip the queues, so leave most threads to the ordinary deal.
-        let most = SUSPECTS.min(members.threads().div_ceil(2));
+        // Suspects skip the queues, so leave most threads to the ordinary deal. But that deal may
+        // be what gives each new leader the task, before it can tell which one it is.
+        let share =
+            if self.leaders_lost_in_a_row > 1 { SUSPECTS } else { members.threads().div_ceil(2) };
+        let most = SUSPECTS.min(share);
         self.suspects.add(&orphans.within(&earlier).take(most));
         // A task that had several attempts, and has none left, has been orphaned twice too.
         self.suspects.add(&doubled.within(pending).take(most));
@@ -187,11 +197,11 @@ impl Orphans {
 
     /// About the chance that any one host would have been lost since a task was sent, going by the
     /// losses that are not `explained`.
-    fn chance(&self, explained: u64, sent: &Sent, members: &Members) -> f64 {
+    fn chance(&self, explained: u64, sent: &Sent) -> f64 {
         let others = self.losses.saturating_sub(explained);
         let watched = (self.epoch - self.first_epoch.unwrap_or_default()).max(ROUND);
         let share = (self.epoch - sent.epoch).div_duration_f64(watched);
-        share * others as f64 / members.hosts().len() as f64
+        share * others as f64 / self.most_hosts as f64
     }
 }
 

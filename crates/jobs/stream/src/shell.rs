@@ -24,7 +24,7 @@ use crate::{
     Sink, buffer_bytes,
     memory::Sampler,
     stages::{self, FailedStage},
-    watchers::Watched,
+    watchers::{Request, Watched},
 };
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
@@ -219,6 +219,11 @@ impl Running<'_> {
         self.stderr_end.extend_from_slice(bytes);
         while let Some(stage) = FailedStage::extract(&mut self.stderr_end) {
             self.failed_stage.get_or_insert(stage);
+        }
+        while let Some(request) = Request::extract(&mut self.stderr_end) {
+            let Shell { option, script, .. } = self.shell;
+            let failed = || format!("the {option} command `{}` failed", script.given);
+            request.answer(script).with_context(failed)?;
         }
         self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
         Ok(bytes.len())

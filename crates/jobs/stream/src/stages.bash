@@ -22,18 +22,19 @@ _ls_was_killed() { (($1 > 128 && $1 <= 192)) && ! _ls_had_enough "$1"; };
 # Follows a pipeline or a lone command. The arguments are whether its status is tested, and each
 # stage's status. Stages have watchers, so here it is only those that can be found to have failed.
 _ls_after() {
-  builtin local _ls_status=$? _ls_tested=$1 _ls_stage=1 _ls_stages=$(($# - 2));
+  builtin local _ls_status="$?" _ls_tested="$1" _ls_stage=1 _ls_stages="$(($# - 2))";
   for ((; _ls_stage < _ls_stages; _ls_stage++)); do
     builtin shift;
     (($1 == 0)) || _ls_fail "$1" "$_ls_stage" "$_ls_stages";
   done;
-  if [[ ! $_ls_tested ]] && _ls_was_killed "$2"; then _ls_fail "$2"; fi;
+  if [[ $_ls_tested != tested ]] && _ls_was_killed "$2"; then _ls_fail "$2"; fi;
   builtin return "$_ls_status";
 };
 
 # Makes this shell the watcher of the subshell that it runs next. It holds that one's output open,
 # so the next stage cannot have ended for lack of input. The arguments are whether the status is
-# tested, which statuses are failures (`errors` or `signals`), and the stage's place, or 0 and 0.
+# tested, which statuses are failures (`errors`, `question` or `signals`), and the stage's place, or
+# 0 and 0.
 _ls_watch() { _ls_found=$? _ls_options=$- _ls_watched=("$@"); builtin set +e; };
 
 # Starts that subshell, and gives it back what its watcher found.
@@ -43,11 +44,52 @@ _ls_restore() { [[ $_ls_options != *e* ]] || builtin set -e; builtin return "$_l
 _ls_judge() {
   builtin set -- "$?" "${_ls_watched[@]}";
   if _ls_had_enough "$1"; then (($4 == $5)) || builtin exit 0;
-  elif [[ $2 ]]; then :;
-  elif [[ $3 == errors ]]; then (($1 == 0)) || _ls_fail "$1" "$4" "$5";
+  elif [[ $2 == tested || "$1 $2 $3" == "1 asked question" ]]; then :;
+  elif [[ $3 != signals ]]; then (($1 == 0)) || _ls_fail "$1" "$4" "$5";
   elif _ls_was_killed "$1"; then _ls_fail "$1";
   fi;
   builtin exit "$1";
+};
+
+# Has logstep rewrite the text on its stdin, and prints the result: see watchers/late.rs. In a shell
+# that has lost touch with logstep, the text stays as it is.
+_ls_ask() {
+  if { builtin printf '\0logstep rewrite: %s %s %s\0' "$BASHPID" "$1" "$2" >&197; } 2>/dev/null;
+  then builtin read -r -u 195 _;
+  else [[ $1 != *source ]] || builtin read -r _; command -p cat;
+  fi;
+};
+
+# Goes before `eval` or `source`. The arguments are which it is, whether its status is tested, and
+# its own, and `$_`. It leaves the text to run in `_ls_text`, and what to give to `source` in `_ls_file`.
+# Those are arrays, which `set -a` does not export.
+_ls_read() {
+  builtin local _ls_status="$?" _ls_kind="$1" _ls_tested="$2" _ls_folder _ls_rest="${PATH-}:" IFS=' ';
+  builtin set -- "${@:3:$#-3}";
+  [[ ${1-} != -- ]] || builtin shift;
+  _ls_text=("$*") _ls_file=("$@");
+  if [[ $_ls_kind == *source ]]; then
+    builtin set -- "${1-}";
+    while [[ $1 != */* && $_ls_rest ]] && builtin shopt -q sourcepath; do
+      _ls_folder=${_ls_rest%%:*} _ls_rest=${_ls_rest#*:};
+      [[ ! -f ${_ls_folder:-.}/$1 || ! -r ${_ls_folder:-.}/$1 ]] || builtin set -- "${_ls_folder:-.}/$1";
+    done;
+    [[ -r $1 && ! -d $1 ]] || { _ls_text=(""); builtin return "$_ls_status"; };
+    _ls_text=("$(command -p cat -- "$1")") || _ls_fail $?;
+    _ls_text=("$1"$'\n'"$_ls_text") _ls_file[0]=/dev/fd/196;
+  fi;
+  _ls_text=("$(_ls_ask "$_ls_kind" "$_ls_tested" <<<"$_ls_text" 195<> <(:))") || _ls_fail $?;
+  builtin return "$_ls_status";
+};
+
+# These catch the calls that the text does not show, as in `$runner ...`.
+[[ -o posix ]] || {
+  function eval { _ls_read hidden-eval "${_ls_tested-}" "$@" "" && :; command eval "$_ls_text"; };
+  function source {
+    _ls_read hidden-source "${_ls_tested-}" "$@" "" && :;
+    command source "${_ls_file[@]}" 196<<<"$_ls_text";
+  };
+  function . { source "$@"; };
 };
 
 # The command may redirect its stderr, so keep the original.

@@ -23,15 +23,20 @@ pub struct FailedStage {
 impl FailedStage {
     /// Takes the first report of one out of a command's stderr.
     pub fn extract(stderr: &mut Vec<u8>) -> Option<Self> {
-        let start = memmem::find(stderr, MARK)?;
-        let end = start + MARK.len() + memchr(0, &stderr[start + MARK.len()..])?;
-        let report: Vec<u8> = stderr.drain(start..=end).collect();
-        let text = String::from_utf8_lossy(&report[MARK.len()..report.len() - 1]);
+        let text = take_report(stderr, MARK)?;
         let mut numbers = text.split(' ').flat_map(str::parse);
         let status = numbers.next().unwrap_or(1);
         let place = numbers.next().zip(numbers.next()).filter(|&(_, stages)| stages > 1);
         Some(Self { status, place })
     }
+}
+
+/// Takes the first report that starts with `mark` out of a command's stderr.
+pub fn take_report(stderr: &mut Vec<u8>, mark: &[u8]) -> Option<String> {
+    let start = memmem::find(stderr, mark)?;
+    let end = start + mark.len() + memchr(0, &stderr[start + mark.len()..])?;
+    let report: Vec<u8> = stderr.drain(start..=end).collect();
+    Some(String::from_utf8_lossy(&report[mark.len()..report.len() - 1]).into_owned())
 }
 
 impl fmt::Display for FailedStage {

@@ -7,16 +7,22 @@
 //! - A *watcher* waits for each part whose status the shell would drop: a pipeline's stage, a
 //!   substitution or a background job. `a` becomes `( _ls_watch ...; ( a ); _ls_judge )`.
 //!
-//! What could see either, or would run text that is not here to be read, is refused.
+//! What could see either is refused. What `eval` and `source` run is rewritten when they run it.
 
+mod late;
 mod refusals;
 mod syntax;
 
-use std::{env, process};
+use std::{
+    env,
+    io::Write,
+    process::{self, Stdio},
+};
 
 use anyhow::{Context as _, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+pub use self::late::Request;
 use self::syntax::{
     Command, Form, Kind, List, Pipeline, Role, Script, Span, Statement, Substitution,
 };
@@ -27,6 +33,12 @@ const BUILTINS: [&str; 19] = [
     "printf", "read", "return", "set", "shift", "test", "trap", "true",
 ];
 
+/// Their status is 1 for "no", and 2 for an error.
+const QUESTIONS: [&str; 5] = ["cmp", "diff", "egrep", "fgrep", "grep"];
+
+/// These may start a program, or take an assignment in front amiss.
+const OTHER_BUILTINS: [&str; 6] = ["builtin", "command", "exec", "readonly", "typeset", "unset"];
+
 /// Follows a call of ours. It keeps a status that is passed on from setting off `set -e` or a trap.
 const QUIETLY: &str = r#"&& : "$_""#;
 
@@ -35,7 +47,7 @@ const SUBSHELL: &str = r#"( _ls_restore "${_ls_watched[4]}" && : "$_"; "#;
 
 /// A function that is exported takes its checks along to another shell.
 const EXPORTS: &str = "export -f _ls_fail _ls_had_enough _ls_was_killed _ls_after _ls_watch \
-                       _ls_judge _ls_restore; : \"$_ls_found\"; ";
+                       _ls_judge _ls_restore _ls_read _ls_ask; : \"$_ls_found\"; ";
 
 /// A user's command.
 #[derive(Default, Serialize, Deserialize)]
@@ -54,9 +66,9 @@ impl Watched {
             inherited_functions(given, |name| env::var(format!("BASH_FUNC_{name}%%")).ok())?;
         let text = inherited.clone() + given;
         let script = Script::parse(&text)?;
-        let exports = if script.functions.is_empty() { "" } else { EXPORTS };
-        let surroundings =
-            Surroundings { functions: &script.functions, words: &script.plain_words };
+        let surroundings = Surroundings::of(&script);
+        let has_functions = surroundings.has_late_text || !script.functions.is_empty();
+        let exports = if has_functions { EXPORTS } else { "" };
         let rewritten = exports.to_owned() + &rewrite(&text, &script, surroundings)?;
         check_syntax(&rewritten).context("logstep cannot follow it. Move it to a script")?;
         Ok(Self { given: given.to_owned(), inherited, rewritten })
@@ -80,23 +92,25 @@ fn inherited_functions(command: &str, exported: impl Fn(&str) -> Option<String>)
     Ok(definitions)
 }
 
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', r"'\''"))
+}
+
 fn check_syntax(text: &str) -> Result<()> {
+    // The text may be too long for an argument.
     let mut bash = process::Command::new("bash");
-    let said =
-        bash.args(["-O", "extglob", "-n", "-c", text]).output().context("cannot run bash")?;
+    bash.args(["-O", "extglob", "-n"]).stdin(Stdio::piped()).stderr(Stdio::piped());
+    let mut bash = bash.spawn().context("cannot run bash")?;
+    // It stops reading at the first error, which it then reports.
+    let _ = bash.stdin.take().map(|mut stdin| stdin.write_all(text.as_bytes()));
+    let said = bash.wait_with_output().context("cannot run bash")?;
     ensure!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr).trim_end());
     Ok(())
 }
 
 fn rewrite(text: &str, script: &Script, surroundings: Surroundings) -> Result<String> {
-    refusals::variables(text)?;
-    let mut rewriter = Rewriter { text, surroundings, edits: Vec::new() };
     let top = Place { status: Status::Unchecked, has_plain_stdin: true, loops: 0 };
-    rewriter.list(&script.body, top)?;
-    for substitution in &script.in_documents {
-        rewriter.substitution(substitution, top)?;
-    }
-    Ok(rewriter.cut(0..text.len(), 0))
+    Rewriter { text, surroundings, edits: Vec::new() }.script(script, top)
 }
 
 /// What is known of the whole command, also while a trap of its is rewritten.
@@ -104,6 +118,15 @@ fn rewrite(text: &str, script: &Script, surroundings: Surroundings) -> Result<St
 struct Surroundings<'a> {
     functions: &'a [String],
     words: &'a [String],
+    /// It has an `eval` or a `source`, which may define any function.
+    has_late_text: bool,
+}
+
+impl<'a> Surroundings<'a> {
+    fn of(script: &'a Script) -> Self {
+        let has_late_text = script.plain_words.iter().any(|word| late::RUNNERS.contains(&&**word));
+        Self { functions: &script.functions, words: &script.plain_words, has_late_text }
+    }
 }
 
 /// What becomes of a command's status.
@@ -115,6 +138,10 @@ enum Status {
     Tested,
     /// It is a function's, so it depends on the call, which says so in `$_ls_tested`.
     Returned,
+    /// An `&&` follows. That deals with the "no" of a question such as `grep -q`, and with no failure.
+    Asked,
+    /// An `&&` follows, at the end of a function.
+    AskedAndReturned,
 }
 
 /// Where a command stands.
@@ -135,6 +162,17 @@ impl Status {
             Self::Unchecked => "''",
             Self::Tested => "tested",
             Self::Returned => r#""${_ls_tested-}""#,
+            Self::Asked => "asked",
+            Self::AskedAndReturned => r#""${_ls_tested:-asked}""#,
+        }
+    }
+
+    /// That of a pipeline to the left of `&&`, in a statement that has this one.
+    fn before_and(self) -> Self {
+        match self {
+            Self::Unchecked | Self::Asked => Self::Asked,
+            Self::Tested => Self::Tested,
+            Self::Returned | Self::AskedAndReturned => Self::AskedAndReturned,
         }
     }
 }
@@ -154,6 +192,8 @@ impl Place {
 enum Duty {
     /// Any error of a stage, which has a number from 1, among so many.
     Stage(usize, usize),
+    /// The same for the last of so many, whose status 1 means "no".
+    Question(usize),
     Errors,
     Signals,
 }
@@ -163,6 +203,7 @@ impl Duty {
     fn opening(self, status: Status) -> String {
         let duty = match self {
             Self::Stage(stage, stages) => format!("errors {stage} {stages}"),
+            Self::Question(stages) => format!("question {stages} {stages}"),
             Self::Errors => "errors 0 0".to_owned(),
             Self::Signals => "signals 0 0".to_owned(),
         };
@@ -178,6 +219,15 @@ struct Rewriter<'a> {
 }
 
 impl Rewriter<'_> {
+    fn script(mut self, script: &Script, place: Place) -> Result<String> {
+        refusals::variables(self.text)?;
+        self.list(&script.body, place)?;
+        for substitution in &script.in_documents {
+            self.substitution(substitution, place.with(Status::Unchecked))?;
+        }
+        Ok(self.cut(0..self.text.len(), 0))
+    }
+
     fn list(&mut self, list: &List, place: Place) -> Result<()> {
         for (index, statement) in list.iter().enumerate() {
             if statement.is_background {
@@ -191,18 +241,22 @@ impl Rewriter<'_> {
     }
 
     fn statement(&mut self, statement: &Statement, place: Place) -> Result<()> {
-        statement.pipelines.iter().try_for_each(|pipeline| {
-            self.pipeline(
-                pipeline,
-                if pipeline.is_tested { place.with(Status::Tested) } else { place },
-            )
-        })
+        for (pipeline, number) in statement.pipelines.iter().zip(1..) {
+            let status = match pipeline.is_tested {
+                true => Status::Tested,
+                false if number < statement.pipelines.len() => place.status.before_and(),
+                false => place.status,
+            };
+            self.pipeline(pipeline, place.with(status))?;
+        }
+        Ok(())
     }
 
     fn pipeline(&mut self, pipeline: &Pipeline, place: Place) -> Result<()> {
         let Pipeline { span, stages, .. } = pipeline;
         if let [lone] = &stages[..]
             && (place.status == Status::Tested || !self.may_be_killed(lone))
+            && self.late_words(lone).is_none()
         {
             return self.command(lone, place);
         }
@@ -211,9 +265,12 @@ impl Rewriter<'_> {
             [lone] => self.command(lone, place)?,
             _ => {
                 for (stage, number) in stages.iter().zip(1..) {
-                    let status =
-                        if number < stages.len() { Status::Unchecked } else { place.status };
-                    let opening = Duty::Stage(number, stages.len()).opening(status);
+                    let is_last = number == stages.len();
+                    let status = if is_last { place.status } else { Status::Unchecked };
+                    let opening = match is_last && self.is_question(stage) {
+                        true => Duty::Question(number).opening(status),
+                        false => Duty::Stage(number, stages.len()).opening(status),
+                    };
                     self.insert(stage.span.start, format!(" ({opening}{SUBSHELL}"));
                     self.command(stage, Place::watched(status))?;
                     self.close_watcher(stage);
@@ -280,6 +337,8 @@ impl Rewriter<'_> {
     }
 
     fn command(&mut self, command: &Command, place: Place) -> Result<()> {
+        refusals::listing(self.text, command)?;
+        let first_edit = self.edits.len();
         match &command.kind {
             Kind::Simple(words) => self.simple(command.span.start, words, place)?,
             Kind::Subshell(body) => self.list(body, place)?,
@@ -304,7 +363,7 @@ impl Rewriter<'_> {
             let place = if is_passed_on { place } else { place.with(Status::Unchecked) };
             self.substitution(substitution, place)?;
         }
-        Ok(())
+        self.ask_for_late_text(command, place.status, first_edit)
     }
 
     fn simple(&mut self, start: usize, spans: &[Span], place: Place) -> Result<()> {
@@ -327,7 +386,6 @@ impl Rewriter<'_> {
 
     /// Rewrites the word that a trap is to run.
     fn handler(&self, word: &str) -> Result<String> {
-        let quoted = |text: &str| format!("'{}'", text.replace('\'', r"'\''"));
         // It may end the shell before the check of the program that has set it off.
         let check = format!(r#"_ls_after '' "$?" "$_" {QUIETLY}"#);
         let inside = word.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
@@ -394,7 +452,21 @@ impl Rewriter<'_> {
     fn may_be_function(&self, name: &str) -> bool {
         let is_named =
             |function: &String| name.contains('$') || *function == syntax::unquoted(name);
+        // An assignment in front would change what `exec`, `command` or `unset` does.
+        let is_builtin = [&BUILTINS[..], &late::RUNNERS, &OTHER_BUILTINS]
+            .iter()
+            .any(|names| names.contains(&syntax::unquoted(name).as_str()));
         self.surroundings.functions.iter().any(is_named)
+            || self.surroundings.has_late_text && !is_builtin
+    }
+
+    /// Whether it exits with 1 only to say "no". A redirection that fails gives 1 too.
+    fn is_question(&self, command: &Command) -> bool {
+        let Kind::Simple(words) = &command.kind else { return false };
+        let text = |span: &Span| &self.text[span.clone()];
+        let cannot_fail = |it: &str| it.ends_with("/dev/null") || it == "2>&1";
+        words.first().map(text).is_some_and(|name| QUESTIONS.contains(&name))
+            && command.redirections.iter().all(|it| cannot_fail(text(&it.span)))
     }
 
     fn insert(&mut self, at: usize, text: impl Into<String>) {
@@ -405,7 +477,7 @@ impl Rewriter<'_> {
     fn cut(&mut self, span: Span, first_edit: usize) -> String {
         let is_whole = span == (0..self.text.len());
         let is_within = |(edit, _): &mut (Span, String)| {
-            is_whole || span.start < edit.start && edit.start < span.end
+            is_whole || span.start < edit.end && edit.start < span.end
         };
         let mut edits: Vec<_> = self.edits.extract_if(first_edit.., is_within).collect();
         edits.sort_by_key(|(edit, _)| (edit.start, edit.end));

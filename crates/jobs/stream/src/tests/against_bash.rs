@@ -57,7 +57,7 @@ impl Trial {
 
 /// In a form, `L` stands for a list and `C` for one command. `l` and `c` are the same where the
 /// form deals with a failure, and `Z` is a list that has the form's own status. `N` is a new number.
-const FORMS: [&str; 44] = [
+const FORMS: [&str; 47] = [
     "{ Z; }",
     "( Z )",
     "{ C && { Z; }; }",
@@ -101,6 +101,9 @@ const FORMS: [&str; 44] = [
     "{ time -p C; } 2>/dev/null",
     "{ hN() { L; }; export -f hN; bash -c hN; }",
     "{ kN() { L; echo done; }; kN && echo \"and $?\"; }",
+    "{ IFS= read -rd '' eN <<'EN' || :\nZ\nEN\neval \"$eN\"; }",
+    "{ cat >sN <<'EN'\nL\nEN\n. ./sN; }",
+    "{ cat >sN <<'EN'\nmN() { Z; }\nEN\nsource sN && mN; }",
     "{ tN() { l; }; if tN; then echo yes; else echo \"no $?\"; fi; }",
 ];
 
@@ -169,7 +172,12 @@ fn generated_commands_give_bashs_answer_and_fail_if_a_program_is_killed() {
     for seed in 0..seeds {
         let mut generator = Generator { rng: Rng::with_seed(seed), numbers: 0, is_tested: vec![] };
         let script = generator.list(3, false) + "; echo end";
-        if Watched::new(&script).is_err_and(|it| it.to_string().contains("has a here-document")) {
+        let is_refused = |error| format!("{error:#}").contains("has a here-document");
+        if Watched::new(&script).is_err_and(is_refused) {
+            continue;
+        }
+        // What `eval` and `source` run is refused only when they get to it.
+        if script.contains("<<'E") && Trial::new(&script).under_logstep().is_err_and(is_refused) {
             continue;
         }
         let trial = Trial::new(&script);
@@ -199,6 +207,11 @@ fn a_program_that_is_killed_to_the_left_of_an_and_fails_the_attempt() {
         "set -e; trap 'exit 0' EXIT; ./tool 0",
         "leave() { exit 0; }; trap leave ERR; ./tool 0; echo",
         "n=0; trap \"./tool $n\" EXIT",
+        "echo a | { ./tool 0; grep -q a; } && echo; echo",
+        "eval './tool 0 && echo; echo' || echo",
+        "e=eval; $e './tool 0 | cat'",
+        "s=.; echo './tool 0 <&0 & wait' >lib; $s lib",
+        "echo 'f() { ./tool 0; echo; }' >lib; source lib; f && echo",
     ] {
         let trial = Trial::new(script);
         trial.assert_as_in_bash();
@@ -237,6 +250,18 @@ fn odd_commands_give_bashs_answer() {
         "v=$(tr a b <<E\na $(echo c)\nE\n); echo $v; cat <(cat <<E\nd\nE\n)",
         "true | true\necho $LINENO",
         "# nothing",
+        "while read -r l; do echo $l | grep -q b && echo $l; done; echo",
+        "has() { echo $1 | grep a >/dev/null; }; has b && echo b; has a && cat | cmp -s - tool && :; :",
+        "cut -c1 | grep z && echo found; n=$(echo a | grep -c z) && echo found; echo $n",
+        r"printf 'echo é # \351\n' >e; . ./e",
+        "while read -r a b; do eval echo $a 2>/dev/null $b; done",
+        "false; eval 'echo $?'; : x; eval 'echo $_'; i=0; eval echo $((i++)) `echo $i`; echo $i",
+        "f() { eval 'local v=$1; shift; return 3'; }; f a || echo $? $v; K=1 eval 'echo; echo $K'",
+        "set -eu; eval 'false; echo on' || :; eval; eval 'env false && :' || echo $?; eval false; echo",
+        "echo 'declare K=$1; echo ${BASH_SOURCE[0]}; return 2; echo' >e; . ./e a b; echo $? $K $#",
+        "mkdir d; echo 'echo $BASH_SOURCE; cat' >d/e; PATH=d:$PATH; source e | cat; . absent; echo $?",
+        "set -a; source <(echo K=1; seq -f '# %g' 50000); set +a; printenv K; eval cat <0 >f & wait; cat f",
+        "module() { eval \"$(echo export K=$2)\" && set -$lmod_flags; }; module load x; printenv K",
     ] {
         Trial::new(script).assert_as_in_bash();
     }
@@ -262,11 +287,7 @@ fn a_background_job_that_has_let_go_of_the_output_does_not_hold_up_the_task() {
 #[test]
 fn what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy() {
     for (script, remedy) in [
-        ("eval 'false | cat'", "script of your own"),
-        ("c='false | cat'; eval $c >/dev/null; echo", "script of your own"),
-        ("eval 'yes | head -n 1 # comment'", "script of your own"),
-        ("cat <(cat <(builtin eval echo y))", "script of your own"),
-        ("if . ./lib.sh; then f; fi", "before you start logstep"),
+        ("source /dev/stdin <<<cat", "eval"),
         ("sleep 9 & p=$!; false | cat & wait $!; kill $p", "`timeout`"),
         ("sleep 600 & kill -9 $!; echo y", "`timeout`"),
         ("trap 'kill $p' EXIT; sleep 600 & p=$!", "`timeout`"),
@@ -276,7 +297,7 @@ fn what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy() {
         ("tee >(wc) >f & wait", "braces"),
         (r"echo `echo \`echo a | cat\` | cat`", "$(...)"),
         ("for i in 1 2; do echo $(break; echo x); done", "`exit`"),
-        ("command -p eval a", "script of your own"),
+        ("shopt -s expand_aliases", "Leave it out"),
         ("trap \"a | b\" EXIT", "single quotes"),
         ("trap 'echo' DEBUG", "Leave it out"),
         ("shopt -s lastpipe", "Leave it out"),
@@ -287,5 +308,17 @@ fn what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy() {
         let job = Stream::new(Options { reduce: Some(script.into()), ..Options::default() });
         let error = format!("{:#}", job.plan().unwrap_err());
         assert!(error.contains("--reduce") && error.contains(remedy), "{script}: {error}");
+    }
+}
+
+#[test]
+fn what_would_have_been_refused_fails_the_attempt_if_it_shows_only_later() {
+    for (script, remedy) in [
+        ("echo 'coproc cat' >e; . ./e; echo", "cannot source ./e"),
+        ("sleep 1 & eval 'kill $!'", "`timeout`"),
+        ("e=eval; set -- a; $e 'echo $1'", "Write it out"),
+    ] {
+        let error = Fixture::one_task(INPUT, Some(script)).error();
+        assert!(error.contains(remedy), "{script}: {error}");
     }
 }

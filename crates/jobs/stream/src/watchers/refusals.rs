@@ -31,14 +31,11 @@ pub fn command(words: &[&str], surroundings: Surroundings) -> Result<()> {
     let has = |word: &str| arguments.iter().any(|it| it == word);
     let has_flag = |flag| {
         let mut flags = arguments.iter().take_while(|it| *it != "--");
-        flags.any(|it| it.starts_with('-') && it.contains(flag))
+        flags.any(|it| it.starts_with('-') && it.contains(flag) && !it.contains('$'))
     };
     let mentions = |word: &str| surroundings.words.iter().any(|it| it == word);
     let what = match name.as_str() {
-        "eval" | "source" | "." | "alias" => bail!(
-            "logstep could not see a failure in what `{name}` runs. Set up the environment before \
-             you start logstep, write those commands out, or {USE_A_SCRIPT}"
-        ),
+        "shopt" if has("expand_aliases") && has_flag('s') => "an alias",
         "jobs" => "`jobs`",
         "shopt" if has("lastpipe") => "`lastpipe`",
         "set" if has_flag('m') || has("monitor") => "job control",
@@ -46,7 +43,6 @@ pub fn command(words: &[&str], surroundings: Surroundings) -> Result<()> {
             "`set -E` with an ERR trap"
         }
         "trap" if has("DEBUG") || has("RETURN") || has("CHLD") || has("SIGCHLD") => "that trap",
-        "declare" | "typeset" if has("-f") => "`declare -f`",
         _ => return Ok(()),
     };
     bail!("{what} would work otherwise under logstep's checks. Leave it out, or {USE_A_SCRIPT}")
@@ -118,7 +114,34 @@ pub fn expanded_handler(word: &str) -> Result<()> {
     command(&unquoted(word).split(' ').collect::<Vec<_>>(), Surroundings::default())
 }
 
-fn without_prefixes<'a>(mut words: &'a [&'a str]) -> &'a [&'a str] {
+/// Looks at a text that a function of ours is to run, which has its own arguments and variables.
+pub fn hidden_text(text: &str, words: &[String]) -> Result<()> {
+    let is_argument = |rest: &str| {
+        rest.trim_start_matches('{').starts_with(|c: char| c.is_ascii_digit() || "@*#".contains(c))
+    };
+    let scoped = ["declare", "getopts", "local", "return", "set", "shift", "typeset"];
+    ensure!(
+        !text.split('$').skip(1).any(is_argument)
+            && !words.iter().any(|it| scoped.contains(&&**it)),
+        "the command does not show this `eval` or `source`. Write it out, not as a variable"
+    );
+    Ok(())
+}
+
+/// Looks at a command that may print a function, and so its checks.
+pub fn listing(text: &str, command: &Command) -> Result<()> {
+    let Kind::Simple(words) = &command.kind else { return Ok(()) };
+    let words: Vec<_> = words.iter().map(|word| &text[word.clone()]).collect();
+    let mut redirections = command.redirections.iter().map(|it| &text[it.span.clone()]);
+    ensure!(
+        !matches!(without_prefixes(&words), ["declare" | "typeset", rest @ ..] if rest.contains(&"-f"))
+            || redirections.any(|it| it.starts_with(['>', '&']) && it.ends_with("/dev/null")),
+        "`declare -f` would print logstep's checks. Use `export -f`, or {USE_A_SCRIPT}"
+    );
+    Ok(())
+}
+
+pub fn without_prefixes<'a>(mut words: &'a [&'a str]) -> &'a [&'a str] {
     while let ["command", "-p" | "--", rest @ ..] | ["builtin" | "command", rest @ ..] = words {
         words = rest;
     }

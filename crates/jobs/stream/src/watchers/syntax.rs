@@ -93,6 +93,8 @@ pub struct Script {
     pub functions: Vec<String>,
     /// Every word of its simple commands that has no expansion, unquoted.
     pub plain_words: Vec<String>,
+    /// Where it names `BASH_SOURCE` in an expansion.
+    pub own_names: Vec<Span>,
 }
 
 impl Script {
@@ -100,8 +102,8 @@ impl Script {
         let mut parser = Parser { text, end: text.len(), ..Parser::default() };
         let body = parser.list()?;
         parser.require(parser.rest().is_empty())?;
-        let Parser { in_documents, functions, plain_words, .. } = parser;
-        Ok(Self { body, in_documents, functions, plain_words })
+        let Parser { in_documents, functions, plain_words, own_names, .. } = parser;
+        Ok(Self { body, in_documents, functions, plain_words, own_names })
     }
 }
 
@@ -130,6 +132,7 @@ struct Parser<'a> {
     in_documents: Vec<Substitution>,
     functions: Vec<String>,
     plain_words: Vec<String>,
+    own_names: Vec<Span>,
 }
 
 struct Document {
@@ -437,6 +440,12 @@ impl<'a> Parser<'a> {
     fn quoted_piece(&mut self) -> Result<()> {
         let is_unknown = |start: &&str| self.rest().starts_with(start);
         self.require(!["$[", "${ ", "${|", "${\n", "${\t"].iter().any(is_unknown))?;
+        if let Some(name) = self.rest().strip_prefix('$').map(|it| it.trim_start_matches('{'))
+            && name.split(|c| !is_in_name(c)).next() == Some("BASH_SOURCE")
+        {
+            let start = self.end - name.len();
+            self.own_names.push(start..start + "BASH_SOURCE".len());
+        }
         if self.take("$((") {
             self.arithmetic()
         } else if self.take("$(") {

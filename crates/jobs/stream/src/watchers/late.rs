@@ -1,0 +1,152 @@
+//! Rewrites what `eval` and `source` run, which is known only once the command is running.
+//!
+//! `eval WORDS` becomes `_ls_read ... WORDS; eval "$_ls_text"`. That function starts a subshell, which
+//! reports its process id and waits. Through `/proc`, the task's thread reads the text from that
+//! subshell's stdin, and writes the rewritten text to its stdout. What would have been refused
+//! beforehand fails the attempt.
+
+use std::{fs, io::Write};
+
+use anyhow::{Context as _, Result, ensure};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, quoted, refusals,
+    rewrite,
+    syntax::{Command, Kind, Script, Span, unquoted},
+};
+use crate::stages::take_report;
+
+pub const RUNNERS: [&str; 3] = ["eval", "source", "."];
+const MARK: &[u8] = b"\0logstep rewrite: ";
+
+impl Rewriter<'_> {
+    /// If this is an `eval` or a `source`, its words from that one on.
+    pub(super) fn late_words<'c>(&self, command: &'c Command) -> Option<&'c [Span]> {
+        let Kind::Simple(spans) = &command.kind else { return None };
+        let words: Vec<_> = spans.iter().map(|span| unquoted(&self.text[span.clone()])).collect();
+        let words: Vec<_> = words.iter().map(String::as_str).collect();
+        let rest = refusals::without_prefixes(&words);
+        RUNNERS.contains(rest.first()?).then(|| &spans[spans.len() - rest.len()..])
+    }
+
+    /// Moves its arguments, with their edits since `first_edit`, to a call of `_ls_read` in front.
+    pub(super) fn ask_for_late_text(
+        &mut self,
+        command: &Command,
+        status: Status,
+        first_edit: usize,
+    ) -> Result<()> {
+        let (Kind::Simple(words), Some([name, arguments @ ..])) =
+            (&command.kind, self.late_words(command))
+        else {
+            return Ok(());
+        };
+        let (kind, runner) = match unquoted(&self.text[name.clone()]).as_str() {
+            "eval" => ("eval", r#"command eval "$_ls_text""#),
+            _ => ("source", r#"command source "${_ls_file[@]}" 196<<<"$_ls_text""#),
+        };
+        let names_descriptor =
+            |file: &Span| self.text[file.clone()].contains("/dev/") && kind == "source";
+        ensure!(
+            command.redirections.is_empty() || !arguments.first().is_some_and(names_descriptor),
+            "logstep cannot read what is sourced from a redirection. Write `eval \"$(COMMAND)\"`"
+        );
+        let mut call = format!(" _ls_read {kind} {}", status.argument());
+        for argument in arguments {
+            call = format!("{call} {}", self.cut(argument.clone(), first_edit));
+        }
+        for prefix in words.iter().take_while(|word| *word != name) {
+            self.edits.push((prefix.clone(), String::new()));
+        }
+        self.edits.push((name.clone(), runner.to_owned()));
+        call += &format!(r#" "$_" {QUIETLY}; "#);
+        let start = command.span.start;
+        self.edits.insert(first_edit, (start..start, call));
+        Ok(())
+    }
+}
+
+/// A shell that waits for a text to be rewritten.
+pub struct Request {
+    process: String,
+    is_sourced: bool,
+    /// The command's text does not show the call, so a function of ours runs it.
+    is_hidden: bool,
+    status: Status,
+}
+
+impl Request {
+    /// Takes the first one out of a command's stderr.
+    pub fn extract(stderr: &mut Vec<u8>) -> Option<Self> {
+        let report = take_report(stderr, MARK)?;
+        let mut fields = report.split(' ');
+        let (process, kind) = (fields.next()?.parse::<u32>().ok()?, fields.next()?);
+        let status = match fields.next() {
+            Some("tested") => Status::Tested,
+            Some("asked") => Status::Asked,
+            _ => Status::Unchecked,
+        };
+        Some(Self {
+            process: format!("/proc/{process}"),
+            is_sourced: kind.ends_with("source"),
+            is_hidden: kind.starts_with("hidden"),
+            status,
+        })
+    }
+
+    /// Lets the shell go on, with the rewritten text or to its end.
+    pub fn answer(&self, command: &Watched) -> Result<()> {
+        let unreached = "cannot reach a shell that runs `eval` or `source`";
+        let path = |descriptor: u8| format!("{}/fd/{descriptor}", self.process);
+        let send = |descriptor, text: &str| {
+            let bytes = Vec::from_iter(text.chars().map(|c| c as u8));
+            fs::File::options().write(true).open(path(descriptor))?.write_all(&bytes)
+        };
+        // It need not be UTF-8, so each byte passes for a character.
+        let sent =
+            String::from_iter(fs::read(path(0)).context(unreached)?.into_iter().map(char::from));
+        let rewritten = match sent.split_once('\n') {
+            Some((file, text)) if self.is_sourced => {
+                self.rewrite(text, Some(file), command).context(format!("cannot source {file}"))
+            }
+            _ => self.rewrite(&sent, None, command).context("cannot run what `eval` was given"),
+        };
+        send(1, rewritten.as_deref().unwrap_or("builtin exit 1")).context(unreached)?;
+        send(195, "\n").context(unreached)?;
+        rewritten.map(drop)
+    }
+
+    fn rewrite(&self, text: &str, file: Option<&str>, command: &Watched) -> Result<String> {
+        let text = &file.map_or(Ok(text.to_owned()), |file| with_own_name(text, file))?;
+        let script = Script::parse(text)?;
+        if self.is_hidden {
+            refusals::hidden_text(text, &script.plain_words)?;
+        }
+        // Either may kill a background job of the other's.
+        let outer_text = command.inherited.clone() + &command.given;
+        let outer = Script::parse(&outer_text)?;
+        let words = [&outer.plain_words[..], &script.plain_words].concat();
+        let functions = [&outer.functions[..], &script.functions].concat();
+        let surroundings =
+            Surroundings { functions: &functions, words: &words, has_late_text: true };
+        rewrite(&outer_text, &outer, surroundings)?;
+
+        let rewriter = Rewriter { text, surroundings, edits: Vec::new() };
+        let rewritten = rewriter.script(&script, Place::watched(self.status))?;
+        check_syntax(&rewritten)?;
+        Ok(rewritten)
+    }
+}
+
+/// Bash will know a sourced file by another name, and such files often look for their own folder.
+fn with_own_name(text: &str, file: &str) -> Result<String> {
+    let uses = Script::parse(text)?.own_names;
+    let name = format!("_ls_source_{:x}", xxh3_64(file.as_bytes()));
+    let mut text = text.to_owned();
+    uses.iter().rev().for_each(|span| text.replace_range(span.clone(), &name));
+    if !uses.is_empty() {
+        text = format!(r#"{name}=({} "${{BASH_SOURCE[@]:1}}"); {text}"#, quoted(file));
+    }
+    Ok(text)
+}

@@ -1,0 +1,15 @@
+# `source env.sh; tool`, `module load` and `a | grep -q x && b` no longer ran
+
+**Showed.** After the fix for [jobs 2](jobs-02-failure-before-and.md), the first two were refused, and the third failed whenever nothing matched.
+And `e=eval; $e 'tool | sort'` got past the refusal, so a killed tool lost its lines with status 0.
+
+**Cause.** Only text that was known at planning could be checked, and every status to the left of `&&` was taken for a failure.
+
+**Fix.** The shell hands what it is about to `eval` or `source` to the task's thread, and runs what the same rewriter makes of it
+(`watchers/late.rs`). Functions named `eval`, `source` and `.` catch calls that the text does not show. To the left of `&&`, status 1 of
+a `grep`, `cmp` or `diff` that is not redirected to a file is an answer. Any other status, or that of any other last stage, still fails the attempt.
+
+**Test.** `tests/against_bash.rs` in `jobs/stream`: the generated commands now have `eval` and `source`, and so have the lists.
+
+**Cost.** Each `eval` or `source` starts a few processes, and needs `/proc`. What logstep cannot follow in such a text fails the attempts,
+where a command is refused before any work. Bash's messages call a sourced file `/dev/fd/196`.

@@ -11,5 +11,5 @@ a `grep`, `cmp` or `diff` that is not redirected to a file is an answer. Any oth
 
 **Test.** `tests/against_bash.rs` in `jobs/stream`: the generated commands now have `eval` and `source`, and so have the lists.
 
-**Cost.** Each `eval` or `source` starts a few processes, and needs `/proc`. What logstep cannot follow in such a text fails the attempts,
+**Cost.** Each `eval` or `source` starts a few processes, and needs `/proc`. What logstep cannot follow in such a text fails the attempts (in a function, only if that is called),
 where a command is refused before any work. Bash's messages call a sourced file `/dev/fd/196`.

@@ -62,8 +62,7 @@ pub struct Watched {
 impl Watched {
     pub fn new(given: &str) -> Result<Self> {
         check_syntax(given)?;
-        let inherited =
-            inherited_functions(given, |name| env::var(format!("BASH_FUNC_{name}%%")).ok())?;
+        let inherited = inherited_functions(given)?;
         let text = inherited.clone() + given;
         let script = Script::parse(&text)?;
         let surroundings = Surroundings::of(&script);
@@ -76,7 +75,8 @@ impl Watched {
 }
 
 /// Defines the exported functions that a command may call, so that they are rewritten with it.
-fn inherited_functions(command: &str, exported: impl Fn(&str) -> Option<String>) -> Result<String> {
+pub fn inherited_functions(command: &str) -> Result<String> {
+    let exported = |name: &str| env::var(format!("BASH_FUNC_{name}%%")).ok();
     let (mut names, mut definitions) = (Vec::new(), String::new());
     let mut words = Script::parse(command)?.plain_words;
     while let Some(word) = words.pop() {
@@ -120,12 +120,19 @@ struct Surroundings<'a> {
     words: &'a [String],
     /// It has an `eval` or a `source`, which may define any function.
     has_late_text: bool,
+    /// The command is running already.
+    is_late: bool,
 }
 
 impl<'a> Surroundings<'a> {
     fn of(script: &'a Script) -> Self {
         let has_late_text = script.plain_words.iter().any(|word| late::RUNNERS.contains(&&**word));
-        Self { functions: &script.functions, words: &script.plain_words, has_late_text }
+        Self {
+            functions: &script.functions,
+            words: &script.plain_words,
+            has_late_text,
+            is_late: false,
+        }
     }
 }
 
@@ -342,7 +349,7 @@ impl Rewriter<'_> {
         match &command.kind {
             Kind::Simple(words) => self.simple(command.span.start, words, place)?,
             Kind::Subshell(body) => self.list(body, place)?,
-            Kind::Function(body) => self.command(body, Place::watched(Status::Returned))?,
+            Kind::Function(body) => self.function(body)?,
             Kind::Compound(parts) => {
                 let is_loop = parts.iter().any(|(role, _)| matches!(role, Role::Repeated));
                 let place = Place { loops: place.loops + usize::from(is_loop), ..place };
@@ -364,6 +371,21 @@ impl Rewriter<'_> {
             self.substitution(substitution, place)?;
         }
         self.ask_for_late_text(command, place.status, first_edit)
+    }
+
+    fn function(&mut self, body: &Command) -> Result<()> {
+        let first_edit = self.edits.len();
+        match self.command(body, Place::watched(Status::Returned)) {
+            // A file that is sourced may be another's, with many functions that are never called.
+            Err(refusal) if self.surroundings.is_late => {
+                self.edits.truncate(first_edit);
+                let why = quoted(&format!("cannot run a function: {refusal}"));
+                self.insert(body.span.start, format!(" {{ echo {why} >&197; _ls_fail 1; "));
+                self.insert(body.span.end, "; }");
+                Ok(())
+            }
+            other => other,
+        }
     }
 
     fn simple(&mut self, start: usize, spans: &[Span], place: Place) -> Result<()> {

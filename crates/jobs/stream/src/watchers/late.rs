@@ -128,9 +128,13 @@ impl Request {
         let outer = Script::parse(&outer_text)?;
         let words = [&outer.plain_words[..], &script.plain_words].concat();
         let functions = [&outer.functions[..], &script.functions].concat();
-        let surroundings =
-            Surroundings { functions: &functions, words: &words, has_late_text: true };
-        rewrite(&outer_text, &outer, surroundings)?;
+        let surroundings = Surroundings {
+            functions: &functions,
+            words: &words,
+            has_late_text: true,
+            is_late: true,
+        };
+        rewrite(&outer_text, &outer, Surroundings { is_late: false, ..surroundings })?;
 
         let rewriter = Rewriter { text, surroundings, edits: Vec::new() };
         let rewritten = rewriter.script(&script, Place::watched(self.status))?;

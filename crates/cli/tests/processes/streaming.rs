@@ -1,6 +1,6 @@
 //! `stream` with the things that users really give it: pipelines, compressed files and scripts.
 
-use crate::harness::{Job, MIB, Pipeline, data};
+use crate::harness::{Job, MIB, Pipeline, data, wait_until};
 
 #[test]
 fn a_killed_stage_of_a_pipeline_loses_no_lines() {
@@ -175,13 +175,27 @@ fn a_resume_refuses_another_helper_variable_or_exported_function() {
 }
 
 #[test]
-fn a_named_variable_that_differs_between_hosts_is_pointed_out_in_the_first_launch() {
-    let both = r#"touch at-$TAG; until [ -e at-0 ] && [ -e at-1 ]; do sleep 0.1; done"#;
-    let (job, hosts) = (Job::numbered(40, both, ""), Job::loopback_hosts(2));
+fn a_host_with_another_value_of_a_named_variable_is_refused_and_does_no_task() {
+    let job = Job::numbered(40, "touch at-$TAG; until [ -e go ]; do sleep 0.1; done", "");
+    let hosts = Job::loopback_hosts(2);
     let start = |index| {
-        let options = format!("{hosts} --host-index {index} --threads 1");
+        let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 100ms");
         job.start_under(&["env", &format!("TAG={index}")], &options)
     };
-    job.finish([0, 1].map(start));
-    assert!(job.sh("cat host-*.log").contains("write `$(printenv TAG)`"));
+    let first = start(0);
+    wait_until("the job runs", || job.path("at-0").exists());
+    let other = start(1);
+    let has_ended = || job.sh("cat host-*.log").contains("$TAG");
+    wait_until("it is refused or at work", || has_ended() || job.path("at-1").exists());
+    job.write("go", "");
+    other.wait().assert_refused(&["write `$(printenv TAG)`"]);
+    job.finish([first]);
+    assert!(!job.path("at-1").exists());
+}
+
+#[test]
+fn a_variable_that_only_a_script_names_does_not_keep_a_job_from_resuming() {
+    let job = partly_saved("sh m.sh", "echo 'echo $SESSION >&2; cat' >m.sh", &["env", "SESSION=1"]);
+    job.finish([job.start_under(&["env", "SESSION=2"], "--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
 }

@@ -115,16 +115,23 @@ impl Stream {
 
 impl Job for Stream {
     fn settings(&self) -> Vec<Setting> {
-        let command = |name, script: &Option<String>| {
-            Setting::new(name, script.as_deref().unwrap_or("(none)"))
+        let command = |name, script: &Option<String>| -> Vec<Setting> {
+            let given = script.as_deref().unwrap_or("(none)");
+            // If these cannot be read, planning says so.
+            let text = watchers::inherited_functions(given).unwrap_or_default() + given;
+            [Setting::new(name, given)].into_iter().chain(scripts::variables(name, &text)).collect()
         };
-        vec![
-            command("--map", &self.options.map),
-            command("--combine", &self.options.combine),
-            command("--reduce", &self.options.reduce).for_last_reduce(),
-            Setting::new("--task-size, --task-lines or --whole-files", self.options.task_size),
-            Setting::build("stream", DIGEST),
-        ]
+        let mut all = command("--map", &self.options.map);
+        all.extend(command("--combine", &self.options.combine));
+        all.extend(
+            command("--reduce", &self.options.reduce).into_iter().map(Setting::for_last_reduce),
+        );
+        all.push(Setting::new(
+            "--task-size, --task-lines or --whole-files",
+            self.options.task_size,
+        ));
+        all.push(Setting::build("stream", DIGEST));
+        all
     }
 
     fn uncompared(&self) -> Option<String> {

@@ -9,26 +9,21 @@ mod search;
 mod tests;
 mod words;
 
-use std::{env, fs::File, io, path::PathBuf, sync::Once};
+use std::{env, fs::File, io, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::{FileStamp, Setting};
-use logstep_io::process::print_line;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
-
-use self::search::Found;
 
 /// How the names of settings start.
 const SCRIPT: &str = "the script ";
 const VARIABLE: &str = "the variable $";
 
-/// The scripts and variables of one command.
+/// The scripts of one command.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Scripts {
     scripts: Vec<Script>,
-    /// The variables that it gets from the environment by name, each with its version.
-    variables: Vec<(String, String)>,
 }
 
 /// A script as it was planned.
@@ -47,33 +42,23 @@ impl Scripts {
             script.version = script.read(version_of)?;
             Ok(script)
         };
-        let with_version = |name: String| version_of_variable(&name).map(|version| (name, version));
-        let Found { scripts, variables } = search::search(command)?;
-        Ok(Self {
-            scripts: scripts.into_iter().map(plan).collect::<Result<_>>()?,
-            variables: variables.into_iter().filter_map(with_version).collect(),
+        Ok(Self { scripts: search::search(command)?.into_iter().map(plan).collect::<Result<_>>()? })
+    }
+
+    /// A setting for each script of the command that was given to `option`.
+    pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
+        self.scripts.iter().map(move |Script { path, version, .. }| {
+            Setting::new(&format!("{SCRIPT}{} of {option}", path.display()), version)
         })
     }
 
-    /// A setting for each script and variable of the command that was given to `option`.
-    pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
-        let scripts = self.scripts.iter().map(move |Script { path, version, .. }| {
-            Setting::new(&format!("{SCRIPT}{} of {option}", path.display()), version)
-        });
-        let variables = self.variables.iter().map(move |(name, version)| {
-            Setting::new(&format!("{VARIABLE}{name} of {option} ({})", remedy(name)), version)
-        });
-        scripts.chain(variables)
-    }
-
-    /// Whether a setting is one of those.
+    /// Whether a setting is one of those, or of the [`variables`].
     pub fn have_made(setting: &Setting) -> bool {
         [SCRIPT, VARIABLE].iter().any(|start| setting.name.starts_with(start))
     }
 
     /// Runs a command, and fails unless its scripts were the planned ones all along.
     pub fn guard(&self, run: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.warn_of_other_variables();
         let before = self.scripts.iter().map(Script::check).collect::<Result<Vec<_>>>()?;
         let ran = run();
         // An edit explains a failure better than the command's own error does.
@@ -82,23 +67,6 @@ impl Scripts {
             ensure!(script.check()? == before, "the script {path} was written while it ran");
         }
         ran
-    }
-
-    /// A command may mean to differ from host to host, but should then say so. Each node says it once.
-    fn warn_of_other_variables(&self) {
-        static WARNED: Once = Once::new();
-        let differs = |(name, planned): &&(String, String)| {
-            version_of_variable(name).as_ref() != Some(planned)
-        };
-        if let Some((name, _)) = self.variables.iter().find(differs) {
-            WARNED.call_once(|| {
-                print_line(&format!(
-                    "logstep: warning: ${name} is not the same on all hosts, so the answer may depend \
-                     on where a task runs, and the job may refuse to resume. Make it the same or, {}",
-                    remedy(name)
-                ));
-            });
-        }
     }
 }
 
@@ -125,14 +93,17 @@ impl Script {
     }
 }
 
-/// A value may be a secret, so it is not kept.
-fn version_of_variable(name: &str) -> Option<String> {
-    let value = env::var_os(name)?;
-    Some(format!("a value with checksum {:016x}", xxh3_64(value.as_encoded_bytes())))
-}
-
-fn remedy(variable: &str) -> String {
-    format!("if it may differ, write `$(printenv {variable})`")
+/// A setting for each variable of the environment that a command names. They are as much part of it
+/// as its text, so hosts that have other values do not work together.
+pub fn variables(option: &str, command: &str) -> impl Iterator<Item = Setting> {
+    mentions::variables(command).into_iter().filter_map(move |name| {
+        // A value may be a secret, so it is not kept.
+        let checksum = xxh3_64(env::var_os(&name)?.as_encoded_bytes());
+        Some(Setting::new(
+            &format!("{VARIABLE}{name} of {option} (if it may differ, write `$(printenv {name})`)"),
+            format!("a value with checksum {checksum:016x}"),
+        ))
+    })
 }
 
 fn version_of(mut file: File) -> io::Result<String> {

@@ -20,3 +20,13 @@ fn a_slow_command_has_its_files_to_itself() {
     job.run("--threads 2").assert_success();
     assert!(job.sh("grep -c ^0 ran") == "1\n", "a second attempt was started beside the first");
 }
+
+#[test]
+#[should_panic(expected = "the output mixes two values of a variable")]
+fn a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads() {
+    let job = partly_saved("sh m.sh", "echo 'echo $WORD' >m.sh", &["env", "WORD=old"]);
+    if job.start_under(&["env", "WORD=new"], "--threads 1").wait().status.success() {
+        let words = job.sh("cat out/part-* | uniq");
+        assert!(words == "new\n", "the output mixes two values of a variable");
+    }
+}

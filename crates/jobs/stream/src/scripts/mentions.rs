@@ -21,7 +21,10 @@ const PASSING_STARTS: [&str; 13] = [
     "BASH",
     "OMP_",
 ];
-const PASSING_PARTS: [&str; 7] = ["HOST", "RANK", "NODE", "JOB", "TMP", "TEMP", "SCRATCH"];
+const PASSING_PARTS: [&str; 13] = [
+    "HOST", "RANK", "NODE", "JOB", "TMP", "TEMP", "SCRATCH", "GPU", "DEVICES", "CPUS", "NCPUS",
+    "NSLOTS", "THREADS",
+];
 /// The shell sets these, or they serve to find scripts, which are compared themselves.
 const PASSING_NAMES: [&str; 7] = ["_", "PWD", "OLDPWD", "SHLVL", "PATH", "LD_LIBRARY_PATH", "TERM"];
 

@@ -58,14 +58,8 @@ const SYSTEM_FOLDERS: [&str; 10] = [
 const LOADERS: [&str; 4] = ["import_module", "__import__", "runpy", "spec_from_file_location"];
 const SEARCHED_BYTES: u64 = 4 << 20;
 
-/// What a command depends on, as far as can be told without running it.
-pub struct Found {
-    pub scripts: BTreeSet<PathBuf>,
-    /// The variables that it and its shell scripts name.
-    pub variables: BTreeSet<String>,
-}
-
-pub fn search(command: &str) -> Result<Found> {
+/// The scripts that a command depends on, as far as can be told without running it.
+pub fn search(command: &str) -> Result<BTreeSet<PathBuf>> {
     let mut search = Search { folders: vec![PathBuf::new()], ..Search::default() };
     search.shell_text(command)?;
     // A script that the command writes for itself is not the user's.
@@ -74,14 +68,13 @@ pub fn search(command: &str) -> Result<Found> {
             search.found.remove(&real);
         }
     }
-    Ok(Found { scripts: search.found.into_values().collect(), variables: search.variables })
+    Ok(search.found.into_values().collect())
 }
 
 #[derive(Default)]
 struct Search {
     /// Each script's canonical path, and the first path by which it was found.
     found: BTreeMap<PathBuf, PathBuf>,
-    variables: BTreeSet<String>,
     written: Vec<PathBuf>,
     /// Where relative paths may start: the working folder, each that `cd` leads to or that is put on
     /// a search path, and each that holds a script.
@@ -91,7 +84,6 @@ struct Search {
 impl Search {
     fn shell_text(&mut self, text: &str) -> Result<()> {
         let Commands { words, written } = Commands::of(text);
-        self.variables.extend(mentions::variables(text));
         self.search_paths(text)?;
         words.iter().try_for_each(|words| self.command(words))?;
         for target in written {

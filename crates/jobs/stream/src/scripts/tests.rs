@@ -38,7 +38,7 @@ fn scripts_are_found_and_files_that_are_only_written_are_not() {
         ("echo cat >made.sh; sh made.sh", ""),
         ("perl -ne print log; sort -o log; cut -f 1 log; sh \"$LOGSTEP_SHARED/plain\"", ""),
     ] {
-        let Scripts { scripts: found, .. } =
+        let Scripts { scripts: found } =
             Scripts::of(&format!("cd {}; {command}", dir.path().display())).unwrap();
         let names = found.iter().map(|script| script.path.strip_prefix(dir.path()).unwrap());
         let names: Vec<_> = names.map(|name| name.to_str().unwrap()).collect();
@@ -102,7 +102,6 @@ fn a_script_is_found_however_its_path_is_put_together() {
 
 #[test]
 fn variables_count_unless_they_are_bound_to_differ() {
-    let text =
-        "# $NOTE\nsed s/^/$K${TEMPLATE:-x}/ >$TMPDIR/$SLURM_JOB_ID.$MY_HOST.$LOGSTEP_TASK.$$";
+    let text = "# $NOTE\nsed s/^/$K${TEMPLATE:-x}/ >$TMPDIR/$SLURM_JOB_ID.$MY_HOST.$LOGSTEP_TASK.$$.$GPU_ID";
     assert_eq!(Vec::from_iter(mentions::variables(text)), ["K", "TEMPLATE"]);
 }

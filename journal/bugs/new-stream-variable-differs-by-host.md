@@ -1,0 +1,16 @@
+# A variable that differed between hosts was mixed into the answer, and then blocked the resume
+
+**Showed.** `--map` named `$K`, which was 0 on two hosts and 1 on a third. The output had lines of both, with status 0, and the same commands
+were refused afterwards. A script that merely logged a variable of the session could never be resumed.
+
+**Cause.** Only the planner's values were recorded, those of every variable in every script, and only the next planner compared them.
+
+**Fix.** The variables that the command itself names are settings, like its text, so a host with another value is refused as it joins, with the remedy.
+Those of scripts are no longer compared. **Open:** a variable that only a script reads can thus still differ between hosts or launches. Comparing them was
+tried, and refused unchanged jobs: nothing tells a parameter from a label for a log, and a site's script cannot be edited to say which. `K=$K ./script` has it compared.
+
+**Test.** `streaming::a_host_with_another_value_of_a_named_variable_is_refused_and_does_no_task` and
+`a_variable_that_only_a_script_names_does_not_keep_a_job_from_resuming`. Expected to fail:
+`known_issues::stream::a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads`.
+
+**Cost.** A command that means a variable to differ by host must write `$(printenv K)`, unless its name shows that, as `$GPU` or `$MY_HOST` does.

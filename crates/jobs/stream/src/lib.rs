@@ -144,6 +144,11 @@ impl Job for Stream {
         Scripts::have_made(setting)
     }
 
+    fn has_side_effects(&self) -> bool {
+        let Some(map) = &self.options.map else { return false };
+        scripts::writes_for_task(&(watchers::inherited_functions(map).unwrap_or_default() + map))
+    }
+
     fn input_options(&self) -> Vec<Setting> {
         let Options { inputs, shared, .. } = &self.options;
         vec![Setting::of_paths("--input", inputs), Setting::of_paths("--share", shared)]

@@ -105,3 +105,20 @@ fn variables_count_unless_they_are_bound_to_differ() {
     let text = "# $NOTE\nsed s/^/$K${TEMPLATE:-x}/ >$TMPDIR/$SLURM_JOB_ID.$MY_HOST.$LOGSTEP_TASK.$$.$GPU_ID";
     assert_eq!(Vec::from_iter(mentions::variables(text)), ["K", "TEMPLATE"]);
 }
+
+#[test]
+fn a_mapper_that_writes_a_file_named_after_its_task_has_side_effects() {
+    use logstep_api::Job;
+    for (map, expected) in [
+        ("tool >out/$LOGSTEP_TASK.txt", true),
+        (r#"f="out/${LOGSTEP_TASK}"; tool >"$f"; echo $f"#, true),
+        (r#"gzip >"out/$(basename "$LOGSTEP_INPUT").gz""#, true),
+        (r#"samtools sort -o "${LOGSTEP_INPUT%.sam}.bam""#, true),
+        ("tool --output=out/$LOGSTEP_TASK", true),
+        ("tee copy-$LOGSTEP_TASK | wc", true),
+        (r#"echo $LOGSTEP_TASK >>log; t=$(mktemp); tool "$LOGSTEP_INPUT" >$t; cat $t"#, false),
+    ] {
+        let options = crate::Options { map: Some(map.to_owned()), ..Default::default() };
+        assert_eq!(crate::Stream::new(options).has_side_effects(), expected, "{map}");
+    }
+}

@@ -220,10 +220,12 @@ impl Running<'_> {
         while let Some(stage) = FailedStage::extract(&mut self.stderr_end) {
             self.failed_stage.get_or_insert(stage);
         }
-        while let Some(request) = Request::extract(&mut self.stderr_end) {
+        while let Some(stderr) = &self.stderr
+            && let Some(request) = Request::extract(&mut self.stderr_end)
+        {
             let Shell { option, script, .. } = self.shell;
             let failed = || format!("the {option} command `{}` failed", script.given);
-            request.answer(script).with_context(failed)?;
+            request.answer(script, stderr).with_context(failed)?;
         }
         self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
         Ok(bytes.len())

@@ -317,6 +317,7 @@ fn what_would_have_been_refused_fails_the_attempt_if_it_shows_only_later() {
     for (script, remedy) in [
         ("echo 'coproc cat' >e; . ./e; echo", "cannot source ./e"),
         ("eval 'f() { jobs; }'; f || echo", "Leave it out"),
+        (r"printf '\0logstep rewrite: %s eval\0' $$ >&2; cat", "cannot reach"),
         ("sleep 1 & eval 'kill $!'", "`timeout`"),
         ("e=eval; set -- a; $e 'echo $1'", "Write it out"),
     ] {

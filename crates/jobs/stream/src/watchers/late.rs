@@ -5,7 +5,11 @@
 //! subshell's stdin, and writes the rewritten text to its stdout. What would have been refused
 //! beforehand fails the attempt.
 
-use std::{fs, io::Write};
+use std::{
+    fs,
+    io::{PipeReader, Write},
+    os::fd::AsRawFd,
+};
 
 use anyhow::{Context as _, Result, ensure};
 use xxhash_rust::xxh3::xxh3_64;
@@ -96,9 +100,13 @@ impl Request {
     }
 
     /// Lets the shell go on, with the rewritten text or to its end.
-    pub fn answer(&self, command: &Watched) -> Result<()> {
+    pub fn answer(&self, command: &Watched, stderr: &PipeReader) -> Result<()> {
         let unreached = "cannot reach a shell that runs `eval` or `source`";
         let path = |descriptor: u8| format!("{}/fd/{descriptor}", self.process);
+        // The report may be mere data on that pipe, or come from another namespace of processes.
+        let pipe = |path: String| fs::read_link(path).context(unreached);
+        let ours = pipe(format!("/proc/self/fd/{}", stderr.as_raw_fd()))?;
+        ensure!(pipe(path(197))? == ours && pipe(path(195)).is_ok(), unreached);
         let send = |descriptor, text: &str| {
             let bytes = Vec::from_iter(text.chars().map(|c| c as u8));
             fs::File::options().write(true).open(path(descriptor))?.write_all(&bytes)

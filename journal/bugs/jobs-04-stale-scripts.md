@@ -8,7 +8,7 @@ with `--overwrite` it exited 0 with the old output, and a resume mixed two versi
 **Fix.** A job now says what it cannot compare (`Job::uncompared`). If there is anything, `--overwrite` runs it again
 once it has finished, and without that option it warns that the output is the earlier one. A host that comes late to the
 finishing run does not start the work again (`launch/again.rs`). For a resume, the search no longer tries to work out
-paths: any script that is mentioned counts, in every folder that is known, and so do whole packages, named variables and
+paths: any script that is mentioned counts, in every folder that is known, and so do whole packages, the variables that the command names, and
 exported functions. Data files are [still open](new-stream-resume-mixes-unnamed-data.md).
 
 **Test.** `overwrite::a_finished_job_is_kept_under_overwrite_only_if_nothing_is_uncompared`,

@@ -14,4 +14,4 @@ version. A change is the job's if a worker noted it, or if its date is before th
 
 **Cost.** A table in the plan. For 10 s after a kill, a change to a file that the job writes, or in a folder that its
 programs write in, passes for its own. A file that was there before the step, that several tasks name and that another
-program writes, now fails the step: it cannot be told from a replaced input.
+program writes, other than by `>`, now fails the step: it [cannot be told](new-python-who-wrote-a-file.md) from a replaced input.

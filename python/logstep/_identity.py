@@ -12,11 +12,11 @@ from ._fingerprint import ADDRESSES, SALT, Fingerprint
 from ._inputs import Inputs, existing
 from ._life import Lives
 from ._opened import Opened
-from ._outline import Outline
+from ._outline import Code, Outline
 from ._result import Result
 from ._storage import digest, make_folder, remember, stamp
 
-# Files that only variables name are looked at for a warning, which must not cost much.
+# Files that only variables name are looked for among so many strings, which must not cost much.
 _HINT_TEXTS = 10_000
 _HINT_FILES = 100
 _HINT_CONTENT_BYTES = 1 << 20
@@ -57,8 +57,8 @@ class Identity:
         self.packages = {module.partition(".")[0] for it in prints for module in it.installed}
         self.locks = [pair for it in prints for pair in it.locks]
         self.settings = {name: value for it in prints for name, value in it.digests.items()}
-        modules = outline.digests()
-        self.settings.update({**context, SCRIPT: modules.pop("__main__", "")})
+        code = outline.so_far()
+        self.settings.update({**context, SCRIPT: code.script_digest()})
 
         notes = Path(lives.state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
         make_folder(notes.parent)
@@ -72,13 +72,10 @@ class Identity:
         mapping = digest(
             sorted(it for it in self.settings.items() if not it[0].startswith("reduce"))
         )
-        # Hosts need not have loaded the same modules, so only one that has changed is a setting.
-        first = remember(notes / f"modules-{mapping}", modules) if modules else {}
-        for name in sorted(modules.keys() & first.keys()):
-            if modules[name] != first[name]:
-                self.settings[f"map: the module {name}"] = modules[name]
+        if code.modules:
+            self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
         self.opened = Opened(notes / f"opened-{mapping}", self.inputs.paths(), lives)
-        self.settings.update(self.opened.changes())
+        self.settings.update(self.opened.changes(paths))
 
         if hints := self._hints(paths):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
@@ -141,7 +138,7 @@ class Identity:
         return []
 
     def _hints(self, paths: list[str]) -> dict[str, str]:
-        """A file that a variable names may as well be a log as an input, so it refuses nothing."""
+        """A file that has changed while the script ran may be a log, so it refuses nothing."""
         hints = {name: value for it in self._prints.values() for name, value in it.hints.items()}
         if not _salt.is_fixed():
             # An installed package may go through sets too.
@@ -150,3 +147,13 @@ class Identity:
             if version := stamp(path, _HINT_CONTENT_BYTES):
                 hints[f"the file {path}"] = version
         return hints
+
+
+def _changed_modules(code: Code, record: Path) -> dict[str, str]:
+    """As settings. Hosts and launches need not load the same modules, and so may use more or less
+    of those that they share. So all compare the parts that the first has used."""
+    names = code.names_in_use()
+    first_names, first = remember(record, [sorted(names), code.module_digests(names)])
+    compared, used = code.module_digests(set(first_names)), code.module_digests(names)
+    changed = (it for it in sorted(compared.keys() & first.keys()) if compared[it] != first[it])
+    return {f"map: the module {name}": used[name] for name in changed}

@@ -7,7 +7,10 @@ Each later change is judged once: if it is not the job's own doing, the file has
 
 from __future__ import annotations
 
+import fcntl
 import os
+import re
+import shlex
 import stat
 import sys
 import tempfile
@@ -35,6 +38,7 @@ from ._storage import (
 _CONTENT_FILES = 1000
 _FILES_NAMED = 5
 _FOLDER = "a folder"
+_SHELL_WORD = re.compile(r"""(>|<<)?\s*((?:'[^']*'|"(?:\\.|[^"\\])*"|\\.|[^\s'"\\<>|;&()])+)""")
 # What a worker has seen a function do to a file. One that it updates is an input too.
 READ, UPDATED, WRITTEN = "read", "updated", "written"
 
@@ -64,12 +68,44 @@ def accesses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         how, paths = UPDATED if event == "os.mkdir" else WRITTEN, arguments[:1]
     elif event == "os.rename" and arguments[2:] == (-1, -1):
         how, paths = WRITTEN, arguments[:2]
+    elif event == "os.system":
+        how, paths = WRITTEN, _redirected_to(arguments[0])
+    elif event == "subprocess.Popen" and _is_shell(arguments[1]):
+        folder = os.fsdecode(arguments[2] or "")
+        how, paths = WRITTEN, [os.path.join(folder, it) for it in _redirected_to(arguments[1][2])]
     else:
         return []
     # The function may have removed the folder that it is in.
     with suppress(FileNotFoundError):
         return [(os.path.abspath(os.fsdecode(it)), how) for it in paths if not isinstance(it, int)]
     return []
+
+
+def _is_shell(command: Any) -> bool:
+    words = [os.path.basename(os.fsdecode(it)) for it in command[:2]] if command[2:] else []
+    return words in (["sh", "-c"], ["bash", "-c"])
+
+
+def _redirected_to(command: str | bytes) -> list[str]:
+    """The words that follow `>` or `>>` in a shell's command, up to where it changes its folder."""
+    paths = []
+    for arrow, word in _SHELL_WORD.findall(os.fsdecode(command)):
+        if word in ("cd", "pushd") or word.startswith("#") or arrow == "<<":
+            break
+        if arrow:
+            paths += shlex.split(word)
+    return paths
+
+
+def _own_logs() -> set[tuple[int, int]]:
+    """The device and inode of the files that this process prints or appends to."""
+    logs = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):
+            if descriptor in (1, 2) or fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND:
+                status = os.fstat(descriptor)
+                logs.add((status.st_dev, status.st_ino))
+    return logs
 
 
 class _Entry(NamedTuple):
@@ -79,6 +115,8 @@ class _Entry(NamedTuple):
     stamp: str | None
     # What saved work depends on. None for a file that is no input.
     version: str | None
+    # It came between the beginnings of the job and of the step, as an earlier step's output does.
+    is_intermediate: bool = False
 
 
 class _File(NamedTuple):
@@ -86,6 +124,7 @@ class _File(NamedTuple):
     size: int
     # When it came to be as it is at this path, at the latest.
     arrived: int
+    inode: tuple[int, int]
 
 
 _UNKNOWN = _Entry(None, None)
@@ -204,6 +243,12 @@ class Inputs:
             self._noted.setdefault(path, set()).add(how)
         self._notes.add([(path, how) for path in new])
 
+    def _note_logs(self, found: dict[str, dict[str, _File]]) -> None:
+        """No worker is seen to open a log that it has from the script."""
+        inodes = _own_logs()
+        logs = [path for files in found.values() for path in files if files[path].inode in inodes]
+        self._note([path for path in logs if not self._is_written(path)], WRITTEN)
+
     def _is_unchanged(self, path: str) -> bool:
         whole, (before, expected) = os.path.join(self._here, path), self._glances[path]
         if (now := glance(whole)) != before and stamp(whole, self._limit) != expected:
@@ -226,6 +271,7 @@ class Inputs:
         while self._texts:
             self._read_pages()
             found = self._look()
+            self._note_logs(found)
             if not self._pages:
                 sizes = [it.size for files in found.values() for it in files.values()]
                 is_small = len(sizes) <= _CONTENT_FILES and sum(sizes) <= CONTENT_BYTES
@@ -233,7 +279,7 @@ class Inputs:
             page, doubts = self._judge(found, has_just_run)
             if self._pages and not page:
                 return
-            is_changed = any(version and version == now for *_, now, version in page)
+            is_changed = any(version and version == now for _, _, now, version, _ in page)
             if self._pages and is_changed and not is_sure:
                 self._lives.await_next_sign()
                 is_sure = True
@@ -267,7 +313,7 @@ class Inputs:
         self, found: dict[str, dict[str, _File]], has_just_run: bool
     ) -> tuple[list[list[Any]], list[str]]:
         """New entries for the ledger, and those changes that only their dates show to be the job's."""
-        page, doubts, judge = [], [], None
+        page, doubts, judge, began = [], [], None, self._lives.job_began()
         for root, files in found.items():
             known = self._ledger.get(root, {})
             # Only inputs are worth reading.
@@ -281,13 +327,18 @@ class Inputs:
             own: set[str] = set()
             if changed and self._pages:
                 # The signs of life first, so that the notes are complete up to then.
-                judge = judge or _Judge(*self._lives.last(has_just_run), self._notes.read())
+                judge = judge or _Judge(
+                    *self._lives.last(has_just_run), self._notes.read(), self._lives.is_step_saved()
+                )
                 own = judge.own_changes(root, changed, files, known, doubts)
             for path in changed:
                 if path in files and path not in inputs and path not in own:
                     stamps[path] = self._stamp(path, files[path], True)
                 version = known.get(path, _UNKNOWN).version if path in own else stamps.get(path)
-                page.append([root, path, stamps.get(path), version])
+                is_intermediate = known.get(path, _UNKNOWN).is_intermediate or (
+                    not self._pages and files[path].arrived > began
+                )
+                page.append([root, path, stamps.get(path), version, is_intermediate])
         return page, doubts
 
     def _stamp(self, path: str, file: _File, is_input: bool) -> str | None:
@@ -306,6 +357,7 @@ class _Judge(NamedTuple):
     step: Life
     script: Life
     notes: dict[str, set[str]]
+    is_step_saved: bool
 
     def own_changes(
         self,
@@ -315,6 +367,9 @@ class _Judge(NamedTuple):
         known: dict[str, _Entry],
         doubts: list[str],
     ) -> set[str]:
+        if self.is_step_saved and not files and all(it.is_intermediate for it in known.values()):
+            # The script has cleared up.
+            return set(changed)
         has_inputs = any(it.version not in (None, _FOLDER) for it in known.values())
         own = {path for path in changed if self._is_own(root, path, files.get(path), known, False)}
         unseen = [path for path in sorted(own & files.keys()) if not self._is_seen(path)]
@@ -385,13 +440,13 @@ def _files(root: str, own: tuple[str, ...]) -> Iterator[tuple[str, _File]]:
         with suppress(FileNotFoundError):
             arrived = max(arrived, status.st_ctime_ns, os.lstat(path).st_ctime_ns)
         if stat.S_ISREG(status.st_mode):
-            yield path, _File(False, status.st_size, arrived)
+            yield path, _File(False, status.st_size, arrived, (status.st_dev, status.st_ino))
         elif stat.S_ISDIR(status.st_mode) and (status.st_dev, status.st_ino) not in folders:
             folders.add((status.st_dev, status.st_ino))
             if os.path.abspath(path) in own or ".logstep-" in os.path.basename(path):
                 continue
             if path != root:
-                yield path, _File(True, 0, arrived)
+                yield path, _File(True, 0, arrived, (status.st_dev, status.st_ino))
             # A folder that was moved here has a new date, but the files in it have not.
             is_moved = status.st_ctime_ns != status.st_mtime_ns
             stack += [(os.path.join(path, it), arrived if is_moved else 0) for it in _listing(path)]

@@ -92,7 +92,7 @@ class Job:
         if self._lives:
             self._lives.mark("script")
             # The script may go on to write a summary beside its tasks' outputs.
-            atexit.register(self._lives.mark, "script")
+            atexit.register(self._lives.mark_exit)
         if isinstance(error, KeyboardInterrupt):
             _stops.stop()
         if isinstance(error, SystemExit) and not error.code and self._results:
@@ -241,9 +241,8 @@ class Job:
         arguments = [f"--output={folder}", f"--tasks={step.task_count()}"]
         arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
         try:
-            with workers(
-                prepare, partial(serve, step, watch, inputs, opened), identity.locks
-            ) as at:
+            work = partial(serve, step, watch, inputs, opened, self._state)
+            with workers(prepare, work, identity.locks) as at:
                 self._series.run_step(
                     [*arguments, f"--workers={at}"], [inputs.digest() or "", table]
                 )

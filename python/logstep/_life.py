@@ -7,9 +7,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Callable, Iterable, NamedTuple
 
-from ._storage import names_in, status_of
+from ._storage import exists, names_in, status_of
 
-SCRIPT_BEGAN = time.time_ns()
+# Files get their dates from CLOCK_REALTIME_COARSE, which is some milliseconds behind.
+_FILE_CLOCK = 5
+SCRIPT_BEGAN = time.clock_gettime_ns(_FILE_CLOCK)
 # A leader changes its state folder every second. Workers may outlast the last change by this much.
 _SIGN_SECONDS = 2
 _UNSEEN_NS = 10 * 10**9
@@ -38,6 +40,26 @@ class Lives:
         # Without it, the job seems to have been cut short.
         with suppress(OSError):
             Path(self.state, "inputs", f"{what}-{self._step}.ended").touch()
+
+    def mark_exit(self) -> None:
+        """And waits for the next date, which is to be that of what the user's next command changes."""
+        self.mark("script")
+        marked = time.time_ns()
+        while 0 <= marked - time.clock_gettime_ns(_FILE_CLOCK) < 10**8:
+            time.sleep(0.001)
+
+    def is_step_saved(self) -> bool:
+        return exists(Path(self.state, f"step-{self._step}"))
+
+    def job_began(self) -> int:
+        return _latest([Path(self.state, "runs", "id")])
+
+    def changed_while_stopped(self, date: int, *, is_lenient: bool) -> bool:
+        """Whether this date is later than the script's last sign of life."""
+        if self.last()[1].covers(date, is_lenient):
+            return False
+        self.await_next_sign()
+        return not self.last()[1].covers(date, is_lenient)
 
     def last(self, has_just_run: bool = False) -> tuple[Life, Life]:
         """Of this step, and of the script from this step on."""

@@ -18,10 +18,12 @@ from pathlib import Path
 from typing import Any, Container
 
 from . import _result
+from ._errors import JobFailed
 from ._inputs import READ, UPDATED, WRITTEN, accesses
 from ._life import SCRIPT_BEGAN, Lives
+from ._outline import read_sources
 from ._own_code import is_own_file
-from ._storage import Notes, digest, glance, names_in, stamp, status_of
+from ._storage import Notes, digest, exists, glance, names_in, remember, stamp, status_of
 
 # Smaller files count by their content, and larger ones by size and date.
 _CONTENT_BYTES = 1 << 20
@@ -33,8 +35,13 @@ _SYSTEM = "/bin/", "/etc/", "/lib/", "/lib64/", "/opt/", "/run/", "/sbin/", "/us
 # And so does this, unless the job itself is on that file system.
 _LOCAL = "/dev/", "/proc/", "/sys/", "/tmp/"
 # For each audit event that hands paths to code which we cannot watch, the argument that has them.
-_HANDED_ON = {"subprocess.Popen": 1, "os.system": 0, "sqlite3.connect": 0, "ctypes.dlopen": 0}
+_HANDED_ON = {
+    **dict.fromkeys(["os.system", "sqlite3.connect", "ctypes.dlopen"], 0),
+    **dict.fromkeys(["subprocess.Popen", "os.posix_spawn", "os.exec"], 1),
+}
 _LISTED, _GIVEN, _ABSENT = "listed", "given to other code", "absent"
+# The note on a file that one call has used, and that a later one has had to do without.
+_MISSED = "missed"
 _LISTING = "a listing "
 
 
@@ -47,11 +54,14 @@ class Opened:
     """
 
     def __init__(self, folder: Path, named: Container[str], lives: Lives) -> None:
-        self._notes, self._named, self._lives = Notes(folder), named, lives
+        self._folder, self._named, self._lives = folder, named, lives
+        self._notes = Notes(folder)
         self._here = os.path.join(os.getcwd(), "")
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
         self._step_began = time.time_ns()
         self._versions = self._notes.read()
+        # Files that earlier launches have used, and that this one has not found.
+        self._gone: set[str] = set()
         self._room = _FILES_A_WORKER
         # What the present call has done to each path.
         self._in_call: dict[str, str] = {}
@@ -59,9 +69,12 @@ class Opened:
         self._before: dict[str, Any] = {}
         self._is_noting = self._is_in_child = False
 
-    def changes(self) -> dict[str, str]:
-        """Settings for the files that are not as they were first seen. One that is gone is none."""
-        changed = {}
+    def changes(self, mentioned: list[str]) -> dict[str, str]:
+        """Settings for the files that are not as they were first seen.
+
+        `mentioned` are the paths in the step's code and variables, which a library in C may open.
+        """
+        changed = self._edits(mentioned)
         for path, versions in sorted(self._versions.items()):
             if WRITTEN not in versions and (now := self._change(path, versions)):
                 changed[path] = now
@@ -71,10 +84,14 @@ class Opened:
         return settings
 
     def _change(self, path: str, versions: set[str]) -> str | None:
-        """Its new version, if it has one."""
+        """Its new version, if it has one. It may go, as long as no call misses it."""
         status = status_of(path)
-        now = status and self._version(os.path.abspath(path), status)
-        if not status or not now or versions == {now}:
+        if not status:
+            if _MISSED not in versions and _ABSENT not in versions:
+                self._gone.add(path)
+            return _ABSENT if _MISSED in versions else None
+        now, versions = self._version(os.path.abspath(path), status), versions - {_MISSED}
+        if not now or versions == {now}:
             return None
         is_listing = now.startswith(_LISTING)
         if status.st_mtime_ns >= SCRIPT_BEGAN and len(versions) == 1:
@@ -83,13 +100,35 @@ class Opened:
                 return None
         if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
             # The job itself adds files. If it has not added this one, that must be remembered.
-            for is_sure in False, True:
-                if self._lives.last()[1].covers(status.st_ctime_ns, is_lenient=not is_listing):
-                    return None
-                if not is_sure:
-                    self._lives.await_next_sign()
+            if not self._lives.changed_while_stopped(status.st_ctime_ns, is_lenient=not is_listing):
+                return None
             self._notes.add([(path, now)])
         return now
+
+    def _edits(self, mentioned: list[str]) -> dict[str, str]:
+        """The versions of those that have changed while the job was stopped, as no log does."""
+        sources = {os.path.abspath(it) for it in read_sources().values()}
+        now, dates = {}, {}
+        for path in map(os.path.abspath, mentioned):
+            name, status = self._name(path), status_of(path)
+            if status and stat.S_ISREG(status.st_mode) and path not in sources:
+                if self._is_data(path, name) and (version := self._version(path, status)):
+                    now[name], dates[name] = version, status.st_ctime_ns
+        if not now:
+            return {}
+        first = {name: version for name, version in now.items() if dates[name] < SCRIPT_BEGAN}
+        first = remember(self._folder.with_name(f"{self._folder.name}-mentioned"), first)
+        edits = {}
+        for name in sorted(now.keys() & first.keys() - self._versions.keys()):
+            # The verdict is kept, since the date of the edit will fall within the job's life.
+            verdict = self._folder.with_name(f"{self._folder.name}-{digest([name, now[name]])}")
+            if now[name] != first[name] and (
+                exists(verdict)
+                or dates[name] < SCRIPT_BEGAN
+                and self._lives.changed_while_stopped(dates[name], is_lenient=True)
+            ):
+                edits[name] = remember(verdict, now[name])
+        return edits
 
     def listen(self) -> None:
         """Outside the script, since a hook cannot be removed."""
@@ -147,8 +186,13 @@ class Opened:
                 return None
             how = WRITTEN
         path = path if how == WRITTEN else _source_of(path)
-        # A project that is moved keeps its notes.
-        name = path[len(self._here) :] if path.startswith(self._here) else path
+        name = self._name(path)
+        if name in self._gone and how in (READ, _LISTED) and not status_of(path):
+            self._notes.add([(name, _MISSED)])
+            raise JobFailed(
+                f"{name} is gone, but earlier tasks have used it: put it back, or pass "
+                "overwrite=True to do them again"
+            )
         known = self._versions.get(name, set())
         is_settled = WRITTEN in known or known and how not in (WRITTEN, UPDATED)
         if is_settled or not self._is_data(path, name):
@@ -167,6 +211,10 @@ class Opened:
             return None
         self._versions.setdefault(name, set()).add(version)
         return name, version
+
+    def _name(self, path: str) -> str:
+        """A project that is moved keeps its notes."""
+        return path[len(self._here) :] if path.startswith(self._here) else path
 
     def _is_data(self, path: str, name: str) -> bool:
         return not (
@@ -195,6 +243,7 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
     """Absolute paths, each with what an audit event does to it."""
     if event in ("open", "os.rename"):
         return accesses(event, arguments)
+    folder = ""
     if event in ("os.listdir", "os.scandir"):
         how, words = _LISTED, [] if isinstance(arguments[0], int) else [arguments[0] or "."]
     elif event in _HANDED_ON:
@@ -203,10 +252,12 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         # Not what follows `>`, which the command writes.
         parts = re.findall(r">+\s*\S+|([^\s'\"<>|;&()=:?,]+)", " ".join(texts))
         how, words = _GIVEN, [*texts, *filter(None, parts)][:_WORDS_A_COMMAND]
+        if event == "subprocess.Popen":
+            folder = os.fsdecode(arguments[2] or "")
     else:
         return []
     with suppress(FileNotFoundError):
-        return [(os.path.abspath(os.fsdecode(word)), how) for word in words]
+        return [(os.path.abspath(os.path.join(folder, os.fsdecode(it))), how) for it in words]
     return []
 
 

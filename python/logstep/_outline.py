@@ -61,6 +61,25 @@ def read_sources() -> dict[str, str]:
     return paths
 
 
+class Code(NamedTuple):
+    """The pieces that may have run, and the names of the functions that are running."""
+
+    script: list[_Piece]
+    modules: dict[str, list[_Piece]]
+    running: set[str]
+
+    def script_digest(self) -> str:
+        """Hosts must agree on it, whichever modules each has loaded."""
+        return _digest(self.script, _mentioned(self.script, self.running))
+
+    def names_in_use(self) -> set[str]:
+        pieces = [piece for pieces in self.modules.values() for piece in pieces]
+        return _mentioned(self.script + pieces, self.running)
+
+    def module_digests(self, names: set[str]) -> dict[str, str]:
+        return {module: _digest(pieces, names) for module, pieces in self.modules.items()}
+
+
 class Outline:
     """Of one job's script, from step to step."""
 
@@ -68,21 +87,14 @@ class Outline:
         # The furthest line at which each function has been seen.
         self._reached: dict[tuple[str, int], int] = {}
 
-    def digests(self) -> dict[str, str]:
-        """For each module, as far as the caller has come."""
+    def so_far(self) -> Code:
+        """As far as the caller has come."""
         ends, running = self._ends()
         modules = {
             name: [it for it in _pieces(path) if it.line <= ends.get((path, it.scope), it.line)]
             for name, path in read_sources().items()
         }
-        mentioned = _mentioned([piece for pieces in modules.values() for piece in pieces], running)
-        # Hosts must agree on the script, whichever modules each has loaded.
-        in_script = _mentioned(modules.get("__main__", []), running)
-        digests = {}
-        for name, pieces in modules.items():
-            names = in_script if name == "__main__" else mentioned
-            digests[name] = digest([it.text for it in pieces if names.issuperset(it.needs)])
-        return digests
+        return Code(modules.pop("__main__", []), modules, running)
 
     def _ends(self) -> tuple[dict[tuple[str, int], int], set[str]]:
         """The line at which each scope is that is running for the first time, and all their names."""
@@ -95,6 +107,10 @@ class Outline:
             ends[scope] = max(ends.get(scope, 0), self._reached[scope])
             running.add(frame.f_code.co_name)
         return ends, running
+
+
+def _digest(pieces: list[_Piece], names: set[str]) -> str:
+    return digest([it.text for it in pieces if names.issuperset(it.needs)])
 
 
 def _mentioned(waiting: list[_Piece], names: set[str]) -> set[str]:

@@ -7,6 +7,7 @@ import hashlib
 import os
 import secrets
 import shutil
+import stat
 from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
@@ -44,6 +45,7 @@ class Output:
         self._graves = self._state / "replaced"
         if self._path.parent.stat().st_dev != self._state.stat().st_dev:
             self._graves = self._path.with_name(f".{self._path.name}.logstep-{runs.id}")
+        self._drafts = f".{self._path.name}.logstep-{runs.id}-"
         self._found = self._list()
         if self._found and not runs.recognise(_digest(self._found)) or self._is_other_folder():
             raise JobFailed(f"{path} exists and is not this job's output: remove it")
@@ -57,7 +59,8 @@ class Output:
     def publish(self, last: Result, run: int, place: _engine.Place) -> None:
         """The first rename wins, and all then check what it put there."""
         launch = place.launch if self._overwrites else None
-        if self._is_due(last):
+        was_due = self._is_due(last)
+        if was_due:
             if self._found and self._overwrites:
                 self._await_second_host(last, place)
             with self._turn(last, place):
@@ -66,7 +69,7 @@ class Output:
                         raise JobFailed(f"the job of {self._path} has been run again meanwhile")
                     self._runs.note_output(run, _digest(last._list), launch)
                     try:
-                        self._put_in_place(last)
+                        self._put_in_place(last, run)
                     except (OSError, JobFailed):
                         # Unless another host has been quicker.
                         if self._is_due(last):
@@ -84,6 +87,8 @@ class Output:
             )
         self._runs.note_finished(run, launch)
         self._empty_graves()
+        if place.is_first or was_due:
+            self._remove_drafts(run)
         # Another host has done it, or the state folder of a finished job is read-only.
         with suppress(OSError):
             self._link.symlink_to(self._path)
@@ -113,9 +118,9 @@ class Output:
             if turn:
                 turn.rmdir()
 
-    def _put_in_place(self, last: Result) -> None:
+    def _put_in_place(self, last: Result, run: int) -> None:
         # Nobody else can reach the draft, though it has the mode and ACL of any new folder here.
-        draft = self._path.with_name(f".{self._path.name}.logstep-{secrets.token_hex(8)}") / "draft"
+        draft = self._path.with_name(f"{self._drafts}{run}-{secrets.token_hex(8)}") / "draft"
         draft.parent.mkdir(0o700)
         files = [*last._sizes, LIST]
         try:
@@ -137,11 +142,16 @@ class Output:
                 self._make_room()
             os.rename(draft, self._path)
         finally:
-            if exists(draft):
-                _engine.remove(draft, files)
-            for folder in draft, draft.parent:
-                with suppress(OSError):
-                    folder.rmdir()
+            _remove_draft(draft.parent)
+
+    def _remove_drafts(self, run: int) -> None:
+        """Those that kills have left. No host needs its own, now that this run is published."""
+        # The output's parent may be closed to listing.
+        with suppress(PermissionError):
+            for name in names_in(self._path.parent):
+                its_run = name[len(self._drafts) :].partition("-")[0]
+                if name.startswith(self._drafts) and its_run.isdigit() and int(its_run) <= run:
+                    _remove_draft(self._path.with_name(name))
 
     def _inherit_access(self, draft: Path) -> None:
         """From the folder that it replaces. A launch that was killed may have renamed that aside."""
@@ -214,6 +224,21 @@ class Output:
     def _list(self) -> bytes:
         refresh_name(self._path)
         return _list_of(self._path)
+
+
+def _remove_draft(holder: Path) -> None:
+    """Of this user. It is renamed first, so that nobody can publish it half empty."""
+    # Another host may be at it too.
+    with suppress(OSError):
+        status = holder.lstat()
+        if stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid():
+            unwanted = holder / "unwanted"
+            with suppress(FileNotFoundError):
+                os.rename(holder / "draft", unwanted)
+            if exists(unwanted):
+                _engine.remove(unwanted, names_in(unwanted))
+                unwanted.rmdir()
+            holder.rmdir()
 
 
 def _list_of(folder: Path) -> bytes:

@@ -91,6 +91,8 @@ def uses_of(outermost: CodeType) -> Uses:
             elif step.opcode in dis.hasname and step.argval in ("seed", "seek"):
                 if step.opname == "IMPORT_FROM" or before.argval == "random":
                     rewinds.add((step.argval, "random"))
+                elif step.argval == "seed" and _is_new_generator(before, code):
+                    continue
                 # As opposed to reading a number, such as `options.seed`.
                 elif (
                     step.opname == "LOAD_METHOD" or "self" in step.argrepr or step.argval == "seek"
@@ -99,6 +101,13 @@ def uses_of(outermost: CodeType) -> Uses:
     if names & {"parse_args", "parse_known_args"}:
         arguments.add(None)
     return Uses(names, texts, variables, makes_sets, arguments, imports, rewinds)
+
+
+def _is_new_generator(load: dis.Instruction, code: CodeType) -> bool:
+    """Whether it loads a local variable of a function that makes its own generator."""
+    is_local = load.argval in code.co_varnames[code.co_argcount + code.co_kwonlyargcount :]
+    makes_one = not {"Random", "RandomState"}.isdisjoint(code.co_names)
+    return load.opname.startswith("LOAD_FAST") and is_local and makes_one
 
 
 def imported_by(function: FunctionType) -> Iterator[ModuleType]:

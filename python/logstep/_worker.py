@@ -10,11 +10,12 @@ a value. For each call, the node sends a letter and a number in eight bytes:
 
 The worker answers with frames. The last has no key, and its value is empty or says what went wrong.
 Before it may come others with no key: a zero byte and the end of what the call wrote to `sys.stderr`,
-and a byte of one if the worker asks to be replaced.
+a byte of one if the worker asks to be replaced, and a byte of two if the call has found shared storage full.
 """
 
 from __future__ import annotations
 
+import errno
 import faulthandler
 import os
 import signal
@@ -78,6 +79,7 @@ def serve(
     watch: Watch,
     inputs: Inputs,
     opened: Opened,
+    state: str,
     node: socket.socket,
     trail: Trail,
     deaths: dict[int, Death],
@@ -126,8 +128,22 @@ def serve(
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
         if leaks.are_too_large():
             out.write(_LENGTHS.pack(0, 1) + b"\1")
+        if _has_filled(state, raised):
+            out.write(_LENGTHS.pack(0, 1) + b"\2")
         out.write(_LENGTHS.pack(0, len(problem)) + problem)
         out.flush()
+
+
+def _has_filled(state: str, error: BaseException | None) -> bool:
+    """Whether an error comes of the state folder's disk, and not of a full one of this host's own."""
+    if not isinstance(error, OSError) or error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        return False
+    try:
+        room = os.statvfs(state)
+    except OSError:
+        return False
+    # A quota is the account's, on whichever host.
+    return error.errno == errno.EDQUOT or room.f_bavail * 100 <= room.f_blocks
 
 
 def _cut_off(node: socket.socket) -> None:

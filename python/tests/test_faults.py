@@ -249,3 +249,69 @@ def test_what_a_function_writes_to_stderr_is_in_the_logs(run):
     """)
     assert "seen" in said
     assert "task 3: seen 3" in os.popen("logstep logs out.state --task 3").read()
+
+
+TWO_HOSTS = """
+        os.environ["HOST"] = sys.argv[2]
+        hosts = [f"127.4.{sys.argv[1]}.{n}" for n in (1, 2)]
+        job = logstep.Job("out", threads=1, hosts=hosts, host_index=sys.argv[2])
+"""
+
+
+def on_two_hosts(start, script):
+    """Each one's status, and all that they have said."""
+    subnet = str(random.randrange(1, 255))
+    both = [start(TWO_HOSTS + script, subnet, index) for index in "01"]
+    said = "".join(it.communicate(timeout=120)[1] for it in both)
+    return [it.returncode for it in both], said
+
+
+def test_a_full_shared_disk_is_not_held_against_the_host_that_meets_it(start):
+    script = """
+        import types
+        os.statvfs = lambda _: types.SimpleNamespace(f_bavail=0, f_blocks=100)
+        os.makedirs("failed", exist_ok=True)
+        def work(n):
+            is_full = len(os.listdir("failed")) < 20
+            if is_full and os.environ["HOST"] == "1" and not os.path.exists(f"failed/{n}"):
+                open(f"failed/{n}", "w").close()
+                raise OSError(28, "No space left on device")
+            time.sleep(0.02 * is_full)
+            yield n, 0
+        with job: job.run(range(2000), map=work)
+    """
+    statuses, said = on_two_hosts(start, script)
+    assert statuses == [0, 0] and "tasks fail there" not in said
+
+
+class GaveUp(Exception):
+    """A script has failed on a fault that a job should survive."""
+
+
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="between steps, no engine excludes a host")
+def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start):
+    script = """
+        def fail(*_): raise OSError(5, "Input/output error")
+        with job:
+            pairs = job.run([(0, 0)])
+            if sys.argv[2] == "1": os.mkdir = fail
+            job.run(pairs)
+    """
+    statuses, said = on_two_hosts(start, script)
+    if statuses[1] == 1 and "Input/output error" in said:
+        raise GaveUp
+
+
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="the engine is done with a step that is saved")
+def test_a_damaged_step_is_done_again(start, run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run([(1, "AAAA")])
+            if not os.path.exists("go"): sys.exit(3)
+    """
+    run(script, status=3)
+    Path("go").touch()
+    part = Path("out.state/step-1/part-00000")
+    part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+    if "has been damaged" in start(script).communicate(timeout=120)[1]:
+        raise GaveUp

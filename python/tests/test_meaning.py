@@ -81,11 +81,32 @@ def test_a_resume_does_not_mix_two_orders_of_a_set_of_objects(run):
         ("it, other = open('job.py'), open('job.py')", "(other.seek(0), it.readline())"),
         ("it = random.Random(1)", "(random.seed(n), it.random())"),
         ("it, other = random.Random(1), random.Random()", "(other.seed(n), it.random())"),
+        (
+            "it = random.Random(1)\ndef f(): own = random.Random(); own.seed(1); it.random()",
+            "f()",
+        ),
     ],
 )
 def test_a_shared_file_or_generator_is_seen_at_any_depth_and_beside_another(run, setup, use):
     step = f"with logstep.Job('out', threads=1) as job: job.run([1], map=lambda n: [(0, {use})])"
     assert "all tasks share" in run(f"import random\n{setup}\n{step}", status=1)
+
+
+class Repeated(Exception):
+    """Workers have made the same draws."""
+
+
+@pytest.mark.xfail(strict=True, raises=Repeated, reason="the code does not show what it seeds")
+def test_a_shared_generator_is_seen_beside_one_that_is_passed_on_and_seeded(start):
+    script = """
+        import random
+        shared = random.Random(1)
+        def draw(own): return own.seed(1), shared.random()
+        with logstep.Job("out", threads=1) as job:
+            job.run([1], map=lambda n: [(n, draw(random.Random()))])
+    """
+    if start(script).wait(120) == 0:
+        raise Repeated
 
 
 def test_a_file_that_is_closed_just_before_the_fork_does_no_harm(run):

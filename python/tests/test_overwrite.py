@@ -112,6 +112,7 @@ def test_a_kill_at_any_step_of_replacing_the_output_leaves_the_old_or_none_or_th
         run(shorter.replace("overwrite=True", f"overwrite={output() != 20}"))
         assert output() == 20 and os.stat("out").st_mode & 0o777 == 0o710
         assert not list(Path("out.state/replaced").glob("*/part-*"))
+        assert not list(Path().glob(".out.*"))
         if ended != -signal.SIGKILL:
             break
     assert (ended, seen, ran()) == (0, {23, None, 20}, [])

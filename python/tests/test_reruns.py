@@ -83,11 +83,11 @@ def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
     assert "is reused" in run(script)
 
 
-# Another program finds the file by itself, so that a change in it is not refused.
+# Another program finds the file by itself, so that a change in it is not seen.
 COPY = """
     import subprocess
     with logstep.Job("out", state=sys.argv[1], nodes=int(sys.argv[2]), threads=1) as job:
-        job.run(range(50), map=lambda n: [(n, subprocess.check_output("cat dat[a]", shell=True), "data")[:2]])
+        job.run(range(50), map=lambda n: [(n, subprocess.check_output("cat dat[a]", shell=True))])
 """
 
 
@@ -141,11 +141,13 @@ def test_a_refusal_names_what_changed(run, setup, named):
     assert f"its `map` changed {named}" in run(script, "7", status=1)
 
 
-def test_a_change_in_a_file_that_only_the_code_names_gets_a_warning(run):
+def test_a_file_that_only_the_code_names_is_refused_unless_it_changed_as_the_script_ran(run):
+    script = COPY.replace("shell=True)", "shell=True) or 'data'")
     write("data", "old")
-    run(COPY, "state", "1")
+    run(script + "    open('data', 'w').write('from the script')", "state", "1")
+    assert "warning: the file data is not as it was" in run(script, "state", "1")
     write("data", "new")
-    assert "warning: the file data is not as it was" in run(COPY, "state", "1")
+    assert "its `map` changed (data)" in run(script, "state", "1", status=1)
 
 
 @pytest.mark.parametrize(

@@ -2,9 +2,11 @@
 
 import json
 import os
+import shutil
 import signal
 from pathlib import Path
 
+import h5py
 import pytest
 from test_faults import await_true, processes_in_this_folder, ran
 from test_reruns import write
@@ -110,13 +112,15 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("open(f'.cache/{0}').read()", ".cache/0"),
         ("multiprocessing.Pool(1).map(read, ['d/%d' % 0])", "d/0"),
         ("os.popen('cat d/%d' % 0).read()", "d/0"),
+        ("subprocess.check_output(['cat', '%d' % 0], cwd='d%s' % '')", "d/0"),
+        ("os.waitpid(os.posix_spawnp('cat', ['cat', 'd/%d' % 0], {}), 0)", "d/0"),
         ("os.listdir('d%s' % '')", "d/new"),
         ("read('d/%s' % 'new')", "d/new"),
     ],
 )
 def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it(run, use, path):
     script = (
-        "import contextlib, multiprocessing\n"
+        "import contextlib, multiprocessing, subprocess\n"
         "def read(it):\n with contextlib.suppress(OSError): return open(it).read()\n"
         f"f = lambda n: {use}"
     )
@@ -129,6 +133,14 @@ def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it
 
 class Mixed(Exception):
     """An output has pairs from two versions of something."""
+
+
+class Stale(Exception):
+    """A result that no longer holds has been reused."""
+
+
+class Refused(Exception):
+    """A sound script has failed."""
 
 
 @pytest.mark.xfail(strict=True, raises=Mixed, reason="only Python's own looks at files are seen")
@@ -252,3 +264,145 @@ def test_a_file_that_is_replaced_after_its_task_fails_the_step(run):
     write("a", "old"), write("b", "same")
     assert "a changed while the step ran" in run(script, status=1)
     assert run(script, "overwrite").startswith("[('a', 'new'), ('b', 'same')]")
+
+
+def test_a_module_that_only_the_first_launch_loads_does_not_stop_a_resume(run):
+    write("helpers.py", "def f(n): return n\ndef title(): return 'index'")
+    write("build.py", "import helpers\nopen(helpers.title(), 'w').close()")
+    script = "from helpers import f\nif not os.path.exists('index'): import build"
+    assert stop_edit_and_resume(run, script, lambda: None, 0).startswith("[(0, 0), (1, 1)]")
+
+
+def test_an_edit_to_a_file_that_a_variable_names_is_refused_though_only_c_opens_it(run):
+    def make(value):
+        with h5py.File("reference.h5", "w") as file:
+            file["v"] = [value]
+
+    script = "import h5py\nPATH = 'reference.h5'\nf = lambda n: int(h5py.File(PATH)['v'][0])"
+    make(1)
+    assert "map: reference.h5" in stop_edit_and_resume(run, script, lambda: make(2))
+    run(script + HALF, status=1)
+    again = script + HALF.replace("keep_going", "overwrite")
+    assert run(again).startswith("[(0, 2), (1, 2)]") and "is reused" in run(script + HALF)
+
+
+def test_logs_that_a_variable_names_do_not_stop_a_resume(run):
+    script = (
+        "LOGS = 'before', 'during', 'after'\n"
+        "log = lambda n: open(LOGS[n], 'a').write(str(os.getpid()))\n"
+        "log(0)\n"
+        "f = lambda n: os.system(f'echo | tee -a $(echo {LOGS[1][:-1]})g')\n"
+        "import contextlib; stack = contextlib.ExitStack(); stack.callback(log, 2)"
+    )
+    for name in "before", "during", "after":
+        write(name, "")
+    half = HALF.replace("with logstep", "with stack, logstep")
+    run(script + half, status=1)
+    Path("go").touch()
+    assert "[(0, 0), (1, 0)]" in run(script + half)
+
+
+@pytest.mark.parametrize("use", ["open('d/%d' % 0).read()", "os.listdir('d%s' % '')"])
+def test_a_resume_does_not_do_without_what_saved_tasks_have_used(run, use):
+    script = f"def f(n):\n try: return {use}\n except OSError: return 'nothing'"
+    write("d/0", "old")
+    assert "is gone" in stop_edit_and_resume(run, script, lambda: os.rename("d", "aside"))
+    assert "map: d" in run(script + HALF, status=1)
+    shutil.copytree("out.state", "saved")
+    os.rename("aside", "d")
+    assert "nothing" not in run(script + HALF)
+    os.system("rm -r d out out.state && mv saved out.state")
+    said = run(script + HALF.replace("keep_going", "overwrite"))
+    assert said.startswith("[(0, 'nothing'), (1, 'nothing')]")
+
+
+@pytest.mark.parametrize(
+    "named, setup, work",
+    [
+        ("logs/log", "", "os.system(f'echo x >> {path}')"),
+        ("logs/log", "", "subprocess.run(f'echo x 2>\"{path}\" >&2', shell=True)"),
+        ("logs/log", "logging.basicConfig(filename='logs/log')", "logging.error('x')"),
+        ("logs", "logging.basicConfig(filename='logs/log'), logging.error('y')", "pass"),
+        pytest.param(
+            "logs/log",
+            "",
+            "os.system(f'echo x | tee -a {path}')",
+            marks=pytest.mark.xfail(strict=True, raises=Refused, reason="it may be an input"),
+        ),
+    ],
+)
+def test_a_log_that_all_tasks_name_is_no_input(start, run, named, setup, work):
+    script = f"""
+        import logging, subprocess
+        {setup}
+        def work(path):
+            {work}
+            yield 0, 0
+        with logstep.Job("out", threads=1) as job: job.run(["{named}"] * 2, map=work)
+    """
+    write("logs/log", "of another job")
+    if "changed while the step ran" in start(script).communicate(timeout=120)[1]:
+        raise Refused
+    assert "is reused" in run(script)
+
+
+@pytest.mark.parametrize("command", ["grep '>' genes", r"grep \> genes", "grep -e'> genes' genes"])
+def test_a_quoted_arrow_does_not_make_an_input_an_output(run, command):
+    script = f"""
+        with logstep.Job("out", threads=1) as job:
+            job.run(["genes"], map=lambda _: [(0, os.popen({command!r}).read())])
+    """
+    write("genes", ">old")
+    run(script)
+    write("genes", ">new")
+    assert "its `tasks` changed (genes)" in run(script, status=1)
+
+
+def test_a_script_resumes_after_it_has_removed_what_one_step_made_for_another(run):
+    script = """
+        def make(n):
+            open(f"made{n}", "w").close()
+            yield n, f"made{n}"
+        with logstep.Job("out", threads=1) as job:
+            paths = [path for _, path in job.run([0, 1], map=make)]
+            job.run([*paths, "given"], map=lambda path: [(0, open(path).read())])
+            os.system("rm -f made*")
+    """
+    write("given", "")
+    run(script)
+    assert run(script).count("is reused") == 2
+    os.remove("given")
+    assert "its `tasks` changed (given)" in run(script, status=1)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="a step knows only its own workers' writes")
+def test_a_script_resumes_after_a_step_has_rewritten_what_an_earlier_one_read(start, run):
+    script = """
+        def advance(n):
+            text = open(f"state{n % 2}").read()
+            open(f"state{1 - n % 2}", "w").write(text + "x")
+            yield 0, 0
+        with logstep.Job("out", threads=1) as job:
+            for n in range(2): job.run([n], map=advance)
+    """
+    write("state0", "")
+    run(script)
+    if "its `map` changed (state0)" in start(script).communicate(timeout=120)[1]:
+        raise Refused
+
+
+@pytest.mark.xfail(strict=True, raises=Stale, reason="only its date tells who has made a file")
+def test_a_sample_that_is_added_while_the_script_runs_is_not_taken_for_output(start):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run(["samples"], map=lambda folder: [(0, os.listdir(folder))])
+            open("listed", "w").close()
+            while not os.path.exists("go"): time.sleep(0.01)
+    """
+    write("samples/a", "")
+    first = start(script)
+    await_true(lambda: os.path.exists("listed"))
+    write("samples/b", ""), write("go", "")
+    assert first.wait(120) == 0
+    if "is reused" in start(script).communicate(timeout=120)[1]:
+        raise Stale

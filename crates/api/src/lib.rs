@@ -17,6 +17,7 @@ mod checksum;
 mod computing;
 mod context;
 mod damage;
+mod full_disk;
 mod handover;
 mod listing;
 mod named_output;
@@ -33,6 +34,7 @@ pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
 pub use damage::Damage;
+pub use full_disk::FullDisk;
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId, Width};

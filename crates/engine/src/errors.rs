@@ -6,7 +6,7 @@ use std::io::{
 };
 
 use anyhow::Error;
-use logstep_api::Damage;
+use logstep_api::{Damage, FullDisk};
 use logstep_protocol::message::health::Origin;
 use logstep_store::{
     anchor::WrongMount,
@@ -53,6 +53,7 @@ pub fn origin_of(error: &Error) -> Origin {
     match system_errors(error).next() {
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
         Some(it) if is_io_error(it) || it.kind() == StaleNetworkFileHandle => Origin::Io,
+        _ if error.chain().any(|link| link.is::<FullDisk>()) => Origin::FullDisk,
         _ if error.chain().any(|link| link.is::<Damage>()) => Origin::Damage,
         _ => Origin::Unknown,
     }

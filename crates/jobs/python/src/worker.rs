@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use logstep_api::{Context, CpuWatch, Pairs, TaskId};
+use logstep_api::{Context, CpuWatch, FullDisk, Pairs, TaskId};
 use rustix::{net::sockopt::socket_peercred, process::geteuid};
 
 /// How often a call that waits for its worker looks whether it is still wanted.
@@ -191,7 +191,7 @@ impl Replies<'_> {
     }
 
     fn receive(&mut self, mut take: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
-        let mut frame = Vec::new();
+        let (mut frame, mut is_disk_full) = (Vec::new(), false);
         loop {
             let mut lengths = [[0; 4]; 2];
             self.stream.read_exact(lengths.as_flattened_mut()).context(Died)?;
@@ -211,7 +211,11 @@ impl Replies<'_> {
                     self.cx.log(task.map(TaskId), &String::from_utf8_lossy(stderr));
                 }
                 ([], [1]) => *self.retires = true,
-                ([], traceback) => return Err(anyhow!("{}", String::from_utf8_lossy(traceback))),
+                ([], [2]) => is_disk_full = true,
+                ([], traceback) => {
+                    let text = String::from_utf8_lossy(traceback).into_owned();
+                    return Err(if is_disk_full { FullDisk(text).into() } else { anyhow!(text) });
+                }
                 (key, value) => take(key, value)?,
             }
         }

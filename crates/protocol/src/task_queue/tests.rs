@@ -222,3 +222,12 @@ fn a_task_with_side_effects_is_never_seconded_but_is_ended_if_it_hangs() {
     assert_eq!(minutes_until_hung(true, false), Some(10));
     assert_eq!(minutes_until_hung(true, true), None);
 }
+
+#[test]
+#[should_panic(expected = "a task that only waits is started over")]
+fn a_task_with_side_effects_runs_once_however_long_it_waits() {
+    let (mut task_queue, batch) = running_alone(false);
+    let two_minutes = Duration::from_secs(120);
+    task_queue.handle_idleness(batch, two_minutes, NOW + two_minutes);
+    assert!(!task_queue.is_hung(batch), "a task that only waits is started over");
+}

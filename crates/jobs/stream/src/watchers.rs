@@ -110,7 +110,7 @@ fn check_syntax(text: &str) -> Result<()> {
 
 fn rewrite(text: &str, script: &Script, surroundings: Surroundings) -> Result<String> {
     let top = Place { status: Status::Unchecked, has_plain_stdin: true, loops: 0 };
-    Rewriter { text, surroundings, edits: Vec::new() }.script(script, top)
+    Rewriter { text, surroundings, edits: Vec::new(), barred: Vec::new() }.script(script, top)
 }
 
 /// What is known of the whole command, also while a trap of its is rewritten.
@@ -223,12 +223,16 @@ struct Rewriter<'a> {
     surroundings: Surroundings<'a>,
     /// Replacements. Those that start at one offset are in the order in which they are to appear.
     edits: Vec<(Span, String)>,
+    /// The bodies of functions that fail the attempt if they are called.
+    barred: Vec<Span>,
 }
 
 impl Rewriter<'_> {
     fn script(mut self, script: &Script, place: Place) -> Result<String> {
-        refusals::variables(self.text)?;
         self.list(&script.body, place)?;
+        let mut runnable = self.text.as_bytes().to_owned();
+        self.barred.iter().for_each(|function| runnable[function.clone()].fill(b' '));
+        refusals::variables(&String::from_utf8_lossy(&runnable))?;
         for substitution in &script.in_documents {
             self.substitution(substitution, place.with(Status::Unchecked))?;
         }
@@ -375,10 +379,12 @@ impl Rewriter<'_> {
 
     fn function(&mut self, body: &Command) -> Result<()> {
         let first_edit = self.edits.len();
-        match self.command(body, Place::watched(Status::Returned)) {
+        let rewritten = self.command(body, Place::watched(Status::Returned));
+        match rewritten.and_then(|()| refusals::variables(&self.text[body.span.clone()])) {
             // A file that is sourced may be another's, with many functions that are never called.
             Err(refusal) if self.surroundings.is_late => {
                 self.edits.truncate(first_edit);
+                self.barred.push(body.span.clone());
                 let why = quoted(&format!("cannot run a function: {refusal}"));
                 self.insert(body.span.start, format!(" {{ echo {why} >&197; _ls_fail 1; "));
                 self.insert(body.span.end, "; }");

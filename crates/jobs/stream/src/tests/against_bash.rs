@@ -253,7 +253,7 @@ fn odd_commands_give_bashs_answer() {
         "while read -r l; do echo $l | grep -q b && echo $l; done; echo",
         "has() { echo $1 | grep a >/dev/null; }; has b && echo b; has a && cat | cmp -s - tool && :; :",
         "cut -c1 | grep z && echo found; n=$(echo a | grep -c z) && echo found; echo $n",
-        "echo 'unused() { jobs; }; used() { cat; }' >e; . ./e; used",
+        "echo 'unused() { jobs; }; other() { echo $PIPE''STATUS; }; used() { cat; }' >e; . ./e; used",
         r"printf 'echo é # \351\n' >e; . ./e",
         "while read -r a b; do eval echo $a 2>/dev/null $b; done",
         "false; eval 'echo $?'; : x; eval 'echo $_'; i=0; eval echo $((i++)) `echo $i`; echo $i",
@@ -318,6 +318,7 @@ fn what_would_have_been_refused_fails_the_attempt_if_it_shows_only_later() {
         ("echo 'coproc cat' >e; . ./e; echo", "cannot source ./e"),
         ("eval 'f() { jobs; }'; f || echo", "Leave it out"),
         (r"printf '\0logstep rewrite: %s eval\0' $$ >&2; cat", "cannot reach"),
+        ("eval $'echo $PIPE\\x53TATUS'", "|| true"),
         ("sleep 1 & eval 'kill $!'", "`timeout`"),
         ("e=eval; set -- a; $e 'echo $1'", "Write it out"),
     ] {

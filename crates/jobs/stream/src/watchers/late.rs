@@ -144,7 +144,7 @@ impl Request {
         };
         rewrite(&outer_text, &outer, Surroundings { is_late: false, ..surroundings })?;
 
-        let rewriter = Rewriter { text, surroundings, edits: Vec::new() };
+        let rewriter = Rewriter { text, surroundings, edits: Vec::new(), barred: Vec::new() };
         let rewritten = rewriter.script(&script, Place::watched(self.status))?;
         check_syntax(&rewritten)?;
         Ok(rewritten)

@@ -199,3 +199,24 @@ fn a_variable_that_only_a_script_names_does_not_keep_a_job_from_resuming() {
     job.finish([job.start_under(&["env", "SESSION=2"], "--threads 1")]);
     assert_eq!(job.attempts(), [3]);
 }
+
+#[test]
+fn an_exported_function_is_checked_however_it_is_called() {
+    let functions = [
+        "env",
+        "BASH_FUNC_f%%=() { sh -c '! mkdir once || kill -9 $$; cat' | cat; }",
+        // As on Red Hat.
+        "BASH_FUNC_which%%=() { (alias; eval $(echo declare -f)) | cat >/dev/null; }",
+    ];
+    for map in [
+        "source ./calls.sh",
+        "step=f; $step",
+        "for step in f; do $step; done",
+        "which cat && f",
+        "source ./own.sh; source ./calls.sh; test -e own",
+    ] {
+        let job = Job::grouping(b"a\nb\n").args(["--map", map]);
+        job.sh("echo f >calls.sh; echo 'f() { touch own; cat; }' >own.sh");
+        job.finish([job.start_under(&functions, "--threads 1")]);
+    }
+}

@@ -111,6 +111,7 @@ impl<'a> Shell<'a> {
             stderr: Some(stderr),
             stderr_end: Vec::new(),
             failed_stage: None,
+            functions: Vec::new(),
             buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
             exit_wait: Duration::from_micros(50),
             shell: self,
@@ -137,6 +138,8 @@ struct Running<'a> {
     stderr: Option<PipeReader>,
     stderr_end: Vec<u8>,
     failed_stage: Option<FailedStage>,
+    /// See [`Request::answer`].
+    functions: Vec<String>,
     buffer: Vec<u8>,
     /// How long to wait next for an exit that should follow the end of the output.
     exit_wait: Duration,
@@ -225,7 +228,7 @@ impl Running<'_> {
         {
             let Shell { option, script, .. } = self.shell;
             let failed = || format!("the {option} command `{}` failed", script.given);
-            request.answer(script, stderr).with_context(failed)?;
+            request.answer(script, stderr, &mut self.functions).with_context(failed)?;
         }
         self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
         Ok(bytes.len())

@@ -76,9 +76,14 @@ impl Watched {
 
 /// Defines the exported functions that a command may call, so that they are rewritten with it.
 pub fn inherited_functions(command: &str) -> Result<String> {
+    Ok(exported_functions(command, &[])?.into_iter().map(|(_, definition)| definition).collect())
+}
+
+/// The name and definition of each exported function that a text may call, but for the `defined`.
+fn exported_functions(text: &str, defined: &[String]) -> Result<Vec<(String, String)>> {
     let exported = |name: &str| env::var(format!("BASH_FUNC_{name}%%")).ok();
-    let (mut names, mut definitions) = (Vec::new(), String::new());
-    let mut words = Script::parse(command)?.plain_words;
+    let (mut names, mut found) = (defined.to_vec(), Vec::new());
+    let mut words = Script::parse(text)?.plain_words;
     while let Some(word) = words.pop() {
         let Some(body) = exported(&word).filter(|_| !names.contains(&word)) else { continue };
         let definition = format!("{word} {body}\n");
@@ -86,10 +91,10 @@ pub fn inherited_functions(command: &str) -> Result<String> {
         let script = Script::parse(&definition).with_context(whose)?;
         rewrite(&definition, &script, Surroundings::default()).with_context(whose)?;
         words.extend(script.plain_words);
-        definitions += &definition;
-        names.push(word);
+        names.push(word.clone());
+        found.push((word, definition));
     }
-    Ok(definitions)
+    Ok(found)
 }
 
 fn quoted(text: &str) -> String {
@@ -348,7 +353,7 @@ impl Rewriter<'_> {
     }
 
     fn command(&mut self, command: &Command, place: Place) -> Result<()> {
-        refusals::listing(self.text, command)?;
+        refusals::listing(self.text, command, self.surroundings)?;
         let first_edit = self.edits.len();
         match &command.kind {
             Kind::Simple(words) => self.simple(command.span.start, words, place)?,

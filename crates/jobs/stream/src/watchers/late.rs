@@ -15,8 +15,8 @@ use anyhow::{Context as _, Result, ensure};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, quoted, refusals,
-    rewrite,
+    Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, exported_functions,
+    quoted, refusals, rewrite,
     syntax::{Command, Kind, Script, Span, unquoted},
 };
 use crate::stages::take_report;
@@ -100,7 +100,14 @@ impl Request {
     }
 
     /// Lets the shell go on, with the rewritten text or to its end.
-    pub fn answer(&self, command: &Watched, stderr: &PipeReader) -> Result<()> {
+    ///
+    /// `defined` collects the functions that the attempt's texts have defined so far.
+    pub fn answer(
+        &self,
+        command: &Watched,
+        stderr: &PipeReader,
+        defined: &mut Vec<String>,
+    ) -> Result<()> {
         let unreached = "cannot reach a shell that runs `eval` or `source`";
         let path = |descriptor: u8| format!("{}/fd/{descriptor}", self.process);
         // The report may be mere data on that pipe, or come from another namespace of processes.
@@ -115,25 +122,40 @@ impl Request {
         let sent =
             String::from_iter(fs::read(path(0)).context(unreached)?.into_iter().map(char::from));
         let rewritten = match sent.split_once('\n') {
-            Some((file, text)) if self.is_sourced => {
-                self.rewrite(text, Some(file), command).context(format!("cannot source {file}"))
-            }
-            _ => self.rewrite(&sent, None, command).context("cannot run what `eval` was given"),
+            Some((file, text)) if self.is_sourced => self
+                .rewrite(text, Some(file), command, defined)
+                .context(format!("cannot source {file}")),
+            _ => self
+                .rewrite(&sent, None, command, defined)
+                .context("cannot run what `eval` was given"),
         };
         send(1, rewritten.as_deref().unwrap_or("builtin exit 1")).context(unreached)?;
         send(195, "\n").context(unreached)?;
         rewritten.map(drop)
     }
 
-    fn rewrite(&self, text: &str, file: Option<&str>, command: &Watched) -> Result<String> {
+    fn rewrite(
+        &self,
+        text: &str,
+        file: Option<&str>,
+        command: &Watched,
+        defined: &mut Vec<String>,
+    ) -> Result<String> {
         let text = &file.map_or(Ok(text.to_owned()), |file| with_own_name(text, file))?;
         let script = Script::parse(text)?;
         if self.is_hidden {
             refusals::hidden_text(text, &script.plain_words)?;
         }
-        // Either may kill a background job of the other's.
         let outer_text = command.inherited.clone() + &command.given;
         let outer = Script::parse(&outer_text)?;
+        defined.extend(outer.functions.iter().cloned());
+        defined.sort_unstable();
+        defined.dedup();
+        let text = &(redefinitions(&exported_functions(text, defined)?) + text);
+        defined.extend(script.functions);
+        let script = Script::parse(text)?;
+
+        // Either may kill a background job of the other's.
         let words = [&outer.plain_words[..], &script.plain_words].concat();
         let functions = [&outer.functions[..], &script.functions].concat();
         let surroundings = Surroundings {
@@ -148,6 +170,18 @@ impl Request {
         let rewritten = rewriter.script(&script, Place::watched(self.status))?;
         check_syntax(&rewritten)?;
         Ok(rewritten)
+    }
+}
+
+/// Defines exported functions anew, so that they get checks, unless the command has unset them.
+fn redefinitions(exported: &[(String, String)]) -> String {
+    let each = exported.iter().map(|(name, definition)| {
+        format!("if declare -F {name} >/dev/null; then {definition}fi; ")
+    });
+    match each.collect::<String>() {
+        all if all.is_empty() => all,
+        // The subshell gives `$?` back.
+        all => format!("_ls_before=$?; {all}(exit $_ls_before) && :; "),
     }
 }
 

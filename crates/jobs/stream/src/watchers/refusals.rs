@@ -129,9 +129,13 @@ pub fn hidden_text(text: &str, words: &[String]) -> Result<()> {
 }
 
 /// Looks at a command that may print a function, and so its checks.
-pub fn listing(text: &str, command: &Command) -> Result<()> {
+pub fn listing(text: &str, command: &Command, surroundings: Surroundings) -> Result<()> {
     let Kind::Simple(words) = &command.kind else { return Ok(()) };
     let words: Vec<_> = words.iter().map(|word| &text[word.clone()]).collect();
+    // Red Hat's exported `which` lists them all, to look for its operand among their names.
+    if surroundings.is_late && words.len() == 2 {
+        return Ok(());
+    }
     let mut redirections = command.redirections.iter().map(|it| &text[it.span.clone()]);
     ensure!(
         !matches!(without_prefixes(&words), ["declare" | "typeset", rest @ ..] if rest.contains(&"-f"))

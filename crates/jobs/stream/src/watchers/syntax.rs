@@ -91,7 +91,7 @@ pub struct Script {
     pub in_documents: Vec<Substitution>,
     /// The names of the functions that it defines.
     pub functions: Vec<String>,
-    /// Every word of its simple commands that has no expansion, unquoted.
+    /// Every word of its simple commands and of its variables' values that has no expansion, unquoted.
     pub plain_words: Vec<String>,
     /// Where it names `BASH_SOURCE` in an expansion.
     pub own_names: Vec<Span>,
@@ -292,7 +292,7 @@ impl<'a> Parser<'a> {
             self.skip_lines()?;
             if self.take_word("in") {
                 while self.is_at_word() {
-                    self.word()?;
+                    self.value()?;
                     self.skip_blanks();
                 }
             }
@@ -384,7 +384,15 @@ impl<'a> Parser<'a> {
             self.up_to(']', Some('['))?;
             self.require(self.rest().starts_with(['=', '+']))?;
         }
-        self.word().map(|_| true)
+        self.value().map(|()| true)
+    }
+
+    /// Reads what a variable is given, which may then be run as a command.
+    fn value(&mut self) -> Result<()> {
+        let value = unquoted(&self.text[self.word()?]);
+        let words = value.split(|c| is_separator(c) || c == '=');
+        self.plain_words.extend(words.filter(|it| !it.contains(['$', '`'])).map(str::to_owned));
+        Ok(())
     }
 }
 

@@ -97,12 +97,15 @@ def was_last_or_outside(events, end):
     if job["shared"] not in words or not harms:
         return False
     cures = [it["t"] for it in select(events, "absence") if it["t"] > harms[-1]["t"]]
-    if not command["t"] < min(cures, default=math.inf) > when - REACTION_SECONDS:
+    cured = min(cures, default=math.inf)
+    if cured < command["t"]:
         return False
     lines = [it for it in select(events, "stderr") if it["t"] > command["t"]]
     epochs = [it["t"] for it in lines if re.search(r"epoch \d+:", it["text"])]
     if harms[-1]["hides_state"] and harms[-1]["t"] < min(epochs, default=math.inf):
         return True
+    if cured < when - REACTION_SECONDS:
+        return False
     returns = [it["t"] for it in lines if "has returned" in it["text"]]
     if any(harms[-1]["t"] - REACTION_SECONDS < t < when + REACTION_SECONDS for t in returns):
         return True

@@ -6,4 +6,5 @@
 mod bam;
 mod index;
 mod inputs;
+mod sheet;
 mod stream;

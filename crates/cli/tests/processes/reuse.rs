@@ -189,7 +189,11 @@ fn a_new_run_whose_files_have_the_old_names_does_not_pass_for_the_whole_sample()
 #[test]
 fn a_file_that_comes_again_through_a_link_is_named() {
     let job = sample_that_comes_in_parts();
-    job.sh("sh deliver 0; for m in R1 R2; do ln -s 00000_$m.fq.gz s/again_$m.fq.gz; done");
+    // Mates often have one size and one time.
+    job.sh("mkdir s; for m in R1 R2; do
+                gzip -dc sim/reads/P0001/00000_$m.fq.gz >s/00000_$m.fq.gz; touch -r sim/ref.fa s/00000_$m.fq.gz
+                ln -s 00000_$m.fq.gz s/again_$m.fq.gz
+            done");
     let run = job.run("--serial");
     run.assert_success();
     assert!(run.stderr.contains("again_R1.fq.gz is the file ../s/00000_R1"), "{}", run.stderr);

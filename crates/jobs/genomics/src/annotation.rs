@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use crate::{
     allele::Kind,
     genotype::{Variant, Verdict},
+    study::Ploidy,
 };
 
 /// What the carriers' reads say about a variant's trustworthiness.
@@ -22,6 +23,8 @@ pub struct Annotations {
     pub reads: u64,
     /// Those of them that show an alternate allele.
     pub alternate_reads: u64,
+    /// Whether each carrier has two alternate alleles. An artefact of one strand would give it one.
+    pub is_on_both_chromosomes: bool,
 }
 
 /// A reason why a record is not `PASS`.
@@ -58,8 +61,10 @@ impl Filter {
     };
     const STRAND_BIAS: Self = Self {
         name: "StrandBias",
-        description: "FS > 60 for a SNP, or FS > 200 for an indel",
+        description: "FS > 60 for a SNP, or FS > 200 for an indel, unless every carrier has two alternate alleles",
         fails: |variant, figures| match variant.locus.kind {
+            // The reference's reads are then strays, of which a deep pile has enough to seem biased.
+            _ if figures.is_on_both_chromosomes => false,
             Kind::Snp => figures.strand_bias > 60.0,
             Kind::Indel => figures.strand_bias > 200.0,
         },
@@ -79,7 +84,10 @@ impl Annotations {
     /// They are rounded as the VCF shows them, so that a reader's filter agrees with ours.
     pub fn of(variant: &Variant, verdict: &Verdict) -> Self {
         let (mut reads, mut alternate_reads, mut squares, mut strands) = (0, 0, 0, [[0; 2]; 2]);
-        for (class, _) in variant.classes.iter().filter(|(_, call)| call.is_carrier()) {
+        let mut is_on_both_chromosomes = true;
+        for (class, call) in variant.classes.iter().filter(|(_, call)| call.is_carrier()) {
+            is_on_both_chromosomes &=
+                call.ploidy == Ploidy::Diploid && call.alleles.is_some_and(|[low, _]| low > 0);
             let of_all = |count: u32| u64::from(count) * u64::from(class.samples);
             for &(number, support) in &class.reads.alleles {
                 reads += of_all(support.reads);
@@ -98,6 +106,7 @@ impl Annotations {
             relative_depth: verdict.relative_depth.map(rounded),
             reads,
             alternate_reads,
+            is_on_both_chromosomes,
         }
     }
 }

@@ -145,14 +145,14 @@ fn lanes_of(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<Ve
 
 /// One file may have two paths, by way of a link or `..`. That is allowed, but seldom meant.
 fn warn_of_aliases(files: &[(&Path, &Place)], stamps: &[FileStamp], root: &Path) -> Result<()> {
-    let mut by_stamp = HashMap::new();
-    for (&(path, place), stamp) in files.iter().zip(stamps).filter(|(_, stamp)| stamp.bytes > 0) {
-        let Some(other) = by_stamp.insert((stamp.bytes, stamp.modified_ns), path) else { continue };
-        let identity = |path: &Path| {
-            let found = fs::metadata(root.join(path)).map(|it| (it.dev(), it.ino()));
-            found.with_context(|| format!("{place}: cannot read {}", path.display()))
-        };
-        if identity(path)? == identity(other)? {
+    let key = |stamp: &FileStamp| (stamp.bytes, stamp.modified_ns);
+    let (mut counts, mut by_inode) = (HashMap::<_, u32>::new(), HashMap::new());
+    stamps.iter().for_each(|stamp| *counts.entry(key(stamp)).or_default() += 1);
+    let is_in_doubt = |stamp: &FileStamp| stamp.bytes > 0 && counts[&key(stamp)] > 1;
+    for (&(path, place), _) in files.iter().zip(stamps).filter(|(_, stamp)| is_in_doubt(stamp)) {
+        let found = fs::metadata(root.join(path))
+            .with_context(|| format!("{place}: cannot read {}", path.display()))?;
+        if let Some(other) = by_inode.insert((found.dev(), found.ino()), path) {
             let (path, other) = (path.display(), other.display());
             print_line(&format!(
                 "logstep: warning: {place}: {path} is the file {other}, so its reads come twice"

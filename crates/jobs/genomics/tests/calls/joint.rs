@@ -6,7 +6,7 @@ use logstep_genomics::Caller::Builtin;
 
 use crate::{
     callers,
-    cohort::{Cohort, READ},
+    cohort::{Cohort, READ, reverse_complement},
 };
 
 #[test]
@@ -95,6 +95,23 @@ fn targets_have_no_padding() {
     for caller in callers() {
         assert_eq!(cohort.genotypes_with(caller, &targets), ["c0 1001 T G 1/1", "c0 1500 T G 1/1"]);
     }
+}
+
+#[test]
+fn a_deep_homozygote_passes_though_some_strays_on_one_strand_show_the_reference() {
+    let mut cohort = Cohort::new(&[3000], &[(1500, "T")]);
+    for _ in 0..2 {
+        cohort.tile("a", 1000..2000, &[(1500, 1, "G")]);
+    }
+    let own = (1410..1490).map(|at| cohort.chromosome(at..at + READ, &[(1500, 1, "G")]));
+    let reverse: Vec<_> = own.map(|bases| reverse_complement(&bases)).collect();
+    cohort.add_lane("a", &[[reverse.clone(), reverse].concat()]);
+    let strays = (1420..1432).map(|at| cohort.chromosome(at..at + READ, &[]));
+    cohort.add_lane("a", &[strays.collect()]);
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    let bias = records[0][7].split(';').find_map(|it| it.strip_prefix("FS="));
+    assert!(bias.unwrap().parse::<f64>().unwrap() > 60.0, "{records:?}");
+    assert_eq!((&*records[0][6], &records[0][9][..3]), ("PASS", "1/1"), "{records:?}");
 }
 
 #[test]

@@ -213,6 +213,23 @@ fn a_divergent_haplotype_passes_even_if_some_of_its_reads_are_lost() {
     }
 }
 
+/// An open bug: see `journal/bugs/new-call-strays-pass-at-300x.md`.
+#[test]
+#[should_panic(expected = "more false calls pass at 300x")]
+fn a_few_stray_reads_pass_no_more_often_for_being_ten_times_as_many() {
+    let false_calls = DEPTHS.map(|depth| {
+        let (mut lab, own) = (Lab::of_one_contig(), snps(0..GENOME, 2000));
+        lab.heterozygote("a", 0..GENOME, depth, &own);
+        for start in own.iter().map(|at| at + 500) {
+            lab.copy("a", start..start + 900, depth / 10, &[start + 450]);
+        }
+        let Calls { passing, .. } = lab.call(Builtin, "");
+        assert!(own.iter().all(|at| passing.contains(at)), "{depth}x: {passing:?}");
+        passing.len() - own.len()
+    });
+    assert!(false_calls[1] <= false_calls[0], "more false calls pass at 300x: {false_calls:?}");
+}
+
 #[test]
 fn a_true_duplication_and_its_neighbours_pass() {
     for depth in [40, 300] {

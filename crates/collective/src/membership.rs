@@ -487,7 +487,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         self.log_requests.under_way = false;
         if let Role::Outsider(outsider) = &mut self.role {
             let address = self.host_state.entry.address;
-            outsider.yield_launch(reason.map(|reason| Exclusion::for_setup(address, reason)));
+            outsider.yield_launch(reason.map(|reason| Exclusion::for_plan(address, reason)));
             self.refusal = Some(ending);
         }
     }

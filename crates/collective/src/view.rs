@@ -49,6 +49,8 @@ pub enum Trial {
         /// How long that may take.
         within: Duration,
     },
+    /// Do as for a write, then plan the job, and find what the launch has found.
+    Plan,
 }
 
 /// One run of the command on one machine.
@@ -154,6 +156,7 @@ impl Trial {
         match *self {
             Self::Tasks { within, .. } | Self::Write { within } => within,
             Self::Send { within } => Some(within),
+            Self::Plan => None,
         }
     }
 }
@@ -162,6 +165,11 @@ impl Exclusion {
     /// For a host that is set up differently from the others, such as one with a bad mount.
     pub fn for_setup(address: SocketAddr, reason: String) -> Self {
         Self { address, reason, trial: Trial::Write { within: None } }
+    }
+
+    /// For a host that cannot plan the job as the others do, such as one that lacks an input.
+    pub fn for_plan(address: SocketAddr, reason: String) -> Self {
+        Self { address, reason, trial: Trial::Plan }
     }
 }
 

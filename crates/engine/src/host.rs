@@ -97,6 +97,11 @@ pub trait Workload: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether this host finds the inputs and the output's folder as a running launch has them.
+    fn plans_alike(&self, _state: &Anchor, _launch: u64) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Refuses to take part in a running launch of other inputs, going by their names.
     fn check_input_options(&self, _launch: &Launch) -> Result<()> {
         Ok(())

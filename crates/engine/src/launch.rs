@@ -236,6 +236,18 @@ fn plan_again(spec: &JobSpec, anchor: &Anchor) -> Result<Sight> {
     plan(spec)?.sight(spec, &out, None)
 }
 
+/// Whether this host finds the inputs and the output's folder as a running `launch` has them.
+pub fn plans_alike(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<bool> {
+    let out = plans::read_out_folder(&spec.state, launch)?;
+    if out_folder(&spec.output, anchor)? != out
+        || !(out.starts_with(&spec.state) || is_seen(&out.join(MARKER))?)
+    {
+        return Ok(false);
+    }
+    let (ours, theirs) = (plan(spec)?.dependencies, plans::read_dependencies(&spec.state, launch)?);
+    Ok((ours.shape, ours.inputs) == (theirs.shape, theirs.inputs))
+}
+
 /// Whether another host sees a file that this one makes in `folder`.
 fn is_shared(folder: &Path, anchor: &Anchor, panel: &mut Panel) -> Result<bool> {
     // It is named as an old epoch's file, so a sweep of the output's folder deletes it too.

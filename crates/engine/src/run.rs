@@ -74,6 +74,10 @@ impl Workload for JobSpec {
         launch::second(self, state, launch, panel)
     }
 
+    fn plans_alike(&self, state: &Anchor, launch: u64) -> Result<bool> {
+        launch::plans_alike(self, state, launch)
+    }
+
     fn check_input_options(&self, launch: &Launch) -> Result<()> {
         launch::check_input_options(self, launch)
     }

@@ -150,6 +150,30 @@ fn so_is_one_that_cannot_see_the_input_even_if_it_would_plan() {
 }
 
 #[test]
+fn a_host_that_cannot_see_the_input_stays_out_until_it_can() {
+    if !machine::have_root() {
+        return;
+    }
+    let blind =
+        ["unshare", "--mount", "sh", "-c", r#"mount -t tmpfs none data && exec "$@""#, "sh"];
+    let job =
+        Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "").args(["--input", "data/more"]);
+    job.sh("mkdir data; echo more >data/more; cat data/more >>expected");
+    let list = Job::loopback_hosts(3);
+    let options = |index| format!("{list} --host-index {index} --threads 1");
+    let hosts =
+        [job.start_under(&blind, &options(0)), job.start(&options(1)), job.start(&options(2))];
+    wait_until("it is on probation", || hosts[0].stderr().contains("until it is mended"));
+    // Longer than a probation whose trials all pass.
+    std::thread::sleep(ms(13_000));
+    assert!(!hosts[0].stderr().contains("passed its trial"));
+    job.sh(&format!("nsenter --target {} --mount --wd umount data", hosts[0].pid()));
+    wait_until("it is back", || job.excluded().is_empty());
+    job.write("go", "");
+    job.finish(hosts);
+}
+
+#[test]
 fn a_leader_whose_commits_meet_errors_that_no_other_host_does_hands_over() {
     let job = Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "");
     let hosts = Job::loopback_hosts(2);

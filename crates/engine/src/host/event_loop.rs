@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
     membership::{Action, Config, LinkEvent, Local, LogStatus, Membership, Reply, Seat},
-    view::{Epoch, HostId},
+    view::{Epoch, HostId, Trial},
 };
 use logstep_io::{
     process::{self, Signal, Signals},
@@ -321,7 +321,7 @@ impl EventLoop {
                 match error.downcast_ref() {
                     Some(Objection::Final(_)) => self.tell(Local::Objected(failure(&error))),
                     Some(Objection::Outvoted(_)) if self.membership.is_member() => {
-                        self.resign(error)?
+                        self.resign_until(Trial::Plan, error)?
                     }
                     // It checks again in its next epoch.
                     _ => self.seconded = None,
@@ -427,10 +427,14 @@ impl EventLoop {
     /// Leaves the job to the other members, for a fault that is surely this host's own. The last
     /// member cannot be excluded, so it exits.
     fn resign(&mut self, fault: Error) -> Result<()> {
+        self.resign_until(Trial::Write { within: None }, fault)
+    }
+
+    fn resign_until(&mut self, trial: Trial, fault: Error) -> Result<()> {
         if self.latest_epoch().is_none_or(|epoch| epoch.view.hosts.len() == 1) {
             return Err(fault);
         }
-        self.tell(self.fitness.resign(format!("{fault:#}")));
+        self.tell(self.fitness.resign(format!("{fault:#}"), trial));
         Ok(())
     }
 

@@ -103,7 +103,7 @@ impl Fitness {
             (Mount::BeingChecked(ending), None) => ending.map(Local::Ended),
             (Mount::BeingChecked(ending), Some(reason)) => {
                 self.mount = Mount::Bad(ending);
-                Some(self.resign(reason))
+                Some(self.resign(reason, Trial::Write { within: None }))
             }
             (unchanged, _) => {
                 self.mount = unchanged;
@@ -113,8 +113,8 @@ impl Fitness {
     }
 
     /// Asks for this host to be excluded for its mount.
-    pub fn resign(&self, reason: String) -> Local<Ending> {
-        Local::Exclude(Exclusion::for_setup(self.address, reason))
+    pub fn resign(&self, reason: String, trial: Trial) -> Local<Ending> {
+        Local::Exclude(Exclusion { address: self.address, reason, trial })
     }
 
     /// This host is in a new epoch. If it had resigned, that was not granted, and it checks again.
@@ -151,6 +151,10 @@ impl Fitness {
                 self.spawn(async move {
                     Event::Tried(id, witness.try_chore(chore).await.and_then(Result::ok))
                 });
+            }
+            Trial::Plan => {
+                let (chore, launch) = (chore(epoch), epoch.launch.id);
+                self.spawn(async move { Event::Tried(id, witness.try_plan(chore, launch).await) });
             }
             Trial::Send { .. } => {
                 let peer = self.peers(epoch).pop();

@@ -359,7 +359,7 @@ impl LogClient {
         let launch = launch?;
         for (address, reason) in dissenters {
             if view.hosts.extract_if(.., |host| host.address == address).count() > 0 {
-                view.excluded.push(Exclusion::for_setup(address, reason));
+                view.excluded.push(Exclusion::for_plan(address, reason));
             }
         }
         Ok(launch)

@@ -155,6 +155,16 @@ impl Witness {
         timeout(SECOND_OPINION, detached(attempt)).await.ok()?.ok()
     }
 
+    /// How long a chore takes, if it works and this host then plans the job as `launch` did.
+    pub async fn try_plan(self: Arc<Self>, chore: Chore, launch: u64) -> Option<Duration> {
+        let took = self.try_chore(chore).await?.ok()?;
+        let plan = move || {
+            let Planner { workload, reap_lock, .. } = &self.planner;
+            reap_lock.hold(|| workload.plans_alike(&self.state, launch))
+        };
+        detached(plan).await.ok()?.ok()?.then_some(took)
+    }
+
     /// How long it takes to send [`TRIAL_BYTES`] to a peer and back, unless that fails.
     pub async fn exchange(&self, peer: SocketAddr) -> Option<Duration> {
         let exchange = async {

@@ -173,7 +173,7 @@ impl Planner {
             self.found.extend(listings);
             for (address, reason) in dissenters {
                 let host = members.hosts().iter().find(|host| host.address == address);
-                let fault = Fault { reason, trial: Trial::Write { within: None } };
+                let fault = Fault { reason, trial: Trial::Plan };
                 faults.extend(host.map(|host| (host.id, fault)));
             }
         }

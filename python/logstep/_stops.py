@@ -15,6 +15,8 @@ SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
 STOPPED = 75
 # By signal, the handler that forks are not to inherit.
 _KEPT: dict[int, Any] = {}
+# Python drops what a handler raises in a hook of `fork` or in a finaliser, so that is not enough.
+_is_requested = False
 
 
 def stop() -> NoReturn:
@@ -24,6 +26,8 @@ def stop() -> NoReturn:
 
 def heed() -> None:
     """Between steps all work is saved, so the script can stop at once. Its own handlers stay."""
+    global _is_requested
+    _is_requested = False
     for number in _signals():
         if signal.getsignal(number) == signal.SIG_DFL:
             signal.signal(number, _stop_now)
@@ -56,6 +60,8 @@ def keep_from_children(number: int) -> None:
 
 
 def _stop_now(*_: Any) -> None:
+    global _is_requested
+    _is_requested = True
     stop()
 
 
@@ -69,6 +75,8 @@ def _ignore(number: int) -> None:
 def diverted(handle: Callable[[], None]) -> Iterator[None]:
     previous = {number: signal.signal(number, lambda *_: handle()) for number in _signals()}
     try:
+        if _is_requested:
+            stop()
         yield
     finally:
         for number, handler in previous.items():

@@ -10,7 +10,7 @@ a value. For each call, the node sends a letter and a number in eight bytes:
 
 The worker answers with frames. The last has no key, and its value is empty or says what went wrong.
 Before it may come others with no key: a zero byte and the end of what the call wrote to `sys.stderr`,
-a byte of one if the worker asks to be replaced, and a byte of two if the call has found shared storage full.
+a byte of one if the worker asks to be replaced, and a byte of two if shared storage is full.
 """
 
 from __future__ import annotations

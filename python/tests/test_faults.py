@@ -273,10 +273,12 @@ def test_a_full_shared_disk_is_not_held_against_the_host_that_meets_it(start):
         os.makedirs("failed", exist_ok=True)
         def work(n):
             is_full = len(os.listdir("failed")) < 20
-            if is_full and os.environ["HOST"] == "1" and not os.path.exists(f"failed/{n}"):
-                open(f"failed/{n}", "w").close()
+            # Three times at most, which a task survives.
+            marks = [it for it in (f"failed/{n}{it}" for it in "abc") if not os.path.exists(it)]
+            if is_full and os.environ["HOST"] == "1" and marks:
+                open(marks[0], "w").close()
                 raise OSError(28, "No space left on device")
-            time.sleep(0.02 * is_full)
+            time.sleep(0.002 * is_full)
             yield n, 0
         with job: job.run(range(2000), map=work)
     """
@@ -302,7 +304,7 @@ def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start):
         raise GaveUp
 
 
-@pytest.mark.xfail(strict=True, raises=GaveUp, reason="the engine is done with a step that is saved")
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="no engine looks after a saved step")
 def test_a_damaged_step_is_done_again(start, run):
     script = """
         with logstep.Job("out", threads=1) as job:
@@ -315,3 +317,11 @@ def test_a_damaged_step_is_done_again(start, run):
     part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
     if "has been damaged" in start(script).communicate(timeout=120)[1]:
         raise GaveUp
+
+
+def test_a_stop_that_comes_as_the_script_forks_its_workers_is_not_lost(run):
+    script = """
+        os.register_at_fork(before=lambda it=os.getpid(): it == os.getpid() and os.kill(it, 15))
+        with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+    """
+    run(script, status=75)

@@ -2,7 +2,7 @@
 
 **Showed.** A file that nothing names and that only another program or a library in C opens is changed between a stop
 and its resume. The output has pairs from both versions. So it is with an environment variable, which gets a warning if
-the code names it.
+the code names it, and with a file that the code names, if the edit is not clearly later than a kill.
 
 **Cause.** Python's audit hook sees only Python's own opens, and no `stat`.
 

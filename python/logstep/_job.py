@@ -192,6 +192,7 @@ class Job:
             print(f"logstep: step {number} is reused from {folder}", file=sys.stderr)
         self._results.append(result)
         self._lives = lives
+        lives.mark_between_steps(True)
         return result
 
     def _context(self, chunksize: int | None) -> dict[str, str]:
@@ -235,6 +236,7 @@ class Job:
             opened.listen()
 
         self._lives = lives
+        lives.mark_between_steps(False)
         if not is_saved:
             self._has_worked = True
             self._destination.note_unfinished()

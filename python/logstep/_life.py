@@ -34,6 +34,7 @@ class Lives:
     def __init__(self, state: str, output: str, step: int, is_alone: Callable[[], bool]) -> None:
         self._is_alone = is_alone
         self.state, self.own, self._step = state, (state, output), step
+        self._between_steps = Path(state, "inputs", "between-steps")
 
     def mark(self, what: str) -> None:
         """`step` when this step's workers have ended, and `script` if it was the script's latest."""
@@ -41,9 +42,21 @@ class Lives:
         with suppress(OSError):
             Path(self.state, "inputs", f"{what}-{self._step}.ended").touch()
 
+    def mark_between_steps(self, is_between: bool) -> None:
+        """There a script shows no sign of life, so nobody can tell when it was killed."""
+        with suppress(OSError):
+            if is_between:
+                self._between_steps.touch()
+            else:
+                self._between_steps.unlink()
+
+    def is_between_steps(self) -> bool:
+        return exists(self._between_steps)
+
     def mark_exit(self) -> None:
-        """And waits for the next date, which is to be that of what the user's next command changes."""
+        """And waits for a later date, for what the user's next command changes."""
         self.mark("script")
+        self.mark_between_steps(False)
         marked = time.time_ns()
         while 0 <= marked - time.clock_gettime_ns(_FILE_CLOCK) < 10**8:
             time.sleep(0.001)

@@ -125,6 +125,7 @@ class Opened:
             if now[name] != first[name] and (
                 exists(verdict)
                 or dates[name] < SCRIPT_BEGAN
+                and not self._lives.is_between_steps()
                 and self._lives.changed_while_stopped(dates[name], is_lenient=True)
             ):
                 edits[name] = remember(verdict, now[name])

@@ -406,3 +406,17 @@ def test_a_sample_that_is_added_while_the_script_runs_is_not_taken_for_output(st
     assert first.wait(120) == 0
     if "is reused" in start(script).communicate(timeout=120)[1]:
         raise Stale
+
+
+def test_a_summary_that_a_script_writes_before_it_is_killed_does_not_stop_a_resume(run):
+    script = """
+        OPTIONS = {"summary": "summary"}
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=lambda n, _: [(n, 0)], shared=OPTIONS)
+            time.sleep(0.02)
+            open(OPTIONS["summary"], "a").write("more")
+            os.kill(os.getpid(), 9)
+    """
+    write("summary", "of another job")
+    for _ in range(3):
+        run(script, status=-9)

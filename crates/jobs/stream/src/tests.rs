@@ -377,6 +377,8 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "false; test $? = 1 && echo y",
         "false; (test $? = 1 && echo y | cat)",
         "eval 'yes | head -n 1 # comment'",
+        "echo ':; env true' >e; { . ./e || :; echo y; } | cat",
+        "echo ':; env true' >e; echo $(. ./e || :; echo y)",
         "eval false || eval set -- y; echo $1",
         "yes | head -n 1 & wait",
         "head -n 1 <(yes)",

@@ -102,7 +102,7 @@ const FORMS: [&str; 47] = [
     "{ hN() { L; }; export -f hN; bash -c hN; }",
     "{ kN() { L; echo done; }; kN && echo \"and $?\"; }",
     "{ IFS= read -rd '' eN <<'EN' || :\nZ\nEN\neval \"$eN\"; }",
-    "{ cat >sN <<'EN'\nL\nEN\n. ./sN; }",
+    "{ cat >sN <<'EN'\nL\n#\nEN\n. ./sN; }",
     "{ cat >sN <<'EN'\nmN() { Z; }\nEN\nsource sN && mN; }",
     "{ tN() { l; }; if tN; then echo yes; else echo \"no $?\"; fi; }",
 ];

@@ -169,7 +169,8 @@ impl Request {
         let rewriter = Rewriter { text, surroundings, edits: Vec::new(), barred: Vec::new() };
         let rewritten = rewriter.script(&script, Place::watched(self.status))?;
         check_syntax(&rewritten)?;
-        Ok(rewritten)
+        // In a subshell, bash 5.2 may `exec` a program that ends a file, and never come back.
+        Ok(rewritten + if file.is_some() { "\n\n#" } else { "" })
     }
 }
 

@@ -1,9 +1,9 @@
 //! Writes one CRAM file from containers that many processes have encoded, and reads BAM and CRAM.
 //!
 //! A CRAM file is a header, containers that each stand alone, and an end marker. An [`Encoder`]
-//! turns some sorted reads into containers, with htslib. A [`Frame`] around the
-//! containers of all encoders makes a file, and their [`IndexEntry`]s its index. A [`Reader`] gives the reads of any
-//! stretch of a BAM or CRAM file.
+//! turns some sorted reads into containers, with htslib. Those of all encoders make a file, between
+//! what [`write_start`] writes and the [`END_MARKER`], and their [`IndexEntry`]s make its index. A
+//! [`Reader`] gives the reads of any stretch of a BAM or CRAM file.
 
 mod container;
 mod encoder;

@@ -380,9 +380,12 @@ def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
     """Also those that it may look up by a string, as `globals()["k"]` and pandas' `"x > @k"` do."""
     names = set(uses.variables)
     # `sys.modules[__name__]` is another way to say `globals()`.
-    if uses.names & {"globals", "eval", "exec"} or {"sys", "modules"} <= uses.names:
+    if names & {"globals", "eval", "exec"} or {"sys", "modules"} <= uses.names:
         names.update(_words(uses))
         names.update(name for name in scope if not name.startswith("_") and _is_plain(scope[name]))
+    # The expressions of pandas and numexpr, and patsy's formulas.
+    if uses.names & {"eval", "evaluate"} or any(re.search(r"\w ?~ ?\w", it) for it in uses.texts):
+        names.update(word for word in _words(uses) if word in scope and _is_plain(scope[word]))
     if uses.names & {"query", "eval"}:
         names.update(name for name in scope if any(f"@{name}" in text for text in uses.texts))
     return sorted(names & scope.keys())

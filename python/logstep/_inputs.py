@@ -102,7 +102,8 @@ def _own_logs() -> set[tuple[int, int]]:
     logs = set()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
-            if descriptor in (1, 2) or fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND:
+            flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+            if descriptor in (1, 2) or flags & os.O_APPEND and flags & os.O_WRONLY:
                 status = os.fstat(descriptor)
                 logs.add((status.st_dev, status.st_ino))
     return logs

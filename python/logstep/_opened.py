@@ -25,8 +25,10 @@ from ._outline import read_sources
 from ._own_code import is_own_file
 from ._storage import Notes, digest, exists, glance, names_in, remember, stamp, status_of
 
-# Smaller files count by their content, and larger ones by size and date.
+# Smaller files count by their content, and larger ones by size, date and a few samples.
 _CONTENT_BYTES = 1 << 20
+_SAMPLES = 4
+_DATED = ", dated "
 _FILES_A_WORKER = 10_000
 _FILES_NAMED = 5
 _WORDS_A_COMMAND = 100
@@ -34,6 +36,8 @@ _WORDS_A_COMMAND = 100
 _SYSTEM = "/bin/", "/etc/", "/lib/", "/lib64/", "/opt/", "/run/", "/sbin/", "/usr/", "/var/"
 # And so does this, unless the job itself is on that file system.
 _LOCAL = "/dev/", "/proc/", "/sys/", "/tmp/"
+# These lead to other files in each process. A new worker opens all of the script's by them.
+_DESCRIPTORS = "/dev/fd/", "/proc/"
 # For each audit event that hands paths to code which we cannot watch, the argument that has them.
 _HANDED_ON = {
     **dict.fromkeys(["os.system", "sqlite3.connect", "ctypes.dlopen"], 0),
@@ -96,7 +100,7 @@ class Opened:
         is_listing = now.startswith(_LISTING)
         if status.st_mtime_ns >= SCRIPT_BEGAN and len(versions) == 1:
             # The script has made it again, as in every launch, and only its date is new.
-            if min(versions).startswith(f"{status.st_size} bytes of "):
+            if min(versions).partition(_DATED)[0] == now.partition(_DATED)[0]:
                 return None
         if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
             # The job itself adds files. If it has not added this one, that must be remembered.
@@ -220,7 +224,7 @@ class Opened:
     def _is_data(self, path: str, name: str) -> bool:
         return not (
             path in self._named
-            or name.startswith(_SYSTEM)
+            or name.startswith(_SYSTEM + _DESCRIPTORS)
             or f"{path}/".startswith(tuple(f"{folder}/" for folder in self._lives.own))
             # The working folder gets new logs in every launch.
             or self._here.startswith(f"{path}/")
@@ -234,10 +238,20 @@ class Opened:
             return None
         if stat.S_ISDIR(status.st_mode):
             return _LISTING + digest(names_in(path))
-        if is_elsewhere and status.st_size > _CONTENT_BYTES:
-            # It may be this host's own copy, with a date of its own.
-            return f"{status.st_size} bytes"
-        return stamp(path, _CONTENT_BYTES)
+        if status.st_size <= _CONTENT_BYTES:
+            return stamp(path, _CONTENT_BYTES)
+        version = f"{status.st_size} bytes like {_sample(path, status.st_size)}"
+        # It may be this host's own copy, with a date of its own.
+        return version if is_elsewhere else f"{version}{_DATED}{status.st_mtime_ns}"
+
+
+def _sample(path: str, size: int) -> str:
+    """Of blocks from within a file. Its header may hold the time at which it was written."""
+    blocks = []
+    with suppress(PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
+        for number in range(1, _SAMPLES + 1):
+            blocks.append(os.pread(file.fileno(), 4096, size * number // (_SAMPLES + 1)))
+    return digest(blocks)
 
 
 def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
@@ -252,7 +266,9 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         texts = [os.fsdecode(it) for it in (given if isinstance(given, (list, tuple)) else [given])]
         # Not what follows `>`, which the command writes.
         parts = re.findall(r">+\s*\S+|([^\s'\"<>|;&()=:?,]+)", " ".join(texts))
-        how, words = _GIVEN, [*texts, *filter(None, parts)][:_WORDS_A_COMMAND]
+        quoted = re.findall(r"""(?<![^\s=])["']([^"']+)["']""", " ".join(texts))
+        words = [*texts, *filter(None, parts), *quoted][:_WORDS_A_COMMAND]
+        how, words = _GIVEN, [os.path.expanduser(os.path.expandvars(it)) for it in words]
         if event == "subprocess.Popen":
             folder = os.fsdecode(arguments[2] or "")
     else:

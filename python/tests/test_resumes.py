@@ -59,6 +59,9 @@ def test_an_edit_to_a_module_is_refused_however_the_step_reaches_it(run, module,
     [
         "K = '111'\nos.environ['K'] = K\nf = lambda n: os.path.expandvars('$K')",
         "W = [111]\nf = lambda n: eval('W[0]')",
+        # As numexpr and patsy find the variables in a formula.
+        "K = 111\nevaluate = lambda it: sys._getframe(1).f_globals[it]\nf = lambda n: evaluate('K')",
+        "K = 111\nfit = lambda it: sys._getframe(1).f_globals[it[-1]]\nf = lambda n: fit('y ~ K')",
         "D = dict.fromkeys(sorted(['111', '2']) + ['111', '2222'])\nf = lambda n: list(D)",
     ],
 )
@@ -114,6 +117,8 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("os.popen('cat d/%d' % 0).read()", "d/0"),
         ("subprocess.check_output(['cat', '%d' % 0], cwd='d%s' % '')", "d/0"),
         ("os.waitpid(os.posix_spawnp('cat', ['cat', 'd/%d' % 0], {}), 0)", "d/0"),
+        ("os.popen('cat ~/d/%d' % 0).read()", "d/0"),
+        ("os.popen('cat \"$HOME/d/a %d\"' % 0).read()", "d/a 0"),
         ("os.listdir('d%s' % '')", "d/new"),
         ("read('d/%s' % 'new')", "d/new"),
     ],
@@ -121,10 +126,11 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
 def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it(run, use, path):
     script = (
         "import contextlib, multiprocessing, subprocess\n"
+        "os.environ['HOME'] = os.getcwd()\n"
         "def read(it):\n with contextlib.suppress(OSError): return open(it).read()\n"
         f"f = lambda n: {use}"
     )
-    write(".cache/0", "old"), write("d/0", "old")
+    write(".cache/0", "old"), write("d/0", "old"), write("d/a 0", "old")
     assert f"map: {path.replace('/new', '')}" in stop_edit_and_resume(
         run, script, lambda: write(path, "new")
     )
@@ -286,6 +292,14 @@ def test_an_edit_to_a_file_that_a_variable_names_is_refused_though_only_c_opens_
     assert run(again).startswith("[(0, 2), (1, 2)]") and "is reused" in run(script + HALF)
 
 
+def test_a_large_file_that_each_launch_writes_is_refused_only_with_other_data(run):
+    script = "open('table', 'w').write(sys.argv[1] * 2**21)\nf = lambda n: open('table').read(1)"
+    run(script + HALF, "a", status=1)
+    Path("go").touch()
+    assert "map: table" in run(script + HALF, "b", status=1)
+    assert run(script + HALF, "a").startswith("[(0, 'a'), (1, 'a')]")
+
+
 def test_logs_that_a_variable_names_do_not_stop_a_resume(run):
     script = (
         "LOGS = 'before', 'during', 'after'\n"
@@ -420,3 +434,18 @@ def test_a_summary_that_a_script_writes_before_it_is_killed_does_not_stop_a_resu
     write("summary", "of another job")
     for _ in range(3):
         run(script, status=-9)
+
+
+def test_a_method_named_eval_does_not_make_every_variable_count(run):
+    script = (
+        "BEGAN = time.time()\nclass Model:\n def eval(self): return 0\nf = lambda n: Model().eval()"
+    )
+    stop_edit_and_resume(run, script, lambda: None, 0)
+
+
+def test_a_file_that_only_the_script_has_open_is_no_input(run):
+    script = (
+        "notes = open('notes', 'a+')\n"
+        "print(os.getpid(), file=notes, flush=True), time.sleep(0.02)\nf = abs"
+    )
+    stop_edit_and_resume(run, script, lambda: None, 0)

@@ -35,12 +35,18 @@ class Runs:
         if not is_empty and not exists(self._folder):
             raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
         self.id: str = remember(self._folder / "id", secrets.token_hex(8))
+        self.check_folder()
 
     def check_folder(self) -> None:
         if not exists(self._folder / "id") or recall(self._folder / "id") != self.id:
             raise JobFailed(
                 f"{self._folder.parent} is no longer the state folder that this script began with: "
                 "check this host's mount, and run the script again"
+            )
+        if self._folder.stat().st_dev != self._folder.parent.stat().st_dev:
+            raise JobFailed(
+                f"{self._folder} is on another file system than the folder around it: check this "
+                "host's mount, and run the script again"
             )
 
     def choose(self, overwriter: _engine.Place | None, run_of_first_step: Callable[[], int]) -> int:
@@ -69,6 +75,8 @@ class Runs:
 
     def note_output(self, run: int, list_digest: str, launch: str | None) -> None:
         remember(self._folder / f"{run}.output-{list_digest}", [self._output, launch])
+        # If the others cannot see that note, they will never know the output for their own.
+        self.check_folder()
 
     def recognise(self, list_digest: str) -> bool:
         """Whether the job has put this output in place. Its run is then finished, if it was not yet."""

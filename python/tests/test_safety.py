@@ -148,3 +148,34 @@ def test_a_script_does_not_go_on_in_a_state_folder_that_has_been_replaced(run):
             job.run([(0, 0)])
     """
     assert "no longer the state folder" in run(script, status=1) and not os.listdir("out.state")
+
+
+def test_a_host_with_a_wrong_mount_in_the_state_folder_publishes_nothing(run, elsewhere):
+    Path("state").mkdir(0o700)
+    Path("state/runs").symlink_to(elsewhere)
+    assert "check this host's mount" in run(SCRIPT, "out", "state", status=1)
+    assert not Path("out").exists()
+
+
+@pytest.mark.parametrize("is_apart", [False, True])
+def test_a_host_does_not_publish_in_a_folder_that_it_alone_sees(run, elsewhere, is_apart):
+    script = f"""
+        logstep._output._VOTE_SECONDS = 0.1
+        hosts = [f"127.5.{os.getpid() % 255}.{{n}}" for n in (1, 2)]
+        cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2], start_wait="1s")
+        with logstep.Job(sys.argv[1], state="state", **cluster) as job: job.run([(0, 0)])
+    """
+    shared = elsewhere / "shared" if is_apart else Path("shared")
+    run(script, shared / "out", "0")
+    assert "sees another folder" in run(script, elsewhere / "private/out", "1", status=1)
+    assert os.listdir(shared) == ["out"] and not os.listdir(elsewhere / "private")
+
+
+def test_hosts_publish_together_on_another_file_system(start, elsewhere):
+    script = f"""
+        hosts = [f"127.6.{os.getpid() % 255}.{{n}}" for n in (1, 2, 3)]
+        cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2])
+        with logstep.Job(sys.argv[1], state="state", **cluster) as job: job.run([(0, 0)])
+    """
+    hosts = [start(script, elsewhere / "out", index) for index in "012"]
+    assert [it.wait(120) for it in hosts] == [0, 0, 0] and os.listdir(elsewhere) == ["out"]

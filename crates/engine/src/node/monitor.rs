@@ -391,14 +391,54 @@ impl Watched {
 impl Drop for Watched {
     fn drop(&mut self) {
         let mut state = self.monitor.state.lock();
-        if state.running.get(&self.serial).is_some_and(|it| it.attempt.work.is_step()) {
-            state.end_silence();
+        match state.running.get(&self.serial).filter(|it| it.attempt.work.is_step()) {
+            Some(Entry { cx: Some(cx), .. }) if !cx.is_cancelled() => state.end_silence(),
+            // No reducer has come back by itself. One may just have been given up for its silence.
+            Some(_) => state.last_move = Some(Instant::now()),
+            None => {}
         }
         state.running.remove(&self.serial).inspect(|entry| state.handle_end(entry));
         state.has_worked |= self.has_mapped;
         if self.is_known_to_host {
             let Self { serial, has_mapped, .. } = *self;
             self.monitor.host.tell(ToHost::CallEnded { serial, has_mapped });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_api::NodeContext;
+    use logstep_collective::view::HostId;
+    use logstep_net::Secret;
+
+    use super::*;
+
+    #[test]
+    fn the_silence_of_a_reducer_that_was_given_up_was_not_harmless() {
+        let config = NodeConfig {
+            id: NodeId { host: HostId(0), serial: 0 },
+            address: ([127, 0, 0, 1], 0).into(),
+            host_name: String::new(),
+            has_company: false,
+            secret: Secret::new([0; 32]),
+            state_place: None,
+            threads: 1,
+            memory_bytes: 1 << 20,
+        };
+        for is_given_up in [true, false] {
+            let monitor = Monitor::new(&config, HostLine::tapped().0, None);
+            let cx = Context::new(NodeContext::new([], ".".into(), 1, 1 << 20));
+            let step = monitor.watch(Work::Store);
+            let call = Call { cx: &cx, input: None, is_trial: false };
+            let reducer = monitor.watch_call(Work::Reduce(KeyRange::ALL), call);
+            thread::sleep(SHORTEST_TICK);
+            if is_given_up {
+                drop(step);
+                cx.cancel();
+            }
+            drop(reducer);
+            assert_eq!(monitor.report(Rank(0)).delays.harmless_silence.is_zero(), is_given_up);
         }
     }
 }

@@ -117,6 +117,7 @@ struct LogRequests {
     under_way: bool,
     /// Whether the latest request was a proposal.
     is_proposal: bool,
+    last_start: Duration,
     last_return: Duration,
     look_now: bool,
     /// The earliest time for the next proposal, so that one which failed is not repeated at once.
@@ -371,6 +372,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     fn play_role(&mut self, beat: bool) {
         let (host_state, log_requests) = (&mut self.host_state, &mut self.log_requests);
         let view = self.opening.as_ref().map(AsRef::as_ref);
+        if !log_requests.under_way {
+            log_requests.last_start = host_state.now;
+        }
         let may_propose =
             !log_requests.under_way && host_state.now >= log_requests.no_proposal_before;
         let (intent, look_every, probe_every) = match (&mut self.role, view) {
@@ -382,6 +386,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 (intent, member.look_every(), member.probe_every(host_state))
             }
             (Role::Outsider(outsider), view) => {
+                if host_state.now > log_requests.last_start + host_state.timing.takeover {
+                    outsider.handle_hung_request(host_state);
+                }
                 let intent = outsider.step(host_state, view, beat, may_propose);
                 (intent, Some(outsider.look_every(host_state)), host_state.timing.probe_rarely)
             }
@@ -506,9 +513,13 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         // A peer must hear of an epoch before its end, or it takes that for an older launch's.
         self.talk();
         let header: Header = self.host_state.config.header(self.epoch());
-        for seat in self.host_state.links.open() {
-            self.actions.push_back(Action::Send(seat, Message { header, body: farewell.clone() }));
+        let links = &self.host_state.links;
+        let mut send =
+            |seat, body| self.actions.push_back(Action::Send(seat, Message { header, body }));
+        if let (Some(opening), Body::Ended { .. }) = (&self.opening, &farewell) {
+            links.strangers().for_each(|seat| send(seat, Body::Opened(opening.clone())));
         }
+        links.open().for_each(|seat| send(seat, farewell.clone()));
         self.actions.push_back(Action::End(ending));
     }
 }

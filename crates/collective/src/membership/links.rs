@@ -130,6 +130,11 @@ impl Links {
         self.peers.iter().filter(|(_, peer)| peer.link == Link::Up).map(|(&seat, _)| seat)
     }
 
+    /// The open links whose peers have yet to speak, and so have been told of no epoch.
+    pub fn strangers(&self) -> impl Iterator<Item = Seat> {
+        self.open().filter(|seat| self.peers[seat].epoch.is_none())
+    }
+
     /// Opens the links that are wanted, and closes the rest.
     pub fn maintain<O, E>(&mut self, now: Duration, out: &mut VecDeque<Action<O, E>>) {
         self.peers.retain(|&seat, peer| {

@@ -111,13 +111,27 @@ impl Outsider {
 
     /// Lets the next applicant plan too, unless there is none or a second is at it already.
     pub fn handle_slow_planning(&mut self, host_state: &HostState) {
-        let roll = &host_state.roll;
-        if roll.able_applicants().nth(1).is_some() && roll.failed_launchers().next().is_none() {
+        if self.may_give_way(host_state) {
             let reason =
                 "its link is slow, or its storage: another host planned the job far sooner";
             let (address, trial) = (host_state.entry.address, Trial::Send { within: ROUND });
-            self.yield_launch(Some(Exclusion { address, reason: reason.into(), trial }));
+            // Calls that fail are tried again after pauses, which makes any planner slow.
+            let is_own = !host_state.probe.has_errors(host_state.now);
+            self.yield_launch(is_own.then(|| Exclusion { address, reason: reason.into(), trial }));
         }
+    }
+
+    /// The same if a call to the log has not returned, though storage answers this host's probes.
+    pub fn handle_hung_request(&mut self, host_state: &HostState) {
+        if self.is_first_applicant(host_state) && self.may_give_way(host_state) {
+            self.launching = Launching::Yielded(None);
+        }
+    }
+
+    fn may_give_way(&self, HostState { roll, .. }: &HostState) -> bool {
+        matches!(self.launching, Launching::Willing)
+            && roll.able_applicants().nth(1).is_some()
+            && roll.failed_launchers().next().is_none()
     }
 
     pub fn resume_launching(&mut self) {

@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, iter::from_fn, net::SocketAddr, sync::Arc, time::Duration};
 
 use super::{
-    Action, Config, LinkEvent, LogStatus, Membership, Message, Reply, Roster, Seat, message::Body,
+    Action, Config, LinkEvent, Local, LogStatus, Membership, Message, Reply, Roster, Seat,
+    message::Body,
 };
-use crate::view::{Build, Epoch, Host, HostId, View};
+use crate::view::{Build, Epoch, Host, HostId, Node, View};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -41,11 +42,18 @@ fn config(seat: Seat) -> Config {
 /// One look at the log may show a new epoch and its end together.
 #[test]
 fn a_peer_hears_of_an_epoch_before_its_end() {
+    assert_eq!([true, false].map(news_of_an_end), [["opened", "ended"]; 2]);
+}
+
+/// What a peer is told, which `has_spoken` or is paused.
+fn news_of_an_end(has_spoken: bool) -> Vec<&'static str> {
     let peer = config(Seat(1));
     let empty = LogStatus { opening: None, ending: None, heartbeat: 0 };
     let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, empty);
     host.handle_link(NOW, peer.seat, LinkEvent::Up);
-    host.handle_message(NOW, Message { header: peer.header(Epoch(0)), body: Body::Beat });
+    if has_spoken {
+        host.handle_message(NOW, Message { header: peer.header(Epoch(0)), body: Body::Beat });
+    }
     host.handle_timeout(NOW);
     while host.poll_action().is_some() {}
 
@@ -58,7 +66,52 @@ fn a_peer_hears_of_an_epoch_before_its_end() {
         Action::Send(_, Message { body: Body::Ended { .. }, .. }) => Some("ended"),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(news), ["opened", "ended"]);
+    news.collect()
+}
+
+/// Two hosts start a job, and the first one's proposal never returns. It gets some `news` after five
+/// seconds. Gives the view that the second proposes within a minute.
+fn view_of_second(news: impl Fn(&mut Membership<Opening, ()>, Duration)) -> Option<View> {
+    let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
+    let mut hosts = [0, 1].map(|seat| {
+        let mut host = Membership::new(config(Seat(seat)), NOW, empty());
+        host.handle_link(NOW, Seat(1 - seat), LinkEvent::Up);
+        let nodes = vec![Node { serial: 0, port: 1 }];
+        host.handle_local(NOW, Local::Nodes { nodes, settling: false });
+        host
+    });
+    for (now, at) in (0..1200).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 2)) {
+        if now == Duration::from_secs(5) {
+            news(&mut hosts[0], now);
+        }
+        hosts[at].handle_timeout(now);
+        while let Some(action) = hosts[at].poll_action() {
+            match action {
+                Action::Send(_, message) => hosts[1 - at].handle_message(now, message),
+                Action::Probe => hosts[at].handle_reply(now, Reply::Probed { answered: true }),
+                Action::Look => hosts[at].handle_reply(now, Reply::Looked(Some(empty()))),
+                Action::Propose(view) if at == 1 => return Some(view),
+                _ => {}
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn a_planner_that_errors_have_held_up_gives_way_and_does_not_ask_to_be_excluded() {
+    for answered in [true, false] {
+        let view = view_of_second(|first, now| {
+            first.handle_reply(now, Reply::Probed { answered });
+            first.handle_local(now, Local::SlowToPlan);
+        });
+        assert_eq!(view.unwrap().excluded.len(), answered.into());
+    }
+}
+
+#[test]
+fn the_first_applicant_gives_way_if_one_call_to_the_log_hangs() {
+    assert_eq!(view_of_second(|_, _| {}).map(|view| view.hosts.len()), Some(1));
 }
 
 /// The other host may be able to launch the job, once storage answers it again.

@@ -47,8 +47,13 @@ impl Lister {
         let (launch, finished, idle) = (self.launch, self.finished.clone(), self.idle.clone());
         drop(blocking(move || {
             let runtime = logstep_io::thread::block_on(runtime.wait());
-            let listings =
-                list(&batch, launch, &idle, runtime).map_err(|error| format!("{error:#}"));
+            let listings = match batch.is_review {
+                true => {
+                    list(&batch, launch, (batch.id, &mut Writer::after(0)), |_| Ok(()), runtime)
+                }
+                false => list_durably(&batch, launch, &idle, runtime),
+            };
+            let listings = listings.map_err(|error| format!("{error:#}"));
             node_state.uplink.measure_memory();
             let _ = finished.send(BatchResult { id: batch.id, listings });
             node_state.uplink.news.notify_one();
@@ -62,13 +67,13 @@ impl Lister {
 }
 
 /// Lists the sources into one file, and makes it durable. After a failure the file is not added to.
-fn list(
+fn list_durably(
     batch: &Batch,
     launch: u64,
     idle: &Mutex<Vec<ListingFile>>,
     runtime: &JobRuntime,
 ) -> Result<Vec<Listing>> {
-    let (reused, state) = (idle.lock().pop(), &runtime.node_state.spec.state);
+    let reused = idle.lock().pop();
     let begin = || {
         let file = runtime.folders.listings.write_from(batch.id.file(), 0)?;
         // A later job in the same place would have a file of this name.
@@ -79,8 +84,30 @@ fn list(
         Some(file) => file,
         None => ListingFile { id: batch.id, file: begin()?, bytes: 0 },
     };
-    let (mut writer, mut listings) = (Writer::after(start), Vec::new());
-    let write = |bytes: Vec<u8>| if bytes.is_empty() { Ok(0) } else { file.append(&bytes) };
+    let mut writer = Writer::after(start);
+    let write = |bytes: Vec<u8>| match bytes.is_empty() {
+        true => Ok(()),
+        false => Ok(file.append(&bytes).map(drop)?),
+    };
+    let listings = list(batch, launch, (id, &mut writer), write, runtime)?;
+    write(writer.take_bytes(0))?;
+    file.sync()?;
+    if id == batch.id {
+        runtime.folders.sync_names([&id.file()].into_iter())?;
+    }
+    idle.lock().push(ListingFile { id, file, bytes: writer.end() });
+    Ok(listings)
+}
+
+/// Lists the sources as pages for the file `id`, and has those that are full written.
+fn list(
+    batch: &Batch,
+    launch: u64,
+    (id, writer): (BatchId, &mut Writer),
+    write: impl Fn(Vec<u8>) -> Result<()>,
+    runtime: &JobRuntime,
+) -> Result<Vec<Listing>> {
+    let (state, mut listings) = (&runtime.node_state.spec.state, Vec::new());
     let sources = runtime.sources.select(batch.sources.iter().map(|(place, _)| *place))?;
     for (place, expected) in &batch.sources {
         let source = sources.get(place).context("the leader named a source that the plan lacks")?;
@@ -90,7 +117,7 @@ fn list(
             changes::list_checked(job, (*place, source), expected, state, |tasks, item| {
                 sequences.extend(item.sequence.map(|width| (tasks.clone(), width)));
                 writer.add(tasks, item)?;
-                Ok(write(writer.take_bytes(WRITE_BYTES)).map(drop)?)
+                write(writer.take_bytes(WRITE_BYTES))
             })?;
         let source_digest = changes::digest_of(source)?;
         let (source, directory) = (*place, writer.end_listing()?);
@@ -106,11 +133,5 @@ fn list(
             sequences,
         });
     }
-    write(writer.take_bytes(0))?;
-    file.sync()?;
-    if id == batch.id {
-        runtime.folders.sync_names([&id.file()].into_iter())?;
-    }
-    idle.lock().push(ListingFile { id, file, bytes: writer.end() });
     Ok(listings)
 }

@@ -225,7 +225,8 @@ impl Planner {
                 let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
                 let expected = |it| ledger.expected_of(it, &settled).filter(|_| !inquiry.is_review);
                 let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
-                batches.push((rank, Batch { id, sources: sources.collect() }));
+                let (sources, is_review) = (sources.collect(), inquiry.is_review);
+                batches.push((rank, Batch { id, sources, is_review }));
                 inquiry.asked.push(host);
                 let stalls = inquiry.stalls;
                 let attempt =

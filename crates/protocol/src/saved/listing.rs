@@ -60,6 +60,8 @@ pub struct Batch {
     pub id: BatchId,
     /// The sources, each with what its last listing expects of it, if it has one.
     pub sources: Vec<(u32, Option<Expected>)>,
+    /// Whether their listings are committed already, so that only the totals are wanted.
+    pub is_review: bool,
 }
 
 /// What a new listing has to agree with.

@@ -200,6 +200,22 @@ fn what_a_host_has_listed_alone_is_listed_again_once_another_is_there() {
 }
 
 #[test]
+fn a_review_writes_nothing_and_so_the_first_listing_stays() {
+    let mut bench = Bench::on(1, Bench::new().ledger);
+    bench.list_all(&[]).unwrap();
+    let files = |ledger: &Ledger| Vec::from_iter(ledger.listings().map(|it| it.batch));
+    let (first, mut bench) = (files(&bench.ledger), Bench::on(3, bench.ledger));
+    bench.planner.next_serial = 1000;
+    while bench.planner.sources_left() > 0 {
+        for (_, batch) in bench.batches() {
+            assert!(batch.is_review);
+            bench.succeed(&batch);
+        }
+    }
+    assert_eq!(files(&bench.ledger), first);
+}
+
+#[test]
 fn a_host_that_fails_at_once_does_not_end_the_job_before_another_has_answered() {
     let mut bench = Bench::on(2, Bench::new().ledger);
     let mut slow = Vec::new();

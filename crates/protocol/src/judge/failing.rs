@@ -31,6 +31,10 @@ const LONGEST_STREAK: usize = 32;
 /// Only so many of a streak's latest failures are kept. Some may turn out to be their tasks' fault.
 const KEPT_FAILURES: usize = 8 * LONGEST_STREAK;
 
+/// A streak outlasts the recovery of other hosts only so often before its I/O errors are its own.
+/// Among thousands of hosts, some other is always recovering.
+const PARDONS: usize = 3;
+
 /// The accepted chance of excluding a healthy host for one streak, in a job whose tasks fail at
 /// random.
 const FALSE_POSITIVES: f64 = 1e-4;
@@ -51,6 +55,8 @@ struct Streak {
     first_trial: Option<Duration>,
     /// Trials that have been ordered, and have not failed yet.
     trials_due: usize,
+    /// How often its I/O errors have been put down to the file server.
+    pardons: usize,
     is_long: bool,
 }
 
@@ -91,8 +97,9 @@ impl FailingHosts {
             has_io_passed |= streak.failures.iter().any(|it| it.origin == Origin::Io);
         }
         // I/O errors that pass on one host are the file server's, and so may those of the others be.
-        for streak in self.streaks.values_mut().filter(|_| has_io_passed) {
-            streak.failures.retain(|it| it.origin != Origin::Io);
+        for streak in self.streaks.values_mut().filter(|it| has_io_passed && it.pardons < PARDONS) {
+            let pardoned = streak.failures.extract_if(.., |it| it.origin == Origin::Io).count();
+            streak.pardons += usize::from(pardoned > 0);
         }
     }
 

@@ -270,6 +270,22 @@ fn io_errors_that_have_passed_on_one_host_no_longer_count_against_another() {
 }
 
 #[test]
+fn but_they_do_once_they_keep_outlasting_those_of_others() {
+    let mut bench = Bench::new();
+    let is_drained = [0, 4, 8, 12].map(|first: u64| {
+        let fail = |(host, task): (u64, u64)| Failure {
+            origin: Origin::Io,
+            ..bench.failure(host, Work::Map((first + task).into()), Cause::Error)
+        };
+        let failures = [(1, 0), (1, 1), (1, 2), (2, 3)].map(fail).into();
+        let report = HealthReport { failures, recovered: 2.into(), ..HealthReport::default() };
+        bench.tick(Claims::default(), report);
+        bench.health.standing.drained == 1.into()
+    });
+    assert_eq!(is_drained, [false, false, false, true]);
+}
+
+#[test]
 fn a_task_that_has_gone_bad_does_not_add_up_with_a_hosts_other_mishaps() {
     let mut bench = Bench::new();
     let crash = bench.failure(1, Work::Map(0.into()), Cause::Crash { alone: true });

@@ -12,7 +12,7 @@ use std::{
 use logstep_collective::view::{Epoch, NodeId};
 use logstep_timing::FORGIVEN;
 
-use crate::message::health::{Attempt, Cause, Failure, Origin};
+use crate::message::health::{Attempt, Cause, Failure, Origin, Work};
 
 /// The most failures that are kept.
 const CAPACITY: usize = 4096;
@@ -81,7 +81,11 @@ impl AttemptHistory {
         now: Duration,
     ) -> Vec<Failure> {
         let calls = (node.serial, 0)..=(node.serial, u64::MAX);
-        let calls: Vec<_> = self.running.extract_if(calls, |_, _| true).collect();
+        let mut calls: Vec<_> = self.running.extract_if(calls, |_, _| true).collect();
+        // Slow commits of earlier epochs may not have ended yet, but the node has crashed only once.
+        let last_commit =
+            calls.iter().rfind(|(_, it)| it.work == Work::Commit).map(|(key, _)| *key);
+        calls.retain(|(key, attempt)| attempt.work != Work::Commit || Some(*key) == last_commit);
         let Some(how) = how else { return Vec::new() };
         let alone = calls.iter().filter(|(_, attempt)| !attempt.work.is_step()).count() <= 1;
         // A reducer may be given up for crashes that a task beside it has caused.
@@ -118,8 +122,21 @@ impl AttemptHistory {
 
 #[cfg(test)]
 mod tests {
+    use logstep_collective::view::HostId;
+
     use super::*;
-    use crate::message::health::Work;
+
+    #[test]
+    fn a_crash_counts_against_only_the_latest_of_its_nodes_commits() {
+        let mut history = AttemptHistory::default();
+        for (serial, work) in (0..).zip([Work::Commit, Work::Commit, Work::Map(7.into())]) {
+            let (input, is_trial, milestone) = Default::default();
+            history.handle_start(0, Attempt { serial, work, input, is_trial, milestone });
+        }
+        let node = NodeId { host: HostId(0), serial: 0 };
+        let crashes = history.handle_exit(node, Some("crashed"), (Epoch(3), ""), Duration::ZERO);
+        assert_eq!(Vec::from_iter(crashes.iter().map(|it| it.attempt.serial)), [1, 2]);
+    }
 
     #[test]
     fn a_trial_that_is_passed_is_news_though_the_host_had_recovered_before() {

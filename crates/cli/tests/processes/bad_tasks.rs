@@ -63,6 +63,13 @@ fn a_task_that_crashes_its_node_is_named_within_ten_epochs() {
 }
 
 #[test]
+fn so_is_one_that_stops_its_node() {
+    let job = job(10, "7", &CRASH.replace("kill -9", "kill -STOP"));
+    let hosts = job.start_numbered(1, "--nodes 2 --threads 1 --suspect-after 1s");
+    assert_eq!(named(hosts, &["fell silent"]), [7].into());
+}
+
+#[test]
 fn keep_going_saves_all_else_and_names_every_bad_task() {
     let map =
         format!("[ -e mended ] || case $LOGSTEP_TASK in 3|4|5|41) exit 1;; 20) {CRASH};; esac");

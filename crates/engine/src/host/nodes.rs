@@ -427,8 +427,12 @@ impl Nodes {
             return Ok(());
         };
         self.changed = true;
-        let how = dead.exit.as_deref().unwrap_or_default();
-        let crash = (dead.lifecycle == Lifecycle::Crashed).then_some(how);
+        let how = match dead.lifecycle {
+            Lifecycle::Silent => "fell silent",
+            _ => dead.exit.as_deref().unwrap_or_default(),
+        };
+        // A call may stop its node as well as crash it.
+        let crash = (dead.lifecycle != Lifecycle::Retired).then_some(how);
         let (id, place) =
             (NodeId { serial, ..self.node_config.id }, (self.epoch, &*self.node_config.host_name));
         let failures = self.history.handle_exit(id, crash, place, self.now);
@@ -452,7 +456,6 @@ impl Nodes {
             self.fill(dead.slot, dead.crashes);
             return Ok(());
         }
-        let how = if dead.lifecycle == Lifecycle::Silent { "fell silent" } else { how };
         let what = format!("node {} on {} {how}", dead.slot, self.node_config.host_name);
         let crashes = if self.now >= dead.born + FORGIVEN { 1 } else { dead.crashes + 1 };
         if crashes <= MAX_RESTARTS {

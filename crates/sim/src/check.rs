@@ -62,6 +62,8 @@ pub struct Checker {
     pub records_judged: u64,
     /// The files of the output that the job is to replace.
     old_output: Option<BTreeMap<PathBuf, Vec<u8>>>,
+    /// Where that has been renamed to. Its bytes may not tell it from the new output.
+    grave: Option<PathBuf>,
     /// Whether a stall has been reported, and excused.
     has_stalled: bool,
     tasks: u64,
@@ -173,6 +175,9 @@ impl Checker {
             trace::count("seals withdrawn", 1);
             self.saved_work.note_withdrawal(path.with_extension("staging"));
         }
+        if call == Call::Rename && path.extension().is_some_and(|it| it == "replaced") {
+            self.grave = Some(path.to_owned());
+        }
         let is_in_grave =
             path.ancestors().any(|it| it.extension().is_some_and(|it| it == "replaced"));
         if call == Call::Remove && is_in_grave && self.committed.is_none() {
@@ -224,7 +229,9 @@ impl Checker {
     }
 
     fn shows_old_output(&self) -> bool {
-        self.old_output == Some(server(|server| server.read_all(OUTPUT.as_ref())))
+        let is_buried = |grave: &PathBuf| server(|server| server.exists(grave));
+        !self.grave.as_ref().is_some_and(is_buried)
+            && self.old_output == Some(server(|server| server.read_all(OUTPUT.as_ref())))
     }
 
     fn check_output_is_unchanged(&self) {

@@ -5,8 +5,9 @@
 **Cause.** The reading was not watched, and a leader looked for no stalls until it had the ledger.
 
 **Fix.** It is watched as a commit, at a milestone of its own, and the vigil looks for stalls ([control
-3](control-03-slow-commit-livelock.md)). Readers of earlier epochs still run to their end.
+3](control-03-slow-commit-livelock.md)). A reader whose epoch has ended stops at its next batch of records, so that readers do not pile up.
 
-**Test.** `health::tests::a_reading_of_the_log_that_stalls_is_given_up`.
+**Test.** `health::tests::a_reading_of_the_log_that_stalls_is_given_up`, and
+`commit_log::tests::a_reading_that_is_no_longer_wanted_ends`.
 
 **Cost.** A log that takes over 20 s to read costs one more epoch in half an hour.

@@ -1,6 +1,6 @@
 //! A host that is alive but unwell is excluded, and a cause that is everywhere excludes nobody.
 
-use rustix::io::Errno;
+use rustix::{io::Errno, process::Signal};
 
 use crate::{
     bad_tasks::CRASH,
@@ -171,6 +171,31 @@ fn a_host_that_cannot_see_the_input_stays_out_until_it_can() {
     wait_until("it is back", || job.excluded().is_empty());
     job.write("go", "");
     job.finish(hosts);
+}
+
+#[test]
+fn a_leader_whose_plans_are_hidden_hands_over() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(6, "[ $LOGSTEP_TASK = 0 ] || until [ -e go ]; do sleep 0.1; done", "");
+    let first = job.start("--threads 2 --save-every 100ms");
+    job.await_saved_over(0);
+    first.kill();
+    let (attempts, list) = (job.attempts().len(), Job::loopback_hosts(2));
+    let options = |index| format!("{list} --host-index {index} --threads 1");
+    let (sick, sound) =
+        (job.start_under(&["unshare", "--mount"], &options(0)), job.start(&options(1)));
+    wait_until("both hosts are at work", || job.attempts().len() >= attempts + 2);
+    // Nothing is saved yet, so the next leader too checks the earlier launch's plan.
+    job.sh(&format!(
+        "nsenter --target {} --mount --wd mount -t tmpfs none out.state/plans",
+        sick.pid()
+    ));
+    sound.nodes()[0].signal(Signal::KILL);
+    wait_until("the leader is gone", || !job.excluded().is_empty());
+    job.write("go", "");
+    job.finish([sound]);
 }
 
 #[test]

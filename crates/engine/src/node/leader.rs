@@ -39,6 +39,8 @@ pub struct Leader {
     usage: Usage,
     /// When the current state's clock started.
     started: Instant,
+    /// Tells the thread that reads the log whether the epoch still has its leader.
+    presence: Arc<()>,
 }
 
 enum State {
@@ -80,7 +82,8 @@ impl Leader {
         let epoch = opening.view.epoch;
         let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
         let state = State::Loading(vigil, EpochWriter::new(uplink, anchor, opening, position + 1));
-        Self { node_state, runtime, epoch, state, usage: Usage::default(), started: Instant::now() }
+        let (usage, presence) = Default::default();
+        Self { node_state, runtime, epoch, state, usage, started: Instant::now(), presence }
     }
 
     /// The earliest time in the epoch at which to answer reports. The leader is normally ready in a
@@ -148,8 +151,10 @@ impl Leader {
         ) {
             (Some(runtime), _) => {
                 let watched = node_state.monitor.watch(Work::Commit);
+                let presence = Arc::downgrade(&self.presence);
                 drop(blocking(move || {
-                    let recovered = Committer::recover(writer, runtime);
+                    let recovered =
+                        Committer::recover(writer, runtime, || presence.strong_count() > 0);
                     drop(watched);
                     if let Some(recovered) = recovered {
                         let _ = done.send(recovered);

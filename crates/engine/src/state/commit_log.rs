@@ -129,6 +129,15 @@ impl CommitLog {
     /// What the first `records` add up to, if they saved anything. Only those since the last
     /// snapshot are read.
     pub fn ledger(&self, records: u64) -> Result<Option<Ledger>> {
+        self.ledger_while(records, || true)
+    }
+
+    /// The same, but it gives up with an error once the ledger is no longer wanted.
+    pub fn ledger_while(
+        &self,
+        records: u64,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Option<Ledger>> {
         let (mut recovery, mut unread) = (Recovery::default(), (0..records).rev());
         // Read in growing batches, so that a short tail takes few reads and a long one few round
         // trips.
@@ -138,6 +147,7 @@ impl CommitLog {
             if batch.is_empty() {
                 break;
             }
+            anyhow::ensure!(is_wanted(), "the reading of the log was given up");
             for record in parallel::map(&batch, |&position| self.read(position)) {
                 if !recovery.is_complete() {
                     recovery.handle_earlier(record?);
@@ -177,6 +187,17 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn a_reading_that_is_no_longer_wanted_ends() {
+        let dir = tempfile::tempdir().unwrap();
+        let commit_log = CommitLog::open(dir.path(), "leader");
+        (0..20)
+            .for_each(|at| assert!(commit_log.append(at, &Record::Halt(Halt::Stopped)).unwrap()));
+        assert!(commit_log.ledger_while(20, || true).is_ok());
+        let is_wanted = std::cell::Cell::new(true);
+        assert!(commit_log.ledger_while(20, || is_wanted.take()).is_err());
+    }
 
     #[test]
     fn a_halt_goes_past_the_leaders_own_phase_and_past_nothing_else() {

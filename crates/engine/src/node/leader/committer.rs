@@ -59,9 +59,16 @@ enum Output {
 
 impl Committer {
     /// Rebuilds the ledger from the log, and starts deleting what earlier epochs left behind. Returns
-    /// `None` if that failed, and has then told the host.
-    pub fn recover(writer: EpochWriter, runtime: Arc<JobRuntime>) -> Option<(Self, Ledger)> {
-        let recovered = read_ledger(&writer, &runtime);
+    /// `None` if that failed, and has then told the host, or if it is no longer wanted.
+    pub fn recover(
+        writer: EpochWriter,
+        runtime: Arc<JobRuntime>,
+        is_wanted: impl Fn() -> bool,
+    ) -> Option<(Self, Ledger)> {
+        let recovered = read_ledger(&writer, &runtime, &is_wanted);
+        if !is_wanted() {
+            return None;
+        }
         let (ledger, stale_links) =
             recovered.map_err(|error| stop(&writer, &runtime, error.into())).ok()?;
         let (phases, output, usage) =
@@ -208,11 +215,16 @@ impl Committer {
 }
 
 /// Gives the ledger for this launch, and the links that earlier launches have left.
-fn read_ledger(writer: &EpochWriter, runtime: &Arc<JobRuntime>) -> Result<(Ledger, Vec<PathBuf>)> {
+fn read_ledger(
+    writer: &EpochWriter,
+    runtime: &Arc<JobRuntime>,
+    is_wanted: impl Fn() -> bool,
+) -> Result<(Ledger, Vec<PathBuf>)> {
     let (state, log) = (&runtime.node_state.spec.state, writer.log());
     let (launch, shape) = (writer.opening.launch.id, &runtime.plan.shape);
-    let logged =
-        log.ledger(writer.log_len())?.unwrap_or_else(|| Ledger::new(launch, shape.clone()));
+    let logged = log
+        .ledger_while(writer.log_len(), is_wanted)?
+        .unwrap_or_else(|| Ledger::new(launch, shape.clone()));
     let (mut ledger, mut stale_links) = (logged.clone(), Vec::new());
     if ledger.launch() != launch {
         stale_links = shared::left_by_other_launches(state, launch);
@@ -265,7 +277,9 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
 /// job to another.
 fn hand_over(runtime: &JobRuntime, error: Option<&Error>) -> bool {
     let wrong_now = || WrongMount::of(&runtime.folders.check_mounts().err()?).cloned();
-    let Some(wrong) = error.and_then(wrong_mount_in).cloned().or_else(wrong_now) else {
+    let hides_plans = || files::check_state_mounts(&runtime.node_state.files.anchor).err();
+    let wrong = error.and_then(wrong_mount_in).cloned().or_else(wrong_now).or_else(hides_plans);
+    let Some(wrong) = wrong else {
         return false;
     };
     runtime.node_state.uplink.tell_host(ToHost::WrongMount(wrong.0.clone()));

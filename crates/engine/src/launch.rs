@@ -26,7 +26,7 @@ use logstep_protocol::{
 use logstep_store::{
     anchor::Anchor,
     ranges::RangeSet,
-    run::MARKER,
+    run::{MARKER, Traffic},
     storage::{create_dir_durably, refresh, until_seen},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -305,7 +305,7 @@ fn survey(
     if let Some((_, sealed)) = &history.finished
         && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
     {
-        output::finish_for_leader(&commit_log, sealed)?;
+        output::finish_for_leader(&commit_log, sealed, Arc::default())?;
         history = History::read(&commit_log, records)?;
     }
     // A wrong mount that hides the log would have this job's output taken for another's.
@@ -430,7 +430,7 @@ fn check_build(spec: &JobSpec, theirs: &[Setting], relevant: fn(&Setting) -> boo
 pub struct Unpublished;
 
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
-/// that has been withdrawn.
+/// that has been withdrawn. The last check counts its reading in `traffic`.
 ///
 /// A host that `has_taken_part` in the launch does not check the inputs again. It may have been
 /// excluded for not seeing them, and should still end as the others do.
@@ -439,13 +439,14 @@ pub fn finish(
     launch: &Launch,
     sealed: &Sealed,
     has_taken_part: bool,
+    traffic: Arc<Traffic>,
 ) -> Result<bool> {
     let (state, anchor) = (&spec.state, &Anchor::new(&spec.state));
     if output::is_withdrawn(anchor, sealed)? {
         return Ok(false);
     }
     let commit_log = CommitLog::anchored(anchor, "finisher").expecting(launch.log);
-    let publish = || output::finish_for_leader(&commit_log, sealed);
+    let publish = || output::finish_for_leader(&commit_log, sealed, traffic.clone());
     // Keep the result of publishing out of the check's result. That is shared with other hosts as a
     // verdict on the inputs, and a failure to publish may be temporary.
     let mut fate = None;

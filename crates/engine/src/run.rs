@@ -18,6 +18,7 @@ use crate::{
         panel::{Finding, Panel, Question},
     },
     node, serial,
+    state::last_check,
 };
 
 /// Runs a job as the options say, and reports any failure on stderr.
@@ -103,6 +104,8 @@ impl Workload for JobSpec {
     }
 
     fn finish(&self, launch: &Launch, sealed: &Sealed, has_taken_part: bool) -> Result<bool> {
-        launch::finish(self, launch, sealed, has_taken_part)
+        last_check::showing(&self.state, |traffic| {
+            launch::finish(self, launch, sealed, has_taken_part, traffic)
+        })
     }
 }

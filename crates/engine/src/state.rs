@@ -6,6 +6,7 @@ pub mod files;
 #[cfg(test)]
 mod format;
 pub mod heartbeat;
+pub mod last_check;
 pub mod manifests;
 pub mod ownership;
 pub mod plans;

@@ -14,6 +14,7 @@ mod large;
 mod merge;
 mod pool;
 mod record;
+mod rot;
 mod sketch;
 mod slab;
 mod slices;

@@ -6,5 +6,6 @@
 mod bam;
 mod index;
 mod inputs;
+mod output;
 mod sheet;
 mod stream;

@@ -48,6 +48,7 @@ mod state_folder;
 mod strangers;
 mod strays;
 mod streaming;
+mod unreadable;
 mod verify;
 mod views;
 mod watching;

@@ -9,7 +9,11 @@ use std::{
 use rustix::fs::{Mode, OFlags};
 use tempfile::TempDir;
 
-use crate::harness::{Host, Job, MIB, Signal, data, wait_until};
+use crate::harness::{
+    Host, Job, MIB, Signal, data,
+    file_faults::{Calls, Fault},
+    wait_until,
+};
 
 const OPTIONS: &str = "--threads 1 --save-every 100ms";
 
@@ -176,4 +180,20 @@ fn a_vcf_that_is_damaged_after_the_seal_is_joined_again() {
     gate.open();
     job.finish([host]);
     job.sh("test ! out/cohort.vcf.gz -nt out/cohort.vcf.gz.tbi");
+}
+
+#[test]
+fn status_says_that_a_new_launch_is_at_the_last_check() {
+    let job = Job::grouping(&data::keyed(5 * MIB, |_, _| "key".into()));
+    let _killed =
+        job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, "--nodes 1").wait();
+    job.sh("ln -s $(ls -S out.state/out/*.staging/part-* | sed -n 1p) R1; touch hold");
+    let host = job.start_under(&["env", &job.preload("held_reads")], "--nodes 1");
+    wait_until("status names the last check", || {
+        let status = job.status();
+        let cause = status["waiting_for"].as_str().unwrap_or_default();
+        status["state"] == "running" && cause.contains("the last check of the output")
+    });
+    job.sh("rm hold");
+    job.finish([host]);
 }

@@ -1,6 +1,6 @@
 //! From the command line to a running host.
 
-use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::{
@@ -33,7 +33,7 @@ use super::{
 };
 use crate::{
     errors::is_trouble,
-    state::ownership,
+    state::{last_check, ownership},
     status::{self, State, Status},
 };
 
@@ -130,7 +130,7 @@ pub(super) async fn listen(
 /// `None` if the job is finished already.
 fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let workload = Arc::clone(&log_client.workload);
-    let mut log_status = explaining_delay(workload.options().quiet, || {
+    let mut log_status = explaining_delay(workload.options().quiet, workload.state(), || {
         let state = workload.state();
         workload.output().map(|output| ownership::check_are_apart(state, output)).transpose()?;
         ownership::claim(state)?;
@@ -195,11 +195,19 @@ fn lost_by_previous_job(placement: &Placement) -> BTreeSet<Seat> {
 }
 
 /// Says what a slow call to storage waits for, since there is no console yet.
-fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
+fn explaining_delay<T>(quiet: bool, state: &Path, call: impl FnOnce() -> T) -> T {
+    let state = state.to_owned();
     let (_calling, ended) = mpsc::channel::<()>();
     let _ = thread::spawn("delay", move || {
         if ended.recv_timeout(NOTABLE_WAIT) == Err(RecvTimeoutError::Timeout) && !quiet {
-            process::print_line("logstep: waiting for the file system to answer");
+            // If it is storage that hangs, this read does too.
+            let (noted, note) = mpsc::channel();
+            let _ = thread::spawn("note", move || noted.send(last_check::is_under_way(&state)));
+            let cause = match note.recv_timeout(POLL.limit) {
+                Ok(true) => last_check::CAUSE,
+                _ => "the file system to answer",
+            };
+            process::print_line(&format!("logstep: waiting for {cause}"));
         }
     });
     call()

@@ -22,7 +22,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     errors::system_errors,
-    state::files::{self, RERUNS},
+    state::{
+        files::{self, RERUNS},
+        last_check,
+    },
 };
 
 /// A refusal counts once so many hosts have made it, since one may merely have a bad mount.
@@ -52,7 +55,9 @@ pub enum Errand {
 }
 
 /// The rounds of one command line, as one host sees them.
-struct Rounds {
+struct Rounds<'a> {
+    /// Gives something that changes while the last check of the output advances.
+    progress: &'a dyn Fn() -> Option<Vec<u8>>,
     folder: PathBuf,
     host: u64,
 }
@@ -79,7 +84,7 @@ pub fn check_once(
         Errand::Publish(launch) => launch,
     };
     let folder = state.join(RERUNS).join(format!("{name:016x}"));
-    let rounds = Rounds { folder, host };
+    let rounds = Rounds { progress: &|| last_check::progress(state), folder, host };
     match rounds.await_turn() {
         Ok(Turn::Accept(Verdict::Passed)) => Ok(()),
         Ok(Turn::Accept(Verdict::Refused { message, .. })) => Err(anyhow!(message)),
@@ -105,7 +110,7 @@ pub fn check_once(
     }
 }
 
-impl Rounds {
+impl Rounds<'_> {
     fn await_turn(&self) -> Result<Turn> {
         fs::create_dir_all(&self.folder)?;
         let (mut joined, mut refusals, mut overdue) = (Vec::new(), 0, 0);
@@ -137,10 +142,12 @@ impl Rounds {
         }
     }
 
-    /// The first verdict of any round that is `joined`, which it then leaves.
+    /// The first verdict of any round that is `joined`, which it then leaves. `patience` starts
+    /// afresh whenever the last check of the output has advanced.
     fn await_verdict(&self, joined: &mut Vec<u64>, patience: Duration) -> Option<Verdict> {
         let began = Instant::now();
-        while !joined.is_empty() && began.elapsed() < patience {
+        let (mut progress, mut advanced) = (None, began);
+        while !joined.is_empty() {
             for (place, &round) in joined.iter().enumerate() {
                 refresh(&self.path(round));
                 let bytes = fs::read(self.path(round).join("verdict")).unwrap_or_default();
@@ -148,6 +155,12 @@ impl Rounds {
                     joined.remove(place);
                     return Some(verdict);
                 }
+            }
+            let now = (self.progress)();
+            if now.is_some() && now != progress {
+                (progress, advanced) = (now, Instant::now());
+            } else if advanced.elapsed() >= patience {
+                break;
             }
             thread::sleep(POLL.having_waited(began.elapsed()));
         }
@@ -233,6 +246,15 @@ mod tests {
         assert!(check_once(state.path(), Errand::CheckInputs, 0, refuse).is_err());
         assert!(check_once(state.path(), Errand::CheckInputs, 1, || Ok(())).is_ok());
         assert!(check_once(state.path(), Errand::CheckInputs, 0, refuse).is_err());
+    }
+
+    #[test]
+    fn a_verdict_is_awaited_for_as_long_as_the_last_check_advances() {
+        let (state, looks) = (tempfile::tempdir().unwrap(), AtomicU32::new(0));
+        let progress = &|| Some(vec![looks.fetch_add(1, Relaxed).min(4) as u8]);
+        let rounds = Rounds { progress, folder: state.path().into(), host: 0 };
+        assert!(rounds.await_verdict(&mut vec![1], Duration::ZERO).is_none());
+        assert_eq!(looks.into_inner(), 6);
     }
 
     #[test]

@@ -7,7 +7,8 @@
 //! clock is. That also lets the nodes do the reading for a large output.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -17,7 +18,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::parallel;
 use logstep_io::{fs, thread, time::Instant};
 use logstep_store::{
-    run::{Error, Flaw, Folder},
+    run::{Error, Flaw, Folder, Reader},
     storage::is_local,
     sum::Sum,
 };
@@ -98,7 +99,7 @@ pub fn verify(output: &Path) -> Result<Verification> {
             Err(error) => errors.push(error),
         }
     }
-    errors.extend(read(&present, &folder));
+    errors.extend(read(&present, &folder, plainly).into_iter().map(|(_, error)| error));
     let describe = |error: &Error| match error {
         Error::Damaged { path, flaw: Flaw::Missing } => {
             format!("{} is missing", path.display())
@@ -142,11 +143,28 @@ pub fn inspect(
         if unread.is_empty() {
             break;
         }
-        let vouched =
-            parallel::map(&unread, |&((name, sum), date)| bookmarks.vouch_for(name, *sum, date));
+        // A later date than the job's own is of a write, and another write might not change it.
+        let is_set = |date: SystemTime| trusted.iter().any(|trusted| date <= *trusted);
+        let vouched = parallel::map(&unread, |&((name, sum), date)| {
+            is_set(date) && bookmarks.vouch_for(name, *sum, date)
+        });
         let files = unread.iter().zip(vouched).filter(|(_, is_vouched_for)| !is_vouched_for);
         let files: Vec<_> = files.map(|(&(file, _), _)| file).collect();
-        read(&files, folder).into_iter().next().map_or(Ok(()), Err)?;
+        let dates: BTreeMap<_, _> =
+            unread.iter().map(|&((name, _), date)| (&**name, date)).collect();
+        let errors =
+            read(&files, folder, |file, stretch| match (file.name(), dates[file.name()]) {
+                (name, date) if is_set(date) => bookmarks.read_sealed(
+                    (&folder.path_of(name), file),
+                    list.0[name],
+                    date,
+                    stretch,
+                ),
+                _ => plainly(file, stretch),
+            });
+        // Or the next assembly would link the same bytes unread.
+        errors.iter().for_each(|(name, _)| bookmarks.remove(name, list.0[*name]));
+        errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
         let before = std::mem::replace(&mut seen, look()?);
         let changed = list.0.iter().zip(before.iter().zip(&seen)).filter(|(_, (a, b))| a != b);
         unread = changed.map(|(file, (_, date))| (file, *date)).collect();
@@ -181,7 +199,11 @@ pub fn dates(list: &List, folder: &Folder) -> Vec<Result<SystemTime, Error>> {
 }
 
 /// Reads files of the right size, and gives an error for each that does not have its sum.
-fn read(files: &[(&String, &Sum)], folder: &Folder) -> Vec<Error> {
+fn read<'l>(
+    files: &[(&'l String, &'l Sum)],
+    folder: &Folder,
+    sum_of: impl Fn(&Reader, Range<u64>) -> Result<Sum, Error> + Sync,
+) -> Vec<(&'l String, Error)> {
     let cut = |&(name, sum): &(&String, &Sum)| {
         let (name, size) = (name.clone(), sum.bytes);
         let step = size.div_ceil(MOST_STRETCHES).max(STRETCH_BYTES);
@@ -192,10 +214,10 @@ fn read(files: &[(&String, &Sum)], folder: &Folder) -> Vec<Error> {
     let sums = parallel::map(&stretches, |(name, range)| {
         let file = folder.open(name)?;
         file.distrust_cache();
-        file.stream(range.clone(), |_| Ok(()))
+        sum_of(&file, range.clone())
     });
     let mut sums = sums.into_iter();
-    let check = |file @ &(name, &expected): &(&String, &Sum)| {
+    let mut check = |file @ &(name, &expected): &(&String, &Sum)| {
         let own: Vec<_> = sums.by_ref().take(cut(file).count()).collect();
         match own.into_iter().try_fold(Sum::default(), |head, next| Ok(head.followed_by(next?))) {
             Ok(found) if found == expected => None,
@@ -203,7 +225,11 @@ fn read(files: &[(&String, &Sum)], folder: &Folder) -> Vec<Error> {
             Err(error) => Some(error),
         }
     };
-    files.iter().filter_map(check).collect()
+    files.iter().filter_map(|file| Some((file.0, check(file)?))).collect()
+}
+
+fn plainly(file: &Reader, stretch: Range<u64>) -> Result<Sum, Error> {
+    file.stream(stretch, |_| Ok(()))
 }
 
 /// The names that are missing below `root`, and the paths that are extra: files, or empty folders.
@@ -249,6 +275,7 @@ mod tests {
     use logstep_store::run::Traffic;
 
     use super::*;
+    use crate::output::read_back::Reading;
 
     #[test]
     fn in_a_large_output_a_checked_file_is_read_again_only_if_it_has_been_written_to() {
@@ -272,6 +299,63 @@ mod tests {
         assert_eq!(inspect(), (false, 10));
     }
 
+    /// A folder whose file `0` has two megabytes and was joined there, among so many others.
+    fn with_a_joined_file(others: usize) -> (tempfile::TempDir, Folder, List, Dates) {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, dates) =
+            (Folder::new(dir.path(), Arc::default()), Dates::before(dir.path()).unwrap());
+        let mut list = List::default();
+        for number in 0..=others {
+            let (bytes, date) =
+                if number == 0 { (2 << 20, dates.joined) } else { (0, dates.linked) };
+            let (name, text) = (number.to_string(), vec![7; bytes]);
+            fs::write(dir.path().join(&name), &text).unwrap();
+            folder.open(&name).unwrap().set_date(date);
+            list.0.insert(name, Sum::of(&text));
+        }
+        fs::write(dir.path().join(LIST), list.encode()).unwrap();
+        (dir, folder, list, dates)
+    }
+
+    #[test]
+    fn the_last_check_of_a_large_output_goes_on_from_an_earlier_one_unless_the_file_has_changed() {
+        let (_dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
+        let state = tempfile::tempdir().unwrap();
+        let bookmarks = Bookmarks::new(state.path());
+        let is_sound =
+            || inspect(&list, &folder, &[dates.linked], &bookmarks, Instant::now()).is_ok();
+        let inspect = || (is_sound(), folder.traffic().read.load(Relaxed) >> 20);
+        assert_eq!([inspect(), inspect()], [(true, 2); 2]);
+        folder.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
+        assert_eq!(inspect(), (false, 4));
+    }
+
+    #[test]
+    fn a_small_output_is_read_whatever_its_bookmarks_say_and_a_false_one_is_removed() {
+        let (_dir, folder, list, dates) = with_a_joined_file(0);
+        let state = tempfile::tempdir().unwrap();
+        let (bookmarks, sum, date) = (Bookmarks::new(state.path()), list.0["0"], dates.linked);
+        let reading = Reading { folder: &folder, file: "0", name: "0", sum, date, launch: 1 };
+        bookmarks.read_back(&reading, &|| Ok(())).unwrap();
+        folder.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
+        folder.open("0").unwrap().set_date(date);
+        assert!(inspect(&list, &folder, &[date], &bookmarks, Instant::now()).is_err());
+        assert!(bookmarks.read_back(&reading, &|| Ok(())).is_err());
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "damage that moved no date has passed")]
+    fn in_a_large_output_a_bit_that_flips_after_its_reading_is_found() {
+        let (_dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
+        let state = tempfile::tempdir().unwrap();
+        folder.write_from("0".into(), 5).unwrap().append(&[6]).unwrap();
+        folder.open("0").unwrap().set_date(dates.linked);
+        let bookmarks = Bookmarks::new(state.path());
+        let checked = inspect(&list, &folder, &[dates.linked], &bookmarks, Instant::now());
+        assert!(checked.is_err(), "damage that moved no date has passed");
+    }
+
     #[test]
     fn a_file_of_several_stretches_is_checked_to_its_last_byte() {
         let dir = tempfile::tempdir().unwrap();
@@ -279,7 +363,7 @@ mod tests {
         let sum = Sum::of(&vec![0; STRETCH_BYTES as usize]).followed_by(Sum::of(b"end"));
         for (end, errors) in [(b"end", 0), (b"enD", 1)] {
             folder.write_from(name.clone(), STRETCH_BYTES).unwrap().append(end).unwrap();
-            assert_eq!(read(&[(&name, &sum)], &folder).len(), errors);
+            assert_eq!(read(&[(&name, &sum)], &folder, plainly).len(), errors);
         }
     }
 }

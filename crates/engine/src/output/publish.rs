@@ -11,7 +11,7 @@ use logstep_io::{fs, process, thread, time::Instant};
 use logstep_protocol::message::record::{Record, Sealed};
 use logstep_store::{
     anchor::Anchor,
-    run::Error,
+    run::{Error, Traffic},
     storage::{is_listed, is_local, patiently, sync_dir},
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
@@ -58,8 +58,9 @@ pub fn publish(
     commit_log: &CommitLog,
     sealed: &Sealed,
     read_back: Option<SystemTime>,
+    traffic: Arc<Traffic>,
 ) -> Result<Fate> {
-    let folders = folders_of(commit_log, sealed);
+    let folders = Folders::new(commit_log.anchor(), parent(&sealed.staging), traffic);
     let mut has_restaged = false;
     loop {
         let error = put_in_place(commit_log, sealed, &folders, read_back).err();
@@ -99,10 +100,14 @@ pub fn remove_work(commit_log: &CommitLog, sealed: &Sealed) {
 }
 
 /// Does whatever the leader that sealed the output may not have lived to do.
-pub fn finish_for_leader(commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
+pub fn finish_for_leader(
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    traffic: Arc<Traffic>,
+) -> Result<Fate> {
     let fate = match locate(commit_log.anchor(), sealed)? {
         Whereabouts::InPlace => sync_name(&sealed.output).map(|()| Fate::Published)?,
-        _ => publish(commit_log, sealed, None)?,
+        _ => publish(commit_log, sealed, None, traffic)?,
     };
     // Even if the leader did clear up, a node that woke later may have written there since.
     if fate == Fate::Published {

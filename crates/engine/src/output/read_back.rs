@@ -1,7 +1,8 @@
 //! Reading a saved file back before it is linked into the output.
 //!
 //! Hundreds of terabytes take longer to read than a large cluster goes without a failure. So the
-//! reader of a large file leaves a *bookmark* as it goes, and the next epoch's reader starts there.
+//! reader of a file leaves a *bookmark* as it goes, and the next epoch's reader starts there. So does
+//! the last check, for the files that it reads itself.
 //!
 //! A bookmark says: "after this file was given this date, its first bytes were read, and had this
 //! sum". Any write changes the date, so the bookmark holds for as long as the file bears it. Whoever
@@ -9,23 +10,28 @@
 //! first byte. A bookmark that is lost, torn or late costs only time.
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
-use logstep_io::fs;
+use logstep_io::{fs, time::Instant};
 use logstep_store::{
-    run::{Error, Flaw, Folder},
+    run::{Error, Flaw, Folder, Reader},
     sum::Sum,
 };
+use logstep_timing::HEARTBEAT;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::assembly::Progress;
 use crate::state::files::SCRATCH;
 
-/// The bytes between two bookmarks. With storage at 100 GB/s, that makes 400 small writes a second.
+/// The most bytes between two bookmarks. With storage at 100 GB/s, that makes 400 small writes a second.
 const STEP_BYTES: u64 = 256 << 20;
+
+/// The fewest. A file of no more is about as quick to read as a bookmark is to write, and has none.
+const LEAST_BYTES: u64 = 1 << 20;
 
 /// The bookmarks of a job, by the names that their files have in the output.
 pub struct Bookmarks {
@@ -69,18 +75,14 @@ impl Bookmarks {
         let holds = |it: &Bookmark| {
             it.launch == launch && file.size_and_date().is_ok_and(|(_, date)| date == it.date)
         };
-        let mut mark = self.find(name, sum).filter(holds).unwrap_or_else(|| {
+        let mark = self.find(name, sum).filter(holds).unwrap_or_else(|| {
             self.remove(name, sum);
             // Date it first, so that any write after the reading shows.
             file.set_date(date);
             Bookmark { launch, date, read: Sum::default() }
         });
-        while mark.read.bytes < sum.bytes {
-            let end = sum.bytes.min(mark.read.bytes + self.step);
-            mark.read = mark.read.followed_by(file.stream(mark.read.bytes..end, |_| progress())?);
-            self.put(name, sum, mark);
-        }
-        if mark.read != sum {
+        let put = |mark| self.put(name, sum, mark);
+        if self.read_on(&file, 0..sum.bytes, mark, put, progress)? != sum {
             // The fault may be this host's, so the next reader must not inherit what it saw.
             self.remove(name, sum);
             return Err(folder.damaged(saved, Flaw::WrongSum(0, sum)));
@@ -89,6 +91,55 @@ impl Bookmarks {
             true => Ok(()),
             false => Err(folder.damaged(saved, Flaw::SizeIsNot(sum.bytes))),
         }
+    }
+
+    /// The sum of a stretch of a sealed file, which should have `sum` as a whole. The file bore `date`
+    /// before this call, and the job had given it that date.
+    pub fn read_sealed(
+        &self,
+        (path, file): (&Path, &Reader),
+        sum: Sum,
+        date: SystemTime,
+        stretch: Range<u64>,
+    ) -> Result<Sum, Error> {
+        // No other seal has this path, and a seal outlives its launch.
+        let name = format!("{}@{stretch:?}", path.display());
+        let fresh = Bookmark { launch: 0, date, read: Sum::default() };
+        let mark = self.find(&name, sum).filter(|it| it.date == date).unwrap_or(fresh);
+        self.read_on(file, stretch, mark, |mark| self.put(&name, sum, mark), &|| Ok(()))
+    }
+
+    /// Reads what is left of a stretch, and gives the sum of all of it. Slow storage gets a bookmark
+    /// each time that the reading has lasted twice as long, so that a kill costs at most half of it.
+    fn read_on(
+        &self,
+        file: &Reader,
+        stretch: Range<u64>,
+        mut mark: Bookmark,
+        put: impl Fn(Bookmark),
+        progress: Progress,
+    ) -> Result<Sum, Error> {
+        let (began, mut due, mut marked) = (Instant::now(), HEARTBEAT, mark.read.bytes);
+        let mut outcome = Ok(());
+        while outcome.is_ok() && stretch.start + mark.read.bytes < stretch.end {
+            if mark.read.bytes > marked
+                && (mark.read.bytes - marked >= self.step || began.elapsed() >= due)
+            {
+                put(mark);
+                (due, marked) = (due.max(2 * began.elapsed()), mark.read.bytes);
+            }
+            let start = stretch.start + mark.read.bytes;
+            let next = file.stream(start..stretch.end.min(start + self.least()), |_| progress());
+            outcome = next.map(|next| mark.read = mark.read.followed_by(next));
+        }
+        if mark.read.bytes > marked {
+            put(mark);
+        }
+        outcome.map(|()| mark.read)
+    }
+
+    fn least(&self) -> u64 {
+        self.step.min(LEAST_BYTES)
     }
 
     /// Whether the file `name` was read to its end, and had this sum, since it was given this date.
@@ -110,14 +161,14 @@ impl Bookmarks {
         }
     }
 
-    fn remove(&self, name: &str, sum: Sum) {
+    /// Has the file `name` read from its first byte before it is next linked.
+    pub fn remove(&self, name: &str, sum: Sum) {
         let _ = self.path_of(name, sum).map(fs::remove_file);
     }
 
-    /// A file of a single step has no bookmark.
     fn path_of(&self, name: &str, sum: Sum) -> Option<PathBuf> {
         let key = || format!("{:016x}-{:016x}", xxh3_64(name.as_bytes()), sum.crc);
-        (sum.bytes > self.step).then(|| self.folder.join(key()))
+        (sum.bytes > self.least()).then(|| self.folder.join(key()))
     }
 }
 
@@ -194,6 +245,28 @@ mod tests {
             assert!(!bench.is_vouched_for());
             assert!(matches!(bench.read(1, u32::MAX), (Err(Error::Damaged { .. }), 10)));
         }
+    }
+
+    #[test]
+    fn a_file_of_a_few_megabytes_is_read_only_once_in_a_launch() {
+        let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
+        let (folder, text) = (&Folder::new(dir.path(), traffic.clone()), vec![7; 5 << 20]);
+        fs::write(dir.path().join("part"), &text).unwrap();
+        for epoch in 1..4 {
+            let (sum, date) = (Sum::of(&text), UNIX_EPOCH + Duration::from_secs(epoch));
+            let reading = Reading { folder, file: "part", name: "name", sum, date, launch: 1 };
+            Bookmarks::new(dir.path()).read_back(&reading, &|| Ok(())).unwrap();
+        }
+        assert_eq!(traffic.read.load(Relaxed), 5 << 20);
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "each launch reads from the first byte")]
+    fn launches_too_short_for_a_file_read_it_between_them() {
+        let bench = Bench::new();
+        let is_read = (1..10).any(|launch| bench.read(launch, 3).0.is_ok());
+        assert!(is_read, "each launch reads from the first byte");
     }
 
     #[test]

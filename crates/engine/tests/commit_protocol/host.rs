@@ -92,7 +92,7 @@ impl Setting {
         let last = epochs.opened().unwrap().opening.clone();
         if let Some(sealed) = epochs.sealed() {
             machine::set_date(Duration::from_millis(sealed.unix_ms));
-            if finish(&self.spec, &last.launch, sealed, false)? {
+            if finish(&self.spec, &last.launch, sealed, false, Default::default())? {
                 machine::claim(Claim::Complete);
                 return Ok(());
             }

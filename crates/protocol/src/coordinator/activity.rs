@@ -8,7 +8,7 @@
 //!
 //! A step that finds damage leads to `Verifying`, and one that fails to `AwaitingEpoch`.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
@@ -143,7 +143,8 @@ impl Coordinator {
             (Activity::Verifying(_), Answer::Verified(opinions)) => {
                 let Findings { confirmed, faults } = damage::weigh(&opinions, &self.members);
                 faults.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
-                self.discard(confirmed);
+                let confirmed = BTreeSet::from_iter(confirmed);
+                self.repair(opinions.damaged.iter().filter(|it| confirmed.contains(&it.file)));
             }
             (Activity::Assembling(_), Answer::Assembled(files)) => {
                 self.commits.request(Effect::Seal { files, progress: Progress::default() });
@@ -260,13 +261,19 @@ impl Coordinator {
         };
         match self.repairs.count(&first.to_string()) {
             Err(halt) => self.halt(halt),
-            Ok(()) if self.members.hosts().len() == 1 => {
-                self.discard(reported.iter().map(|damage| damage.file.clone()).collect());
-            }
+            Ok(()) if self.members.hosts().len() == 1 => self.repair(reported.iter()),
             Ok(()) => {
                 let witnesses = damage::witnesses(reported, &self.members);
                 self.start_step(Step::Verify(witnesses), Activity::Verifying(None));
             }
+        }
+    }
+
+    /// Discards files whose damage is beyond doubt, unless it looks like an outage.
+    fn repair<'a>(&mut self, damage: impl Iterator<Item = &'a Damage> + Clone) {
+        match self.repairs.admit(damage.clone()) {
+            Ok(()) => self.discard(damage.map(|it| it.file.clone()).collect()),
+            Err(halt) => self.halt(halt),
         }
     }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logstep_collective::view::{HostId, Rank, Trial};
+use logstep_store::run::Flaw;
 
 use super::Levels;
 use crate::{
@@ -24,10 +25,15 @@ const WITNESSES: usize = 3;
 /// The job fails once damaged files have been reported more often than this in one epoch.
 const MAX_REPAIRS: u32 = 20;
 
+/// More unreadable files than these in one epoch are taken for an outage of a part of the storage.
+const MAX_UNREADABLE: usize = 8;
+
 /// An epoch's repairs.
 #[derive(Default)]
 pub struct Repairs {
     reports: u32,
+    /// The files that were found unreadable.
+    unreadable: BTreeSet<String>,
     /// The sequence number of orders that told the nodes to forget damaged files. It is cleared
     /// once every node has obeyed them, and so has reported the tasks that it lost.
     unseen_forget: Option<u64>,
@@ -52,6 +58,22 @@ impl Repairs {
                 "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
             ))),
         }
+    }
+
+    /// Counts the unreadable files among some that are to be discarded. Fails if there are so many that
+    /// they may well come back.
+    pub fn admit<'a>(&mut self, damage: impl Iterator<Item = &'a Damage>) -> Result<(), Halt> {
+        for damage in damage.filter(|it| matches!(it.flaw, Flaw::Unreadable { .. })) {
+            self.unreadable.insert(damage.file.clone());
+            if self.unreadable.len() > MAX_UNREADABLE {
+                return Err(Halt::Failed(format!(
+                    "cannot read {} and at least {MAX_UNREADABLE} other saved files: have the storage \
+                     checked, delete any that are lost for good, then run the same command again",
+                    damage.folder.join(&damage.file).display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The orders with this sequence number tell the nodes to forget some files.
@@ -120,4 +142,23 @@ fn by_file(reports: &[Damage]) -> BTreeMap<&String, Vec<&Damage>> {
 /// Whether `host` wrote `file`. Every file's name contains the id of its writer's host.
 fn wrote(host: HostId, file: &str) -> bool {
     file.contains(&host.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_unreadable_files_are_an_outage_and_many_missing_ones_are_not() {
+        let admits = |count: usize, flaw| {
+            let (folder, seen_by) = (std::path::PathBuf::new(), HostId(1));
+            let damage =
+                |at| Damage { file: format!("{at}"), folder: folder.clone(), flaw, seen_by };
+            Repairs::default().admit(Vec::from_iter((0..count).map(damage)).iter()).is_ok()
+        };
+        let unreadable = Flaw::Unreadable { offset: 0, bytes: 1 };
+        assert!(admits(MAX_UNREADABLE, unreadable));
+        assert!(!admits(MAX_UNREADABLE + 1, unreadable));
+        assert!(admits(MAX_UNREADABLE + 1, Flaw::Missing));
+    }
 }

@@ -15,10 +15,11 @@ use logstep_io::{
     fs::{self, Advice, File, MountId},
     thread, time,
 };
-use logstep_timing::OVERDUE;
+use logstep_timing::{OVERDUE, UNSEEN};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::rot;
 use crate::{
     anchor::{Anchor, Sight, WrongMount},
     storage::{is_listed, is_local, refresh, sync},
@@ -102,6 +103,14 @@ pub enum Flaw {
     /// It was written to each time that it was checked.
     #[error("it keeps changing")]
     Changing,
+    /// The file system keeps refusing so many bytes at this offset, while it serves other files.
+    #[error("the file system cannot read it")]
+    Unreadable {
+        /// Where they start.
+        offset: u64,
+        /// How many were asked for.
+        bytes: u64,
+    },
 }
 
 /// A folder on shared storage, with a count of the bytes that pass. Clones share the count.
@@ -370,9 +379,19 @@ impl Folder {
             Flaw::SizeIsNot(bytes) => file.size()? != bytes,
             Flaw::Checksum(extent) => return file.read(extent).map(drop),
             Flaw::WrongSum(offset, sum) => return file.verify(offset, sum, |_| Ok(())),
+            Flaw::Unreadable { offset, bytes } => {
+                return file.stream(offset..offset.saturating_add(bytes), |_| Ok(())).map(drop);
+            }
             Flaw::MalformedIndex | Flaw::NotAsWritten | Flaw::Changing => true,
         };
         if is_there { Err(self.damaged(name, flaw)) } else { Ok(()) }
+    }
+
+    /// Whether the job's other files can be read just now. An unmarked folder holds no saved work, so
+    /// an error there stays an error.
+    fn serves_others_than(&self, name: &str) -> bool {
+        let Some(root) = self.marker.as_deref().and_then(Path::parent) else { return false };
+        rot::are_others_readable(&self.path_of(name), &[root, &self.anchor.home().join("log")])
     }
 
     fn failed<'a>(
@@ -526,11 +545,21 @@ impl Reader {
     /// Reads bytes that the caller will check.
     pub fn fill(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
         self.folder.traffic.read.fetch_add(bytes.len() as u64, Relaxed);
-        let too_short = Flaw::ShorterThan(offset.saturating_add(bytes.len() as u64));
-        self.file.read_exact_at(bytes, offset).map_err(|cause| match cause.kind() {
-            io::ErrorKind::UnexpectedEof => self.folder.damaged(&self.name, too_short),
-            _ => self.folder.failed("read", &self.name)(cause),
-        })
+        let (count, mut pauses) = (bytes.len() as u64, UNSEEN.pauses());
+        let flaw = loop {
+            let Err(cause) = self.file.read_exact_at(bytes, offset) else { return Ok(()) };
+            if cause.kind() == io::ErrorKind::UnexpectedEof {
+                break Flaw::ShorterThan(offset.saturating_add(count));
+            }
+            if !(rot::may_cause(&cause) && self.folder.serves_others_than(&self.name)) {
+                return Err(self.folder.failed("read", &self.name)(cause));
+            }
+            match pauses.next() {
+                Some(pause) => thread::sleep(pause),
+                None => break Flaw::Unreadable { offset, bytes: count },
+            }
+        };
+        Err(self.folder.damaged(&self.name, flaw))
     }
 
     /// Fails unless `checksum` is the extent's.

@@ -60,7 +60,9 @@ impl Publication {
         }
         if self.asked != Asked::ToRemove {
             let read_back = (self.asked == Asked::ToRead && is_done).then_some(*date);
-            let fate = output::publish(commit_log, sealed, read_back)?;
+            // The node's monitor takes traffic for progress.
+            let traffic = folders.out.traffic().clone();
+            let fate = output::publish(commit_log, sealed, read_back, traffic)?;
             if fate != Fate::Published {
                 return Ok(Next::Done(fate));
             }

@@ -120,3 +120,25 @@ fn a_part_is_read_again_for_a_second_folder_even_if_its_date_shows_no_write() {
     bench.folders.out.open("part").unwrap().set_date(UNIX_EPOCH);
     assert!(matches!(link("second"), Err(Error::Damaged { .. })));
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "each epoch joins from the first byte")]
+fn epochs_too_short_for_a_join_do_it_between_them() {
+    let bench = Bench::new();
+    let part = |at| Body::File(own_file(&bench.folders, &format!("{at}.part"), b"text"));
+    let op = copies("joined", &Vec::from_iter((0..4).map(part)), 1, STRIPE_BYTES).remove(0);
+    let is_joined = (0..10).any(|epoch| {
+        let (staging, reads) =
+            (bench.folders.out.child(&format!("{epoch}.staging")), std::cell::Cell::new(0));
+        fs::create_dir(staging.path()).unwrap();
+        let progress = || {
+            reads.update(|it| it + 1);
+            if reads.get() > 3 { Err(Error::Cancelled) } else { Ok(()) }
+        };
+        let bookmarks = Bookmarks::new(bench.dir.path());
+        let site = Site { folders: &bench.folders, staging, bookmarks, launch: 1 };
+        run(op.clone(), &site, &progress).is_ok()
+    });
+    assert!(is_joined, "each epoch joins from the first byte");
+}

@@ -1,0 +1,53 @@
+//! Damage that the file system reports as an error, and outages that look like it.
+
+use rustix::io::Errno;
+
+use crate::harness::{
+    Job, MIB, data,
+    file_faults::{Calls, Fault},
+};
+
+const OPTIONS: &str = "--nodes 4 --threads 1";
+
+/// A job that was killed at its first call of this kind.
+fn killed_at(name: &str, path: &str) -> Job {
+    let job = Job::paced(&data::keyed(2 * MIB, |line, _| line.to_string()), 8);
+    let _killed = job.start_faulty(Calls::first(name, path), Fault::Kill, OPTIONS).wait();
+    job.assert_no_output();
+    job
+}
+
+/// A pattern for the first file that has this path in the state folder.
+fn one_of(job: &Job, path: &str) -> String {
+    format!("*/{}", job.sh(&format!("cd out.state; ls {path} | sed -n 1p")).trim())
+}
+
+#[test]
+fn a_part_that_no_host_can_read_is_made_again() {
+    for count in [1, 2] {
+        let job = killed_at("linkat", "*.staging/*");
+        let (part, hosts) = (one_of(&job, "out/*/*/*.part"), Job::loopback_hosts(count));
+        let start = |index| {
+            let options = format!("{hosts} --host-index {index} --nodes 1 --threads 1");
+            job.start_faulty(Calls::all("pread64", &part), Fault::Error(Errno::NXIO), &options)
+        };
+        job.finish((0..count).map(start));
+    }
+}
+
+#[test]
+fn a_sealed_folder_with_an_unreadable_file_is_withdrawn() {
+    let job = killed_at("rename", "*.staging");
+    let file = one_of(&job, "out/*.staging/part-*");
+    job.finish([job.start_faulty(Calls::all("pread64", &file), Fault::Error(Errno::IO), OPTIONS)]);
+}
+
+#[test]
+fn an_outage_of_all_parts_discards_nothing() {
+    let job = killed_at("linkat", "*.staging/*");
+    let attempts = job.attempts().len();
+    let host = job.start_faulty(Calls::all("pread64", "*.part"), Fault::Error(Errno::IO), OPTIONS);
+    host.wait().assert_refused(&["cannot read", ".part"]);
+    job.finish([job.start(OPTIONS)]);
+    assert_eq!(job.attempts().len(), attempts);
+}

@@ -1,0 +1,15 @@
+# Damage after a byte's last reading is published
+
+**Showed.** A bit of a large output was flipped after the seal, with the date kept. The job exited with 0, and only `logstep verify` found it.
+
+**Cause.** The window begins when logstep last reads the byte. For up to 1,000 files and 128 MiB, that is in the last check, just before the rename. In a larger output it is when a node reads the file back:
+before the seal for a linked file, and after it for a joined one. That may be in an earlier epoch or, once there is a seal, in an earlier launch. From then to the last check's look at the file's size and date,
+only damage that changes neither passes. After that look, any does.
+
+**Open.** No fix is possible. Reading a byte and renaming the folder are two calls, and no file system makes them one. Whatever call reads the byte last, a job whose byte goes bad just after it
+makes the same calls, with the same answers, as one whose byte stays sound, so both publish. Another reading only moves the window, which always lasts as long as that reading takes, and the output may go bad
+after the rename as well. But the damage cannot stay hidden: `checksums.tsv` is computed from the bytes as they were made, so `logstep verify` finds it at any later time.
+
+**Test.** Expected to fail: `known_issues::output`, and `in_a_large_output_a_bit_that_flips_after_its_reading_is_found`.
+
+**Cost.** None.

@@ -81,7 +81,7 @@ impl Bookmarks {
             file.set_date(date);
             Bookmark { launch, date, read: Sum::default() }
         });
-        let put = |mark| self.put(name, sum, mark);
+        let put = |mark| self.put(name, sum, mark, &folder.path_of(saved));
         if self.read_on(&file, 0..sum.bytes, mark, put, progress)? != sum {
             // The fault may be this host's, so the next reader must not inherit what it saw.
             self.remove(name, sum);
@@ -106,7 +106,7 @@ impl Bookmarks {
         let name = format!("{}@{stretch:?}", path.display());
         let fresh = Bookmark { launch: 0, date, read: Sum::default() };
         let mark = self.find(&name, sum).filter(|it| it.date == date).unwrap_or(fresh);
-        self.read_on(file, stretch, mark, |mark| self.put(&name, sum, mark), &|| Ok(()))
+        self.read_on(file, stretch, mark, |mark| self.put(&name, sum, mark, path), &|| Ok(()))
     }
 
     /// Reads what is left of a stretch, and gives the sum of all of it. Slow storage gets a bookmark
@@ -153,11 +153,14 @@ impl Bookmarks {
         (xxh3_64(mark).to_le_bytes() == *checksum).then(|| postcard::from_bytes(mark).ok())?
     }
 
-    fn put(&self, name: &str, sum: Sum, mark: Bookmark) {
+    fn put(&self, name: &str, sum: Sum, mark: Bookmark, file: &Path) {
         if let (Some(path), Ok(mut bytes)) = (self.path_of(name, sum), postcard::to_stdvec(&mark)) {
             bytes.extend(xxh3_64(&bytes).to_le_bytes());
             let write = || fs::write(&path, &bytes);
-            let _ = write().or_else(|_| fs::create_dir_all(&self.folder).and_then(|()| write()));
+            // A reader that wakes after the job has ended must not make the folder again.
+            if write().is_err() && fs::exists(file) {
+                let _ = fs::create_dir_all(&self.folder).and_then(|()| write());
+            }
         }
     }
 

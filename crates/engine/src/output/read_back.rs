@@ -82,7 +82,8 @@ impl Bookmarks {
             Bookmark { launch, date, read: Sum::default() }
         });
         let put = |mark| self.put(name, sum, mark, &folder.path_of(saved));
-        if self.read_on(&file, 0..sum.bytes, mark, put, progress)? != sum {
+        let read = self.read_on(&file, 0..sum.bytes, mark, put, progress)?;
+        if read != sum {
             // The fault may be this host's, so the next reader must not inherit what it saw.
             self.remove(name, sum);
             return Err(folder.damaged(saved, Flaw::WrongSum(0, sum)));

@@ -11,5 +11,5 @@ I/O error here, and for the judge.
 
 **Test.** `sick_hosts::a_leader_whose_commits_meet_errors_that_no_other_host_does_hands_over`.
 
-**Cost.** Two more requests in each check or trial of writing. Errors that strike only some other folder on one host
-still fail the job.
+**Cost.** Two more requests in each check or trial of writing. Errors in other folders are a
+[bug of their own](new-errors-leader-cannot-use-one-folder.md).

@@ -330,6 +330,13 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         peers.any(|(id, _)| members.iter().any(|member| member.id == id))
     }
 
+    /// Whether this host is outside the view, and another is fit to launch the job or to go on with it.
+    pub fn can_leave_it_to_another(&self) -> bool {
+        let HostState { roll, config, .. } = &self.host_state;
+        let is_another_able = roll.able_applicants().any(|(seat, _)| seat != config.seat);
+        !self.is_member() && (is_another_able || roll.has_able_member())
+    }
+
     /// Whether this host leads, and will propose a new epoch as soon as its leader's [`Admission`]
     /// allows. Waves may follow each other with no gap, so the leader has to be asked to leave one.
     pub fn is_epoch_due(&self) -> bool {

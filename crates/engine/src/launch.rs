@@ -49,7 +49,7 @@ use crate::{
     state::{
         cleanup,
         commit_log::CommitLog,
-        files::Folders,
+        files::{Folders, out_beside},
         plans::{self, Dependencies, NodePlan},
         refusal::{listed, refuse},
     },
@@ -597,7 +597,5 @@ fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
     }
     // A wrong mount over the state folder looks like another file system too.
     anchor.find(state)?;
-    let job = xxhash_rust::xxh3::xxh3_64(state.as_os_str().as_encoded_bytes());
-    Ok(parent
-        .join(format!(".{}.logstep-{job:016x}", output.file_name().unwrap_or_default().display())))
+    Ok(out_beside(output, state))
 }

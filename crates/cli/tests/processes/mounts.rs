@@ -2,7 +2,11 @@
 
 use std::thread;
 
-use crate::harness::{Host, Job, machine, wait_until};
+use crate::harness::{
+    Host, Job, Signal,
+    file_faults::{Calls, Fault},
+    machine, procfs, wait_until,
+};
 
 const TASKS: usize = 40;
 
@@ -227,4 +231,22 @@ fn a_host_whose_log_is_hidden_is_excluded_and_stays() {
     assert!(!hosts[0].has_exited());
     job.write("end", "");
     job.finish(hosts);
+}
+
+#[test]
+fn a_host_whose_log_is_hidden_as_it_is_about_to_launch_leaves_that_to_another() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, list) = (Job::numbered(TASKS, GATES, ""), Job::loopback_hosts(3));
+    start(&job, "").into_iter().for_each(Host::kill);
+    job.sh("touch go end");
+    let options = |index| format!("{list} --host-index {index} --start-wait 5m");
+    let draft = Calls::first("open64", "*out.state/log/.*");
+    let sick = job.start_faulty_under(&["unshare", "--mount"], draft, Fault::Stop, &options(0));
+    let others = [1, 2].map(|index| job.start(&options(index)));
+    wait_until("it is about to write the record", || procfs::is_stopped(sick.pid()));
+    on_host(&job, &sick, &copy("out.state/log"));
+    sick.signal_all(Signal::CONT);
+    job.finish(others.into_iter().chain([sick]));
 }

@@ -1,5 +1,7 @@
 //! A host that is alive but unwell is excluded, and a cause that is everywhere excludes nobody.
 
+use std::thread;
+
 use rustix::{io::Errno, process::Signal};
 
 use crate::{
@@ -220,4 +222,34 @@ fn a_first_host_that_cannot_write_the_log_leaves_the_launch_to_another() {
     let _sick = job.start_faulty(appends, Fault::Error(Errno::STALE), &options(0));
     job.finish([1, 2].map(|index| job.start(&options(index))));
     assert!(job.matching_calls() > 0);
+}
+
+#[test]
+fn a_leader_that_alone_cannot_use_one_folder_is_excluded_and_exits_with_the_others() {
+    let cases = [("@(linkat|fsync)", "*out.state/log/*"), ("open64", "*out.state/out")];
+    thread::scope(|scope| {
+        for (name, path) in cases {
+            scope.spawn(move || {
+                let job = Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "");
+                let hosts = Job::loopback_hosts(2);
+                let options = |index| format!("{hosts} --host-index {index} --threads 1");
+                let calls = Calls { numbers: 1 << 20..=1 << 30, ..Calls::all(name, path) };
+                let sick = job.start_faulty(calls, Fault::Error(Errno::STALE), &options(0));
+                let sound = job.start(&options(1));
+                wait_until("both hosts are at work", || job.attempts().len() >= 2);
+                job.sh("truncate -s 1M faults.log; touch go");
+                job.finish([sound, sick]);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_host_that_can_sync_nothing_from_the_start_exits_with_the_others() {
+    let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(3));
+    let options = |index| format!("{hosts} --host-index {index} --threads 1 --start-wait 5m");
+    job.sh("mkdir -m 700 out.state");
+    let sick = job.start_faulty(Calls::all("fsync", "*"), Fault::Error(Errno::IO), &options(0));
+    wait_until("it has met an error", || job.matching_calls() > 0);
+    job.finish([sick, job.start(&options(1)), job.start(&options(2))]);
 }

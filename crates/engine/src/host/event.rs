@@ -28,7 +28,10 @@ pub(super) enum Event {
     /// The host in this seat has another state folder at the same path.
     Namesake(Seat),
     /// A request to the log has met a wrong mount.
-    LogHidden(Error),
+    LogHidden {
+        error: Error,
+        is_proposal: bool,
+    },
     /// This host does not find what the one that planned this launch did.
     NotSeconded(u64, Error),
     /// This host cannot go on. The others may.

@@ -309,11 +309,20 @@ impl EventLoop {
                 self.load_again_if_failed()?;
             }
             Event::Tried(..) => {}
-            Event::LogHidden(error) if self.membership.reaches_a_member() => {
+            Event::LogHidden { error, .. } if self.membership.reaches_a_member() => {
                 if self.membership.is_member() {
                     self.resign(error)?;
                 }
                 self.membership.handle_reply(now, Reply::Looked(None));
+            }
+            Event::LogHidden { error, is_proposal }
+                if self.membership.can_leave_it_to_another() =>
+            {
+                let reply = match is_proposal {
+                    true => Reply::CannotLaunch(failure(&error), Some(format!("{error:#}"))),
+                    false => Reply::Looked(None),
+                };
+                self.membership.handle_reply(now, reply);
             }
             Event::NotSeconded(launch, error)
                 if self.latest_epoch().is_some_and(|it| it.launch.id == launch) =>
@@ -328,7 +337,7 @@ impl EventLoop {
                 }
             }
             Event::NotSeconded(..) => {}
-            Event::LogHidden(error) | Event::Fatal(error) => return Err(error),
+            Event::LogHidden { error, .. } | Event::Fatal(error) => return Err(error),
         }
         Ok(())
     }

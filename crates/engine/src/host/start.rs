@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, path::Path, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use logstep_collective::{
     membership::{Config, LogStatus, Roster, Seat},
     view::{Host, HostId, NodeId},
@@ -32,7 +32,7 @@ use super::{
     storage_threads::{LogClient, may_pass},
 };
 use crate::{
-    errors::is_trouble,
+    errors::{is_trouble, system_errors},
     state::{last_check, ownership},
     status::{self, State, Status},
 };
@@ -130,10 +130,11 @@ pub(super) async fn listen(
 /// `None` if the job is finished already.
 fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let workload = Arc::clone(&log_client.workload);
+    let has_company = logstep_launcher::host_number(workload.options()).is_some();
     let mut log_status = explaining_delay(workload.options().quiet, workload.state(), || {
         let state = workload.state();
         workload.output().map(|output| ownership::check_are_apart(state, output)).transpose()?;
-        ownership::claim(state)?;
+        await_others(has_company, || ownership::claim(state))?;
         patiently(&mut log_client, LogClient::first_look)
     })?;
     if log_status.ending == Some(Ending::Complete) {
@@ -141,16 +142,21 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         return Ok(None);
     }
     // The secret comes first: until there is a log, it is all that marks the folder as a job's.
-    let mut secret = secret::obtain(workload.state())?;
-    let has_company = logstep_launcher::host_number(workload.options()).is_some();
+    let mut secret = await_others(has_company, || secret::obtain(workload.state()))?;
     if has_company && workload.meeting_place() != workload.state() {
-        ownership::claim(workload.meeting_place())?;
-        secret = secret::obtain(workload.meeting_place())?;
+        secret = await_others(has_company, || {
+            ownership::claim(workload.meeting_place())?;
+            secret::obtain(workload.meeting_place())
+        })?;
     }
     // If a crash kept a later file and lost the secret, the same command would be refused.
     if log_status.opening.is_none() {
         let state = workload.state();
-        sync_dir(state).with_context(|| format!("cannot sync {}", state.display()))?;
+        match sync_dir(state).with_context(|| format!("cannot sync {}", state.display())) {
+            // The others sync it too, and so does whoever begins the log.
+            Err(error) if has_company && may_be_this_hosts(&error) => {}
+            synced => synced?,
+        }
     }
     let placement = logstep_launcher::place(
         workload.options(),
@@ -176,6 +182,25 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let may_discard = workload.options().overwrite && log_status.opening.is_some();
     let absent = if may_discard { BTreeSet::new() } else { lost_by_previous_job(&placement) };
     Ok(Some(Findings { log_client, log_status, placement, absent, secret }))
+}
+
+/// Makes something that any one host may make for all. If storage fails this host, it tries again for
+/// a while, and so finds what another has made.
+fn await_others<T>(has_company: bool, make: impl Fn() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + STORAGE_WAIT;
+    loop {
+        match make() {
+            Err(error) if has_company && may_be_this_hosts(&error) && Instant::now() < deadline => {
+                thread::sleep(POLL.limit);
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Whether it is an error that one host's mount may give while the others' work.
+fn may_be_this_hosts(error: &Error) -> bool {
+    is_trouble(error) || system_errors(error).any(|it| it.kind() == ErrorKind::ReadOnlyFilesystem)
 }
 
 /// Whether other hosts are known to be at work on the job, or to have finished it.

@@ -141,6 +141,7 @@ impl StorageThreads {
         let planning_since = Arc::clone(&log_client.planning_since);
         serve("log", request_queue, move |request| {
             *busy_since.lock() = Some(Instant::now());
+            let is_proposal = matches!(request, LogRequest::Propose(_));
             let reply = log_client.run(request);
             *busy_since.lock() = None;
             let _ = events.send(match reply {
@@ -150,7 +151,9 @@ impl StorageThreads {
                     console.warn(format!("{error:#}; trying again"));
                     Event::Reply(Reply::Looked(None))
                 }
-                Err(error) if wrong_mount_in(&error).is_some() => Event::LogHidden(error),
+                Err(error) if wrong_mount_in(&error).is_some() => {
+                    Event::LogHidden { error, is_proposal }
+                }
                 Err(error) => Event::Fatal(error),
             });
         })?;

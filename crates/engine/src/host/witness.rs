@@ -5,7 +5,8 @@
 //! sits on the [`Panel`] of a host that plans.
 
 use std::{
-    io,
+    ffi::OsStr,
+    io::{self, ErrorKind},
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -23,7 +24,7 @@ use logstep_protocol::probation::TRIAL_BYTES;
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
-    storage::{Folder, Purpose, refresh},
+    storage::{Folder, Purpose, refresh, sync_dir},
 };
 use logstep_timing::{OVERDUE, SECOND_OPINION};
 use serde::{Deserialize, Serialize};
@@ -59,7 +60,8 @@ pub(super) struct Planner {
     pub overwritable: Option<u64>,
 }
 
-/// What a host must be able to do on storage: read these files, and write one for this epoch.
+/// What a host must be able to do on storage: read these files, write one for this epoch, and use each
+/// of the job's folders.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Chore {
     pub epoch: Epoch,
@@ -143,6 +145,7 @@ impl Witness {
     pub async fn try_chore(&self, chore: Chore) -> Option<Result<Duration, String>> {
         let path = files::probe_path(self.state.home(), chore.epoch, self.me, fastrand::u64(..));
         let state = self.state.clone();
+        let folders = files::written_folders(state.home(), self.planner.workload.output());
         let attempt = move || {
             files::check_state_mounts(&state).map_err(|wrong| wrong.to_string())?;
             chore.shared_files.iter().try_for_each(|file| insist(|| read_a_byte(file)))?;
@@ -150,7 +153,13 @@ impl Witness {
             let took = insist(|| write_durably(&path));
             // A file that is left behind is swept up by a later epoch.
             let _ = fs::remove_file(&path);
-            took.map_err(|error| format!("it cannot write {}: {error}", path.display()))
+            let took =
+                took.map_err(|error| format!("it cannot write {}: {error}", path.display()))?;
+            for folder in &folders {
+                use_folder(folder, path.file_name().unwrap_or_default())
+                    .map_err(|error| format!("it cannot use {}: {error}", folder.display()))?;
+            }
+            Ok(took)
         };
         timeout(SECOND_OPINION, detached(attempt)).await.ok()?.ok()
     }
@@ -234,6 +243,32 @@ fn read_the_log(state: &Path) -> Result<(), String> {
     let listed = fs::read_dir(&log).map(drop);
     listed.map_err(|error| format!("it cannot list {}: {error}", log.display()))?;
     read_a_byte(&Protocol::new(Folder::new(log, Purpose::Report), "witness", 0).path(0))
+}
+
+/// Makes each kind of call that a commit does, in a new subfolder of that `name`. It is no error if
+/// the folder is not there, or if a sweep takes the subfolder away.
+fn use_folder(folder: &Path, name: &OsStr) -> io::Result<()> {
+    let probe = folder.join(name);
+    let [file, link, renamed] = ["file", "link", "renamed"].map(|name| probe.join(name));
+    let calls: [&dyn Fn() -> io::Result<()>; 7] = [
+        &|| fs::read_dir(folder).map(drop),
+        &|| fs::create_dir(&probe),
+        &|| File::create(&file).and_then(|it| it.write_all_at(&[1], 0).and(it.sync_all())),
+        &|| fs::hard_link(&file, &link),
+        &|| fs::rename(&link, &renamed),
+        &|| fs::metadata(&renamed).and(fs::read(&renamed)).map(drop),
+        &|| sync_dir(folder),
+    ];
+    let used = calls.into_iter().try_for_each(|call| {
+        insist(|| match call() {
+            // An earlier try may have failed, and yet have taken effect.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        })
+    });
+    files::delete_all(&[probe]);
+    used
 }
 
 fn write_durably(path: &Path) -> io::Result<Duration> {

@@ -195,6 +195,19 @@ pub fn listings(state: &Anchor) -> Folder {
         .nested(epochs_folder)
 }
 
+/// The folder of [`Folders::out`], if the state folder is on another file system than the output.
+pub(crate) fn out_beside(output: &Path, state: &Path) -> PathBuf {
+    let job = xxhash_rust::xxh3::xxh3_64(state.as_os_str().as_encoded_bytes());
+    let name = output.file_name().unwrap_or_default().display();
+    output.with_file_name(format!(".{name}.logstep-{job:016x}"))
+}
+
+/// Every folder that a job may write its work in. Some do not exist.
+pub(crate) fn written_folders(state: &Path, output: Option<&Path>) -> Vec<PathBuf> {
+    let within = ["runs", "log", "manifests", "listings", "out"].map(|name| state.join(name));
+    within.into_iter().chain(output.map(|output| out_beside(output, state))).collect()
+}
+
 /// Fails if this host sees something else in the place of the state folder, or of a folder in it.
 /// Any other error says nothing about its mounts, and is ignored.
 pub(crate) fn check_state_mounts(state: &Anchor) -> Result<(), WrongMount> {

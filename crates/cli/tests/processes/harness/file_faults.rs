@@ -40,6 +40,17 @@ impl<'a> Calls<'a> {
 impl Job {
     /// Starts a host whose `calls` meet a `fault`.
     pub fn start_faulty(&self, calls: Calls, fault: Fault, options: &str) -> Host {
+        self.start_faulty_under(&[], calls, fault, options)
+    }
+
+    /// The same, by way of the command `outer`.
+    pub fn start_faulty_under(
+        &self,
+        outer: &[&str],
+        calls: Calls,
+        fault: Fault,
+        options: &str,
+    ) -> Host {
         self.write("faults.log", "");
         let fault = match fault {
             Fault::Error(error) => error.raw_os_error().to_string(),
@@ -57,7 +68,7 @@ impl Job {
             format!("FAULT_LAST={}", calls.numbers.end()),
             format!("FAULT={fault}"),
         ];
-        self.start_under(&wrapper.each_ref().map(String::as_str), options)
+        self.start_under(&[outer, &wrapper.each_ref().map(String::as_str)].concat(), options)
     }
 
     /// How many calls of the latest faulty host have matched its patterns.

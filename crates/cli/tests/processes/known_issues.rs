@@ -8,4 +8,5 @@ mod index;
 mod inputs;
 mod output;
 mod sheet;
+mod storage;
 mod stream;

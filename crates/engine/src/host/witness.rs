@@ -267,7 +267,9 @@ fn use_folder(folder: &Path, name: &OsStr) -> io::Result<()> {
             result => result,
         })
     });
-    files::delete_all(&[probe]);
+    // By name, since this host may be unable to list it.
+    [file, link, renamed].iter().for_each(|path| _ = fs::remove_file(path));
+    let _ = fs::remove_dir(&probe);
     used
 }
 

@@ -1,12 +1,17 @@
 # A host that saw a copy of the state folder resumed the job there
 
 **Showed.** The sound hosts did not find its epoch's record, and resigned. It published in the copy, and all exited 0.
+A host on a copy that opened a later epoch left a gap in the true log, which ended the job.
 
-**Cause.** A copy has the same secret, log and inputs, so the hosts agreed on the plan.
+**Cause.** A copy has the same secret, log and inputs, so the hosts agreed on the plan. A member went on from a record
+that it had only heard of.
 
-**Fix.** They also vote on a file that the planner makes in the state folder. A host that starts on a copy, is not asked, and later
-opens an epoch is still not caught.
+**Fix.** Hosts also vote on a file that the planner makes in the state folder, and those that join a lone launch look
+for its plan there. A member opens an epoch only in a log that has the last one's record. If more hosts are excluded
+than are left, each must see the plan and the output before it exits 0.
 
-**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` in `crates/cli/tests/processes/views.rs`.
+**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the three after it in
+`crates/cli/tests/processes/views.rs`.
 
-**Cost.** One round trip and one empty file for each launch of several hosts.
+**Cost.** One round trip and one empty file for each launch of several hosts, and one look-up for each epoch. A host on
+a copy that joins a lone launch stops it, with its work saved, unless a third host breaks the tie.

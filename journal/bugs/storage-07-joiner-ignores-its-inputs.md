@@ -6,8 +6,8 @@ the earlier run and took its output for its own.
 **Cause.** A joiner compared only the settings, which do not name the inputs.
 
 **Fix.** A launch records the options that name its inputs (`Job::input_options`), and a host with others is refused. A
-host that found the launch in the log at its start makes the check of a rerun before it exits 0, unless it has been
-excluded from the work.
+host that found the launch in the log at its start makes the check of a rerun before it exits 0. One that has been
+excluded from the work [checks less](new-launch-complete-on-hearsay.md).
 
 **Test.** `a_host_that_was_given_other_inputs_does_not_join` and
 `a_host_that_started_after_an_input_was_edited_does_not_take_the_output_for_its_own` in

@@ -112,6 +112,16 @@ pub trait Workload: Send + Sync + 'static {
         Ok(())
     }
 
+    /// The same, going only by the inputs that this host can find.
+    fn check_visible_inputs(&self, _launch: &Launch) -> Result<()> {
+        Ok(())
+    }
+
+    /// Refuses a launch that is said to have finished, if this host finds no output.
+    fn check_output_shows(&self, _state: &Anchor, _launch: &Launch) -> Result<()> {
+        Ok(())
+    }
+
     /// Refuses to take part in, or follow, a launch of some other work.
     fn check_settings(&self, _launch: &Launch) -> Result<()> {
         Ok(())

@@ -49,7 +49,7 @@ use crate::{
     state::{
         cleanup,
         commit_log::CommitLog,
-        files::{Folders, out_beside},
+        files::{self, Folders, out_beside},
         plans::{self, Dependencies, NodePlan},
         refusal::{listed, refuse},
     },
@@ -199,7 +199,7 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Fi
         Question::Launch { records, overwrites, .. } => {
             survey(spec, anchor, *records, overwrites.is_some()).map(|(_, sight)| sight)
         }
-        Question::Plan => plan_again(spec, anchor),
+        Question::Plan(launch) => plan_again(spec, anchor, *launch),
         Question::File(path) => look_for(path, anchor),
     };
     Finding::of(sight.as_ref().cloned())
@@ -208,16 +208,15 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Fi
 /// Gives a running launch the second opinion that it has lacked. The error is that of [`Panel::settle`].
 pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
     let Some((planner, planned)) = &launch.unseconded else { return Ok(()) };
-    let own = plan_again(spec, anchor);
+    let own = plan_again(spec, anchor, launch.id);
     if own.as_ref().is_ok_and(|own| own.digest == planned.digest) {
         return Ok(());
     }
     // The end of the job takes the output's folder away.
-    if CommitLog::anchored(anchor, "checker").last_seal()?.is_some() {
-        return Ok(());
-    }
+    ensure!(CommitLog::anchored(anchor, "checker").last_seal()?.is_none(), "the job has ended");
     let vote = (*planner, Finding::Sight(planned.clone()));
-    let (own, _) = panel.settle(&Question::Plan, Some(vote), || own.map(|it| (it.clone(), it)))?;
+    let (own, _) =
+        panel.settle(&Question::Plan(launch.id), Some(vote), || own.map(|it| (it.clone(), it)))?;
     bail!(panel::Objection::Final(format!(
         "host {} has planned the job alone, and found {}. Other hosts find {}. Check its mounts, \
          then run the same command again",
@@ -227,8 +226,13 @@ pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Pane
     )))
 }
 
-/// What this host sees of the inputs and of the output's folder, while the job runs.
-fn plan_again(spec: &JobSpec, anchor: &Anchor) -> Result<Sight> {
+/// What this host sees of the state folder, the output's folder and the inputs, while `launch` runs.
+fn plan_again(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<Sight> {
+    // No copy of the state folder that was made before the launch has its plan.
+    let basis = plans::basis_path(&spec.state, launch);
+    if !is_seen(&basis)? {
+        return look_for(&basis, anchor);
+    }
     let out = out_folder(&spec.output, anchor)?;
     if !out.starts_with(&spec.state) && !is_seen(&out.join(MARKER))? {
         return look_for(&out.join(MARKER), anchor);
@@ -366,20 +370,37 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     {
         return Ok(());
     }
-    if let Some((planner, _)) = &launch.unseconded {
-        ensure!(
-            is_seen(&spec.output)?,
-            "host {} has planned the job alone and finished it, but this host finds no {}: check \
-             the mounts of both",
-            planner.ip(),
-            spec.output.display()
-        );
-    }
     let check = || check_is_unchanged(spec, launch.id, &CommitLog::open(&spec.state, "checker"));
     match logstep_launcher::host_number(&spec.options) {
         Some(host) => rerun::check_once(&spec.state, Errand::CheckInputs, host, check),
         None => check(),
     }
+}
+
+/// As [`check_inputs`], for a host that has been excluded. What it cannot find or read says nothing,
+/// since it may lack a mount. But no missing mount adds an input, or changes one.
+pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    let (Ok(old), Ok(new)) = (plans::read_dependencies(&spec.state, launch.id), plan(spec)) else {
+        return Ok(());
+    };
+    let changed = resume::new_or_edited(&old.inputs, &new.dependencies.inputs);
+    refuse(&spec.state, changed)
+}
+
+/// Refuses the word of other hosts that the job is complete, if this one finds no output. It takes
+/// their word if its storage fails, or if it knows its own mount to be wrong.
+pub fn check_output_shows(spec: &JobSpec, anchor: &Anchor, launch: &Launch) -> Result<()> {
+    // Without the launch's plan, an output here would be an earlier one.
+    let (plan, list) = (plans::basis_path(&spec.state, launch.id), output::checksums::LIST);
+    let is_there = || anyhow::Ok(is_seen(&plan)? && is_seen(&spec.output.join(list))?);
+    ensure!(
+        is_there().unwrap_or(true) || files::check_state_mounts(anchor).is_err(),
+        "other hosts have finished the job, but host {} finds no new output at {}. They or it lack a \
+         mount: check that, then run the same command again",
+        logstep_launcher::host_name(&spec.options),
+        spec.output.display()
+    );
+    Ok(())
 }
 
 /// Refuses to join a launch that was started with another command.

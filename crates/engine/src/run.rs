@@ -87,6 +87,14 @@ impl Workload for JobSpec {
         launch::check_inputs(self, launch)
     }
 
+    fn check_visible_inputs(&self, launch: &Launch) -> Result<()> {
+        launch::check_visible_inputs(self, launch)
+    }
+
+    fn check_output_shows(&self, state: &Anchor, launch: &Launch) -> Result<()> {
+        launch::check_output_shows(self, state, launch)
+    }
+
     fn check_settings(&self, launch: &Launch) -> Result<()> {
         launch::check_settings(self, launch)
     }

@@ -19,7 +19,10 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_api::parallel;
 use logstep_collective::view::{Host, HostId, View};
-use logstep_io::{fs, task, thread, time::Instant};
+use logstep_io::{
+    fs, task, thread,
+    time::{self, Instant},
+};
 use logstep_launcher::resources::MemoryLimit;
 use logstep_net::{
     Endpoint,
@@ -27,6 +30,7 @@ use logstep_net::{
 };
 use logstep_protocol::message::record::{Launch, SharedFile};
 use logstep_store::anchor::Anchor;
+use logstep_timing::LINK_RENEWAL;
 use tokio::sync::{oneshot, watch};
 
 use self::{memory::Links, originals::Originals};
@@ -143,6 +147,14 @@ async fn load_and_serve(
     }
 }
 
+/// Runs until its thread ends.
+async fn keep_fresh(links: Arc<Links>, names: Vec<(String, PathBuf)>) {
+    loop {
+        time::sleep(LINK_RENEWAL).await;
+        links.renew(&names);
+    }
+}
+
 /// Fails if a file does not hold what the job says that it must.
 fn check(files: &[SharedFile], replica: &Replica) -> Result<()> {
     for (index, file) in files.iter().enumerate() {
@@ -167,6 +179,7 @@ async fn load(
     _ = slot.set(Arc::clone(&replica));
 
     let names = memory::names(&files, paths)?;
+    task::spawn(keep_fresh(Arc::clone(&links), names.clone()));
     let naming = task::spawn_blocking(move || links.make(&names));
 
     let originals = Originals::new(files.clone(), state);

@@ -74,6 +74,9 @@ pub const SYNC_GAP: Duration = milliseconds(2);
 /// its clients cache a date for a second.
 pub const DATE_LAG: Duration = seconds(2);
 
+/// How often a host makes its links to the shared files anew. Cleaners of `/tmp` count ages in days.
+pub const LINK_RENEWAL: Duration = seconds(3600);
+
 /// How long an NFS client may keep what it knows of a file or a folder.
 pub const CACHE_LIFE: Duration = seconds(60);
 

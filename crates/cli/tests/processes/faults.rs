@@ -79,7 +79,7 @@ fn the_first_host_is_killed() {
 }
 
 #[test]
-fn a_killed_hosts_links_to_the_shared_files_are_gone_once_its_machine_runs_a_job_again() {
+fn a_killed_hosts_links_to_the_shared_files_are_gone_once_the_job_is_complete() {
     let job = Job::paced(&data::skewed(MIB), 20).args(["--share", "expected"]);
     job.allow(0);
     let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1 --suspect-after 60s");
@@ -90,10 +90,10 @@ fn a_killed_hosts_links_to_the_shared_files_are_gone_once_its_machine_runs_a_job
     };
     let folders = Vec::from_iter(hosts.iter().map(links_of));
     assert!(folders.iter().all(|folder| folder.join("expected").is_symlink()));
-    hosts.remove(0).kill();
+    let killed = hosts.remove(0);
+    killed.signal(Signal::KILL);
     job.allow_all();
     job.finish(hosts);
-    Job::grouping(b"a\n").check("");
     wait_until("the links are gone", || !folders.iter().any(|folder| folder.exists()));
 }
 

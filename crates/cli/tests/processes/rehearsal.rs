@@ -26,8 +26,8 @@ struct Counts {
 }
 
 /// Each patient has so many `whole` lanes of one read, and `sliced` lanes of twelve. With the whole
-/// ones there are too many for one host to list.
-fn rehearse(whole: usize, sliced: usize) -> Counts {
+/// ones there are too many for one host to list. Their dates are `apart` by so much.
+fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
     let reference = fs::read_to_string(data.path().join("ref.fa")).unwrap();
@@ -42,10 +42,10 @@ fn rehearse(whole: usize, sliced: usize) -> Counts {
         let reads: String = (0..12).map(|at| read(whole + 12 * lane + at)).collect();
         job.write(&format!("lanes/s{lane}.fq"), reads);
     }
-    // Files that were written in the last minute would each be opened when they are listed, and so would
-    // files of one size and date.
+    // Files that were written in the last minute would each be opened when they are listed.
+    let yesterday = SystemTime::now() - Duration::from_secs(86_400);
     for (lane, entry) in (0..).zip(fs::read_dir(job.path("lanes")).unwrap()) {
-        let date = SystemTime::now() - Duration::from_secs(86_400 + lane);
+        let date = yesterday - apart * lane;
         fs::File::open(entry.unwrap().path()).unwrap().set_modified(date).unwrap();
     }
     let mut sheet = String::from("patient,sample,lane,fastq_1,fastq_2\n");
@@ -82,15 +82,27 @@ fn sizes_in(path: &Path) -> Vec<usize> {
     }
 }
 
-#[test]
-fn no_message_record_or_folder_grows_with_the_lanes() {
-    let (few, many) = (rehearse(4200, 10), rehearse(12_600, 300));
+/// Checks that only the requests grow with the lanes, by less than so many for each hundred.
+fn compare(apart: Duration, requests: usize) {
+    let (few, many) = (rehearse(4200, 10, apart), rehearse(12_600, 300, apart));
     println!("{few:?}\n{many:?}");
     // Sketches and sets of tasks vary by some kilobytes with the timing. This allows one byte for
     // every eight further lanes.
     assert!(many.largest_message < few.largest_message + PATIENTS * (8400 + 290) / 8);
     assert!(many.largest_record < few.largest_record + 1024);
     assert!(many.files < 10 + 4 * NODES + 3 * many.phases);
-    // A page of a listing serves dozens of lanes, and a slice's cursor takes a few requests.
-    assert!(many.requests < few.requests + PATIENTS * (8400 / 4 + 290 * 3 * 5));
+    // A slice's cursor takes a few requests.
+    assert!(many.requests < few.requests + PATIENTS * (84 * requests + 290 * 3 * 5));
+}
+
+#[test]
+fn no_message_record_or_folder_grows_with_the_lanes() {
+    // A page of a listing serves dozens of lanes.
+    compare(Duration::from_secs(1), 25);
+}
+
+#[test]
+fn nor_with_lanes_of_one_size_and_date() {
+    // Each takes two more, since it is opened and read to tell it from the others.
+    compare(Duration::ZERO, 225);
 }

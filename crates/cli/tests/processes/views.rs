@@ -4,13 +4,13 @@ use rustix::io::Errno;
 use tempfile::TempDir;
 
 use crate::harness::{
-    Host, Job,
+    Host, Job, Signal,
     file_faults::{Calls, Fault},
     machine, wait_until,
 };
 
 /// A grouping of the folder `in`, half of which lies in `in/b`. Its output is `results/out`.
-fn two_folders(map: &str) -> Job {
+pub fn two_folders(map: &str) -> Job {
     let mut job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "5"]);
     job.sh("mkdir -p in/a in/b results; seq 10 29 >in/a/1; seq 30 49 >in/b/1; seq 10 49 >expected");
     job.store_in(&job.path("results"));
@@ -18,13 +18,18 @@ fn two_folders(map: &str) -> Job {
 }
 
 /// Starts a host that has an empty folder in the place of `hidden`, unless that is "".
-fn start_without(job: &Job, hidden: &str, options: &str) -> Host {
+pub fn start_without(job: &Job, hidden: &str, options: &str) -> Host {
     let script = format!("[ -z '{hidden}' ] || mount -t tmpfs none '{hidden}' && exec \"$@\"");
     job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], options)
 }
 
 /// Starts so many hosts, of which those that are `blind` lack the folder `hidden`.
-fn start(job: &Job, count: usize, (blind, hidden): (&[usize], &str), options: &str) -> Vec<Host> {
+pub fn start(
+    job: &Job,
+    count: usize,
+    (blind, hidden): (&[usize], &str),
+    options: &str,
+) -> Vec<Host> {
     let list = Job::loopback_hosts(count);
     let start = |index| {
         let options = format!("{list} --host-index {index} --threads 1 --start-wait 5m {options}");
@@ -133,18 +138,124 @@ fn so_is_the_folder_that_it_has_chosen_for_the_output() {
     }
 }
 
+/// A job that has failed, with a `copy` of its output's and state's folder. It now waits for `go`.
+fn copied() -> Job {
+    let map = "[ -e copy ] && touch mapping && until [ -e go ]; do sleep 0.1; done && cat";
+    let job = two_folders(map);
+    job.run("").assert_refused(&["failed"]);
+    job.sh("cp -a results copy");
+    job
+}
+
+const ON_THE_COPY: [&str; 6] =
+    ["unshare", "--mount", "sh", "-c", r#"mount --bind copy results && exec "$@""#, "sh"];
+
 #[test]
 fn a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there() {
     if !machine::have_root() {
         return;
     }
-    let job = two_folders("[ -e go ] && cat");
-    job.run("").assert_refused(&["failed"]);
-    job.sh("cp -a results copy; touch go");
+    let job = copied();
+    job.write("go", "");
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
-    let script = r#"mount --bind copy results && exec "$@""#;
-    let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"];
-    let _first = job.start_under(&wrapper, &format!("{list} --host-index 0"));
+    let _first = job.start_under(&ON_THE_COPY, &format!("{list} --host-index 0"));
+    job.finish([1, 2].map(|index| job.start(&format!("{list} --host-index {index}"))));
+}
+
+#[test]
+fn nor_does_it_open_a_later_epoch_there() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = copied();
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(6));
+    // The first of six hosts asks the last two for their opinions, and the second is its heir.
+    let [first, others @ ..] =
+        [0, 2, 3, 4, 5].map(|at| job.start(&format!("{list} --host-index {at}")));
+    let _heir = job.start_under(&ON_THE_COPY, &format!("{list} --host-index 1"));
+    wait_until("the job runs", || job.path("mapping").exists());
+    let records = job.sh("ls copy/out.state/log");
+    first.kill();
+    job.write("go", "");
+    job.finish(others);
+    assert_eq!(job.sh("ls copy/out.state/log"), records);
+}
+
+#[test]
+fn hosts_that_join_a_launch_on_a_copy_of_the_state_folder_stop_it() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = copied();
+    let list = format!("{} --threads 1 --start-wait 100ms", Job::loopback_hosts(2));
+    let first = job.start_under(&ON_THE_COPY, &format!("{list} --host-index 0"));
+    wait_until("it maps", || job.path("mapping").exists());
+    for host in [job.start(&format!("{list} --host-index 1")), first] {
+        host.wait().assert_refused(&["no folder", "out.state/plans"]);
+    }
+}
+
+#[test]
+fn hosts_that_outnumber_those_that_excluded_them_must_see_the_output() {
+    if !machine::have_root() {
+        return;
+    }
+    let map = "[ -e copy ] || exit 1; until [ -e go ]; do sleep 0.1; done
+        [ $LOGSTEP_TASK != 19 ] || until [ -e end ]; do sleep 0.1; done";
+    let mut job = Job::numbered(20, map, "");
+    job.sh("mkdir results");
+    job.store_in(&job.path("results"));
+    job.run("").assert_refused(&["failed"]);
+    job.sh("cp -a results copy; rm ran");
+    let hosts = Job::loopback_hosts(7);
+    let options = |index| {
+        format!("{hosts} --host-index {index} --threads 1 --start-wait 5m --save-every 100ms")
+    };
+    // The first of seven hosts asks the third and the fifth for their opinions.
+    let _polled = [0, 2, 4].map(|index| job.start_under(&ON_THE_COPY, &options(index)));
+    let sound = [1, 3, 5, 6].map(|index| job.start(&options(index)));
+    wait_until("every host is at work", || job.attempts().len() >= 7);
+    job.write("go", "");
+    let is_excluded = |host: &Host| host.stderr().contains("this host is excluded");
+    wait_until("they are excluded", || sound.iter().all(is_excluded));
+    job.write("end", "");
+    for host in sound {
+        host.wait().assert_refused(&["finds no new output"]);
+    }
+}
+
+#[test]
+fn a_host_whose_check_of_a_lone_plan_outlasts_the_job_still_finishes_it() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let list = format!("{} --threads 1", Job::loopback_hosts(2));
+    // It has read the log before the launch, but comes too late to be asked.
+    job.write("hold", "");
+    let calls = Calls::all("opendir", "in/b");
+    let second =
+        job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index 1 --start-wait 5m"));
+    wait_until("it has started", || !second.nodes().is_empty());
+    second.signal_all(Signal::STOP);
+    let first = start_without(&job, "in/b", &format!("{list} --host-index 0 --start-wait 100ms"));
+    wait_until("it maps", || job.path("mapping").exists());
+    second.signal_all(Signal::CONT);
+    wait_until("it checks the plan", || job.matching_calls() > 0);
+    job.write("go", "");
+    let _ = first.wait();
+    job.sh("rm hold");
+    second.wait().assert_refused(&["in/b/1"]);
+}
+
+#[test]
+fn a_host_whose_writes_hang_as_it_plans_leaves_the_launch_to_the_next() {
+    let job = two_folders("cat");
+    job.write("hold", "");
+    let list = format!("{} --threads 1 --start-wait 1s --suspect-after 2s", Job::loopback_hosts(3));
+    let calls = Calls::all("fsync", "*/out.state/@(listings|manifests|out|plans|runs)*");
+    let _first = job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index 0"));
+    wait_until("it hangs", || job.matching_calls() > 0);
     job.finish([1, 2].map(|index| job.start(&format!("{list} --host-index {index}"))));
 }
 
@@ -261,6 +372,26 @@ fn a_late_host_that_is_excluded_for_not_seeing_the_inputs_ends_as_the_others_do(
     wait_until("it is excluded", || job.sh("cat host-1.log").contains("is excluded"));
     job.write("go", "");
     job.finish([first, late]);
+}
+
+#[test]
+fn but_not_if_it_sees_that_an_input_was_edited() {
+    // Tasks that take a while are not batched with the last.
+    let map = "sleep 0.1; until [ $LOGSTEP_TASK != 7 -o -e go ]; do sleep 0.1; done; cat";
+    let job = two_folders(map);
+    let list = format!("{} --threads 1 --save-every 100ms", Job::loopback_hosts(2));
+    let [first, other] =
+        [0, 1].map(|at| job.start(&format!("{list} --start-wait 5m --host-index {at}")));
+    job.await_saved_over(6);
+    other.kill();
+    wait_until("one host is left", || job.count("live_nodes") == 1);
+    job.sh("seq 50 69 >in/a/1");
+    let (calls, fault) = (Calls::all("open64", "*/.logstep-plan"), Fault::Error(Errno::NOENT));
+    let late = job.start_faulty(calls, fault, &format!("{list} --host-index 1"));
+    wait_until("it is excluded", || late.stderr().contains("this host is excluded"));
+    job.write("go", "");
+    late.wait().assert_refused(&["in/a/1"]);
+    job.finish([first]);
 }
 
 #[test]

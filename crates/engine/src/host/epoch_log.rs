@@ -155,6 +155,11 @@ impl<S: Storage> EpochLog<S> {
         self.log.path(0)
     }
 
+    /// Where the record of the latest epoch lies.
+    pub fn opened_path(&self) -> Option<PathBuf> {
+        self.opened.as_ref().map(|opened| self.log.path(opened.position))
+    }
+
     /// The record of the latest epoch.
     pub fn opened(&self) -> Option<&LoggedEpoch> {
         self.opened.as_ref()

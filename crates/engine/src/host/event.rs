@@ -32,6 +32,8 @@ pub(super) enum Event {
         error: Error,
         is_proposal: bool,
     },
+    /// This host finds what the one that planned this launch alone did.
+    Seconded(u64),
     /// This host does not find what the one that planned this launch did.
     NotSeconded(u64, Error),
     /// This host cannot go on. The others may.

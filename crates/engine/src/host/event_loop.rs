@@ -25,8 +25,11 @@ use logstep_protocol::{
         record::{EpochRecord, Halt},
     },
 };
-use logstep_store::{anchor::WrongMount, storage::refresh};
-use logstep_timing::FAREWELL;
+use logstep_store::{
+    anchor::{Anchor, WrongMount},
+    storage::refresh,
+};
+use logstep_timing::{FAREWELL, SECOND_OPINION};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -66,6 +69,9 @@ pub(super) struct EventLoop {
     workload: Arc<dyn Workload>,
     id: HostId,
     seat: Seat,
+    address: SocketAddr,
+    /// The state folder, as this host first found it.
+    state: Anchor,
     /// Whether the roster names other hosts too.
     has_company: bool,
     started: Instant,
@@ -77,6 +83,8 @@ pub(super) struct EventLoop {
     launched_before: Option<u64>,
     /// The launch whose plan this host has checked, or is checking, since it was last let in.
     seconded: Option<u64>,
+    /// The launch whose plan it has found right.
+    confirmed: Option<u64>,
     witness: Arc<Witness>,
     sender: Events,
     reap_lock: ReapLock,
@@ -125,6 +133,8 @@ impl EventLoop {
         Ok(Self {
             id,
             seat,
+            address,
+            state: log_client.anchor.clone(),
             has_company: node_config.has_company,
             started,
             events,
@@ -132,6 +142,7 @@ impl EventLoop {
             entered: None,
             launched_before,
             seconded: None,
+            confirmed: None,
             witness: Arc::clone(&witness),
             sender: sender.clone(),
             reap_lock,
@@ -166,7 +177,7 @@ impl EventLoop {
         self.supervisor.kill_all().await;
         if let Ok(Ending::Complete) = ending {
             ending = tokio::select! {
-                checked = self.check_inputs_if_late() => checked.map(|()| Ending::Complete),
+                checked = self.check_completion() => checked.map(|()| Ending::Complete),
                 _ = signals.next() => Ok(Ending::Halted(Halt::Stopped)),
             };
         }
@@ -212,14 +223,44 @@ impl EventLoop {
         ending
     }
 
-    /// A command that has joined a running launch may have been started because an input was edited.
-    async fn check_inputs_if_late(&self) -> Result<()> {
-        let epoch = self.latest_epoch().filter(|it| Some(it.launch.id) == self.launched_before);
-        // One that has been excluded from the work may not see the inputs, and ends as the others do.
-        let is_unfit = self.entered.is_some() && self.fitness.is_on_probation();
-        let Some(epoch) = epoch.filter(|_| !is_unfit) else { return Ok(()) };
+    /// Makes sure that the job which has been called complete is this command's, where that is in doubt.
+    async fn check_completion(&self) -> Result<()> {
+        let Some(epoch) = self.latest_epoch() else { return Ok(()) };
+        let EpochRecord { launch, view, .. } = &*epoch;
+        // It may have been started because an input was edited.
+        let is_late = self.launched_before == Some(launch.id);
+        let is_unconfirmed =
+            self.is_anothers_lone_plan(&epoch) && self.confirmed != Some(launch.id);
+        // If most hosts have been excluded, the few that are left may be those with the wrong mount.
+        let is_outnumbered = view.excluded.len() > view.hosts.len();
+        let doubts_inputs = is_late || is_unconfirmed;
+        let doubts_output = is_unconfirmed || is_outnumbered;
+        if !doubts_inputs && !doubts_output {
+            return Ok(());
+        }
+        // A command that has just started may have been excluded for an earlier one at its address.
+        let is_unfit = self.fitness.is_on_probation() && (self.entered.is_some() || !is_late);
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
-        detached(move || reap_lock.hold(|| workload.check_inputs(&epoch.launch))).await?
+        let state = self.state.clone();
+        let check = detached(move || {
+            if doubts_output {
+                workload.check_output_shows(&state, &epoch.launch)?;
+            }
+            reap_lock.hold(|| match (doubts_inputs, is_unfit) {
+                (false, _) => Ok(()),
+                (true, false) => workload.check_inputs(&epoch.launch),
+                (true, true) => workload.check_visible_inputs(&epoch.launch),
+            })
+        });
+        match is_unfit || !doubts_inputs {
+            // A host whose storage hangs ends as the others do.
+            true => timeout(SECOND_OPINION, check).await.unwrap_or(Ok(Ok(())))?,
+            false => check.await?,
+        }
+    }
+
+    fn is_anothers_lone_plan(&self, epoch: &EpochRecord) -> bool {
+        epoch.launch.unseconded.as_ref().is_some_and(|(planner, _)| *planner != self.address)
     }
 
     async fn turn(&mut self, signals: &mut StopSignals) -> Result<Ending> {
@@ -324,6 +365,7 @@ impl EventLoop {
                 };
                 self.membership.handle_reply(now, reply);
             }
+            Event::Seconded(launch) => self.confirmed = Some(launch),
             Event::NotSeconded(launch, error)
                 if self.latest_epoch().is_some_and(|it| it.launch.id == launch) =>
             {
@@ -563,7 +605,7 @@ impl EventLoop {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
             }
             if index < SECONDERS {
-                self.second(&opening, host.address);
+                self.second(&opening);
             }
         }
         // It may have resigned for want of the shared files, and be needed all the same.
@@ -583,10 +625,9 @@ impl EventLoop {
     }
 
     /// Checks the launch's plan beside the work, if another host has made it alone.
-    fn second(&mut self, epoch: &Arc<EpochRecord>, me: SocketAddr) {
-        let id = epoch.launch.id;
-        let is_due = epoch.launch.unseconded.as_ref().is_some_and(|(planner, _)| *planner != me);
-        if !is_due || self.seconded.replace(id) == Some(id) {
+    fn second(&mut self, epoch: &Arc<EpochRecord>) {
+        let (id, me) = (epoch.launch.id, self.address);
+        if !self.is_anothers_lone_plan(epoch) || self.seconded.replace(id) == Some(id) {
             return;
         }
         let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
@@ -595,7 +636,10 @@ impl EventLoop {
             let checked = witness.with_panel(me, hosts, |workload, state, panel| {
                 workload.second(state, &epoch.launch, panel)
             });
-            checked.map_err(|error| drop(events.send(Event::NotSeconded(id, error))))
+            let _ = events.send(match checked {
+                Ok(()) => Event::Seconded(id),
+                Err(error) => Event::NotSeconded(id, error),
+            });
         });
     }
 

@@ -23,7 +23,7 @@ use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch}
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     log::{LogError, Protocol},
-    storage::{Folder, block_on, is_listed, knock, patiently, refresh},
+    storage::{Folder, block_on, is_listed, knock, patiently, refresh, until_seen},
     stuck::Patience,
 };
 use logstep_timing::{FAREWELL, OVERDUE};
@@ -304,7 +304,10 @@ impl LogClient {
         let began = Instant::now();
         let launch = match &next {
             Next::Yield => None,
-            Next::Continue(launch) => Some(Launch::clone(launch)),
+            Next::Continue(launch) => {
+                self.check_is_no_copy()?;
+                Some(Launch::clone(launch))
+            }
             Next::Launch => match self.prepare(&mut view) {
                 Ok(launch) => Some(launch),
                 Err(refusal) => {
@@ -386,6 +389,18 @@ impl LogClient {
         let is_setup = wrong_mount_in(&refusal).is_some() || Finding::of(Err(&refusal)).is_some();
         let reason = format!("it cannot plan the job, and another host can: {refusal:#}");
         Reply::CannotLaunch(failure(&refusal), is_setup.then_some(reason))
+    }
+
+    /// Fails unless this host's log has the latest epoch's record, which it may only have heard of. A
+    /// copy of the state folder that this host has had since its start has no record that names it.
+    fn check_is_no_copy(&self) -> Result<()> {
+        let Some(record) = self.epoch_log.opened_path() else { return Ok(()) };
+        let look = || {
+            record.parent().into_iter().for_each(refresh);
+            self.anchor.find(&record)
+        };
+        let found = until_seen(look).and_then(|it| it.ok_or_else(|| self.anchor.refuse(&record)));
+        found.map(drop).map_err(|cause| LogError::Io { path: record, cause }.into())
     }
 
     /// Fails only if a wrong mount hides the log's folder.
@@ -473,10 +488,13 @@ fn serve<T: Send + 'static>(
     thread::spawn(name, || queue.into_iter().for_each(handle))
 }
 
-/// Reads it back too. An error counts as a return. A host that has come as far as writing has made the folder of plans.
+/// Reads it back too. An error counts as a return.
 fn does_a_write_return(state: &Path, patience: &Patience) -> bool {
-    let path = state.join(format!("plans/{:016x}.probe", fastrand::u64(..)));
+    let folder = state.join("plans");
+    let path = folder.join(format!("{:016x}.probe", fastrand::u64(..)));
     let write = move || {
+        // The write that hangs may be among a job's first, which come before this folder is made.
+        let _ = fs::create_dir(&folder);
         let mut file = fs::File::create(&path)?;
         let written = file.write_all(b"\n").and_then(|()| file.sync_all());
         let written = written.and_then(|()| fs::read(&path).map(drop));

@@ -34,8 +34,8 @@ pub enum Question {
         /// The launch whose work may be discarded.
         overwrites: Option<u64>,
     },
-    /// What it would plan in the place of the launch that is running.
-    Plan,
+    /// What it would plan in the place of the running launch with this id.
+    Plan(u64),
     /// Whether it sees this file.
     File(PathBuf),
 }

@@ -76,6 +76,18 @@ pub fn check_finished_but_for_tasks(state: &Path, launch: u64, new: &Dependencie
     refuse(state, differences)
 }
 
+/// Describes each of the `new` inputs that is not among the `old` as it is now.
+pub fn new_or_edited(old: &[Input], new: &[Input]) -> Vec<String> {
+    let was: HashMap<_, _> = old.iter().map(|input| (&input.name, &input.version)).collect();
+    let describe = |Input { name, version, .. }: &Input| match was.get(name) {
+        None => Some(format!("{name} is a new input")),
+        Some(&then) => {
+            (then != version).then(|| format!("{name} was {then}, and is now {version}"))
+        }
+    };
+    new.iter().filter_map(describe).collect()
+}
+
 /// Describes each difference between two lists of settings, among those that are `relevant`.
 pub fn changed_settings(
     old: &[Setting],

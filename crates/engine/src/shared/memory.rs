@@ -83,6 +83,18 @@ impl Links {
             .with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
     }
 
+    /// Makes a local folder's links anew, since a cleaner of `/tmp` deletes what it takes for old.
+    pub fn renew(&self, names: &[(String, PathBuf)]) {
+        // Its name could be anybody's, if it has been deleted.
+        let Some(dir) = self.local.get().and_then(|(keeper, _)| keeper.lasting_path()) else {
+            return;
+        };
+        let draft = dir.join(".logstep-link");
+        for (name, to) in names {
+            _ = fs::symlink(to, &draft).and_then(|()| fs::rename(&draft, dir.join(name)));
+        }
+    }
+
     /// Links that are left behind lead nowhere, and harm nothing.
     pub fn remove(&self) {
         _ = fs::remove_dir_all(self.local.get().map_or(&self.on_storage, |(_, dir)| dir));

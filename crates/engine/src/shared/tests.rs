@@ -97,3 +97,17 @@ async fn a_file_too_big_for_the_host_is_refused_with_its_size() {
     let error = start(&dir, 1, vec![huge])[0].loaded().await.unwrap_err().to_string();
     assert!(error.contains("too big") && error.contains("1 PiB"), "{error}");
 }
+
+#[test]
+fn links_that_are_renewed_do_not_look_old_to_a_cleaner() {
+    let dir = TempDir::new().unwrap();
+    let links = Links::new(HostId(1), Anchor::new(dir.path()), dir.path().join("links"));
+    let names = [("table".to_owned(), PathBuf::from("/dev/null"))];
+    let folder = links.make(&names).unwrap();
+    let sh =
+        |script| Command::new("sh").args(["-c", script]).current_dir(&folder).output().unwrap();
+    assert!(sh("touch -h -d 2020-01-01 . table").status.success());
+    links.renew(&names);
+    assert_eq!(sh("find . -mtime +1; ls -A; readlink table").stdout, b"table\n/dev/null\n");
+    links.remove();
+}

@@ -82,7 +82,12 @@ pub fn write(
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
-    read_head(&path_of(state, launch, "basis"))
+    read_head(&basis_path(state, launch))
+}
+
+/// The file of a launch's [`Dependencies`].
+pub fn basis_path(state: &Path, launch: u64) -> PathBuf {
+    path_of(state, launch, "basis")
 }
 
 /// The folder in which a launch wrote its parts.

@@ -1,9 +1,10 @@
 //! Private folders on a file system of the machine itself.
 //!
 //! The owner of one holds a lock on it. That keeps systemd's cleaner away, and shows the next process
-//! which folders were left by one that was killed.
+//! which folders were left by one that was killed together with its [guard](super::orphans).
 
 use std::{
+    env,
     fs::{self, DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
@@ -15,10 +16,12 @@ use rustix::{
     process::geteuid,
 };
 
+use super::orphans::MARK_VARIABLE;
+
 /// `/dev/shm` is the second choice, since systemd may empty it when its user logs out.
 pub(super) const PLACES: [&str; 3] = ["/tmp", "/dev/shm", "/var/tmp"];
 
-const PREFIX: &str = "logstep-shared-";
+pub(super) const PREFIX: &str = "logstep-shared-";
 
 /// Makes one in `place`. The file holds the lock.
 pub(super) fn create(place: &Path, label: &str) -> io::Result<(File, PathBuf)> {
@@ -27,9 +30,10 @@ pub(super) fn create(place: &Path, label: &str) -> io::Result<(File, PathBuf)> {
             _ = remove_if_abandoned(&entry.path());
         }
     }
+    let mark = env::var(MARK_VARIABLE).unwrap_or_default();
     loop {
         let number = u64::from_le_bytes(crate::process::random_bytes()?);
-        let path = place.join(format!("{PREFIX}{label}-{number:016x}"));
+        let path = place.join(format!("{PREFIX}{label}-{number:016x}-{mark}"));
         DirBuilder::new().mode(0o700).create(&path)?;
         // Until it is locked, another process may take it for abandoned.
         match lock(&path, FlockOperation::LockExclusive) {

@@ -3,7 +3,8 @@
 //! A host cleans up after a dead node, and a node after its dead host. But `kill -9` of both leaves
 //! neither. So a small shell outside the process group waits on a pipe that only the host can write
 //! to. If the pipe closes with nothing written, the shell kills every process that has the host's
-//! mark in its environment, with their descendants.
+//! mark in its environment, with their descendants. Then it removes the host's
+//! [local folders](super::local_dir), which have the mark in their names.
 
 use std::{
     env,
@@ -12,8 +13,10 @@ use std::{
     process::{Command, Stdio},
 };
 
+use super::local_dir;
+
 /// Every process that a host starts inherits this variable.
-const MARK_VARIABLE: &str = "LOGSTEP_RUN";
+pub(super) const MARK_VARIABLE: &str = "LOGSTEP_RUN";
 
 /// It goes into the background, so that it is not the host's child. It stops a whole family before
 /// it kills any member, since a dead parent's children could no longer be found.
@@ -33,6 +36,9 @@ const SCRIPT: &str = r#"exec 3<&0
         done
         kill -KILL $family || sleep 0.2
     done
+    mark=${1#*=} prefix=$2
+    shift 2
+    for place; do rm -rf "$place/$prefix"*"-$mark"; done
 } &"#;
 
 /// Keeps that shell waiting. Dropping this dismisses it.
@@ -49,7 +55,8 @@ impl OrphanKiller {
         let mark = format!("{:016x}", fastrand::u64(..) ^ u64::from(std::process::id()));
         let ((their_input, pipe), (output, their_output)) = (io::pipe()?, io::pipe()?);
         Command::new("/bin/sh")
-            .args(["-c", SCRIPT, "sh", &format!("{MARK_VARIABLE}={mark}")])
+            .args(["-c", SCRIPT, "sh", &format!("{MARK_VARIABLE}={mark}"), local_dir::PREFIX])
+            .args(local_dir::PLACES)
             .env_clear()
             .envs(env::var_os("PATH").map(|path| ("PATH", path)))
             .current_dir("/")

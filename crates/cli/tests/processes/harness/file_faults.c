@@ -2,6 +2,7 @@
 //
 // A call counts if its name matches the pattern $FAULT_CALL, and its path $FAULT_PATH. $FAULT_LOG gets a
 // byte for each. Those from the $FAULT_FIRST-th to the $FAULT_LAST-th meet $FAULT, which is `kill`, `stop`,
+// `hold` (the call waits while there is a file `hold`),
 // or the number of an error. After a `+`, the call is carried out all the same.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -36,6 +37,7 @@ static int fault(const char *call, const char *path) {
         // Another thread may take the signal, and stop this one only after its call.
         usleep(100000);
     }
+    while (!strcmp(what, "hold") && access("hold", F_OK) == 0) usleep(20000);
     return atoi(what);
 }
 

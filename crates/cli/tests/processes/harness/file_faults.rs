@@ -14,6 +14,8 @@ pub enum Fault {
     ErrorAfterwards(Errno),
     Kill,
     Stop,
+    /// The call waits for as long as there is a file `hold`.
+    Hold,
 }
 
 /// Some of a job's file calls.
@@ -57,6 +59,7 @@ impl Job {
             Fault::ErrorAfterwards(error) => format!("+{}", error.raw_os_error()),
             Fault::Kill => "kill".into(),
             Fault::Stop => "stop".into(),
+            Fault::Hold => "hold".into(),
         };
         let wrapper = [
             "env".into(),

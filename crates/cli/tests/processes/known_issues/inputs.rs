@@ -1,6 +1,11 @@
 //! What a job cannot tell of its inputs.
 
-use crate::harness::{Job, Signal, wait_until};
+use tempfile::TempDir;
+
+use crate::{
+    harness::{Job, Signal, machine, wait_until},
+    views::{start, start_without, two_folders},
+};
 
 #[test]
 #[should_panic(expected = "the edit went unnoticed")]
@@ -25,4 +30,45 @@ fn a_host_that_wakes_takes_over_from_a_last_member_that_could_not_read_its_input
     hosts.remove(0).wait().assert_refused(&["failed"]);
     hosts[0].signal_all(Signal::CONT);
     assert!(hosts.remove(0).wait().status.success(), "the sound host gave up too");
+}
+
+#[test]
+#[should_panic(expected = "the swap went unnoticed")]
+fn lanes_of_one_size_and_date_that_change_places_between_large_patterns_are_refused() {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
+    job.sh("echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv
+        for name in A C; do
+            mkdir $name; echo \"$name,$name,1,$name/*.fq,\" >>sheet.csv
+            for lane in $(seq 65); do
+                printf '@r%s\\n%sCGT\\n+\\nFFFF\\n' $lane $name >$name/$lane.fq
+                touch -d @$((1600000000 + lane)) $name/$lane.fq
+            done
+        done");
+    job.set("--samples", "sheet.csv");
+    job.run("").assert_success();
+    job.sh("mv A/1.fq spare; mv C/1.fq A/1.fq; mv spare C/1.fq");
+    assert!(!job.run("").status.success(), "the swap went unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_by_most_of_the_hosts_that_are_asked() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    let exits =
+        Vec::from_iter(start(&job, 3, (&[0, 1], "in/b"), "").into_iter().map(|it| it.wait()));
+    let is_right = !exits[2].status.success() || job.sh("cat results/out/part-*").contains("49");
+    assert!(is_right, "the output lacks a folder");
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_by_a_host_that_finishes_alone() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(2));
+    let exit = start_without(&job, "in/b", &options).wait();
+    let is_right = !exit.status.success() || job.sh("cat results/out/part-*").contains("49");
+    assert!(is_right, "the output lacks a folder");
 }

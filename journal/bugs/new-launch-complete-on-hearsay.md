@@ -1,0 +1,16 @@
+# A host exited 0 on the word of others, though it could see that the job was another
+
+**Showed.** A host started after an input was edited, was excluded, and exited 0 with the old output. Another was still
+checking a lone plan, which lacked a folder, when the job ended, and exited 0 too.
+
+**Cause.** An excluded host skipped the last check of the inputs, since it may not see them. A check that had not ended
+counted as passed.
+
+**Fix.** A host that has not confirmed a lone plan checks the inputs and the output before it exits. An excluded host
+goes by the plan's inputs that it can find, since no missing mount adds or edits one. It does not list lanes.
+
+**Test.** `but_not_if_it_sees_that_an_input_was_edited` and
+`a_host_whose_check_of_a_lone_plan_outlasts_the_job_still_finishes_it` in `crates/cli/tests/processes/views.rs`.
+
+**Cost.** After a lone plan one host looks at every input again at the end. An excluded host that came late plans once
+more, and waits for that for 30 s at most.

@@ -10,5 +10,5 @@ out four times as long at each relapse. A host that has died is a new one when i
 
 **Test.** `membership::a_host_that_keeps_being_dropped_is_excluded_the_third_time`, in `membership-sim`.
 
-**Cost.** A host that is paused three times in half an hour stays out for 10 s. So does the junior of two hosts that
-keep losing each other.
+**Cost.** A host that is paused three times in half an hour stays out for 10 s. Of only two hosts that keep
+losing each other neither is excluded, since the leader's link may be the bad one. The junior just waits ever longer to rejoin.

@@ -73,6 +73,20 @@ fn a_host_that_keeps_being_dropped_is_excluded_the_third_time() {
 }
 
 #[test]
+fn but_of_two_hosts_that_keep_losing_each_other_neither_is_blamed() {
+    each_victim(2, |world, victim| {
+        for _ in 0..3 {
+            world.inject(Fault::Cut(vec![victim], vec![0, 1]));
+            expect_work(world, 1, SUSPECT_AFTER + SOON);
+            let view = &world.witness.openings().next_back().expect("an epoch").view;
+            assert_eq!(view.excluded.len(), 0);
+            world.inject(Fault::Heal);
+            world.run_for(LONG);
+        }
+    });
+}
+
+#[test]
 fn a_pause_shorter_than_the_limit_drops_nobody() {
     each_victim(8, |world, victim| {
         world.inject(Fault::Pause(victim));

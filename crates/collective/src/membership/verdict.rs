@@ -156,7 +156,9 @@ impl<'a> ViewPlanner<'a> {
                 let trial = Trial::Write { within: Some(OVERDUE) };
                 return Some(Exclusion { address: host.address, reason: reason.into(), trial });
             }
-            evictions.exclusion(host, *now).filter(|_| !self.is_dead(index))
+            // Of two hosts that keep losing each other, it cannot be told whose link is bad.
+            let has_third = self.view.hosts.len() + self.view.excluded.len() > 2;
+            evictions.exclusion(host, *now).filter(|_| has_third && !self.is_dead(index))
         };
         let new = (0..self.view.hosts.len()).filter(leaves).filter_map(exclusion);
         let all = self.view.excluded.iter().chain(self.unfit.values().copied()).cloned().chain(new);

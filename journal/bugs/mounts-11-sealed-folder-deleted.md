@@ -8,10 +8,10 @@ names. A leader that was fenced left its last manifest for a sweep that had been
 
 **Fix.** An empty file beside the folder announces its rename, and a receipt in `plans` takes over before the clean-up. With
 neither, an empty folder is put in its place, which the last check withdraws, so the work is done again. An output counts only if
-its parent lists it. A fenced leader deletes its manifest.
+its parent lists it. A fenced leader deletes its manifest. If its host ends it in between, that is left for a rerun.
 
-**Test.** `publishing::the_work_is_done_again_if_the_sealed_output_is_deleted_but_not_if_it_was_published`, and
-`sealing::a_sealed_folder_that_is_deleted_is_made_again`.
+**Test.** `publishing::the_work_is_done_again_if_the_sealed_output_is_deleted_but_not_if_it_was_published`,
+`sealing::a_sealed_folder_that_is_deleted_is_made_again`, and `state_folder::a_leader_that_wakes_after_the_end_deletes_its_manifest`.
 
 **Cost.** Two empty files and a sync. On a network file system, a host waits 65 s for its caches before it takes the folder for
 deleted.

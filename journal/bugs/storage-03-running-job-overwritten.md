@@ -11,4 +11,4 @@ the heartbeat and the log. If either moves, the command is refused. A plain resu
 **Test.** `publishing::a_job_that_runs_on_another_machine_is_not_overwritten`.
 
 **Cost.** Such a launch after `kill -9` waits for twice `--suspect-after`, which is 20 s. A job that is paused for longer still
-counts as dead, since nothing can tell them apart.
+[counts as dead](new-state-paused-job-overwritten.md).

@@ -44,6 +44,9 @@ pub struct Plan {
     /// Settings that can be known only by reading storage, such as the version of a script. They
     /// are treated like [`Job::settings`](super::Job::settings).
     pub settings: Vec<Setting>,
+    /// Files that the job reads, and whose versions are among its `settings` instead of its `inputs`.
+    #[serde(skip)]
+    pub scripts: Vec<PathBuf>,
     /// Files that every host needs whole. Their names must differ. Storage serves each byte once.
     pub shared: Vec<PathBuf>,
     /// What some of `shared` must hold. No call of the job runs before that has been checked. Saved
@@ -122,6 +125,7 @@ impl Plan {
             combine: false,
             inputs: Vec::new(),
             settings: Vec::new(),
+            scripts: Vec::new(),
             shared: Vec::new(),
             checksums: BTreeMap::new(),
             layout: Layout::Parts,

@@ -46,7 +46,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     if replaces {
         let shared = plan.shared.iter().map(|it| Input::of_all_tasks(&it.to_string_lossy(), ""));
         let inputs: Vec<_> = plan.inputs.iter().cloned().chain(shared).collect();
-        safeguards::check_none_lies_in(output, &**job, &inputs, &plan.sources)?;
+        safeguards::check_none_lies_in(output, &**job, &inputs, &plan)?;
         report::warn(&[format!("--overwrite replaces {}", output.display())]);
     }
     let name = output.file_name().unwrap_or_default().display();

@@ -9,6 +9,7 @@ pub mod heartbeat;
 pub mod last_check;
 pub mod manifests;
 pub mod ownership;
+pub(crate) mod pinned;
 pub mod plans;
 pub mod refusal;
 pub mod waiting;

@@ -9,7 +9,10 @@ use std::{
     fmt,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use logstep_io::{
@@ -18,7 +21,7 @@ use logstep_io::{
     sync::Mutex,
 };
 
-use crate::storage::{refresh, sync, until_seen};
+use crate::storage::{patiently, refresh, sync, until_seen};
 
 /// This host does not see the shared storage at some path. That says nothing about the files there.
 ///
@@ -43,6 +46,7 @@ struct Inner {
     inherited: OnceLock<Place>,
     /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
     held: Mutex<Option<(Place, Arc<File>)>>,
+    was_replaced: AtomicBool,
     alarm: Alarm,
 }
 
@@ -178,10 +182,31 @@ impl Anchor {
     /// Fails if the shared folder has been moved or removed, and another has been made in its place.
     pub fn check_is_not_replaced(&self) -> io::Result<()> {
         let now = self.open(self.home())?.place()?;
-        match self.place().is_none_or(|held| held.inode == now.inode) {
-            true => Ok(()),
-            false => Err(io::Error::other(format!("{} has been replaced", self.home().display()))),
+        let is_replaced = self.place().is_some_and(|held| held.inode != now.inode);
+        self.0.was_replaced.store(is_replaced, Relaxed);
+        match is_replaced {
+            false => Ok(()),
+            true => Err(io::Error::other(format!("{} has been replaced", self.home().display()))),
         }
+    }
+
+    /// Fails if a file that has just been made at `path` is not in the shared folder itself. Whoever
+    /// can write beside that can rename it, and put a folder of their own in its place.
+    pub fn check_holds(&self, path: &Path) -> io::Result<()> {
+        let held = self.held().filter(|held| held.lasting_path().is_some());
+        let Some((held, below)) = held.zip(path.strip_prefix(self.home()).ok()) else {
+            return Ok(());
+        };
+        match patiently(|| held.holds(below.as_os_str()))? {
+            true => Ok(()),
+            // Or else the file has been deleted since.
+            false => self.check_is_not_replaced().and(Err(ErrorKind::NotFound.into())),
+        }
+    }
+
+    /// As [`Self::check_is_not_replaced`], but it asks storage only if that has failed before.
+    pub(crate) fn check_was_not_replaced(&self) -> io::Result<()> {
+        if self.0.was_replaced.load(Relaxed) { self.check_is_not_replaced() } else { Ok(()) }
     }
 
     /// Raises the alarm, and gives the error.
@@ -192,8 +217,15 @@ impl Anchor {
     }
 
     fn at(home: &Path, alarm: Alarm) -> Self {
-        let (witness, inherited, held) = Default::default();
-        Self(Arc::new(Inner { home: home.to_owned(), witness, inherited, held, alarm }))
+        let (witness, inherited, held, was_replaced) = Default::default();
+        Self(Arc::new(Inner {
+            home: home.to_owned(),
+            witness,
+            inherited,
+            held,
+            was_replaced,
+            alarm,
+        }))
     }
 
     /// Gives the mount of what is at the home now, if that is the shared folder. After the storage

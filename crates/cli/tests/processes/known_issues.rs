@@ -8,5 +8,6 @@ mod index;
 mod inputs;
 mod output;
 mod sheet;
+mod state;
 mod storage;
 mod stream;

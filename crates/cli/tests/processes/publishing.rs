@@ -13,6 +13,8 @@ use crate::harness::{
 const ONE: &str = "--threads 1";
 const AGAIN: &str = "--threads 1 --overwrite";
 const SERIAL: &str = "--serial --overwrite";
+pub const ON_ANOTHER_MACHINE: [&str; 6] =
+    ["unshare", "--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"];
 
 /// Its lines get a `word`. It waits while there is a file `hold-WORD`.
 pub fn job(word: &str) -> Job {
@@ -136,6 +138,17 @@ fn an_input_in_the_old_output_is_refused() {
     job.sh("grep -v new out/part-00000");
 }
 
+#[test]
+fn a_script_in_the_old_output_is_refused() {
+    let mut job = job("old");
+    job.set("--map", "echo cat");
+    job.run(ONE).assert_success();
+    job.set("--map", "sh out/part-00000");
+    for options in [AGAIN, SERIAL] {
+        job.run(options).assert_refused(&["out/part-00000", "copy it"]);
+    }
+}
+
 fn job_with_subfolders(data: &TempDir) -> Job {
     let job = Job::call(data.path(), "--patients 1 --genome-size 30k --depth 5").args(["--cram"]);
     job.run(ONE).assert_success();
@@ -226,8 +239,7 @@ fn a_job_that_runs_on_another_machine_is_not_overwritten() {
     let running = job.start(ONE);
     wait_until("it maps", || job.path("ran").exists());
     job.set("--map", "sed s/^/new/");
-    let elsewhere = ["unshare", "--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"];
-    let mut second = job.start_under(&elsewhere, "--overwrite --suspect-after 2m");
+    let mut second = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 2m");
     // If it sees the heartbeat move before it plans, it waits for the job instead.
     wait_until("it gives way", || second.has_exited() || second.stderr().contains("hold this job"));
     second.signal_all(Signal::KILL);

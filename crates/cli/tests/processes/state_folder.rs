@@ -9,13 +9,17 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, procfs, wait_until,
     },
-    publishing::{change, edited_job, job},
+    publishing::{ON_ANOTHER_MACHINE, change, edited_job, job},
 };
 
 const ONE: &str = "--threads 1";
 
 fn with_umask(umask: &str) -> [&str; 4] {
     ["sh", "-c", r#"umask $0 && exec "$@""#, umask]
+}
+
+pub fn path_of(folder: &TempDir) -> &str {
+    folder.path().to_str().unwrap()
 }
 
 #[test]
@@ -57,6 +61,19 @@ fn the_state_folder_is_private_and_a_new_output_follows_the_umask() {
 }
 
 #[test]
+fn a_state_folder_stays_open_only_to_those_who_cannot_write_below_it() {
+    let job = job("old");
+    job.finish([job.start_under(&with_umask("002"), ONE)]);
+    job.sh("chmod g+rx out.state");
+    job.run(ONE).assert_refused(&["other accounts can write in", "chmod -R go-w"]);
+    job.sh("chmod -R go-w out.state");
+    for (umask, mode) in [("022", "750\n"), ("002", "700\n")] {
+        job.finish([job.start_under(&with_umask(umask), "--overwrite")]);
+        assert_eq!(job.sh("stat -c %a out.state"), mode);
+    }
+}
+
+#[test]
 fn an_output_keeps_the_mode_of_the_folder_that_it_replaces() {
     for options in ["--overwrite", "--overwrite --serial"] {
         let mut job = job("old");
@@ -81,11 +98,41 @@ fn an_output_keeps_the_group_and_the_acl_of_the_folder_that_it_replaces() {
     assert_eq!(job.sh("getfacl out"), before);
 }
 
+/// Some mounts let no user change a mode or an ACL. Here it is not the owner who asks.
+#[test]
+fn permissions_that_are_the_same_already_need_not_be_changed() {
+    if machine::have_root() {
+        job("old").sh("mkdir a b; chown 65534 a b
+            setpriv --bounding-set -fowner logstep python-folder copy-access a b");
+    }
+}
+
+/// Puts a stranger's folder in the place of one of a running job's, and gives what is written there.
+pub fn written_after_swap(folder: &str, options: &str) -> String {
+    let job = job("old");
+    job.write("hold-old", "");
+    let mut host = job.start(&format!("{ONE} {options}"));
+    wait_until("it maps", || job.path("ran").exists());
+    job.sh(&format!("it=$(echo {folder}); mv $it real; cp -r real $it; rm hold-old"));
+    let written = || job.sh(&format!("grep -rls '^1 old' {folder} out || true"));
+    wait_until("it has tried to save", || host.has_exited() || !written().is_empty());
+    written()
+}
+
+#[test]
+fn no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder() {
+    for options in ["", "--nodes 2"] {
+        assert_eq!(written_after_swap("out.state", options), "");
+    }
+}
+
 #[test]
 fn a_link_or_a_folder_that_others_may_have_filled_is_refused() {
     let job = job("old");
     job.sh("mkdir elsewhere; ln -s elsewhere out.state");
-    job.run(ONE).assert_refused(&["out.state is a link"]);
+    for options in [ONE, "--state out.state/", "--state out.state/."] {
+        job.run(options).assert_refused(&["out.state is a link"]);
+    }
     job.sh("rm out.state; mkdir -m 775 out.state; ln -s ../in out.state/heartbeat.1");
     job.run(ONE).assert_refused(&["other accounts can write in", "out.state"]);
 }
@@ -150,6 +197,72 @@ fn a_job_that_outlives_its_state_folder_changes_nothing_of_the_next() {
         job.finish([job.start(ONE)]);
         assert_eq!(job.attempts().len(), 1, "{name} {path}");
     }
+}
+
+/// The next job has the same state folder, and the same hidden one beside the output.
+#[test]
+fn a_clean_up_that_is_paused_deletes_nothing_of_the_next_job() {
+    let elsewhere = TempDir::new_in("/dev/shm").unwrap();
+    for (state, out) in [("out.state", "out.state/out"), (path_of(&elsewhere), ".out.logstep-*")] {
+        let (mut job, options) = (job("old"), format!("{ONE} --state {state}"));
+        let old = job.start_faulty(Calls::first("rmdir", "*/listings"), Fault::Stop, &options);
+        wait_until("it has stopped", || procfs::is_stopped(old.pid()));
+        job.sh(&format!("rm -r out {state}/*"));
+        change(&mut job, "new");
+        let _ = job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, &options).wait();
+        let saved = || job.sh(&format!("cksum {state}/manifests/*/* {out}/*.staging/* || true"));
+        let before = saved();
+        old.signal_all(Signal::CONT);
+        let _ = old.wait();
+        assert_eq!(saved(), before, "{state}");
+        job.finish([job.start(&options)]);
+        assert_eq!(job.attempts().len(), 1, "{state}");
+    }
+}
+
+#[test]
+fn a_state_folder_that_has_been_moved_deletes_nothing_where_it_was() {
+    let first = job("old");
+    first.finish([first.start("--state work")]);
+    first.sh("mv work out.state");
+    let (second, options) = (job("new"), format!("--state {}", first.path("work").display()));
+    let _ = second.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, &options).wait();
+    first.finish([first.start(ONE)]);
+    second.finish([second.start(&options)]);
+    assert_eq!(second.attempts().len(), 1);
+}
+
+#[test]
+fn a_rerun_deletes_nothing_in_a_hidden_folder_that_another_account_has_made() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, elsewhere) = (job("old"), TempDir::new_in("/dev/shm").unwrap());
+    let options = format!("--state {}", path_of(&elsewhere));
+    job.write("hold-old", "");
+    let host = job.start(&options);
+    wait_until("it maps", || job.path("ran").exists());
+    job.sh("echo .out.logstep-* >name; rm hold-old");
+    job.finish([host]);
+    job.sh("mkdir -p $(cat name)/1; echo >$(cat name)/1/theirs; chown -R 65534 $(cat name)");
+    job.finish([job.start(&options)]);
+    job.sh("test -e $(cat name)/1/theirs");
+}
+
+#[test]
+fn a_leader_that_wakes_after_the_end_deletes_its_manifest() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = job("old");
+    let old = job.start_faulty(Calls::first("linkat", "*/log/0000000001"), Fault::Stop, ONE);
+    wait_until("it has stopped", || procfs::is_stopped(old.pid()));
+    job.sh("cp -r out.state/manifests late");
+    job.finish([job.start_under(&ON_ANOTHER_MACHINE, ONE)]);
+    // As if it had been written after the clean-up.
+    job.sh("mv late out.state/manifests");
+    old.nodes().iter().for_each(|node| node.signal(Signal::CONT));
+    wait_until("it is deleted", || !job.state().join("manifests/1").exists());
 }
 
 #[test]

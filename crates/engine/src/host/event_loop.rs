@@ -127,8 +127,8 @@ impl EventLoop {
         let address = config.host.address;
         let witness = log_client.start_witness(endpoint.clone());
         let launched_before = log_status.opening.as_ref().map(|it| it.opening.launch.id);
-        let files =
-            Files::new(Arc::clone(&workload), log_client.anchor.clone(), id, endpoint.clone());
+        let state = log_client.anchor.clone();
+        let files = Files::new(Arc::clone(&workload), state.clone(), id, endpoint.clone());
         let started = Instant::now();
         Ok(Self {
             id,
@@ -155,6 +155,7 @@ impl EventLoop {
             nodes: Nodes::start(
                 placement.nodes,
                 node_config,
+                state,
                 patience,
                 supervisor.clone(),
                 sender,

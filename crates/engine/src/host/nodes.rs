@@ -19,6 +19,7 @@ use logstep_protocol::{
     message::{health::Failure, record::Halt},
     probation::TrialId,
 };
+use logstep_store::anchor::Anchor;
 use logstep_timing::{FORGIVEN, OVERDUE};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -115,6 +116,7 @@ impl Nodes {
     pub fn start(
         count: u32,
         node_config: NodeConfig,
+        state: Anchor,
         suspect_after: Duration,
         supervisor: Supervisor,
         events: Events,
@@ -135,7 +137,7 @@ impl Nodes {
             inability: None,
             history: AttemptHistory::default(),
             trial: None,
-            write_coalescer: WriteCoalescer::start(),
+            write_coalescer: WriteCoalescer::start(state),
             supervisor,
             events,
             console,

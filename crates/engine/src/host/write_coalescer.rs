@@ -16,7 +16,7 @@ use logstep_io::{
     task, thread,
     time::{Instant, timeout_at},
 };
-use logstep_store::run::open_to_write;
+use logstep_store::{anchor::Anchor, run::open_to_write};
 use logstep_timing::{ROUND, SYNC_GAP};
 use rustix::io::Errno;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -25,6 +25,9 @@ use super::{
     messages::{RequestId, Segment, ToNode, WriteRequest},
     pipe::{self, Frame},
 };
+
+/// The answer if a pack is not on the shared storage, and so has not been written. No node admits it.
+const NO_MOUNT: MountId = MountId(u64::MAX);
 
 pub(super) struct WriteCoalescer {
     /// The end of each file.
@@ -53,9 +56,9 @@ struct Share {
 }
 
 impl WriteCoalescer {
-    pub fn start() -> Self {
+    pub fn start(state: Anchor) -> Self {
         let (shares, queue) = unbounded_channel();
-        task::spawn(serve(queue));
+        task::spawn(serve(state, queue));
         Self { ends: HashMap::new(), batching: Batching::default(), shares }
     }
 
@@ -86,7 +89,7 @@ impl Requester {
     }
 }
 
-async fn serve(mut queue: UnboundedReceiver<(Share, Batching)>) {
+async fn serve(state: Anchor, mut queue: UnboundedReceiver<(Share, Batching)>) {
     while let Some((first, batching)) = queue.recv().await {
         let (mut shares, due) = (vec![first], Instant::now() + batching.wait);
         while shares.len() < batching.shares
@@ -96,10 +99,12 @@ async fn serve(mut queue: UnboundedReceiver<(Share, Batching)>) {
         }
         while let Some(path) = shares.first().map(|share| share.path.clone()) {
             let shares: Vec<_> = shares.extract_if(.., |share| share.path == path).collect();
+            let state = state.clone();
             // A thread each time, so that a file which hangs holds up no other.
             thread::spawn("pack", move || {
                 let code = |error: io::Error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
-                let answer = write(&path, &shares).map_err(|error| code(error).raw_os_error());
+                let answer =
+                    write(&state, &path, &shares).map_err(|error| code(error).raw_os_error());
                 shares.iter().for_each(|share| share.requester.answer(answer.map(|mount| mount.0)));
             })
             .expect("a host cannot do without threads");
@@ -108,16 +113,21 @@ async fn serve(mut queue: UnboundedReceiver<(Share, Batching)>) {
 }
 
 /// Gives the mount that it wrote to, for the nodes to check.
-fn write(path: &Path, shares: &[Share]) -> io::Result<MountId> {
+fn write(state: &Anchor, path: &Path, shares: &[Share]) -> io::Result<MountId> {
     let mut segments: Vec<_> = shares.iter().flat_map(|share| &share.segments).collect();
     segments.sort_by_key(|segment| segment.offset);
     let file = open_to_write(path)?;
+    let mount = file.place()?.mount;
+    if state.admit(path, mount).is_err() {
+        return Ok(NO_MOUNT);
+    }
+    state.check_holds(path)?;
     for row in segments.chunk_by(|one, next| one.offset + one.bytes.len() as u64 == next.offset) {
         let bytes: Vec<_> = row.iter().map(|segment| &segment.bytes[..]).collect();
         file.write_all_at(&bytes.concat(), row[0].offset)?;
     }
     file.sync_all()?;
-    Ok(file.place()?.mount)
+    Ok(mount)
 }
 
 #[cfg(test)]
@@ -127,7 +137,7 @@ mod tests {
     /// Has some nodes ask at once, and gives the answers.
     async fn ask(path: &Path, pending_writes: Vec<WriteRequest>) -> Vec<Result<u64, i32>> {
         let (mut write_coalescer, (outbox, mut frames)) =
-            (WriteCoalescer::start(), unbounded_channel());
+            (WriteCoalescer::start(Anchor::new(path.parent().unwrap())), unbounded_channel());
         write_coalescer.enter(1000, pending_writes.len());
         for request in pending_writes {
             write_coalescer.handle(

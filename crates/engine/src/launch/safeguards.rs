@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Input, Item, Job, Source, parallel};
+use logstep_api::{Input, Item, Job, Plan, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{OldOutput, Record};
 use logstep_store::storage::{patiently, refresh};
@@ -28,15 +28,15 @@ pub fn check_inputs_outlive(
     if !old_output.map_or(Ok(false), |old| output::is_output(&spec.output, old.list))? {
         return Ok(());
     }
-    check_none_lies_in(&spec.output, &*spec.job, &dependencies.inputs, &plan.sources)
+    check_none_lies_in(&spec.output, &*spec.job, &dependencies.inputs, plan)
 }
 
-/// Refuses any of the `inputs`, or of the files in the `sources`, that lies in `output` by whatever links.
+/// Refuses any of the `inputs`, `scripts` and files in `sources` that lies in `output` by whatever links.
 pub fn check_none_lies_in(
     output: &Path,
     job: &dyn Job,
     inputs: &[Input],
-    sources: &[Source],
+    Plan { scripts, sources, .. }: &Plan,
 ) -> Result<()> {
     let doomed =
         fs::resolve(output).with_context(|| format!("cannot read {}", output.display()))?;
@@ -57,6 +57,7 @@ pub fn check_none_lies_in(
         Ok(())
     };
     parallel::map(inputs, |it| check(it.name.as_ref())).into_iter().collect::<Result<()>>()?;
+    scripts.iter().try_for_each(|script| check(script))?;
     let check_item =
         |_, item: Item| item.files.iter().try_for_each(|it| check(&job.path_of(&it.0)));
     let check_source = |&source: &(u32, &Source)| listing::list(job, source, check_item).map(drop);

@@ -11,11 +11,13 @@ use logstep_protocol::{
         answer::{Answer, Damage, Opinions, Shuffled, Survey},
         health::Work,
         orders::{AssemblyOp, Step, WriteId},
+        record::Launch,
         splitters::Splitters,
     },
     saved::manifest::{Manifest, Scan},
 };
 use logstep_store::{
+    log::LogId,
     ranges::RangeSet,
     run::{self, KeyRange, Resolution, Sketch},
 };
@@ -38,7 +40,7 @@ use crate::{
         delegation,
         read_back::Bookmarks,
     },
-    state::files,
+    state::{commit_log::CommitLog, files},
 };
 
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
@@ -52,6 +54,7 @@ pub struct Order {
 pub struct Steps {
     runtime: Arc<JobRuntime>,
     launch: u64,
+    log: LogId,
     epoch: Epoch,
     /// The context of all calls into the job. It is cancelled when the epoch ends.
     cx: Context,
@@ -79,11 +82,12 @@ enum Trouble {
 }
 
 impl Steps {
-    pub fn new(runtime: Arc<JobRuntime>, launch: u64, epoch: Epoch) -> Self {
+    pub fn new(runtime: Arc<JobRuntime>, launch: &Launch, epoch: Epoch) -> Self {
         Self {
             cx: runtime.context(),
             runtime,
-            launch,
+            launch: launch.id,
+            log: launch.log,
             epoch,
             wave: WaveState::Idle,
             parked: Vec::new(),
@@ -180,8 +184,10 @@ impl Steps {
                 (blocking(assemble).await?, WaveState::Idle)
             }
             (Step::Publish(ops), _) => {
+                let log = CommitLog::anchored(runtime.folders.runs.anchor(), "node");
+                let log = log.expecting(self.log);
                 let publish = move || {
-                    ops.iter().try_for_each(|(_, op)| delegation::run(op, &runtime.folders))
+                    ops.iter().try_for_each(|(_, op)| delegation::run(op, &runtime.folders, &log))
                 };
                 (Answer::Published { is_done: blocking(publish).await.is_ok() }, WaveState::Idle)
             }

@@ -13,7 +13,7 @@ use logstep_protocol::{
 use logstep_store::run::Error;
 
 use super::inspection::FEW_BYTES;
-use crate::state::{cleanup, files::Folders};
+use crate::state::{cleanup, commit_log::CommitLog, files::Folders};
 
 /// The leader is as quick to delete this many files alone.
 const FEW_FILES: u64 = 1024;
@@ -37,7 +37,7 @@ pub fn removals(sealed: &Sealed, folders: &Folders, files: u64, nodes: usize) ->
 }
 
 /// Does one node's operation.
-pub fn run(op: &PublishOp, folders: &Folders) -> Result<(), Error> {
+pub fn run(op: &PublishOp, folders: &Folders, commit_log: &CommitLog) -> Result<(), Error> {
     match op {
         PublishOp::Read { staging, stretch } => {
             let file = folders.out.child(staging).open(&stretch.file)?;
@@ -45,7 +45,7 @@ pub fn run(op: &PublishOp, folders: &Folders) -> Result<(), Error> {
             file.verify(stretch.offset, stretch.sum, |_| Ok(()))
         }
         PublishOp::Remove(folder) if folder.starts_with(folders.runs.path()) => {
-            cleanup::remove_writers_folder(folder, folders);
+            cleanup::remove_writers_folder(folder, folders, commit_log);
             Ok(())
         }
         PublishOp::Remove(_) => Err(Error::Malformed),

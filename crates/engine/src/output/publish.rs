@@ -4,7 +4,12 @@
 //! marks it as *withdrawn*. The file system lets only one rename succeed, so any number of
 //! processes may try at once.
 
-use std::{io::ErrorKind, path::Path, sync::Arc, time::SystemTime};
+use std::{
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_io::{fs, process, thread, time::Instant};
@@ -29,6 +34,7 @@ use crate::{
         cleanup,
         commit_log::CommitLog,
         files::{self, Folders},
+        pinned::Pinned,
     },
 };
 
@@ -83,17 +89,17 @@ pub fn publish(
         has_restaged = true;
     }
     sync_name(&sealed.output)?;
-    folders.pinned().iter().for_each(cleanup::remove_scratch);
+    pin(commit_log, sealed).iter().for_each(cleanup::remove_scratch);
     Ok(Fate::Published)
 }
 
 /// Deletes the work behind an output that is in place, and any output that this has replaced.
 pub fn remove_work(commit_log: &CommitLog, sealed: &Sealed) {
     let receipt = whereabouts::leave_receipt(commit_log.anchor(), sealed);
-    let Some(pinned) = folders_of(commit_log, sealed).pinned() else { return };
-    if let Err(error) = receipt.and_then(|()| commit_log.check_id(1)) {
+    if let Err(error) = receipt {
         return tracing::info!(%error, "the work is left for a rerun to delete");
     }
+    let Some(pinned) = pin(commit_log, sealed) else { return };
     replacement::remove_old(sealed);
     cleanup::remove_scratch(&pinned);
     cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
@@ -183,6 +189,11 @@ fn restage(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result
     // On another file system than the state's, a missing folder may be this host's missing mount.
     let out = parent(staging);
     ensure!(
+        out == own_out_folder(commit_log, sealed),
+        "the finished output is not in {}. If the state folder has been moved, move it back",
+        out.display()
+    );
+    ensure!(
         out.starts_with(commit_log.anchor().home()) || files::describe(out)?.is_some(),
         "this host cannot find the finished output in {}. Check its mounts, or, if that was deleted, \
          make the folder again to have the work done again",
@@ -260,8 +271,17 @@ fn has_gone_on(commit_log: &CommitLog, sealed: &Sealed) -> Result<bool> {
     Ok(false)
 }
 
-fn folders_of(commit_log: &CommitLog, sealed: &Sealed) -> Folders {
-    Folders::new(commit_log.anchor(), parent(&sealed.staging), Arc::default())
+fn pin<'a>(commit_log: &'a CommitLog, sealed: &Sealed) -> Option<Pinned<'a>> {
+    let out = own_out_folder(commit_log, sealed);
+    Pinned::new(&Folders::new(commit_log.anchor(), &out, Arc::default()), commit_log)
+}
+
+/// The folder that the seal names, unless the state folder has been moved or copied since. That one
+/// may then be another job's.
+fn own_out_folder(commit_log: &CommitLog, sealed: &Sealed) -> PathBuf {
+    let state = commit_log.anchor().home();
+    let hidden = files::out_beside(&sealed.output, state);
+    if parent(&sealed.staging) == hidden { hidden } else { state.join("out") }
 }
 
 fn sync_name(output: &Path) -> Result<()> {

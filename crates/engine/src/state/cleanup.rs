@@ -1,7 +1,7 @@
 //! Deleting files that no record will name again. A failure here costs only space.
 //!
 //! All of it happens in folders that only the job's owner can write in, and that were empty when the
-//! job took them. It goes by [`Folders::pinned`] paths, and descends through no symbolic link.
+//! job took them. It goes by [`Pinned`] paths, and descends through no symbolic link.
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -16,14 +16,16 @@ use logstep_protocol::{
     message::record::Sealed,
     saved::{ledger::Ledger, manifest::Manifest},
 };
-use logstep_store::run::MARKER;
+use logstep_store::run::{Folder, MARKER};
 
 use super::{
+    commit_log::CommitLog,
     files::{
-        CURSORS, Folders, Pinned, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of,
-        is_host, leftovers,
+        CURSORS, Folders, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of, is_host,
+        leftovers,
     },
     manifests::loose_files,
+    pinned::Pinned,
 };
 
 /// A sweep deletes nodes' own files only if the ledger names at most this many, since it must hold
@@ -31,8 +33,8 @@ use super::{
 const MOST_LOOSE_FILES: u64 = 100_000;
 
 /// Deletes the files of manifests that a durable record has released.
-pub fn release(manifests: &[Manifest], folders: &Folders) {
-    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
+pub fn release(manifests: &[Manifest], folders: &Folders, commit_log: &CommitLog) {
+    let Some(Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
     for manifest in manifests {
         let mut files = loose_files(manifest, folders).unwrap_or_default();
         files.push(manifest.file());
@@ -44,27 +46,32 @@ pub fn release(manifests: &[Manifest], folders: &Folders) {
 }
 
 /// Deletes a manifest that no record names, and its folders if the final clean-up has had to leave them.
-pub fn remove_manifest(name: &str, folders: &Folders) {
-    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
-    let path = folders.path_of(name);
+pub fn remove_manifest(name: &str, folders: &Folders, commit_log: &CommitLog) {
+    let Some(pinned) = Pinned::new(folders, commit_log) else { return };
+    let path = pinned.folders.path_of(name);
     let _ = fs::remove_file(&path);
-    path.ancestors().skip(1).take(2).for_each(|folder| _ = fs::remove_dir(folder));
+    let _ = path.parent().map(fs::remove_dir);
+    pinned.remove_root(pinned.folders.manifests.path());
 }
 
 /// Deletes what earlier epochs left behind: whatever `ledger` does not name, and no member of
 /// `view` can still be holding.
-pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders) {
-    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
+pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders, commit_log: &CommitLog) {
+    let Some(pinned @ Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
     let is_old = |name: &str| epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
     let (mut phases, mut hosts) = (Vec::new(), Vec::new());
     for root in folders.roots() {
-        delete_all(&leftovers(root, |name| {
+        let loose = leftovers(root, |name| {
             is_old(name) && name.contains('.') && !name.ends_with(WITHDRAWN)
-        }));
+        });
         for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
             hosts.extend(leftovers(&epoch, is_host));
             phases.extend(leftovers(&epoch, |name| !is_host(name)));
         }
+        if !pinned.owns_entries_of(root) {
+            return;
+        }
+        delete_all(&loose);
     }
     let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
     let listings = ledger.listings().map(|listing| folders.path_of(&listing.batch.file()));
@@ -109,27 +116,37 @@ pub fn parts_in(out: &Path, last: Epoch) -> Vec<PathBuf> {
 }
 
 /// Deletes one of the [`writers_folders`] of the runs, once the output is in place.
-pub fn remove_writers_folder(folder: &Path, folders: &Folders) {
+pub fn remove_writers_folder(folder: &Path, folders: &Folders, commit_log: &CommitLog) {
     let Ok(below) = folder.strip_prefix(folders.runs.path()) else { return };
-    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
+    let Some(Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
     let folder = folders.runs.path().join(below);
     delete_all(&leftovers(&folder, |_| true));
     let _ = fs::remove_dir(folder);
 }
 
 /// Deletes all but the listings, once the output of the epoch `last` is in place.
-pub fn remove_all(Pinned { folders, .. }: &Pinned, last: Epoch) {
-    remove_if_empty(folders.listings.path());
-    for root in folders.roots().into_iter().filter(|root| *root != folders.listings.path()) {
+pub fn remove_all(pinned @ Pinned { folders, .. }: &Pinned, last: Epoch) {
+    remove_if_empty(pinned, folders.listings.path());
+    for root in [&folders.manifests, &folders.out, &folders.runs].map(Folder::path) {
         let entries = leftovers(root, |name| is_made_by(name, last));
-        for entry in &entries {
+        let contents = Vec::from_iter(entries.iter().map(|entry| leftovers(entry, |_| true)));
+        if !pinned.owns_entries_of(root) {
+            return;
+        }
+        for (entry, content) in entries.iter().zip(contents) {
             match entry.extension().is_some_and(|it| it == "staging" || it == WITHDRAWN) {
-                true => delete_output_files(&leftovers(entry, |_| true)),
-                false => delete_all(&leftovers(entry, |_| true)),
+                true => delete_output_files(&content),
+                false => delete_all(&content),
             }
         }
-        delete_all(&entries);
-        remove_if_empty(root);
+        for entry in entries {
+            // A later job may have begun to fill an epoch's folder.
+            match pinned.is_hidden_folder(root) && entry.extension().is_none() {
+                true => _ = fs::remove_dir(entry),
+                false => delete_all(&[entry]),
+            }
+        }
+        remove_if_empty(pinned, root);
     }
 }
 
@@ -137,18 +154,19 @@ fn is_made_by(name: &str, last: Epoch) -> bool {
     epoch_of(name).is_some_and(|epoch| epoch <= last)
 }
 
-fn remove_if_empty(root: &Path) {
-    if leftovers(root, |name| name != MARKER).is_empty() {
+fn remove_if_empty(pinned: &Pinned, root: &Path) {
+    if leftovers(root, |name| name != MARKER).is_empty() && pinned.owns_entries_of(root) {
         let _ = fs::remove_file(root.join(MARKER));
-        let _ = fs::remove_dir(root);
+        pinned.remove_root(root);
     }
 }
 
 /// Deletes the scratch folder, once the output is in place.
-pub fn remove_scratch(Pinned { state, .. }: &Pinned) {
-    let scratch = state.join(SCRATCH);
-    leftovers(&scratch, |_| true).iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
-    let _ = fs::remove_dir_all(scratch);
+pub fn remove_scratch(pinned: &Pinned) {
+    let entries = leftovers(&pinned.scratch, |_| true);
+    entries.iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
+    delete_all(&entries);
+    pinned.remove_root(&pinned.scratch);
 }
 
 /// Deletes all cursors. One that is left may make its task fail, but gives no wrong answer.

@@ -25,7 +25,7 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_api::parallel;
 use logstep_collective::view::{Epoch, HostId};
-use logstep_io::fs::{self, File, Metadata};
+use logstep_io::fs::{self, Metadata};
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
@@ -67,14 +67,6 @@ pub struct Folders {
     pub listings: Folder,
 }
 
-/// See [`Folders::pinned`].
-pub struct Pinned {
-    pub folders: Folders,
-    pub state: PathBuf,
-    /// The paths are valid while this is open.
-    _held: Arc<File>,
-}
-
 impl Folders {
     /// Touches nothing.
     pub fn new(state: &Anchor, out: &Path, traffic: Arc<Traffic>) -> Self {
@@ -96,19 +88,15 @@ impl Folders {
         }
     }
 
-    /// The same folders by paths that are fit for deleting, unless the state folder has never been
-    /// found. The user may remove that folder while this process is paused, and start another job in
-    /// its place, whose files have the same names. These paths do not lead to that one.
-    pub fn pinned(&self) -> Option<Pinned> {
-        let state = self.runs.anchor();
-        let held = state.held()?;
-        let home = held.lasting_path().unwrap_or_else(|| state.home().to_owned());
-        let out = match self.out.path().strip_prefix(state.home()) {
-            Ok(below) => home.join(below),
-            Err(_) => self.out.path().to_owned(),
-        };
-        let folders = Self::new(&Anchor::new(&home), &out, self.runs.traffic().clone());
-        Some(Pinned { folders, state: home, _held: held })
+    /// The same folders, each by another path.
+    pub(super) fn by_way_of(&self, mut other_path: impl FnMut(&Path) -> PathBuf) -> Self {
+        let mut other = |it: &Folder| Folder::new(&other_path(it.path()), it.traffic().clone());
+        Self {
+            runs: other(&self.runs).nested(writers_folder),
+            out: other(&self.out).nested(writers_folder),
+            manifests: other(&self.manifests).nested(epochs_folder),
+            listings: other(&self.listings).nested(epochs_folder),
+        }
     }
 
     /// Makes them, durably. A folder that exists, and that this host sees wrongly, is left as it is, so

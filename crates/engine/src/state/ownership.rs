@@ -23,6 +23,7 @@ pub const DRAFT: &str = ".logstep-draft-";
 
 const OTHERS: u32 = 0o077;
 const OTHERS_WRITE: u32 = 0o022;
+const OTHERS_ENTER: u32 = 0o011;
 
 /// Makes a private folder, or takes over an empty one, or else [`check`]s the one that is there.
 pub fn claim(path: &Path) -> Result<()> {
@@ -30,13 +31,22 @@ pub fn claim(path: &Path) -> Result<()> {
         Some(opened) => opened,
         None => create(path)?,
     };
-    if found.mode & OTHERS == 0 || !contents(path)?.is_empty() {
-        return check_is_closed(path, &folder);
-    }
     let set_mode = |mode| {
         patiently(|| folder.set_mode(mode))
             .with_context(|| format!("cannot make {} private", path.display()))
     };
+    if found.mode & OTHERS == 0 {
+        return check_is_closed(path, &folder);
+    }
+    if !contents(path)?.is_empty() {
+        check_is_closed(path, &folder)?;
+        // The owner has let others in, and the umask or a default ACL may let them write in what is new.
+        let new = patiently(|| new_file_in(path));
+        return match new.is_ok_and(|new| new.mode & writers_below(&found) == 0) {
+            true => Ok(()),
+            false => set_mode(found.mode & !OTHERS),
+        };
+    }
     set_mode(found.mode & !OTHERS)?;
     // Other hosts may have begun to use it by now, but another account may have been quicker too.
     for entry in contents(path)? {
@@ -102,7 +112,8 @@ fn create(path: &Path) -> Result<(File, Metadata)> {
         .with_context(|| format!("{} was created, but cannot be found", path.display()))
 }
 
-fn open_own(path: &Path) -> Result<Option<(File, Metadata)>> {
+/// Opens a folder if it is there, and refuses a link or one of another account's.
+pub(super) fn open_own(path: &Path) -> Result<Option<(File, Metadata)>> {
     let Some(named) = describe(path)? else { return Ok(None) };
     let name = path.display();
     ensure!(
@@ -122,26 +133,37 @@ fn open_own(path: &Path) -> Result<Option<(File, Metadata)>> {
         Err(_) if named.owner.0 != fs::user() => bail!(foreign()),
         opened => opened.with_context(|| unusable(path))?,
     };
+    // A mount may show this user's files under another account's name, as NFS can.
     let is_own = found.owner.0 == fs::user()
-        || patiently(|| owner_of_new_files(path)).with_context(foreign)? == found.owner.0;
+        || patiently(|| new_file_in(path)).with_context(foreign)?.owner.0 == found.owner.0;
     ensure!(is_own, foreign());
     Ok(Some((folder, found)))
 }
 
-/// A mount may show this user's files under another account's name, as NFS can.
-fn owner_of_new_files(folder: &Path) -> io::Result<u32> {
+/// What a file looks like that this process makes in `folder`.
+fn new_file_in(folder: &Path) -> io::Result<Metadata> {
     let path = folder.join(format!("{DRAFT}{:016x}", fastrand::u64(..)));
     let found = File::create_new(&path)?.metadata();
     let _ = fs::remove_file(&path);
-    Ok(found?.owner.0)
+    found
+}
+
+/// The permissions by which those who may enter a folder could write in one of its entries.
+fn writers_below(folder: &Metadata) -> u32 {
+    (folder.mode & OTHERS_ENTER) << 1
 }
 
 fn check_is_closed(path: &Path, folder: &File) -> Result<()> {
     // Another host may have closed it just now.
     refresh(path);
     let found = patiently(|| folder.metadata()).with_context(|| unusable(path))?;
+    let (mut is_open, writers) = (found.mode & OTHERS_WRITE != 0, writers_below(&found));
+    for entry in if writers == 0 { Vec::new() } else { contents(path)? } {
+        let is_writable = |it: Metadata| it.kind != FileKind::Other && it.mode & writers != 0;
+        is_open |= describe(&entry)?.is_some_and(is_writable);
+    }
     ensure!(
-        found.mode & OTHERS_WRITE == 0,
+        !is_open,
         "other accounts can write in {}, and it is not empty: choose a new folder for --state, or, \
          if all in it is the job's, run `chmod -R go-w` on it",
         path.display()

@@ -44,6 +44,7 @@ pub fn remove_below(root: &Path, name: &Path, kind: FileKind) -> io::Result<()> 
     }
 }
 
+/// It changes only what differs, since some mounts let no user change a mode or an ACL.
 pub fn copy_access(from: &Path, to: &Path) -> io::Result<()> {
     let (from, to) = (open_folder(CWD, from)?, open_folder(CWD, to)?);
     let (old, new) = (from.metadata()?, to.metadata()?);
@@ -61,19 +62,29 @@ pub fn copy_access(from: &Path, to: &Path) -> io::Result<()> {
             changed => changed?,
         }
     }
-    to.set_permissions(Permissions::from_mode(mode))
+    match to.metadata()?.mode() & 0o7777 == mode {
+        true => Ok(()),
+        false => to.set_permissions(Permissions::from_mode(mode)),
+    }
 }
 
 fn copy_acl(name: &str, from: &File, to: &File) -> io::Result<()> {
-    let mut acl = vec![0; MOST_ACL_BYTES];
-    let copied = match fgetxattr(from, name, &mut acl) {
-        Ok(bytes) => fsetxattr(to, name, &acl[..bytes], XattrFlags::empty()),
-        Err(Errno::NODATA) => fremovexattr(to, name),
-        Err(error) => Err(error),
+    let copied = match acl_of(name, from)? {
+        acl if acl == acl_of(name, to)? => Ok(()),
+        Some(acl) => fsetxattr(to, name, &acl, XattrFlags::empty()),
+        None => fremovexattr(to, name),
     };
     match copied {
         Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(()),
         copied => Ok(copied?),
+    }
+}
+
+fn acl_of(name: &str, folder: &File) -> io::Result<Option<Vec<u8>>> {
+    let mut acl = vec![0; MOST_ACL_BYTES];
+    match fgetxattr(folder, name, &mut acl) {
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
+        bytes => Ok(Some(acl[..bytes?].to_vec())),
     }
 }
 

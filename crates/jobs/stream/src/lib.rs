@@ -167,9 +167,11 @@ impl Job for Stream {
             .chain(commands.combine.settings("--combine"))
             .chain(of_reduce.map(Setting::for_last_reduce));
         let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
+        let all = [&commands.map, &commands.combine, &commands.reduce];
         Ok(Plan {
             combine: combine.is_some(),
             settings: settings.collect(),
+            scripts: all.into_iter().flat_map(|command| command.scripts.paths()).collect(),
             shared: shared.iter().map(path::absolute).collect::<Result<_, _>>()?,
             data: [postcard::to_stdvec(&commands)?, plan.data].concat(),
             ..plan

@@ -45,6 +45,10 @@ impl Scripts {
         Ok(Self { scripts: search::search(command)?.into_iter().map(plan).collect::<Result<_>>()? })
     }
 
+    pub fn paths(&self) -> impl Iterator<Item = PathBuf> {
+        self.scripts.iter().map(|script| script.path.clone())
+    }
+
     /// A setting for each script of the command that was given to `option`.
     pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
         self.scripts.iter().map(move |Script { path, version, .. }| {

@@ -87,7 +87,7 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
 
     let began = Instant::now();
     let ledger = log.ledger(opened_at + 1)?.unwrap_or(Ledger::new(LAUNCH, shape(options)?));
-    cleanup::sweep(&view, &ledger, &folders);
+    cleanup::sweep(&view, &ledger, &folders, &log);
     let mut phases = PhaseWriter::new(ledger.clone());
     let settings =
         Settings { save_every: Duration::from_secs(60), keep_going: false, task_bytes: 0 };
@@ -122,7 +122,7 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
                     manifests::entry_for(&change, epoch, phases.ledger(), &folders, || Ok(()))?;
                 let (record, released) = phases.record(entry, progress, <_>::default(), 0);
                 ensure!(log.append(next, &record)?, "fenced");
-                cleanup::release(&released, &folders);
+                cleanup::release(&released, &folders, &log);
                 next += 1;
                 outcome = Some(Outcome::Committed(Box::new(phases.ledger().clone())));
             }

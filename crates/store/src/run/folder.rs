@@ -266,9 +266,11 @@ impl Folder {
     /// Starts a file on the shared storage, or joins its other writers.
     pub fn open_to_write(&self, name: &str) -> io::Result<File> {
         let subfolders = (self.subfolder)(name).components().count();
-        let file =
-            open_below(&self.path_of(name), subfolders).map_err(|error| self.explain(error))?;
-        self.admit(name, file.place()?.mount).map(|()| file)
+        let path = self.path_of(name);
+        self.anchor.check_was_not_replaced()?;
+        let file = open_below(&path, subfolders).map_err(|error| self.explain(error))?;
+        self.admit(name, file.place()?.mount)?;
+        self.anchor.check_holds(&path).map(|()| file).map_err(|error| self.explain(error))
     }
 
     /// Gives the cause of a failure to write, if that is a wrong mount or a deleted folder, and

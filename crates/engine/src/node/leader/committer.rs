@@ -116,15 +116,16 @@ impl Committer {
         self.writer.append(&record).inspect_err(|why| {
             // If the job is complete by now, nobody else will sweep.
             if let (Stop::Fenced, Some(manifest)) = (why, manifest) {
-                cleanup::remove_manifest(&manifest, &folders);
+                cleanup::remove_manifest(&manifest, &folders, &self.writer.log());
             }
         })?;
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
         let stale_links = mem::take(&mut self.stale_links);
         if !released.is_empty() || !stale_links.is_empty() {
+            let log = self.writer.log();
             drop(blocking(move || {
-                cleanup::release(&released, &folders);
+                cleanup::release(&released, &folders, &log);
                 files::delete_all(&stale_links);
             }));
         }
@@ -236,7 +237,7 @@ fn read_ledger(
     // Sweep by the ledger as it is in the log. Work that this launch drops must keep its files
     // until a record says so.
     let (opening, runtime) = (writer.opening.clone(), runtime.clone());
-    drop(blocking(move || cleanup::sweep(&opening.view, &logged, &runtime.folders)));
+    drop(blocking(move || cleanup::sweep(&opening.view, &logged, &runtime.folders, &log)));
     Ok((ledger, stale_links))
 }
 

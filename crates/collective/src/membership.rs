@@ -65,7 +65,7 @@ pub struct Membership<O, E> {
     ended_before_start: Option<Epoch>,
     log_requests: LogRequests,
     /// Why this host could not launch the job. It becomes the ending if no other host can either.
-    refusal: Option<E>,
+    refusal: Option<(E, Reach)>,
     stopping: bool,
     ended: bool,
     actions: VecDeque<Action<O, E>>,
@@ -122,6 +122,13 @@ struct LogRequests {
     look_now: bool,
     /// The earliest time for the next proposal, so that one which failed is not repeated at once.
     no_proposal_before: Duration,
+}
+
+/// Whom a refusal ends, if no host can launch the job.
+#[derive(Clone, Copy, Debug)]
+enum Reach {
+    AllHosts,
+    ThisHost,
 }
 
 impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
@@ -240,15 +247,22 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.log_requests.under_way = false;
                 self.refuse(ending);
             }
-            Reply::Outvoted(ending, reason) => self.yield_launch(ending, Some(reason)),
+            Reply::Outvoted(ending, reason) => {
+                self.yield_launch(ending, Reach::AllHosts, Some(reason))
+            }
             // An error that every host meets, such as a full disk, is not tried on all of them.
-            Reply::CannotLaunch(ending, _)
+            Reply::CannotLaunch(ending, _) | Reply::Unfit(ending, _)
                 if self.host_state.roll.failed_launchers().count() + 1 >= LAUNCHERS =>
             {
                 self.log_requests.under_way = false;
                 self.refuse(ending);
             }
-            Reply::CannotLaunch(ending, reason) => self.yield_launch(ending, reason),
+            Reply::CannotLaunch(ending, reason) => {
+                self.yield_launch(ending, Reach::AllHosts, reason)
+            }
+            Reply::Unfit(ending, reason) => {
+                self.yield_launch(ending, Reach::ThisHost, Some(reason))
+            }
             Reply::Looked(log_status) => {
                 self.log_requests.under_way = false;
                 self.log_requests.last_return = self.host_state.now;
@@ -282,10 +296,14 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             self.next_beat = now + self.host_state.timing.beat;
         }
         self.play_role(beat);
-        if let Some(ending) = self.refusal.take_if(|_| self.host_state.has_no_launcher()) {
-            return self.refuse(ending);
+        match self.refusal.take_if(|_| self.host_state.has_no_launcher()) {
+            Some((ending, Reach::AllHosts)) => self.refuse(ending),
+            Some((ending, Reach::ThisHost)) if !self.is_member() => {
+                self.ended = true;
+                self.actions.push_back(Action::End(ending));
+            }
+            _ => self.talk(),
         }
-        self.talk();
     }
 
     /// When to call [`Self::handle_timeout`].
@@ -497,12 +515,12 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     }
 
     /// Leaves the launch to the next host, which is to exclude this one if there is a `reason`.
-    fn yield_launch(&mut self, ending: E, reason: Option<String>) {
+    fn yield_launch(&mut self, ending: E, reach: Reach, reason: Option<String>) {
         self.log_requests.under_way = false;
         if let Role::Outsider(outsider) = &mut self.role {
             let address = self.host_state.entry.address;
             outsider.yield_launch(reason.map(|reason| Exclusion::for_plan(address, reason)));
-            self.refusal = Some(ending);
+            self.refusal = Some((ending, reach));
         }
     }
 

@@ -123,6 +123,9 @@ pub enum Reply<O, E> {
     CannotLaunch(E, Option<String>),
     /// The same, and other hosts are known to be able to. This one is excluded for the reason given.
     Outvoted(E, String),
+    /// The same, for a reason that is surely this host's alone, such as a wrong mount. If no other host
+    /// launches the job, this one ends without ending any that is only paused.
+    Unfit(E, String),
     /// Answers [`Action::Knock`].
     Knocked {
         /// Whether every address refused the connection, or was answered by another process.

@@ -136,3 +136,26 @@ fn a_host_that_cannot_launch_refuses_for_all_only_while_storage_answers() {
         assert_eq!(has_refused, storage_answers);
     }
 }
+
+/// The other host is paused, and may well be able to launch the job.
+#[test]
+fn a_host_that_is_unfit_to_launch_ends_no_other() {
+    let empty = LogStatus { opening: None, ending: None, heartbeat: 0 };
+    let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, empty);
+    host.handle_link(NOW, Seat(1), LinkEvent::Up);
+    for now in (0..600).map(|tick| Duration::from_millis(100) * tick) {
+        if now == Duration::from_secs(5) {
+            host.handle_reply(now, Reply::Unfit((), "a wrong mount".into()));
+        }
+        host.handle_timeout(now);
+        while let Some(action) = host.poll_action() {
+            match action {
+                Action::Send(_, Message { body: Body::Refused(()), .. }) => panic!("it ends both"),
+                Action::Probe => host.handle_reply(now, Reply::Probed { answered: true }),
+                Action::End(()) => return,
+                _ => {}
+            }
+        }
+    }
+    panic!("it never ends");
+}

@@ -385,9 +385,12 @@ impl LogClient {
             None => {}
         }
         let refusal = self.check_log_mount().err().unwrap_or(refusal);
-        // An error that may pass, such as a full disk, says nothing about the host.
-        let is_setup = wrong_mount_in(&refusal).is_some() || Finding::of(Err(&refusal)).is_some();
         let reason = format!("it cannot plan the job, and another host can: {refusal:#}");
+        if wrong_mount_in(&refusal).is_some() {
+            return Reply::Unfit(failure(&refusal), reason);
+        }
+        // An error that may pass, such as a full disk, says nothing about the host.
+        let is_setup = Finding::of(Err(&refusal)).is_some();
         Reply::CannotLaunch(failure(&refusal), is_setup.then_some(reason))
     }
 

@@ -6,7 +6,7 @@
 
 **Fix.** Files are paired by the text that the wildcards match (`sheet/mates.rs`). Where the wildcards take in the mate's mark
 too, as in `forward/*` and `reverse/*`, all pairs must differ in the same way. Where the patterns have the mark, that way may not be
-a number, or one lane's R1 would go with another's R2. Trim Galore's second mark, `_val_2`, is passed over.
+a number, or one lane's R1 would go with another's R2. Trim Galore's second mark, `val_2`, is passed over, also where the pattern has taken the `_` before it.
 
 **Test.** `mates_are_paired_by_name_however_they_sort_and_wherever_their_mark_is`, `trimmed_mates_are_paired_and_two_lanes_are_not`, and two cases of
 `each_mistake_is_refused_with_its_line_and_column`.

@@ -47,7 +47,7 @@ fn matches(steps: &[Step], paths: Vec<PathBuf>) -> Vec<Match> {
         let letters: Vec<_> = path.to_string_lossy().chars().collect();
         let text: String = wild_text(steps, &letters).into_iter().flatten().collect();
         // Trim Galore marks each mate a second time, as in `x_R2_val_2.fq`.
-        Match { text: text.replace("_val_2", "_val_1").chars().collect(), path }
+        Match { text: text.replace("val_2", "val_1").chars().collect(), path }
     };
     let mut matches: Vec<_> = paths.into_iter().map(matched).collect();
     matches.sort_by(|a, b| a.text.cmp(&b.text));

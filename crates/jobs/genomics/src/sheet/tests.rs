@@ -73,7 +73,7 @@ fn mates_are_paired_by_name_however_they_sort_and_wherever_their_mark_is() {
 #[test]
 fn trimmed_mates_are_paired_and_two_lanes_are_not() {
     let trimmed = ["x_R1_val_1.fq", "x_R2_val_2.fq"];
-    for patterns in ["x_R1*,x_R2*", "*_R1*,*_R2*"] {
+    for patterns in ["x_R1*,x_R2*", "*_R1*,*_R2*", "*_R1_*,*_R2_*"] {
         let sheet = parse(&trimmed, &format!("{HEADER}p,S,1,{patterns}\n")).unwrap();
         assert_eq!(lanes(&sheet), ["S: x_R1_val_1.fq x_R2_val_2.fq"]);
     }

@@ -174,6 +174,31 @@ fn a_resume_refuses_another_helper_variable_or_exported_function() {
     assert_eq!(job.attempts(), [3]);
 }
 
+/// Its mapper may run `./once`, which prints its input, but is killed instead the first time.
+pub fn with_a_program_that_is_killed_once(map: &str) -> Job {
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
+    job.sh(r#"seq 4 | tee in >expected
+        printf '#!/bin/sh\n! mkdir killed 2>/dev/null || kill -9 $$; cat' >once; chmod +x once"#);
+    job
+}
+
+#[test]
+fn a_function_is_checked_also_if_only_the_environment_names_or_defines_it() {
+    let exported = ["env", "WORK=work", "BASH_FUNC_work%%=() { ./once | cat; }"];
+    for (map, wrapper) in [("$WORK", &exported[..]), ("work", &["env", "BASH_ENV=./start"])] {
+        let job = with_a_program_that_is_killed_once(map);
+        job.write("start", "work() { ./once | cat; test $BASH_SOURCE = ./start; }\n");
+        job.finish([job.start_under(wrapper, "--threads 1")]);
+    }
+}
+
+#[test]
+fn an_exported_function_keeps_its_accents_if_a_sourced_file_calls_it() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", ". ./calls"]);
+    job.sh("echo a >in; echo é→ >expected; echo work >calls");
+    job.finish([job.start_under(&["env", "BASH_FUNC_work%%=() { sed s/a/é→/; }"], "--threads 1")]);
+}
+
 #[test]
 fn a_host_with_another_value_of_a_named_variable_is_refused_and_does_no_task() {
     let job = Job::numbered(40, "touch at-$TAG; until [ -e go ]; do sleep 0.1; done", "");

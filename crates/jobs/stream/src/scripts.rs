@@ -3,7 +3,7 @@
 //! The plan holds a version of each script that a command names. The engine compares those between
 //! launches, and each attempt compares them with the files, before and after it runs.
 
-mod mentions;
+pub mod mentions;
 mod search;
 #[cfg(test)]
 mod tests;

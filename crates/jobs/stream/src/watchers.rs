@@ -9,12 +9,12 @@
 //!
 //! What could see either is refused. What `eval` and `source` run is rewritten when they run it.
 
+mod inherited;
 mod late;
 mod refusals;
 mod syntax;
 
 use std::{
-    env,
     io::Write,
     process::{self, Stdio},
 };
@@ -22,10 +22,10 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use self::late::Request;
 use self::syntax::{
     Command, Form, Kind, List, Pipeline, Role, Script, Span, Statement, Substitution,
 };
+pub use self::{inherited::inherited_functions, late::Request};
 
 /// They start no program, so no check need slow them down.
 const BUILTINS: [&str; 19] = [
@@ -72,29 +72,6 @@ impl Watched {
         check_syntax(&rewritten).context("logstep cannot follow it. Move it to a script")?;
         Ok(Self { given: given.to_owned(), inherited, rewritten })
     }
-}
-
-/// Defines the exported functions that a command may call, so that they are rewritten with it.
-pub fn inherited_functions(command: &str) -> Result<String> {
-    Ok(exported_functions(command, &[])?.into_iter().map(|(_, definition)| definition).collect())
-}
-
-/// The name and definition of each exported function that a text may call, but for the `defined`.
-fn exported_functions(text: &str, defined: &[String]) -> Result<Vec<(String, String)>> {
-    let exported = |name: &str| env::var(format!("BASH_FUNC_{name}%%")).ok();
-    let (mut names, mut found) = (defined.to_vec(), Vec::new());
-    let mut words = Script::parse(text)?.plain_words;
-    while let Some(word) = words.pop() {
-        let Some(body) = exported(&word).filter(|_| !names.contains(&word)) else { continue };
-        let definition = format!("{word} {body}\n");
-        let whose = || format!("it calls the exported function `{word}`");
-        let script = Script::parse(&definition).with_context(whose)?;
-        rewrite(&definition, &script, Surroundings::default()).with_context(whose)?;
-        words.extend(script.plain_words);
-        names.push(word.clone());
-        found.push((word, definition));
-    }
-    Ok(found)
 }
 
 fn quoted(text: &str) -> String {

@@ -1,4 +1,7 @@
-use crate::{harness::Job, streaming::partly_saved};
+use crate::{
+    harness::Job,
+    streaming::{partly_saved, with_a_program_that_is_killed_once},
+};
 
 #[test]
 #[should_panic(expected = "the output mixes two versions of a data file")]
@@ -29,4 +32,23 @@ fn a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads() {
         let words = job.sh("cat out/part-* | uniq");
         assert!(words == "new\n", "the output mixes two values of a variable");
     }
+}
+
+#[test]
+#[should_panic(expected = "a killed program has cost lines")]
+fn an_eval_is_checked_however_it_is_called() {
+    let job = with_a_program_that_is_killed_once("e=eval; command $e './once | cat'");
+    if job.run("--threads 1").status.success() {
+        assert!(job.sh("cat out/part-*") == job.sh("cat in"), "a killed program has cost lines");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a script that is never run has blocked the resume")]
+fn a_new_script_that_is_never_run_does_not_keep_a_job_from_resuming() {
+    let job = partly_saved("for x in m; do sh $x.sh; done", "echo cat >m.sh", &[]);
+    job.write("plot.sh", "true\n");
+    let has_resumed = job.run("--threads 1").status.success();
+    let is_blamed = job.sh("cat host-*.log").contains("plot.sh");
+    assert!(has_resumed || !is_blamed, "a script that is never run has blocked the resume");
 }

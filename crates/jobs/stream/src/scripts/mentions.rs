@@ -6,14 +6,15 @@ use std::collections::BTreeSet;
 pub const WILDCARD: char = '*';
 
 /// Variables that differ from launch to launch, or from host to host, by their nature.
-const PASSING_STARTS: [&str; 13] = [
+const PASSING_STARTS: [&str; 14] = [
     "LOGSTEP_",
     "SLURM",
     "PBS_",
     "LSB_",
     "SGE_",
     "OMPI_",
-    "PMI",
+    "PMI_",
+    "PMIX_",
     "MPI_",
     "CUDA_VISIBLE",
     "SSH_",
@@ -21,10 +22,10 @@ const PASSING_STARTS: [&str; 13] = [
     "BASH",
     "OMP_",
 ];
-const PASSING_PARTS: [&str; 13] = [
-    "HOST", "RANK", "NODE", "JOB", "TMP", "TEMP", "SCRATCH", "GPU", "DEVICES", "CPUS", "NCPUS",
-    "NSLOTS", "THREADS",
-];
+const PASSING_ENDS: [&str; 9] =
+    ["JOB", "TMP", "SCRATCH", "GPU", "DEVICES", "CPUS", "NCPUS", "NSLOTS", "THREADS"];
+/// These may as well be an organism, a taxon's rank, part of a tree or a temperature.
+const DOUBTFUL_ENDS: [&str; 4] = ["HOST", "RANK", "NODE", "TEMP"];
 /// The shell sets these, or they serve to find scripts, which are compared themselves.
 const PASSING_NAMES: [&str; 7] = ["_", "PWD", "OLDPWD", "SHLVL", "PATH", "LD_LIBRARY_PATH", "TERM"];
 
@@ -97,21 +98,39 @@ pub fn imports(line: &str) -> Vec<&str> {
 /// The variables that a shell text names, and that should be the same in every launch.
 pub fn variables(text: &str) -> BTreeSet<String> {
     let after_dollars = code_lines(text).flat_map(|line| line.split('$').skip(1));
-    let names = after_dollars.map(|rest| -> String {
-        rest.trim_start_matches(['{', '#', '!']).chars().take_while(is_in_name).collect()
+    let names = after_dollars.filter_map(|rest| {
+        rest.trim_start_matches(['{', '#', '!']).split(|c| !is_in_name(&c)).next()
     });
-    let is_passing = |name: &str| {
-        PASSING_NAMES.contains(&name)
-            || PASSING_STARTS.iter().any(|start| name.starts_with(start))
-            || name.split('_').any(is_passing_word)
-    };
-    names.filter(|name| !name.is_empty() && !is_passing(name)).collect()
+    let in_sums =
+        code_lines(text).flat_map(arithmetic).flat_map(|it| it.split(|c| !is_in_name(&c)));
+    let is_name = |word: &str| word.starts_with(|c: char| !c.is_ascii_digit());
+    names.chain(in_sums).filter(|it| is_name(it) && !is_passing(it)).map(str::to_owned).collect()
 }
 
-/// `TMPDIR` and `HOSTNAME` are, but not `TEMPLATE`.
-fn is_passing_word(word: &str) -> bool {
-    let stem = ["DIR", "NAME", "ID"].iter().find_map(|end| word.strip_suffix(end));
-    PASSING_PARTS.contains(&stem.unwrap_or(word))
+/// What stands in each `((...))` of a line, where a variable needs no `$`.
+fn arithmetic(line: &str) -> impl Iterator<Item = &str> {
+    line.match_indices("((").map(|(start, _)| {
+        let mut depth = 0;
+        let closes = |c| {
+            depth += i32::from(c == '(') - i32::from(c == ')');
+            depth == 0
+        };
+        line[start..].split(closes).next().unwrap_or_default()
+    })
+}
+
+/// `TMPDIR`, `HOSTNAME` and `LOCAL_RANK` are, but not `TEMP` or `HOST_GENOME`. A doubtful one is
+/// compared, since a refusal is seen, and a mixed answer is not.
+fn is_passing(name: &str) -> bool {
+    let stem = ["DIR", "NAME", "ID"].iter().find_map(|end| name.strip_suffix(end));
+    let mut words = stem.unwrap_or(name).trim_end_matches('_').rsplit('_');
+    let last = words.next().unwrap_or_default();
+    let is_qualified =
+        stem.is_some() || matches!(words.next(), Some("MY" | "LOCAL" | "NODE" | "WORLD"));
+    PASSING_NAMES.contains(&name)
+        || PASSING_STARTS.iter().any(|start| name.starts_with(start))
+        || PASSING_ENDS.contains(&last)
+        || DOUBTFUL_ENDS.contains(&last) && is_qualified
 }
 
 fn is_in_name(c: &char) -> bool {

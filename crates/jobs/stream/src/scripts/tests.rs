@@ -107,6 +107,18 @@ fn variables_count_unless_they_are_bound_to_differ() {
 }
 
 #[test]
+fn variables_count_in_arithmetic_and_if_their_names_may_be_those_of_parameters() {
+    let text = "head -n $((4 * (READS + 1) - SKIP)); ((LEAST > 0)) && echo NOT (NEITHER)";
+    assert_eq!(Vec::from_iter(mentions::variables(text)), ["LEAST", "READS", "SKIP"]);
+    for name in ["HOST_GENOME", "RANK", "TAXON_RANK", "TEMP", "ANNEAL_TEMP", "NODE", "PMID"] {
+        assert!(mentions::variables(&format!("${name}")).contains(name), "{name}");
+    }
+    let text =
+        "$HOSTNAME $LOCAL_RANK $JOB_ID $TEMP_DIR $LOCAL_SCRATCH $NUM_THREADS $PMIX_RANK $TMP";
+    assert!(mentions::variables(text).is_empty());
+}
+
+#[test]
 fn a_mapper_that_writes_a_file_named_after_its_task_has_side_effects() {
     use logstep_api::Job;
     for (map, expected) in [

@@ -260,6 +260,7 @@ fn odd_commands_give_bashs_answer() {
         "f() { eval 'local v=$1; shift; return 3'; }; f a || echo $? $v; K=1 eval 'echo; echo $K'",
         "set -eu; eval 'false; echo on' || :; eval; eval 'env false && :' || echo $?; eval false; echo",
         "echo 'declare K=$1; echo ${BASH_SOURCE[0]}; return 2; echo' >e; . ./e a b; echo $? $K $#",
+        "echo 'echo $? $BASH_SOURCE' >e; false; . ./e",
         "mkdir d; echo 'echo $BASH_SOURCE; cat' >d/e; PATH=d:$PATH; source e | cat; . absent; echo $?",
         "set -a; source <(echo K=1; seq -f '# %g' 50000); set +a; printenv K; eval cat <0 >f & wait; cat f",
         "module() { eval \"$(echo export K=$2)\" && set -$lmod_flags; }; module load x; printenv K",
@@ -289,6 +290,7 @@ fn a_background_job_that_has_let_go_of_the_output_does_not_hold_up_the_task() {
 fn what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy() {
     for (script, remedy) in [
         ("source /dev/stdin <<<cat", "eval"),
+        ("PATH=d:$PATH source e", "its path"),
         ("sleep 9 & p=$!; false | cat & wait $!; kill $p", "`timeout`"),
         ("sleep 600 & kill -9 $!; echo y", "`timeout`"),
         ("trap 'kill $p' EXIT; sleep 600 & p=$!", "`timeout`"),

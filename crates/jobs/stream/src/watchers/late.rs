@@ -15,8 +15,8 @@ use anyhow::{Context as _, Result, ensure};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, exported_functions,
-    quoted, refusals, rewrite,
+    Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, inherited, quoted,
+    refusals, rewrite,
     syntax::{Command, Kind, Script, Span, unquoted},
 };
 use crate::stages::take_report;
@@ -55,6 +55,13 @@ impl Rewriter<'_> {
         ensure!(
             command.redirections.is_empty() || !arguments.first().is_some_and(names_descriptor),
             "logstep cannot read what is sourced from a redirection. Write `eval \"$(COMMAND)\"`"
+        );
+        let mut assignments = self.text[command.span.start..name.start].split_whitespace();
+        let is_searched = |file: &Span| kind == "source" && !self.text[file.clone()].contains('/');
+        ensure!(
+            !(arguments.first().is_some_and(is_searched)
+                && assignments.any(|word| word.starts_with("PATH="))),
+            "logstep cannot tell which file `PATH=... source` will find. Give its path"
         );
         let mut call = format!(" _ls_read {kind} {}", status.argument());
         for argument in arguments {
@@ -118,9 +125,7 @@ impl Request {
             let bytes = Vec::from_iter(text.chars().map(|c| c as u8));
             fs::File::options().write(true).open(path(descriptor))?.write_all(&bytes)
         };
-        // It need not be UTF-8, so each byte passes for a character.
-        let sent =
-            String::from_iter(fs::read(path(0)).context(unreached)?.into_iter().map(char::from));
+        let sent = bytewise(&fs::read(path(0)).context(unreached)?);
         let rewritten = match sent.split_once('\n') {
             Some((file, text)) if self.is_sourced => self
                 .rewrite(text, Some(file), command, defined)
@@ -151,7 +156,7 @@ impl Request {
         defined.extend(outer.functions.iter().cloned());
         defined.sort_unstable();
         defined.dedup();
-        let text = &(redefinitions(&exported_functions(text, defined)?) + text);
+        let text = &(redefinitions(&inherited::called_by(text, defined)?) + text);
         defined.extend(script.functions);
         let script = Script::parse(text)?;
 
@@ -174,26 +179,36 @@ impl Request {
     }
 }
 
+/// What a shell sends need not be UTF-8, so each byte passes for a character until it is sent back.
+fn bytewise(bytes: &[u8]) -> String {
+    bytes.iter().copied().map(char::from).collect()
+}
+
 /// Defines exported functions anew, so that they get checks, unless the command has unset them.
 fn redefinitions(exported: &[(String, String)]) -> String {
     let each = exported.iter().map(|(name, definition)| {
         format!("if declare -F {name} >/dev/null; then {definition}fi; ")
     });
-    match each.collect::<String>() {
-        all if all.is_empty() => all,
-        // The subshell gives `$?` back.
-        all => format!("_ls_before=$?; {all}(exit $_ls_before) && :; "),
+    keeping_status(&bytewise(each.collect::<String>().as_bytes()))
+}
+
+/// Runs some commands, each of which has its `;`, and then gives `$?` back.
+fn keeping_status(commands: &str) -> String {
+    match commands {
+        "" => String::new(),
+        _ => format!("_ls_before=$?; {commands}(exit $_ls_before) && :; "),
     }
 }
 
 /// Bash will know a sourced file by another name, and such files often look for their own folder.
-fn with_own_name(text: &str, file: &str) -> Result<String> {
+pub(super) fn with_own_name(text: &str, file: &str) -> Result<String> {
     let uses = Script::parse(text)?.own_names;
     let name = format!("_ls_source_{:x}", xxh3_64(file.as_bytes()));
     let mut text = text.to_owned();
     uses.iter().rev().for_each(|span| text.replace_range(span.clone(), &name));
     if !uses.is_empty() {
-        text = format!(r#"{name}=({} "${{BASH_SOURCE[@]:1}}"); {text}"#, quoted(file));
+        let naming = format!(r#"{name}=({} "${{BASH_SOURCE[@]:1}}"); "#, quoted(file));
+        text = keeping_status(&naming) + &text;
     }
     Ok(text)
 }

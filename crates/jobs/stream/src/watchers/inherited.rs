@@ -1,0 +1,84 @@
+//! Finds the functions that a command gets from its environment, so that they are rewritten with it.
+
+use std::{
+    env,
+    process::{Command, Stdio},
+    sync::LazyLock,
+};
+
+use anyhow::{Context as _, Result, anyhow, ensure};
+
+use super::{Surroundings, late::with_own_name, rewrite, syntax::Script};
+use crate::scripts::mentions;
+
+/// Defines those that a command may call.
+pub fn inherited_functions(command: &str) -> Result<String> {
+    Ok(called_by(command, &[])?.into_iter().map(|(_, definition)| definition).collect())
+}
+
+/// The name and definition of each that a text may call, but for the `defined`.
+pub(super) fn called_by(text: &str, defined: &[String]) -> Result<Vec<(String, String)>> {
+    let (mut names, mut found) = (defined.to_vec(), Vec::new());
+    let mut words = callable(text, Script::parse(text)?);
+    while let Some(word) = words.pop() {
+        if names.contains(&word) {
+            continue;
+        }
+        let whose =
+            || format!("it calls the function `{word}`, which it gets from the environment");
+        let Some(definition) = definition(&word).with_context(whose)? else { continue };
+        ensure!(!definition.contains(char::REPLACEMENT_CHARACTER), "{}: it is not UTF-8", whose());
+        let script = Script::parse(&definition).with_context(whose)?;
+        rewrite(&definition, &script, Surroundings::default()).with_context(whose)?;
+        words.extend(callable(&definition, script));
+        names.push(word.clone());
+        found.push((word, definition));
+    }
+    Ok(found)
+}
+
+/// The words of a text, and the first of each variable that it gets from the environment.
+fn callable(text: &str, script: Script) -> Vec<String> {
+    let values = mentions::variables(text).into_iter().flat_map(env::var);
+    let firsts = values.filter_map(|value| value.split_whitespace().next().map(str::to_owned));
+    script.plain_words.into_iter().chain(firsts).collect()
+}
+
+fn definition(name: &str) -> Result<Option<String>> {
+    static AT_START: LazyLock<Result<Vec<Function>>> = LazyLock::new(defined_at_start);
+    let at_start = AT_START.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+    // Bash reads that file after the exported functions, so it has the last word.
+    match at_start.iter().find(|function| function.name == name) {
+        Some(Function { definition, file, .. }) => with_own_name(definition, file).map(Some),
+        None => Ok(env::var_os(format!("BASH_FUNC_{name}%%"))
+            .map(|body| format!("{name} {}\n", body.display()))),
+    }
+}
+
+struct Function {
+    name: String,
+    file: String,
+    definition: String,
+}
+
+/// The functions that the file `$BASH_ENV` defines, which bash reads before any command.
+fn defined_at_start() -> Result<Vec<Function>> {
+    // After whatever that file prints: `NAME LINE FILE` and the definition, for each function.
+    const LIST: &str = r#"set +e; IFS=$'\n'; shopt -s extdebug; set -f
+        for f in $(compgen -A function); do printf '\0'; declare -F "$f"; declare -f "$f"; done"#;
+    if env::var_os("BASH_ENV").is_none() {
+        return Ok(Vec::new());
+    }
+    let said = Command::new("bash").args(["-c", LIST]).stdin(Stdio::null()).output();
+    let said = said.context("cannot run bash")?;
+    ensure!(said.status.code().is_some(), "bash was killed as it read $BASH_ENV");
+    let function = |text: &str| {
+        let (place, definition) = text.split_once('\n')?;
+        let mut fields = place.splitn(3, ' ');
+        let (name, line, file) = (fields.next()?, fields.next()?, fields.next()?);
+        // An exported one is at line 0.
+        let [name, file, definition] = [name, file, definition].map(str::to_owned);
+        (line != "0").then_some(Function { name, file, definition })
+    };
+    Ok(String::from_utf8_lossy(&said.stdout).split('\0').skip(1).filter_map(function).collect())
+}

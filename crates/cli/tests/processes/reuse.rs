@@ -200,6 +200,24 @@ fn a_file_that_comes_again_through_a_link_is_named() {
 }
 
 #[test]
+fn a_new_file_of_one_row_does_not_pass_for_a_lost_one_of_another() {
+    let job = sample_that_comes_in_parts();
+    let rows = ["a", "b"].map(|run| format!("p,s,{run},../{run}/fastq/*.fq.gz,\n"));
+    job.write("sim/sheet.csv", HEADER.to_owned() + &rows.concat());
+    let deliver = |file, to| job.sh(&format!("cp -p sim/reads/P0001/{file}.fq.gz {to}.fq.gz"));
+    job.sh("mkdir -p a/fastq b/fastq");
+    deliver("00000_R1", "a/fastq/L1");
+    deliver("00000_R2", "a/fastq/L2");
+    deliver("00001_R1", "b/fastq/L1");
+    keep_output_as(&job, "old", "");
+    deliver("00001_R2", "b/fastq/L2");
+    job.sh("mv a/fastq/L2.fq.gz away");
+    job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
+    job.sh("mv away a/fastq/L2.fq.gz");
+    job.run("--serial --reuse old").assert_success();
+}
+
+#[test]
 fn of_two_outputs_the_one_with_all_of_the_sample_is_taken_or_else_neither() {
     let job = sample_that_comes_in_parts();
     for (name, lanes) in [("first", "0"), ("topped", "0 1"), ("other", "2")] {

@@ -107,11 +107,15 @@ impl Row {
         Path::new(self.files.first().map_or("", |cell| &cell.text))
     }
 
-    /// See [`Lane::own_steps`]. They start at the first wildcard.
-    fn own_steps(&self) -> usize {
+    /// See [`Lane::own_steps`]. They start at the first wildcard or, if that is earlier, after the
+    /// `shared` steps with which all patterns of its sample start.
+    fn own_steps(&self, shared: usize) -> usize {
+        if self.is_plain() {
+            return 1;
+        }
         let is_fixed = |step: &&std::ffi::OsStr| !pattern::is_pattern(&step.to_string_lossy());
         let steps = |cell: &Cell| Path::new(&cell.text).iter().skip_while(is_fixed).count();
-        self.files.iter().map(steps).fold(1, usize::max)
+        self.files.iter().map(steps).fold(self.first_path().iter().skip(shared).count(), usize::max)
     }
 
     fn is_plain(&self) -> bool {

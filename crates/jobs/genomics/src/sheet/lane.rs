@@ -20,7 +20,7 @@ pub struct Lane {
     pub format: Format,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
-    /// How many of the last steps of their paths tell them from the other files of their row.
+    /// How many of the last steps of their paths tell them from the other files of their sample.
     pub own_steps: usize,
 }
 

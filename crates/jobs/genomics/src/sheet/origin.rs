@@ -35,7 +35,7 @@ pub struct Digest {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory(Vec<Mark>);
 
-/// A hash of a file's name and stamp, and one of its place among the files of its row. Each run of
+/// A hash of a file's name and stamp, and one of its place among the files of its sample. Each run of
 /// a sequencer may have a folder with the same names in it.
 type Mark = [[u8; 8]; 2];
 

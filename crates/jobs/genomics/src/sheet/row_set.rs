@@ -25,6 +25,8 @@ pub struct RowSet {
     rivals: Vec<Cell>,
     /// With no more files than this, it opens each. See [`stamps::FEW_FILES`].
     few_files: usize,
+    /// See [`Lane::own_steps`].
+    own_steps: usize,
 }
 
 impl RowSet {
@@ -54,8 +56,12 @@ impl RowSet {
         let go_together = |a: &Row, b: &Row| a.sample == b.sample && a.is_plain() && b.is_plain();
         let sets: Vec<_> = rows.chunk_by(go_together).collect();
         let few_files = stamps::FEW_FILES / sets.len().max(1);
-        let set =
-            |rows: &[Row]| Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files };
+        let samples = rows.chunk_by(|a, b| a.sample == b.sample);
+        let shared: HashMap<_, _> = samples.map(|it| (it[0].sample, shared_steps(it))).collect();
+        let set = |rows: &[Row]| {
+            let own_steps = rows[0].own_steps(shared[&rows[0].sample]);
+            Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files, own_steps }
+        };
         sets.into_iter().map(set).collect()
     }
 
@@ -84,7 +90,7 @@ impl RowSet {
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = paths.into_iter().zip(&mut stamps).collect();
-            let (name, own_steps) = (row.lane.clone(), row.own_steps());
+            let (name, own_steps) = (row.lane.clone(), self.own_steps);
             Lane { sample: row.sample, name, format: row.format, files, own_steps }
         };
         Ok(found.into_iter().map(lane).collect())
@@ -94,7 +100,7 @@ impl RowSet {
     pub fn files_left(&self, folders: &Folders) -> Result<Inventory> {
         let matches = self.matches(folders)?;
         let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
-        Ok(Inventory::of(&left, self.rows.first().map_or(1, Row::own_steps)))
+        Ok(Inventory::of(&left, self.own_steps))
     }
 
     fn cells(&self) -> impl Iterator<Item = &Cell> {
@@ -141,6 +147,14 @@ fn lanes_of(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<Ve
             .with_context(|| row.files[1].place.to_string()),
         Err(singles) => Ok(singles.into_iter().flatten().map(|path| vec![path]).collect()),
     }
+}
+
+/// How many steps the first patterns of these rows all start with.
+fn shared_steps(rows: &[Row]) -> usize {
+    let patterns = || rows.iter().filter(|row| !row.is_plain()).map(Row::first_path);
+    let Some(first) = patterns().next() else { return 0 };
+    let shared = |other: &Path| first.iter().zip(other).take_while(|(a, b)| a == b).count();
+    patterns().map(shared).min().unwrap_or(0)
 }
 
 /// One file may have two paths, by way of a link or `..`. That is allowed, but seldom meant.

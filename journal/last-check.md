@@ -110,6 +110,7 @@ A bookmark is a small file in `scratch/` that says: after the file was given thi
 still bears that date, and leaves the date alone. Otherwise it sets a new date, and starts from the first byte. The last check accepts a file whose date is that of a
 complete bookmark. So every byte is still read after the date that the last look finds, and nothing was added to a message or a record. A new launch ignores
 old bookmarks, since it may come weeks later. A bit that flips on a disk now goes unseen from the reading in any epoch of the launch, not only the last.
+Since then, [every file of over 1 MiB has one](bugs/large-outputs-02-assembly-restarts-from-zero.md), and [so has the last check](bugs/large-outputs-03-last-check-restarts-from-zero.md).
 
 `bench/read-back`: a file that takes 20 s to read, and another host killed every 8 s. Three runs each, alternately:
 

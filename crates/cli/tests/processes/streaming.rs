@@ -245,3 +245,9 @@ fn an_exported_function_is_checked_however_it_is_called() {
         job.finish([job.start_under(&functions, "--threads 1")]);
     }
 }
+
+#[test]
+fn what_eval_is_given_is_run_though_the_shell_is_held_up_as_it_asks_for_the_checked_text() {
+    let job = Job::stream(&[b"line\n"], Pipeline { map: "eval 'echo first'; cat", reduce: "" });
+    job.finish([job.start_under(&["env", &job.preload("slow_redirections")], "--nodes 1")]);
+}

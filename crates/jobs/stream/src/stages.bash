@@ -78,7 +78,7 @@ _ls_read() {
     _ls_text=("$(command -p cat -- "$1")") || _ls_fail $?;
     _ls_text=("$1"$'\n'"$_ls_text") _ls_file[0]=/dev/fd/196;
   fi;
-  _ls_text=("$(_ls_ask "$_ls_kind" "$_ls_tested" <<<"$_ls_text" 195<> <(:))") || _ls_fail $?;
+  _ls_text=("$(_ls_ask "$_ls_kind" "$_ls_tested" <<<"$_ls_text" 194>&1 195<> <(:))") || _ls_fail $?;
   builtin return "$_ls_status";
 };
 

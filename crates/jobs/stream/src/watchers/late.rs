@@ -2,8 +2,9 @@
 //!
 //! `eval WORDS` becomes `_ls_read ... WORDS; eval "$_ls_text"`. That function starts a subshell, which
 //! reports its process id and waits. Through `/proc`, the task's thread reads the text from that
-//! subshell's stdin, and writes the rewritten text to its stdout. What would have been refused
-//! beforehand fails the attempt.
+//! subshell's stdin, and writes the rewritten text to descriptor 194. That is a copy of its stdout,
+//! which itself may still be redirected for the report. What would have been refused beforehand fails
+//! the attempt.
 
 use std::{
     fs,
@@ -134,7 +135,7 @@ impl Request {
                 .rewrite(&sent, None, command, defined)
                 .context("cannot run what `eval` was given"),
         };
-        send(1, rewritten.as_deref().unwrap_or("builtin exit 1")).context(unreached)?;
+        send(194, rewritten.as_deref().unwrap_or("builtin exit 1")).context(unreached)?;
         send(195, "\n").context(unreached)?;
         rewritten.map(drop)
     }

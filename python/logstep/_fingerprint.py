@@ -96,6 +96,7 @@ class Fingerprint:
             self._add(*self._queue.popleft())
             if not self._queue:
                 self._queue_module_variables()
+                self._queue_script_variables()
                 self._queue_subclasses()
         self._add_precision()
         if self.needs_salt or not all(map(self.only_searched.get, self.salted_sets)):
@@ -136,6 +137,15 @@ class Fingerprint:
             for name, value in sorted(vars(module).items()):
                 if name in self.names or takes_all and not name.startswith("__"):
                     self.enqueue(vars(module), _qualified(vars(module), name), value)
+
+    def _queue_script_variables(self) -> None:
+        """Code that reaches them by a frame or `__import__` may mean any of its words."""
+        imports_it = "__main__" in self.texts and self.names & _IMPORTS_BY_STRING
+        scope = vars(sys.modules["__main__"]) if imports_it or "f_globals" in self.names else {}
+        for name, value in sorted(scope.items()):
+            is_meant = (name in self.names or name in self.texts) and not name.startswith("__")
+            if is_meant and (_is_plain(value) or type(value) in (list, tuple, dict)):
+                self.enqueue(scope, name, value)
 
     def _queue_subclasses(self) -> None:
         for cls in self.classes if "__subclasses__" in self.names else ():

@@ -46,12 +46,14 @@ class Lives:
         """There a script shows no sign of life, so nobody can tell when it was killed."""
         with suppress(OSError):
             if is_between:
-                self._between_steps.touch()
+                self._between_steps.touch(exist_ok=False)
             else:
                 self._between_steps.unlink()
 
-    def is_between_steps(self) -> bool:
-        return exists(self._between_steps)
+    def was_between_steps(self, date: int) -> bool:
+        """Whether a script had left a step by then, and none has launched one or exited since."""
+        status = status_of(self._between_steps)
+        return status is not None and status.st_mtime_ns <= date
 
     def mark_exit(self) -> None:
         """And waits for a later date, for what the user's next command changes."""

@@ -129,7 +129,7 @@ class Opened:
             if now[name] != first[name] and (
                 exists(verdict)
                 or dates[name] < SCRIPT_BEGAN
-                and not self._lives.is_between_steps()
+                and not self._lives.was_between_steps(dates[name])
                 and self._lives.changed_while_stopped(dates[name], is_lenient=True)
             ):
                 edits[name] = remember(verdict, now[name])
@@ -268,6 +268,7 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         parts = re.findall(r">+\s*\S+|([^\s'\"<>|;&()=:?,]+)", " ".join(texts))
         quoted = re.findall(r"""(?<![^\s=])["']([^"']+)["']""", " ".join(texts))
         words = [*texts, *filter(None, parts), *quoted][:_WORDS_A_COMMAND]
+        words += _modules_run_by(" ".join(texts))
         how, words = _GIVEN, [os.path.expanduser(os.path.expandvars(it)) for it in words]
         if event == "subprocess.Popen":
             folder = os.fsdecode(arguments[2] or "")
@@ -276,6 +277,12 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
     with suppress(FileNotFoundError):
         return [(os.path.abspath(os.path.join(folder, os.fsdecode(it))), how) for it in words]
     return []
+
+
+def _modules_run_by(command: str) -> list[str]:
+    """The files that `python -m` would look for in the command's folder."""
+    modules = re.findall(r"python[\d.]*(?:\s+-\w+)*?\s+-m\s*([\w.]+)", command)
+    return [it.replace(".", "/") + end for it in modules for end in (".py", "/__main__.py")]
 
 
 def _source_of(path: str) -> str:

@@ -62,6 +62,8 @@ def test_an_edit_to_a_module_is_refused_however_the_step_reaches_it(run, module,
         # As numexpr and patsy find the variables in a formula.
         "K = 111\nevaluate = lambda it: sys._getframe(1).f_globals[it]\nf = lambda n: evaluate('K')",
         "K = 111\nfit = lambda it: sys._getframe(1).f_globals[it[-1]]\nf = lambda n: fit('y ~ K')",
+        "K = 111\nf = lambda n: __import__('__main__').K",
+        "K = 111\nlook_up = lambda it: sys._getframe(1).f_globals[it]\nf = lambda n: look_up('K')",
         "D = dict.fromkeys(sorted(['111', '2']) + ['111', '2222'])\nf = lambda n: list(D)",
     ],
 )
@@ -158,6 +160,46 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, use, 
     edit("old")
     if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, f"f = lambda n: {use}", edit, 0):
         raise Mixed
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="what each launch makes anew is not compared")
+@pytest.mark.parametrize(
+    "setup, use",
+    [
+        ("numpy.set_printoptions(precision=K)", "len(str(numpy.array([1 / 3]))) - 4"),
+        ("with h5py.File('h5', 'w') as it: it['v'] = [K]", "int(h5py.File('h5')['v'][0])"),
+        ("numpy.save('large', [K] + [0] * 2**18)", "int(numpy.load('large.npy')[0])"),
+    ],
+)
+def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file(run, setup, use):
+    script = f"import h5py, numpy\nK = int(open('k').read())\n{setup}\nf = lambda n: {use}"
+    write("k", "1")
+    if "[(0, 1), (1, 2)]" in stop_edit_and_resume(run, script, lambda: write("k", "2"), 0):
+        raise Mixed
+
+
+class HeldUp(Exception):
+    """A script has had to wait for storage, where it need not."""
+
+
+@pytest.mark.xfail(strict=True, raises=HeldUp, reason="each script reads the notes of all hosts")
+@pytest.mark.parametrize("hosts, limit", [(1, 0), (200, 50)], ids=["locked", "many"])
+def test_a_resume_does_not_open_each_file_that_an_earlier_host_has_appended_to(run, hosts, limit):
+    """Only a file server can make a read wait, so this shows the cause."""
+    script = (
+        "is_notes = lambda path: os.path.basename(str(path)).startswith('host-')\n"
+        "sys.addaudithook(lambda what, it: what == 'open' and is_notes(it[0]) and print('notes'))\n"
+        "f = lambda n: open('d/%d' % 0).read()"
+    )
+
+    def add_hosts():
+        (notes,) = Path("out.state/inputs").glob("*/opened-*/*")
+        for host in range(hosts):
+            shutil.copy(notes, notes.with_name(f"host-{host}"))
+
+    write("d/0", "")
+    if stop_edit_and_resume(run, script, add_hosts, 0).splitlines().count("notes") > limit:
+        raise HeldUp
 
 
 TEN_FILES = """
@@ -277,6 +319,28 @@ def test_a_module_that_only_the_first_launch_loads_does_not_stop_a_resume(run):
     write("build.py", "import helpers\nopen(helpers.title(), 'w').close()")
     script = "from helpers import f\nif not os.path.exists('index'): import build"
     assert stop_edit_and_resume(run, script, lambda: None, 0).startswith("[(0, 0), (1, 1)]")
+
+
+@pytest.mark.parametrize(
+    "path, use",
+    [
+        ("tool.py", "subprocess.check_output([sys.executable, '-m', 'tool'])"),
+        ("kit/tool/__main__.py", "os.popen(f'{sys.executable} -u -m kit.tool {n}').read()"),
+    ],
+)
+def test_an_edit_to_a_module_that_a_function_runs_as_a_command_is_refused(run, path, use):
+    write(path, "print(1)")
+    script = f"import subprocess\nf = lambda n: {use}"
+    assert f"map: {path}" in stop_edit_and_resume(run, script, lambda: write(path, "print(22)"))
+
+
+def test_an_edit_to_a_file_that_only_c_opens_is_refused_in_a_later_step_too(run):
+    script = "PATH = 'data'\nf = lambda n: PATH and os.popen('cat dat[a]').read()"
+    script += HALF.replace("    print(", "    job.run([(0, 0)])\n    print(")
+    write("data", "old")
+    run(script, status=1)
+    write("data", "new"), write("go", "")
+    assert "map: data" in run(script, status=1)
 
 
 def test_an_edit_to_a_file_that_a_variable_names_is_refused_though_only_c_opens_it(run):

@@ -171,6 +171,25 @@ def test_a_host_does_not_publish_in_a_folder_that_it_alone_sees(run, elsewhere, 
     assert os.listdir(shared) == ["out"] and not os.listdir(elsewhere / "private")
 
 
+class PublishedPrivately(Exception):
+    """A script has ended with status 0, though the output is not where the others would find it."""
+
+
+@pytest.mark.xfail(strict=True, raises=PublishedPrivately, reason="no other host shows its view")
+def test_a_lone_survivor_does_not_publish_in_a_folder_that_it_alone_sees(start, run, elsewhere):
+    script = f"""
+        logstep._output._VOTE_SECONDS = 0.1
+        hosts = [f"127.7.{os.getpid() % 255}.{{n}}" for n in (1, 2)]
+        cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2], start_wait="1s")
+        with logstep.Job(sys.argv[1], state="state", **cluster) as job:
+            job.run([(0, 0)])
+            if sys.argv[2] == "0": os.kill(os.getpid(), 9)
+    """
+    run(script, "shared/out", "0", status=-9)
+    if start(script, elsewhere / "out", "1").wait(120) == 0 and not Path("shared/out").exists():
+        raise PublishedPrivately
+
+
 def test_hosts_publish_together_on_another_file_system(start, elsewhere):
     script = f"""
         hosts = [f"127.6.{os.getpid() % 255}.{{n}}" for n in (1, 2, 3)]

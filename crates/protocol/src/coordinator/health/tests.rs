@@ -431,7 +431,9 @@ fn a_machine_that_keeps_being_lost_counts_against_a_task_only_once() {
 #[test]
 fn the_victims_of_one_task_do_not_excuse_another() {
     let (members, mut orphans, mut found) = (Bench::of(13).members, Orphans::default(), 0);
-    orphans.handle_epoch([].into(), false, Duration::ZERO);
+    // Each has taken down two hosts before it is suspected.
+    orphans.handle_epoch((100..106).map(HostId).collect(), false, Duration::ZERO);
+    orphans.review(&RangeSet::default(), &Default::default(), &members);
     (0..3).for_each(|task| orphans.handle_suspect(task));
     for round in 0..4 {
         let victims = &members.hosts()[1 + 3 * round..][..3];
@@ -441,6 +443,29 @@ fn the_victims_of_one_task_do_not_excuse_another() {
         found += orphans.review(&(0..3).into(), &Default::default(), &members).len();
     }
     assert_eq!(found, 3 * 4);
+}
+
+#[test]
+fn nor_do_the_losses_under_an_earlier_leader() {
+    let (members, mut orphans) = (Bench::new().members, Orphans::default());
+    for (lost, has_lost_leader) in [(100..110, false), (110..111, true)] {
+        orphans.handle_epoch(lost.map(HostId).collect(), has_lost_leader, Duration::ZERO);
+        orphans.review(&RangeSet::default(), &Default::default(), &members);
+    }
+    orphans.handle_suspect(7);
+    orphans.handle_retry(7, &members.hosts()[1]);
+    orphans.handle_epoch([HostId(1)].into(), false, Duration::from_secs(1));
+    assert_eq!(orphans.review(&7.into(), &Default::default(), &members).len(), 1);
+}
+
+#[test]
+fn a_node_whose_saves_are_always_slow_is_given_longer() {
+    let gives_up = |seconds| {
+        let mut delays = delay(1, Work::Save, seconds);
+        delays.most_silent[0].usual_silence = Duration::from_secs(15);
+        Bench::new().gives_up_on(delays)
+    };
+    assert_eq!([40, 50].map(gives_up), [false, true]);
 }
 
 #[test]

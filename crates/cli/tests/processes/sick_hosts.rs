@@ -76,6 +76,28 @@ fn some_seconds_in_which_every_task_fails_exclude_nobody() {
 }
 
 #[test]
+fn nor_do_some_in_which_no_host_can_write_while_an_epoch_is_due() {
+    let job = Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "");
+    let options = format!("{} --threads 1 --suspect-after 5s", Job::loopback_hosts(5));
+    let start = |index| {
+        job.start_faulty(
+            Calls::all("fsync", "*"),
+            Fault::Hold,
+            &format!("{options} --host-index {index}"),
+        )
+    };
+    let mut hosts: Vec<_> = (0..5).map(start).collect();
+    wait_until("every host is at work", || job.attempts().len() >= 5);
+    job.write("hold", "");
+    hosts.pop().unwrap().kill();
+    // Long enough for a junior to have its turn. Any record that it has written by then may win.
+    std::thread::sleep(ms(17_000));
+    assert_eq!(job.sh("grep -rl 'or does not answer' out.state/log || true"), "");
+    job.sh("rm hold; touch go");
+    job.finish(hosts);
+}
+
+#[test]
 fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed() {
     // Once host 1 has failed three tasks, the others may run 30, and must have excluded it by then.
     // Further tasks wait, and so keep the job running. A retry or a trial never waits.

@@ -90,6 +90,7 @@ pub(super) struct LogClient {
     me: HostId,
     epoch_log: EpochLog<Folder>,
     heartbeats: HeartbeatReader,
+    patience: Patience,
     pub reap_lock: ReapLock,
     placement: Option<Placement>,
     planning_since: Arc<Mutex<Option<Instant>>>,
@@ -192,6 +193,7 @@ impl LogClient {
             me,
             epoch_log,
             heartbeats: HeartbeatReader::default(),
+            patience: Patience::default(),
             reap_lock: ReapLock::default(),
             placement: None,
             planning_since: Arc::default(),
@@ -285,6 +287,9 @@ impl LogClient {
     }
 
     fn propose(&mut self, mut view: View) -> Result<Reply<LoggedEpoch, Ending>> {
+        if self.blames_storage(&view) && !self.shows_that_writes_return() {
+            return Ok(Reply::Looked(Some(self.look()?)));
+        }
         let heartbeat = self.heartbeat()?;
         let next = block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))?;
         if let Next::Launch = next {
@@ -340,6 +345,25 @@ impl LogClient {
             block_on(self.epoch_log.open(opening, &next))?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
+    }
+
+    /// Whether a view is the first to exclude some host for slow storage.
+    fn blames_storage(&self, view: &View) -> bool {
+        let before = self.epoch_log.opened().map_or(&[][..], |it| &it.as_ref().excluded);
+        let is_slow = |it: &&Exclusion| matches!(it.trial, Trial::Write { within: Some(_) });
+        view.excluded.iter().filter(is_slow).any(|it| !before.contains(it))
+    }
+
+    /// The server may answer look-ups and hold up the writes of all hosts. A proposal that waits for
+    /// it could win once it recovers, though it blames hosts that are sound.
+    fn shows_that_writes_return(&self) -> bool {
+        let began = Instant::now();
+        let has_returned = does_a_write_return(self.workload.state(), &self.patience);
+        if has_returned {
+            // If it has only just recovered, the senior's proposal is about to end too.
+            thread::sleep(began.elapsed().min(OVERDUE));
+        }
+        has_returned
     }
 
     /// Plans a launch. The hosts that are outvoted on the plan are left out of the view.

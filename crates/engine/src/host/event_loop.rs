@@ -595,6 +595,7 @@ impl EventLoop {
     fn enter(&mut self, opened: LoggedEpoch) -> Result<()> {
         let LoggedEpoch { opening, position } = opened.clone();
         tracing::debug!(epoch = %opening.view.epoch, position, "entering");
+        self.storage_threads.handle_entry(opening.view.epoch);
         self.workload.check_settings(&opening.launch)?;
         self.workload.check_input_options(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();

@@ -74,6 +74,8 @@ pub(super) struct StorageThreads {
     probes: mpsc::Sender<()>,
     signs: mpsc::SyncSender<Sign>,
     planning_since: Arc<Mutex<Option<Instant>>>,
+    /// The latest epoch that this host has entered.
+    entered: Arc<Mutex<Epoch>>,
 }
 
 /// A sign of life, for the state folder.
@@ -94,6 +96,8 @@ pub(super) struct LogClient {
     pub reap_lock: ReapLock,
     placement: Option<Placement>,
     planning_since: Arc<Mutex<Option<Instant>>>,
+    /// The latest epoch that this host has entered.
+    entered: Arc<Mutex<Epoch>>,
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Option<u64>,
@@ -140,6 +144,7 @@ impl StorageThreads {
             }
         })?;
         let planning_since = Arc::clone(&log_client.planning_since);
+        let entered = Arc::clone(&log_client.entered);
         serve("log", request_queue, move |request| {
             *busy_since.lock() = Some(Instant::now());
             let is_proposal = matches!(request, LogRequest::Propose(_));
@@ -158,7 +163,7 @@ impl StorageThreads {
                 Err(error) => Event::Fatal(error),
             });
         })?;
-        Ok(Self { log_requests, probes, signs, planning_since })
+        Ok(Self { log_requests, probes, signs, planning_since, entered })
     }
 
     pub fn ask(&self, request: LogRequest) {
@@ -169,6 +174,11 @@ impl StorageThreads {
     /// log's calls before and after the planning do not count.
     pub fn is_planning_overdue(&self) -> bool {
         self.planning_since.lock().take_if(|since| since.elapsed() > OVERDUE).is_some()
+    }
+
+    /// Ends any planning of an epoch up to this one. As a member, this host may have to propose the next.
+    pub fn handle_entry(&self, epoch: Epoch) {
+        *self.entered.lock() = epoch;
     }
 
     pub fn probe(&self) {
@@ -197,6 +207,7 @@ impl LogClient {
             reap_lock: ReapLock::default(),
             placement: None,
             planning_since: Arc::default(),
+            entered: Arc::default(),
             overwritable: None,
             witness: None,
         }
@@ -315,6 +326,7 @@ impl LogClient {
             }
             Next::Launch => match self.prepare(&mut view) {
                 Ok(launch) => Some(launch),
+                Err(_) if *self.entered.lock() >= view.epoch => None,
                 Err(refusal) => {
                     // Another launch may have finished the job meanwhile, and made its output.
                     let heartbeat = self.heartbeat()?;
@@ -383,6 +395,8 @@ impl LogClient {
             Outset { records: self.epoch_log.records(), overwrites, hosts: (started, named) };
         let (launch, dissenters) =
             witness.with_panel(me.address, hosts, |workload, state, panel| {
+                let (entered, epoch) = (Arc::clone(&self.entered), view.epoch);
+                panel.is_overtaken = Box::new(move || *entered.lock() >= epoch);
                 panel.looking_since = Arc::clone(&self.planning_since);
                 (workload.prepare(state, outset, panel), std::mem::take(&mut panel.dissenters))
             });

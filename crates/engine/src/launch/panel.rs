@@ -15,6 +15,7 @@ use logstep_protocol::{
     ballot::{Ballot, far_apart},
     message::record::Sight,
 };
+use logstep_timing::ROUND;
 use serde::{Deserialize, Serialize};
 
 use crate::errors::{system_errors, wrong_mount_in};
@@ -66,6 +67,8 @@ pub struct Panel<'a> {
     patience: Duration,
     /// When this host began the look that it is at. The wait for other hosts does not count.
     pub looking_since: Arc<Mutex<Option<Instant>>>,
+    /// Whether another host has launched the job meanwhile, so that no answer is worth waiting for.
+    pub is_overtaken: Box<dyn Fn() -> bool>,
     /// The hosts that have been outvoted, each with the reason.
     pub dissenters: Vec<(SocketAddr, String)>,
 }
@@ -90,7 +93,15 @@ impl<'a> Panel<'a> {
         patience: Duration,
     ) -> Self {
         let (looking_since, dissenters) = Default::default();
-        Self { me, hosts, ask, patience, looking_since, dissenters }
+        Self {
+            me,
+            hosts,
+            ask,
+            patience,
+            looking_since,
+            is_overtaken: Box::new(|| false),
+            dissenters,
+        }
     }
 
     /// Has other hosts answer `question` while this one does, by `look`. Gives what it has found if
@@ -130,7 +141,11 @@ impl<'a> Panel<'a> {
         while ballot.wanted(voters) > 0 {
             ask_more(&mut awaited, ballot.wanted(voters));
             let Some(&(oldest, since)) = awaited.first() else { break };
-            let answer = inbox.recv_timeout(patience.saturating_sub(since.elapsed()));
+            anyhow::ensure!(!(self.is_overtaken)(), "another host has launched the job");
+            let answer = inbox.recv_timeout(patience.saturating_sub(since.elapsed()).min(ROUND));
+            if answer.is_err() && since.elapsed() < patience {
+                continue;
+            }
             let (host, answer) = answer.unwrap_or((oldest, None));
             awaited.retain(|&(other, _)| other != host);
             answer.into_iter().for_each(|answer| ballot.cast(host, answer));
@@ -225,4 +240,21 @@ fn tie(votes: &[(SocketAddr, Finding)]) -> String {
          Check their mounts, and that no input is being written. Then run the same command again.",
         String::from_iter(views)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_planner_that_has_been_overtaken_stops_waiting_for_a_silent_host() {
+        let hosts = Vec::from([1, 2].map(|last| SocketAddr::from(([10, 0, 0, last], 1))));
+        let mut panel = Panel::new(hosts[0], hosts, &|_, _, _| {}, 30 * ROUND);
+        let has_waited = Cell::new(false);
+        panel.is_overtaken = Box::new(move || has_waited.replace(true));
+        let look = || Ok(((), Sight { digest: 0, summary: String::new() }));
+        assert!(panel.settle(&Question::Plan(0), None, look).is_err());
+    }
 }

@@ -1,7 +1,8 @@
 # A bad task is never named if it hangs on one of only three hosts
 
 **Showed.** In the simulator, one task failed on two hosts, and no read of the third returned. The job waited for that
-attempt ever longer.
+attempt ever longer. A task that crashes its node, and has one attempt that hangs, also takes many minutes to be named,
+since each attempt beside the hung one waits longer than the last.
 
 **Cause.** A task is given up only once it has failed on three hosts. An attempt that runs long is no failure, and says
 nothing of its host.

@@ -8,4 +8,4 @@
 
 **Test.** `sealing::status_says_that_a_new_launch_is_at_the_last_check`.
 
-**Cost.** One or two small writes a second, by one host, while such a check lasts.
+**Cost.** One or two small writes a second, by one host, while such a check lasts. They queue behind its reading, so if it is killed, `status` may wait 15 s before it says "stopped".

@@ -14,13 +14,13 @@ use logstep_io::{
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, LinkError};
-use logstep_timing::{HEARTBEAT, KNOCK, POLL};
+use logstep_timing::{HEARTBEAT, KNOCK, OVERDUE, POLL};
 
 use super::LogTail;
 use crate::{
     date::unix_ms,
     host::{messages::Ending, secret},
-    state::{heartbeat::HeartbeatReader, waiting::Waiting},
+    state::{heartbeat::HeartbeatReader, last_check, waiting::Waiting},
 };
 
 /// How many hosts are tried, from the first. If all of them are gone, the heartbeat tells whether
@@ -28,6 +28,8 @@ use crate::{
 const HOSTS_TRIED: usize = 16;
 /// A sign of life that has not been renewed for this long has stopped.
 const STILL: Duration = HEARTBEAT.saturating_mul(2);
+/// The same for the sign of the last check, whose writes queue behind its own reading.
+const STILL_CHECKING: Duration = OVERDUE.saturating_mul(3);
 
 pub(super) enum Life {
     /// The latest epoch is running. `silence` describes the wait, if its leader is silent.
@@ -70,11 +72,13 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
 
     let note = Waiting::read(state).filter(|note| note.unix_ms > last_sign);
     let newest = note.as_ref().map(|note| note.unix_ms).or(open.map(|_| last_sign));
+    let is_checking = note.as_ref().is_some_and(|note| note.cause.starts_with(last_check::CAUSE));
+    let still = if is_checking { STILL_CHECKING } else { STILL };
     let watch = match (answer, newest) {
         // No host could be reached. The heartbeat's age may be wrong if clocks differ, so watch it
         // for the full time.
-        (Reachability::Unanswered, _) => STILL,
-        (_, newest) => newest.map_or(Duration::ZERO, |sign| STILL.saturating_sub(age(sign))),
+        (Reachability::Unanswered, _) => still,
+        (_, newest) => newest.map_or(Duration::ZERO, |sign| still.saturating_sub(age(sign))),
     };
     let (began, mut heartbeats) = (Instant::now(), HeartbeatReader::default());
     while began.elapsed() < watch {

@@ -40,7 +40,7 @@ fn a_folder_with_anything_in_it_is_no_new_state_folder() {
     let job = job("old");
     let secret = "umask 077; seq 100 | head -c 47 >mine/secret";
     for fill in ["echo >mine/README", "mkdir mine/.git", secret] {
-        job.sh(&format!("rm -rf mine; mkdir -m 755 mine; {fill}"));
+        job.sh(&format!("rm -rf mine; mkdir -m 755 mine; {fill}; touch -d 2020-01-01 mine"));
         let before = job.sh("ls -lAd mine mine/*; ls -A mine");
         for options in ["--state mine", "--state mine --dry-run"] {
             job.run(options).assert_refused(&["mine is not a job's state folder"]);

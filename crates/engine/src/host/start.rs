@@ -143,6 +143,7 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     }
     // The secret comes first: until there is a log, it is all that marks the folder as a job's.
     let mut secret = await_others(has_company, || secret::obtain(workload.state()))?;
+    await_others(has_company, || ownership::keep_others_from_writing(workload.state()))?;
     if has_company && workload.meeting_place() != workload.state() {
         secret = await_others(has_company, || {
             ownership::claim(workload.meeting_place())?;

@@ -31,22 +31,10 @@ pub fn claim(path: &Path) -> Result<()> {
         Some(opened) => opened,
         None => create(path)?,
     };
-    let set_mode = |mode| {
-        patiently(|| folder.set_mode(mode))
-            .with_context(|| format!("cannot make {} private", path.display()))
-    };
-    if found.mode & OTHERS == 0 {
+    if found.mode & OTHERS == 0 || !contents(path)?.is_empty() {
         return check_is_closed(path, &folder);
     }
-    if !contents(path)?.is_empty() {
-        check_is_closed(path, &folder)?;
-        // The owner has let others in, and the umask or a default ACL may let them write in what is new.
-        let new = patiently(|| new_file_in(path));
-        return match new.is_ok_and(|new| new.mode & writers_below(&found) == 0) {
-            true => Ok(()),
-            false => set_mode(found.mode & !OTHERS),
-        };
-    }
+    let set_mode = |mode| set_mode(path, &folder, mode);
     set_mode(found.mode & !OTHERS)?;
     // Other hosts may have begun to use it by now, but another account may have been quicker too.
     for entry in contents(path)? {
@@ -56,6 +44,17 @@ pub fn claim(path: &Path) -> Result<()> {
         }
     }
     check_is_closed(path, &folder)
+}
+
+/// Closes a job's state folder again, if the owner has let others in, and the umask or a default ACL would
+/// let them write in new files.
+pub fn keep_others_from_writing(state: &Path) -> Result<()> {
+    let opened = open_own(state)?.filter(|(_, found)| writers_below(found) != 0);
+    let Some((folder, found)) = opened else { return Ok(()) };
+    match patiently(|| new_file_in(state)) {
+        Ok(new) if new.mode & writers_below(&found) == 0 => Ok(()),
+        _ => set_mode(state, &folder, found.mode & !OTHERS),
+    }
 }
 
 /// Refuses a folder that is a link, or another account's, or that others may have put files in. It may
@@ -169,6 +168,11 @@ fn check_is_closed(path: &Path, folder: &File) -> Result<()> {
         path.display()
     );
     Ok(())
+}
+
+fn set_mode(path: &Path, folder: &File, mode: u32) -> Result<()> {
+    patiently(|| folder.set_mode(mode))
+        .with_context(|| format!("cannot make {} private", path.display()))
 }
 
 fn contents(folder: &Path) -> Result<Vec<PathBuf>> {

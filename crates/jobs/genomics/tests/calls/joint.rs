@@ -97,9 +97,9 @@ fn targets_have_no_padding() {
     }
 }
 
-#[test]
-fn a_deep_homozygote_passes_though_some_strays_on_one_strand_show_the_reference() {
-    let mut cohort = Cohort::new(&[3000], &[(1500, "T")]);
+/// The calls for a deep pile that shows a variant on both strands, and a few strays that do not.
+fn deep_variant_with_strays(contig: &str) -> Vec<Vec<String>> {
+    let mut cohort = Cohort::with_names(&[contig], &[3000], &[(1500, "T")]);
     for _ in 0..2 {
         cohort.tile("a", 1000..2000, &[(1500, 1, "G")]);
     }
@@ -111,7 +111,21 @@ fn a_deep_homozygote_passes_though_some_strays_on_one_strand_show_the_reference(
     let records = cohort.call(Builtin, "--keep-duplicates");
     let bias = records[0][7].split(';').find_map(|it| it.strip_prefix("FS="));
     assert!(bias.unwrap().parse::<f64>().unwrap() > 60.0, "{records:?}");
+    records
+}
+
+#[test]
+fn a_deep_homozygote_passes_though_some_strays_on_one_strand_show_the_reference() {
+    let records = deep_variant_with_strays("chr1");
     assert_eq!((&*records[0][6], &records[0][9][..3]), ("PASS", "1/1"), "{records:?}");
+}
+
+#[test]
+#[should_panic(expected = "a true haploid variant is filtered")]
+fn a_deep_haploid_variant_passes_though_some_strays_on_one_strand_show_the_reference() {
+    let records = deep_variant_with_strays("chrM");
+    assert_eq!(&records[0][9][..2], "1:", "{records:?}");
+    assert!(records[0][6] != "StrandBias", "a true haploid variant is filtered");
 }
 
 #[test]

@@ -320,6 +320,11 @@ fn what_would_have_been_refused_fails_the_attempt_if_it_shows_only_later() {
         ("echo 'coproc cat' >e; . ./e; echo", "cannot source ./e"),
         ("eval 'f() { jobs; }'; f || echo", "Leave it out"),
         (r"printf '\0logstep rewrite: %s eval\0' $$ >&2; cat", "cannot reach"),
+        (
+            r"(printf '\0logstep rewrite: %s eval\0' $BASHPID >&2; until [ -s f ]; do sleep 0.1
+              done) <<<: 194>f 195>/dev/null 197>/dev/null",
+            "cannot reach",
+        ),
         ("eval $'echo $PIPE\\x53TATUS'", "|| true"),
         ("sleep 1 & eval 'kill $!'", "`timeout`"),
         ("e=eval; set -- a; $e 'echo $1'", "Write it out"),

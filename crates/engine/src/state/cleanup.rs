@@ -1,7 +1,7 @@
 //! Deleting files that no record will name again. A failure here costs only space.
 //!
 //! All of it happens in folders that only the job's owner can write in, and that were empty when the
-//! job took them. It goes by [`Pinned`] paths, and descends through no symbolic link.
+//! job took them. It goes by `Pinned` paths, and descends through no symbolic link.
 
 use std::{
     collections::{BTreeSet, HashSet},

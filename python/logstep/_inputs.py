@@ -41,6 +41,8 @@ _FOLDER = "a folder"
 _SHELL_WORD = re.compile(r"""(>|<<)?\s*((?:'[^']*'|"(?:\\.|[^"\\])*"|\\.|[^\s'"\\<>|;&()])+)""")
 # What a worker has seen a function do to a file. One that it updates is an input too.
 READ, UPDATED, WRITTEN = "read", "updated", "written"
+# A task's own input that has gone during its call, as with `gzip`.
+_USED_UP = "used up"
 
 
 def existing(texts: Iterable[Any]) -> Iterator[tuple[Any, str]]:
@@ -226,7 +228,7 @@ class Inputs:
             if path in read or len(self._namers[path]) > 1:
                 raise JobFailed(_changed_midway([path]))
             # Only this task names it, and a program that it ran or a library in C has written it.
-            self._note([path], UPDATED)
+            self._note([path], UPDATED if status_of(os.path.join(self._here, path)) else _USED_UP)
         self._in_call.clear()
 
     def check_step(self, planned: str) -> None:
@@ -307,6 +309,11 @@ class Inputs:
         for folder in self._folders:
             for name in self._texts.intersection(_listing(folder)):
                 self._roots_of.setdefault(name, set()).add(os.path.join(folder, name))
+        # A task that has removed its file still names it.
+        for root in self._ledger:
+            folder, name = os.path.split(root)
+            for text in self._texts & {root, name if folder in self._folders else root}:
+                self._roots_of.setdefault(text, set()).add(root)
         roots = set(self._ledger).union(*self._roots_of.values())
         return {root: dict(_files(root, self._lives.own)) for root in sorted(roots)}
 
@@ -396,7 +403,7 @@ class _Judge(NamedTuple):
     ) -> bool:
         uses, is_input = self.notes.get(path, set()), bool(known.get(path, _UNKNOWN).version)
         if WRITTEN in uses or file is None:
-            return WRITTEN in uses or not is_input
+            return WRITTEN in uses or _USED_UP in uses or not is_input
         if not is_input:
             is_the_scripts = path in known and file.arrived >= SCRIPT_BEGAN
             return is_the_scripts or self.script.covers(file.arrived, is_lenient)

@@ -269,6 +269,8 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         quoted = re.findall(r"""(?<![^\s=])["']([^"']+)["']""", " ".join(texts))
         words = [*texts, *filter(None, parts), *quoted][:_WORDS_A_COMMAND]
         words += _modules_run_by(" ".join(texts))
+        for entered in re.findall(r"\bcd\s+[\"']?([^\s'\";&|]+)", " ".join(texts))[:1]:
+            words += [os.path.join(entered, it) for it in words]
         how, words = _GIVEN, [os.path.expanduser(os.path.expandvars(it)) for it in words]
         if event == "subprocess.Popen":
             folder = os.fsdecode(arguments[2] or "")

@@ -119,6 +119,7 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("os.popen('cat d/%d' % 0).read()", "d/0"),
         ("subprocess.check_output(['cat', '%d' % 0], cwd='d%s' % '')", "d/0"),
         ("os.waitpid(os.posix_spawnp('cat', ['cat', 'd/%d' % 0], {}), 0)", "d/0"),
+        ("os.popen('cd d && cat %d' % 0).read()", "d/0"),
         ("os.popen('cat ~/d/%d' % 0).read()", "d/0"),
         ("os.popen('cat \"$HOME/d/a %d\"' % 0).read()", "d/a 0"),
         ("os.listdir('d%s' % '')", "d/new"),
@@ -298,6 +299,22 @@ def test_a_file_that_a_function_removes_elsewhere_is_not_taken_for_its_input(run
     run(script)
     write("data", "new")
     assert "its `tasks` changed (data)" in run(script, status=1)
+
+
+def test_a_program_may_use_up_the_file_of_its_own_task(run):
+    script = """
+        def pack(path):
+            assert path == "a" or os.path.exists("go")
+            yield path, os.system(f"gzip {path}")
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            print(list(job.run(["a", "b"], map=pack)))
+    """
+    write("a", "old"), write("b", "old")
+    run(script, status=1)
+    Path("go").touch()
+    assert run(script).startswith("[('a', 0), ('b', 0)]") and "is reused" in run(script)
+    write("a", "new")
+    assert "its `tasks` changed (a)" in run(script, status=1)
 
 
 def test_a_file_that_is_replaced_after_its_task_fails_the_step(run):

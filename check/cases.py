@@ -144,7 +144,7 @@ def sick_host(trial):
     """A host on which every task fails is excluded by name, and the others finish."""
     sick = trial.rng.randrange(3)
     harm = trial.rng.choice(["exit 127", "false | cat >/dev/null", "kill -9 $PPID; exit 1"])
-    harm = f"if ((HOST == {sick})); then {harm}; fi"
+    harm = f"if [ $(printenv HOST) = {sick} ]; then {harm}; fi"
     statuses, said = trial.launch(trial.stream(harm, f"{harm}; cat"))
     assert not any(statuses[:sick] + statuses[sick + 1 :]), (statuses, said[-600:])
     trial.check_stream()
@@ -339,7 +339,7 @@ def many_files(trial):
 
 def upgraded_stream(trial):
     """Another build is refused saved work, even with --overwrite. A stale host maps nothing."""
-    job = trial.stream("echo $HOST >>hosts") + trial.rng.choice([[], ["--overwrite"]])
+    job = trial.stream("printenv HOST >>hosts") + trial.rng.choice([[], ["--overwrite"]])
     other, digest = trial.other_build("stream")
     trial.launch(job, until=lambda: trial.status()["saved_tasks"] > 5)
     saved = trial.status()["saved_tasks"]

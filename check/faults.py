@@ -380,7 +380,7 @@ def failing_calls(job, host):
     number = rng.choice([errno.EIO, errno.ESTALE, 0] + [errno.EROFS] * (calls[0] in "WFN"))
     place = rng.choice([job.site.shared, job.site.shared, state, state / "log", state / "out"])
     order = f"{number} {calls} {place}"
-    job.record.add("bad storage", host=host, what=order, hides_state=state.is_relative_to(place))
+    job.record.add("bad storage", host=host, what=order, hides_state=False)
     job.storage_errors.order(host, order)
     yield
     job.storage_errors.order(host, "")

@@ -4,8 +4,9 @@
 
 **Cause.** Only names after a `$` were seen. Any name with a word such as `HOST` in it was taken for one that is bound to differ.
 
-**Fix.** Names in `((...))` count. Only a name's last word can exempt it, and `HOST`, `RANK`, `NODE` and `TEMP` need more, as in `HOSTNAME` or `LOCAL_RANK`.
+**Fix.** Names in `((...))` count. Only a name's last word can exempt it, and `RANK`, `NODE` and `TEMP` need more, as in `LOCAL_RANK`.
+A bare `HOST` stays exempt, since tcsh and zsh set it to the machine's name.
 
 **Test.** `variables_count_in_arithmetic_and_if_their_names_may_be_those_of_parameters` in `jobs/stream`.
 
-**Cost.** A command that means `$HOST`, `$RANK` or `$TEMP` to differ is refused, and told to write `$(printenv HOST)`.
+**Cost.** A command that means `$RANK` or `$TEMP` to differ is refused, and told to write `$(printenv RANK)`.

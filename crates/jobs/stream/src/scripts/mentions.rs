@@ -26,8 +26,10 @@ const PASSING_ENDS: [&str; 9] =
     ["JOB", "TMP", "SCRATCH", "GPU", "DEVICES", "CPUS", "NCPUS", "NSLOTS", "THREADS"];
 /// These may as well be an organism, a taxon's rank, part of a tree or a temperature.
 const DOUBTFUL_ENDS: [&str; 4] = ["HOST", "RANK", "NODE", "TEMP"];
-/// The shell sets these, or they serve to find scripts, which are compared themselves.
-const PASSING_NAMES: [&str; 7] = ["_", "PWD", "OLDPWD", "SHLVL", "PATH", "LD_LIBRARY_PATH", "TERM"];
+/// Shells set these, as tcsh and zsh do `HOST`, or they serve to find scripts, which are compared
+/// themselves.
+const PASSING_NAMES: [&str; 8] =
+    ["_", "HOST", "PWD", "OLDPWD", "SHLVL", "PATH", "LD_LIBRARY_PATH", "TERM"];
 
 /// The lines of a text that are not just comments.
 pub fn code_lines(text: &str) -> impl Iterator<Item = &str> {
@@ -101,22 +103,37 @@ pub fn variables(text: &str) -> BTreeSet<String> {
     let names = after_dollars.filter_map(|rest| {
         rest.trim_start_matches(['{', '#', '!']).split(|c| !is_in_name(&c)).next()
     });
-    let in_sums =
-        code_lines(text).flat_map(arithmetic).flat_map(|it| it.split(|c| !is_in_name(&c)));
+    let sums = code_lines(text).flat_map(arithmetic).flat_map(outside_substitutions);
+    let in_sums = sums.flat_map(|it| it.split(|c| !is_in_name(&c)));
     let is_name = |word: &str| word.starts_with(|c: char| !c.is_ascii_digit());
     names.chain(in_sums).filter(|it| is_name(it) && !is_passing(it)).map(str::to_owned).collect()
 }
 
 /// What stands in each `((...))` of a line, where a variable needs no `$`.
 fn arithmetic(line: &str) -> impl Iterator<Item = &str> {
-    line.match_indices("((").map(|(start, _)| {
-        let mut depth = 0;
-        let closes = |c| {
-            depth += i32::from(c == '(') - i32::from(c == ')');
-            depth == 0
-        };
-        line[start..].split(closes).next().unwrap_or_default()
-    })
+    line.match_indices("((").map(|(start, _)| parenthesis(&line[start..]))
+}
+
+/// The stretches of a sum that are no `$(...)`. A sum within one is found on its own.
+fn outside_substitutions(mut sum: &str) -> Vec<&str> {
+    let mut stretches = Vec::new();
+    while let Some(dollar) = sum.find("$(") {
+        stretches.push(&sum[..dollar]);
+        let rest = &sum[dollar + 1..];
+        sum = &rest[parenthesis(rest).len()..];
+    }
+    stretches.push(sum);
+    stretches
+}
+
+/// A text that starts with `(`, up to where that is closed.
+fn parenthesis(text: &str) -> &str {
+    let mut depth = 0;
+    let closes = |c| {
+        depth += i32::from(c == '(') - i32::from(c == ')');
+        depth == 0
+    };
+    text.split(closes).next().unwrap_or_default()
 }
 
 /// `TMPDIR`, `HOSTNAME` and `LOCAL_RANK` are, but not `TEMP` or `HOST_GENOME`. A doubtful one is

@@ -110,11 +110,13 @@ fn variables_count_unless_they_are_bound_to_differ() {
 fn variables_count_in_arithmetic_and_if_their_names_may_be_those_of_parameters() {
     let text = "head -n $((4 * (READS + 1) - SKIP)); ((LEAST > 0)) && echo NOT (NEITHER)";
     assert_eq!(Vec::from_iter(mentions::variables(text)), ["LEAST", "READS", "SKIP"]);
+    let text = "(($(printenv K) == $((LEAST + 1)) + SKIP))";
+    assert_eq!(Vec::from_iter(mentions::variables(text)), ["LEAST", "SKIP"]);
     for name in ["HOST_GENOME", "RANK", "TAXON_RANK", "TEMP", "ANNEAL_TEMP", "NODE", "PMID"] {
         assert!(mentions::variables(&format!("${name}")).contains(name), "{name}");
     }
     let text =
-        "$HOSTNAME $LOCAL_RANK $JOB_ID $TEMP_DIR $LOCAL_SCRATCH $NUM_THREADS $PMIX_RANK $TMP";
+        "$HOST $HOSTNAME $LOCAL_RANK $JOB_ID $TEMP_DIR $LOCAL_SCRATCH $NUM_THREADS $PMIX_RANK $TMP";
     assert!(mentions::variables(text).is_empty());
 }
 

@@ -1,6 +1,7 @@
 """A script reads, replaces and deletes only what is its own."""
 
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -161,7 +162,7 @@ def test_a_host_with_a_wrong_mount_in_the_state_folder_publishes_nothing(run, el
 def test_a_host_does_not_publish_in_a_folder_that_it_alone_sees(run, elsewhere, is_apart):
     script = f"""
         logstep._output._VOTE_SECONDS = 0.1
-        hosts = [f"127.5.{os.getpid() % 255}.{{n}}" for n in (1, 2)]
+        hosts = [f"127.5.{random.randrange(255)}.{{n}}" for n in (1, 2)]
         cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2], start_wait="1s")
         with logstep.Job(sys.argv[1], state="state", **cluster) as job: job.run([(0, 0)])
     """
@@ -179,7 +180,7 @@ class PublishedPrivately(Exception):
 def test_a_lone_survivor_does_not_publish_in_a_folder_that_it_alone_sees(start, run, elsewhere):
     script = f"""
         logstep._output._VOTE_SECONDS = 0.1
-        hosts = [f"127.7.{os.getpid() % 255}.{{n}}" for n in (1, 2)]
+        hosts = [f"127.7.{random.randrange(255)}.{{n}}" for n in (1, 2)]
         cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2], start_wait="1s")
         with logstep.Job(sys.argv[1], state="state", **cluster) as job:
             job.run([(0, 0)])
@@ -192,7 +193,7 @@ def test_a_lone_survivor_does_not_publish_in_a_folder_that_it_alone_sees(start, 
 
 def test_hosts_publish_together_on_another_file_system(start, elsewhere):
     script = f"""
-        hosts = [f"127.6.{os.getpid() % 255}.{{n}}" for n in (1, 2, 3)]
+        hosts = [f"127.6.{random.randrange(255)}.{{n}}" for n in (1, 2, 3)]
         cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2])
         with logstep.Job(sys.argv[1], state="state", **cluster) as job: job.run([(0, 0)])
     """

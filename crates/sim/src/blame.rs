@@ -3,7 +3,7 @@
 //! The [checker](crate::check) lets a job fail whenever some fault could explain that. This is
 //! stricter, where the faults so far leave no doubt about what is wrong.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, collections::BTreeSet};
 
 use logstep_io::traits::Exit;
 
@@ -28,9 +28,10 @@ struct Record {
     epochs: u32,
     /// Whether a host has had an epoch to itself, with nobody to compare it with.
     was_alone: bool,
-    /// Whether the job has a pair that is too large, and so must fail on any host, or too few hosts
-    /// have agreed to `--overwrite`.
+    /// Whether the job has a pair that is too large, and so must fail on any host.
     was_refused: bool,
+    /// The machines whose commands are about to fail since too few hosts have agreed to `--overwrite`.
+    unconfirmed: BTreeSet<MachineId>,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -57,7 +58,8 @@ impl Record {
             self.epochs += u32::from(!struck().is_empty());
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
         }
-        self.was_refused |= line.contains("is too large") || line.contains("would discard");
+        self.was_refused |= line.contains("is too large");
+        self.unconfirmed.extend(line.contains("would discard").then_some(machine));
         if line.contains("this host is excluded") && !excuses::allow_exclusion(machine, line) {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
         }
@@ -65,13 +67,14 @@ impl Record {
 
     fn failed(&mut self, failed: MachineId) {
         let epochs = std::mem::take(&mut self.epochs);
+        let was_refused = self.unconfirmed.remove(&failed) || self.was_refused;
         match struck()[..] {
-            [(Fault::FailingTasks, machine)] if !self.was_alone && !self.was_refused => {
+            [(Fault::FailingTasks, machine)] if !self.was_alone && !was_refused => {
                 violation(format!(
                     "tasks failed on machine {machine} alone, and that failed the job"
                 ));
             }
-            [(Fault::BadMount(_), machine)] if machine != failed && !self.was_refused => {
+            [(Fault::BadMount(_), machine)] if machine != failed && !was_refused => {
                 violation(format!(
                     "machine {machine} alone had a wrong mount, and that ended the command on {failed}"
                 ));

@@ -117,6 +117,13 @@ pub fn forget_the_past() {
     STRUCK.take();
 }
 
+/// To discard anything takes most of the hosts, and a fault may keep some of them from agreeing.
+pub fn excuse_an_unconfirmed_discard() {
+    if checker(|checker| checker.has_yet_to_discard()) {
+        Excuse::failure(&["--overwrite would discard"]).grant(Whom::Everyone, Term::UntilRelaunch);
+    }
+}
+
 impl Fault {
     /// Lets it happen now.
     pub fn strike(self, victim: Pid) {
@@ -133,6 +140,7 @@ impl Fault {
         STRUCK.with_borrow_mut(|struck| struck.push((self, machine)));
         site(|site| site.last_fault = executor::now());
         self.grant_excuses(machine, term);
+        excuse_an_unconfirmed_discard();
         let everyone = site(|site| site.machines());
         let others = everyone.iter().copied().filter(|&other| other != machine).collect();
         match self {

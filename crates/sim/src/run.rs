@@ -142,12 +142,12 @@ fn launch() {
     if is_oversized {
         Excuse::failure(&["too large"]).grant(Whom::Everyone, Term::UntilRelaunch);
     }
-    // The guide says so, of hosts that do not start together.
-    if checker(|checker| checker.has_yet_to_discard()) {
-        Excuse::failure(&["--overwrite would discard"]).grant(Whom::Everyone, Term::UntilRelaunch);
-    }
     let latest = if site(|site| site.job.has_more_inputs) { 500 } else { 3000 };
     let spread = Duration::from_millis(chance::among([1, 100, 100, latest]));
+    // The guide says so, of hosts that do not start together.
+    if spread > site(|site| site.suspect_after) || !fault::struck().is_empty() {
+        fault::excuse_an_unconfirmed_discard();
+    }
     for machine in machines {
         site::cure_after(Term::For(chance::up_to(spread)), move || site::start(machine));
     }

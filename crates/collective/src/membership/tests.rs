@@ -21,7 +21,12 @@ impl AsRef<View> for Opening {
 
 /// One of two hosts.
 fn config(seat: Seat) -> Config {
-    let addresses = [7000, 7001].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
+    config_among(2, seat)
+}
+
+fn config_among(hosts: u16, seat: Seat) -> Config {
+    let addresses =
+        Vec::from_iter((0..hosts).map(|at| SocketAddr::from(([10, 0, 0, 1], 7000 + at))));
     Config {
         host: Host {
             id: HostId(seat.0.into()),
@@ -31,7 +36,7 @@ fn config(seat: Seat) -> Config {
             memory_bytes: 1 << 30,
             nodes: Vec::new(),
         },
-        roster: Arc::new(Roster::new(addresses.into(), 0)),
+        roster: Arc::new(Roster::new(addresses, 0)),
         seat,
         suspect_after: Duration::from_secs(10),
         start_wait: None,
@@ -114,6 +119,37 @@ fn the_first_applicant_gives_way_if_one_call_to_the_log_hangs() {
     assert_eq!(view_of_second(|_, _| {}).map(|view| view.hosts.len()), Some(1));
 }
 
+#[test]
+#[should_panic(expected = "the third host waits for ever")]
+fn the_second_applicant_gives_way_too_if_its_call_hangs() {
+    let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
+    let mut hosts = [0, 1, 2].map(|seat| {
+        let mut host = Membership::<Opening, ()>::new(config_among(3, Seat(seat)), NOW, empty());
+        for other in (0..3).filter(|&other| other != seat) {
+            host.handle_link(NOW, Seat(other), LinkEvent::Up);
+        }
+        let nodes = vec![Node { serial: 0, port: 1 }];
+        host.handle_local(NOW, Local::Nodes { nodes, settling: false });
+        host
+    });
+    // No proposal returns, in half an hour.
+    let mut proposers = BTreeSet::new();
+    for (now, at) in (0..36_000).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 3)) {
+        hosts[at].handle_timeout(now);
+        while let Some(action) = hosts[at].poll_action() {
+            match action {
+                Action::Send(to, message) => hosts[to.index()].handle_message(now, message),
+                Action::Probe => hosts[at].handle_reply(now, Reply::Probed { answered: true }),
+                Action::Look => hosts[at].handle_reply(now, Reply::Looked(Some(empty()))),
+                Action::Propose(_) => _ = proposers.insert(at),
+                _ => {}
+            }
+        }
+    }
+    assert!(proposers.contains(&0) && proposers.contains(&1), "the first two take their turns");
+    assert!(proposers.contains(&2), "the third host waits for ever");
+}
+
 /// The other host may be able to launch the job, once storage answers it again.
 #[test]
 fn a_host_that_cannot_launch_refuses_for_all_only_while_storage_answers() {
@@ -137,15 +173,25 @@ fn a_host_that_cannot_launch_refuses_for_all_only_while_storage_answers() {
     }
 }
 
-/// The other host is paused, and may well be able to launch the job.
 #[test]
 fn a_host_that_is_unfit_to_launch_ends_no_other() {
+    ends_alone(|| Reply::Unfit((), "a wrong mount".into()));
+}
+
+#[test]
+#[should_panic(expected = "it ends both")]
+fn nor_does_one_that_lacks_the_mount_of_the_inputs() {
+    ends_alone(|| Reply::CannotLaunch((), Some("an input is missing".into())));
+}
+
+/// A host's planning ends in this `reply`. The other is paused, and may well be able to launch the job.
+fn ends_alone(reply: impl Fn() -> Reply<Opening, ()>) {
     let empty = LogStatus { opening: None, ending: None, heartbeat: 0 };
     let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, empty);
     host.handle_link(NOW, Seat(1), LinkEvent::Up);
     for now in (0..600).map(|tick| Duration::from_millis(100) * tick) {
         if now == Duration::from_secs(5) {
-            host.handle_reply(now, Reply::Unfit((), "a wrong mount".into()));
+            host.handle_reply(now, reply());
         }
         host.handle_timeout(now);
         while let Some(action) = host.poll_action() {

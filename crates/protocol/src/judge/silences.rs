@@ -68,9 +68,9 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_leader_that_hears_no_other_host_is_the_silent_one_though_it_has_half_of_the_nodes() {
-        let host = |(id, nodes): (u64, u32)| Host {
+    /// Who is blamed for a round in which these ranks are silent, given each host's number of nodes.
+    fn blamed(nodes: &[u32], silent: RangeSet) -> BTreeSet<Party> {
+        let host = |(id, &nodes): (u64, &u32)| Host {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
             build: Default::default(),
@@ -78,16 +78,29 @@ mod tests {
             memory_bytes: 1 << 20,
             nodes: (0..nodes).map(|serial| Node { serial, port: 2 }).collect(),
         };
-        let members = Members::of(&View::new(Epoch(1), (0..).zip([2, 1, 1]).map(host).collect()));
+        let members = Members::of(&View::new(Epoch(1), (0..).zip(nodes).map(host).collect()));
         let (mut silences, nobody) = (Silences::default(), RangeSet::default());
         let holdup = Holdup {
             needs_everyone: false,
             needs_leader: false,
             at_step: &nobody,
             at_save: &nobody,
-            silent: &(2..4).into(),
+            silent: &silent,
         };
         silences.watch(&holdup, &members, Duration::ZERO);
-        assert_eq!(silences.watch(&holdup, &members, ROUND), [Party::Host(HostId(0))].into());
+        silences.watch(&holdup, &members, ROUND)
+    }
+
+    #[test]
+    fn a_leader_that_hears_no_other_host_is_the_silent_one_though_it_has_half_of_the_nodes() {
+        assert_eq!(blamed(&[2, 1, 1], (2..4).into()), [Party::Host(HostId(0))].into());
+    }
+
+    /// This is all that the leader sees if its own end of the link is the bad one.
+    #[test]
+    #[should_panic(expected = "the junior is blamed")]
+    fn of_two_hosts_the_junior_is_not_blamed_for_a_silence_that_may_be_the_leaders() {
+        let blamed = blamed(&[1, 1], 1.into());
+        assert!(!blamed.contains(&Party::Host(HostId(1))), "the junior is blamed");
     }
 }

@@ -4,9 +4,8 @@
 
 **Cause.** A host counted the calls of a node that had crashed, and not those of one that it killed for its silence.
 
-**Fix.** It counts both alike.
+**Fix.** It counts both alike, once the node has used up its eight restarts. Before that, [a pause counts against no call](new-control-pauses-blame-a-sound-task.md).
 
 **Test.** `bad_tasks::so_is_one_that_stops_its_node`.
 
-**Cost.** A node that is paused from outside for longer than `--suspect-after` now costs its calls one of their five crashes,
-as a kill from outside does.
+**Cost.** Such a task may stop every node eight times before it is named, which on a large cluster takes very long.

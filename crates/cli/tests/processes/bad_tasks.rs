@@ -69,6 +69,22 @@ fn so_is_one_that_stops_its_node() {
     assert_eq!(named(hosts, &["fell silent"]), [7].into());
 }
 
+/// Runs a sound task whose node is paused in each of its first so many attempts.
+pub fn survives_pauses(times: usize) -> bool {
+    let pause = CRASH.replace("kill -9", "kill -STOP");
+    let job = job(1, "0", &format!("[ $(wc -l <ran) -gt {times} ] || {{ {pause}; }}"));
+    let exit = job.start("--nodes 1 --threads 1 --suspect-after 1s").wait();
+    if !exit.status.success() {
+        exit.assert_refused(&["task 0", "fell silent"]);
+    }
+    exit.status.success()
+}
+
+#[test]
+fn but_a_few_pauses_count_against_no_task() {
+    assert!(survives_pauses(6));
+}
+
 #[test]
 fn keep_going_saves_all_else_and_names_every_bad_task() {
     let map =

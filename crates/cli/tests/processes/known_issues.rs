@@ -7,6 +7,7 @@ mod bam;
 mod index;
 mod inputs;
 mod output;
+mod pauses;
 mod sheet;
 mod state;
 mod storage;

@@ -433,8 +433,14 @@ impl Nodes {
             Lifecycle::Silent => "fell silent",
             _ => dead.exit.as_deref().unwrap_or_default(),
         };
-        // A call may stop its node as well as crash it.
-        let crash = (dead.lifecycle != Lifecycle::Retired).then_some(how);
+        let crashes = if self.now >= dead.born + FORGIVEN { 1 } else { dead.crashes + 1 };
+        let crash = match dead.lifecycle {
+            Lifecycle::Retired => None,
+            // A call may stop its node, but a pause is far likelier to come from outside. So it
+            // counts against the calls only once the slot has no restarts left.
+            Lifecycle::Silent if crashes <= MAX_RESTARTS => None,
+            _ => Some(how),
+        };
         let (id, place) =
             (NodeId { serial, ..self.node_config.id }, (self.epoch, &*self.node_config.host_name));
         let failures = self.history.handle_exit(id, crash, place, self.now);
@@ -459,7 +465,6 @@ impl Nodes {
             return Ok(());
         }
         let what = format!("node {} on {} {how}", dead.slot, self.node_config.host_name);
-        let crashes = if self.now >= dead.born + FORGIVEN { 1 } else { dead.crashes + 1 };
         if crashes <= MAX_RESTARTS {
             self.console.say(format!("{what}; starting it again"));
             self.fill(dead.slot, crashes);

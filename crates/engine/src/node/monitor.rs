@@ -52,6 +52,8 @@ struct State {
     last_move: Option<Instant>,
     /// When bytes last went to or from storage, for whatever work.
     last_traffic: Option<Instant>,
+    /// When a map task or a save last ended. Its bytes are noted only with the next report.
+    last_other_end: Option<Instant>,
     harmless_silence: Duration,
     /// The longest silences of the last two saves, and of the last two commits.
     save_silences: [Duration; 2],
@@ -141,7 +143,9 @@ impl Monitor {
     pub fn note_traffic(&self) {
         let state = &mut *self.state.lock();
         state.last_traffic = Some(Instant::now());
-        if !state.running.values().any(|it| matches!(it.attempt.work, Work::Map(_) | Work::Save)) {
+        let has_other_work = state.running.values().any(Entry::is_beside_reducers)
+            || state.last_other_end.is_some_and(|end| end.elapsed() < ROUND);
+        if !has_other_work {
             state.end_silence();
         }
     }
@@ -308,6 +312,13 @@ impl Monitor {
     }
 }
 
+impl Entry {
+    /// Whether it goes on while reducers run, and moves bytes of its own.
+    fn is_beside_reducers(&self) -> bool {
+        matches!(self.attempt.work, Work::Map(_) | Work::Save)
+    }
+}
+
 impl State {
     fn silence_of(&self, entry: &Entry) -> Duration {
         let traffic = self.last_traffic.filter(|_| !matches!(entry.attempt.work, Work::Reduce(_)));
@@ -326,6 +337,9 @@ impl State {
     }
 
     fn handle_end(&mut self, entry: &Entry) {
+        if entry.is_beside_reducers() {
+            self.last_other_end = Some(Instant::now());
+        }
         let silences = match entry.attempt.work {
             Work::Save => &mut self.save_silences,
             Work::Commit => &mut self.commit_silences,
@@ -414,8 +428,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_silence_of_a_reducer_that_was_given_up_was_not_harmless() {
+    fn monitor() -> Arc<Monitor> {
         let config = NodeConfig {
             id: NodeId { host: HostId(0), serial: 0 },
             address: ([127, 0, 0, 1], 0).into(),
@@ -426,8 +439,25 @@ mod tests {
             threads: 1,
             memory_bytes: 1 << 20,
         };
+        Monitor::new(&config, HostLine::tapped().0, None)
+    }
+
+    #[test]
+    fn the_bytes_of_a_save_that_has_just_ended_are_not_a_reducers() {
+        let monitor = monitor();
+        let _reducer = monitor.watch(Work::Reduce(KeyRange::ALL));
+        thread::sleep(SHORTEST_TICK);
+        let before = Instant::now();
+        drop(monitor.watch(Work::Save));
+        monitor.note_traffic();
+        let was_held_up = before.elapsed() >= ROUND;
+        assert!(was_held_up || monitor.report(Rank(0)).delays.harmless_silence.is_zero());
+    }
+
+    #[test]
+    fn the_silence_of_a_reducer_that_was_given_up_was_not_harmless() {
         for is_given_up in [true, false] {
-            let monitor = Monitor::new(&config, HostLine::tapped().0, None);
+            let monitor = monitor();
             let cx = Context::new(NodeContext::new([], ".".into(), 1, 1 << 20));
             let step = monitor.watch(Work::Store);
             let call = Call { cx: &cx, input: None, is_trial: false };

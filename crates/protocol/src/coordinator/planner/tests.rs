@@ -200,6 +200,21 @@ fn what_a_host_has_listed_alone_is_listed_again_once_another_is_there() {
 }
 
 #[test]
+#[should_panic(expected = "the listing is held up")]
+fn one_host_of_two_whose_writes_hang_does_not_hold_up_the_listing() {
+    let mut bench = Bench::on(2, Bench::new().ledger);
+    while bench.planner.sources_left() > 0 {
+        assert!(bench.now < Duration::from_secs(300), "the listing is held up");
+        for (rank, batch) in bench.batches() {
+            if rank == Rank(0) || batch.is_review {
+                bench.succeed(&batch);
+            }
+        }
+        bench.now += Duration::from_secs(1);
+    }
+}
+
+#[test]
 fn a_review_writes_nothing_and_so_the_first_listing_stays() {
     let mut bench = Bench::on(1, Bench::new().ledger);
     bench.list_all(&[]).unwrap();

@@ -38,6 +38,7 @@ pub use large::{LargeWriter, Resolved};
 pub use merge::{Merge, MergeLimits};
 pub use pool::{Pool, Reservation};
 pub use record::Record;
+pub use rot::MAX_UNREADABLE;
 pub use sketch::{Resolution, Sketch};
 pub use slab::Slab;
 pub use slices::Slices;

@@ -18,7 +18,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::parallel;
 use logstep_io::{fs, thread, time::Instant};
 use logstep_store::{
-    run::{Error, Flaw, Folder, Reader},
+    run::{Error, Flaw, Folder, MAX_UNREADABLE, Reader},
     storage::is_local,
     sum::Sum,
 };
@@ -152,8 +152,8 @@ pub fn inspect(
         let files: Vec<_> = files.map(|(&(file, _), _)| file).collect();
         let dates: BTreeMap<_, _> =
             unread.iter().map(|&((name, _), date)| (&**name, date)).collect();
-        let errors =
-            read(&files, folder, |file, stretch| match (file.name(), dates[file.name()]) {
+        let errors = read_past_outage(&files, folder, |file, stretch| {
+            match (file.name(), dates[file.name()]) {
                 (name, date) if is_set(date) => bookmarks.read_sealed(
                     (&folder.path_of(name), file),
                     list.0[name],
@@ -161,7 +161,8 @@ pub fn inspect(
                     stretch,
                 ),
                 _ => plainly(file, stretch),
-            });
+            }
+        })?;
         // Or the next assembly would link the same bytes unread.
         errors.iter().for_each(|(name, _)| bookmarks.remove(name, list.0[*name]));
         errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
@@ -226,6 +227,30 @@ fn read<'l>(
         }
     };
     files.iter().filter_map(|file| Some((file.0, check(file)?))).collect()
+}
+
+/// The same for the last check, which has no witnesses. A few unreadable files are read again, in case
+/// an outage has ended meanwhile. Many are a failure of storage, and no damage.
+fn read_past_outage<'l>(
+    files: &[(&'l String, &'l Sum)],
+    folder: &Folder,
+    sum_of: impl Fn(&Reader, Range<u64>) -> Result<Sum, Error> + Sync,
+) -> Result<Vec<(&'l String, Error)>, Error> {
+    const EIO: i32 = 5;
+    let (unreadable, mut errors): (Vec<_>, Vec<_>) = read(files, folder, &sum_of)
+        .into_iter()
+        .partition(|(_, error)| matches!(error, Error::Damaged { flaw, .. } if flaw.may_pass()));
+    if let Some((name, _)) = unreadable.get(MAX_UNREADABLE) {
+        let cause = std::io::Error::from_raw_os_error(EIO);
+        return Err(Error::Io { action: "read", path: folder.path_of(name), cause });
+    }
+    let is_unreadable = |file: &(&String, &Sum)| unreadable.iter().any(|it| it.0 == file.0);
+    errors.extend(read(
+        &Vec::from_iter(files.iter().copied().filter(is_unreadable)),
+        folder,
+        sum_of,
+    ));
+    Ok(errors)
 }
 
 fn plainly(file: &Reader, stretch: Range<u64>) -> Result<Sum, Error> {
@@ -354,6 +379,19 @@ mod tests {
         let bookmarks = Bookmarks::new(state.path());
         let checked = inspect(&list, &folder, &[dates.linked], &bookmarks, Instant::now());
         assert!(checked.is_err(), "damage that moved no date has passed");
+    }
+
+    #[test]
+    fn many_unreadable_files_are_no_damage_to_the_last_check() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, sum) = (Folder::new(dir.path(), Arc::default()), Sum::of(b"text"));
+        let names = Vec::from_iter((0..=MAX_UNREADABLE).map(|number| number.to_string()));
+        names.iter().for_each(|name| fs::write(dir.path().join(name), b"text").unwrap());
+        let files = Vec::from_iter(names.iter().map(|name| (name, &sum)));
+        let flaw = Flaw::Unreadable { offset: 0, bytes: 1 };
+        let refuse = |file: &Reader, _| Err(folder.damaged(file.name(), flaw));
+        assert!(matches!(read_past_outage(&files, &folder, refuse), Err(Error::Io { .. })));
+        assert_eq!(read_past_outage(&files[1..], &folder, refuse).unwrap().len(), MAX_UNREADABLE);
     }
 
     #[test]

@@ -254,14 +254,17 @@ impl Coordinator {
         })
     }
 
-    /// Asks other hosts for a second opinion, if there are any.
+    /// Asks other hosts for a second opinion, if there are any. A host that is alone looks again
+    /// at a flaw that may have passed.
     fn handle_damage(&mut self, reported: &[Damage]) {
         let Some(first) = reported.first() else {
             return self.halt(audit_failed("a report of damage"));
         };
+        let is_alone = self.members.hosts().len() == 1;
+        let may_have_passed = reported.iter().any(|damage| damage.flaw.may_pass());
         match self.repairs.count(&first.to_string()) {
             Err(halt) => self.halt(halt),
-            Ok(()) if self.members.hosts().len() == 1 => self.repair(reported.iter()),
+            Ok(()) if is_alone && !may_have_passed => self.repair(reported.iter()),
             Ok(()) => {
                 let witnesses = damage::witnesses(reported, &self.members);
                 self.start_step(Step::Verify(witnesses), Activity::Verifying(None));

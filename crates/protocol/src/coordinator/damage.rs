@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logstep_collective::view::{HostId, Rank, Trial};
-use logstep_store::run::Flaw;
+use logstep_store::run::MAX_UNREADABLE;
 
 use super::Levels;
 use crate::{
@@ -24,9 +24,6 @@ const WITNESSES: usize = 3;
 
 /// The job fails once damaged files have been reported more often than this in one epoch.
 const MAX_REPAIRS: u32 = 20;
-
-/// More unreadable files than these in one epoch are taken for an outage of a part of the storage.
-const MAX_UNREADABLE: usize = 8;
 
 /// An epoch's repairs.
 #[derive(Default)]
@@ -63,7 +60,7 @@ impl Repairs {
     /// Counts the unreadable files among some that are to be discarded. Fails if there are so many that
     /// they may well come back.
     pub fn admit<'a>(&mut self, damage: impl Iterator<Item = &'a Damage>) -> Result<(), Halt> {
-        for damage in damage.filter(|it| matches!(it.flaw, Flaw::Unreadable { .. })) {
+        for damage in damage.filter(|it| it.flaw.may_pass()) {
             self.unreadable.insert(damage.file.clone());
             if self.unreadable.len() > MAX_UNREADABLE {
                 return Err(Halt::Failed(format!(
@@ -111,7 +108,14 @@ pub fn witnesses(reported: &[Damage], members: &Members) -> Vec<(Rank, Damage)> 
 /// Weighs the witnesses' answers.
 pub fn weigh(opinions: &Opinions, members: &Members) -> Findings {
     let mut findings = Findings::default();
-    for (file, reports) in by_file(&opinions.damaged) {
+    let damaged = by_file(&opinions.damaged);
+    // If a reported file is sound for all, an outage may have ended while the others were tried.
+    // Any of them that is lost for good will be reported again.
+    let has_passed = opinions.sound.iter().any(|(_, file)| !damaged.contains_key(file));
+    for (file, reports) in damaged {
+        if has_passed && reports.iter().all(|report| report.flaw.may_pass()) {
+            continue;
+        }
         let readers = opinions.sound.iter().filter(|(_, sound)| sound == file);
         let readers: Vec<_> = readers.map(|&(host, _)| host).collect();
         // The writer may be reading from its own cache. If two other hosts cannot read the file,
@@ -146,6 +150,8 @@ fn wrote(host: HostId, file: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use logstep_store::run::Flaw;
+
     use super::*;
 
     #[test]

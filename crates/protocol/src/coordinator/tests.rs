@@ -11,7 +11,7 @@ use super::*;
 use crate::{
     file_names::{Own, own_name},
     message::{
-        answer::{Answer, Answers, Damage, SaveAnswers, Shuffled, Survey},
+        answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey},
         health::{Attempt, Cause, HealthReport, Milestone, Origin, Work},
         orders::{AssemblyOp, Supply},
         report::{Claims, Demand},
@@ -328,6 +328,25 @@ fn a_save_that_was_under_way_when_damage_was_found_is_not_committed() {
     assert!(
         matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks == (3..30).into())
     );
+}
+
+/// Reading takes a while, so an outage of many files may end when only the first few have been tried.
+#[test]
+fn an_unreadable_file_is_kept_if_it_or_another_can_be_read_again() {
+    let flaw = logstep_store::run::Flaw::Unreadable { offset: 0, bytes: 1 };
+    let unreadable = |file: &&str| Damage { flaw, ..missing(file) };
+    for still_unreadable in 0..=2 {
+        let (mut bench, files) = (Bench::new(1), ["first", "second"]);
+        bench.finish(0..30);
+        bench.answer_step(Answer::Damaged(files.iter().map(unreadable).collect()));
+        assert_eq!(bench.commit(), None);
+        let (damaged, sound) = files.split_at(still_unreadable);
+        bench.answer_step(Answer::Verified(Opinions {
+            damaged: damaged.iter().map(unreadable).collect(),
+            sound: sound.iter().map(|&file| (HostId(1), file.into())).collect(),
+        }));
+        assert_eq!(matches!(bench.commit(), Some(Change::Discarded(_))), sound.is_empty());
+    }
 }
 
 #[test]

@@ -113,6 +113,13 @@ pub enum Flaw {
     },
 }
 
+impl Flaw {
+    /// Whether an outage can cause it too, so that the file may yet come back.
+    pub fn may_pass(self) -> bool {
+        matches!(self, Self::Unreadable { .. })
+    }
+}
+
 /// A folder on shared storage, with a count of the bytes that pass. Clones share the count.
 ///
 /// It opens no file that is not on the shared storage. So what it has written is there, and what it

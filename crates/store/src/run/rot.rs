@@ -12,6 +12,9 @@ use logstep_io::fs::{self, Advice, File};
 
 use crate::storage::is_io_error;
 
+/// More unreadable files than these are taken for an outage of a part of the storage.
+pub const MAX_UNREADABLE: usize = 8;
+
 /// How many other files are tried.
 const SAMPLE: usize = 8;
 

@@ -1,4 +1,6 @@
-//! Damage to the output at the very last moment, and files that stay locked.
+//! Damage to the output at the very last moment, and files that stay locked or cannot be read.
+
+use rustix::io::Errno;
 
 use crate::harness::{
     Job, MIB, Signal, data,
@@ -34,4 +36,43 @@ fn a_locked_file_of_runs_cannot_hold_up_the_start_of_a_command() {
     host.kill();
     let has_it_open = job.sh("cat parent").contains(".state/runs/");
     assert!(!has_it_open, "a command's parent has a locked file open");
+}
+
+/// A job that was killed at its first call of this kind in the staging folder.
+fn killed_at(name: &str, path: &str, input: &[u8]) -> Job {
+    let job = Job::paced(input, 4);
+    let _killed = job.start_faulty(Calls::first(name, path), Fault::Kill, "--nodes 2").wait();
+    job.assert_no_output();
+    job
+}
+
+/// One with all its parts saved, and a pattern for one of them.
+fn with_a_saved_part() -> (Job, String) {
+    let job = killed_at("linkat", "*.staging/*", &data::keyed(2 * MIB, |line, _| line.to_string()));
+    let part = job.sh("cd out.state; ls out/*/*/*.part | sed -n 1p");
+    (job, format!("*/{}", part.trim()))
+}
+
+#[test]
+#[should_panic(expected = "saved tasks were run again")]
+fn an_outage_of_one_file_discards_nothing() {
+    let (job, part) = with_a_saved_part();
+    let attempts = job.attempts().len();
+    let _ended =
+        job.start_faulty(Calls::all("pread64", &part), Fault::Error(Errno::IO), "--nodes 2").wait();
+    assert!(job.attempts().len() == attempts, "saved tasks were run again");
+}
+
+#[test]
+#[should_panic(expected = "the part is only read again")]
+fn a_part_whose_read_hangs_is_made_again() {
+    let (job, part) = with_a_saved_part();
+    let attempts = job.attempts().len();
+    job.write("hold", "");
+    let mut host = job.start_faulty(Calls::all("pread64", &part), Fault::Hold, "--nodes 2");
+    let is_made_again = || job.attempts().len() > attempts;
+    wait_until("the first read is given up", || {
+        is_made_again() || job.matching_calls() > 1 || host.has_exited()
+    });
+    assert!(is_made_again(), "the part is only read again");
 }

@@ -8,7 +8,7 @@
 others wait for as long as it does. The leader counts in its node's traffic.
 
 **Test.** `the_last_check_of_a_large_output_goes_on_from_an_earlier_one_unless_the_file_has_changed`, `a_small_output_is_read_whatever_its_bookmarks_say_and_a_false_one_is_removed`
-and `a_verdict_is_awaited_for_as_long_as_the_last_check_advances`.
+and `a_verdict_is_awaited_for_as_long_as_the_last_check_advances`. Expected to fail: `after_a_failure_past_the_seal_the_nodes_share_the_reading_of_joined_files`.
 
 **Cost.** No epoch may follow a seal, so after a failure there one host still reads all joined files, at the speed of its own link. What an earlier launch has read of them is not read again,
 so [the window for silent damage](known-11-damage-after-the-last-reading.md) starts for them as it does for linked files.

@@ -10,7 +10,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use crate::harness::{Host, Job, MIB, Signal, data, ms, wait_until};
 
 const TASKS: usize = 16;
-const MAP: &str = r#"[ -z "$STRAY_HOST" ] && { echo >>ran; until [ -e go ]; do sleep 0.1; done; exec cat; }
+const MAP: &str = r#"[ -z "$(printenv STRAY)" ] && { echo >>ran; until [ -e go ]; do sleep 0.1; done; exec cat; }
 echo >>strayed; until [ -e stray ]; do sleep 0.02; done; echo wrong"#;
 /// Keeps the job from ending.
 const REDUCE: &str = "until [ -e end ]; do sleep 0.1; done; cat";
@@ -47,7 +47,7 @@ fn drop_a_host(waking: Waking) {
     let options = "--nodes 1 --threads 1 --save-every 10ms --suspect-after 60s";
     let addresses = Job::loopback_hosts(7);
     let start = |index| {
-        let wrapper: &[_] = if index == 2 { &["env", "STRAY_HOST=1"] } else { &[] };
+        let wrapper: &[_] = if index == 2 { &["env", "STRAY=1"] } else { &[] };
         job.start_under(wrapper, &format!("{addresses} --host-index {index} {options}"))
     };
     let mut hosts: Vec<_> = (0..7).map(start).collect();
@@ -62,7 +62,7 @@ fn drop_a_host(waking: Waking) {
 fn take_over(waking: Waking) {
     let job = job();
     let options = "--nodes 2 --threads 1 --save-every 10ms --suspect-after 2s";
-    let stray = job.start_under(&["env", "STRAY_HOST=1"], options);
+    let stray = job.start_under(&["env", "STRAY=1"], options);
     wait_until("both strays are at work", || attempts(&job) == 2);
     stray.signal_all(Signal::STOP);
     let second = job.start(&format!("{} --host-index 0 {options}", Job::loopback_hosts(1)));

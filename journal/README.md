@@ -8,6 +8,8 @@ changed. [ARCHITECTURE.md](../ARCHITECTURE.md) has the glossary. Two more words 
 is the least time that the hardware allows, and *the rig* is `rig/rig.sh`, which makes several hosts and
 a MooseFS file server on one machine.
 
+[The bugs](bugs/README.md) have a page each.
+
 ## Design
 
 - [The shuffle](shuffle.md): one streaming router, how many rounds, and where direct wins.

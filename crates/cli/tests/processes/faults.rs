@@ -98,6 +98,25 @@ fn a_killed_hosts_links_to_the_shared_files_are_gone_once_the_job_is_complete() 
 }
 
 #[test]
+fn but_nothing_goes_with_them_that_is_in_a_folder_of_a_like_name() {
+    let job = Job::paced(&data::skewed(MIB), 20);
+    job.allow(0);
+    let host = job.start("--threads 1");
+    wait_until("it is at work", || !job.attempts().is_empty());
+    let open = job.sh(&format!("readlink /proc/{}/fd/* | grep /logstep-shared-", host.pid()));
+    let links = PathBuf::from(open.trim());
+    // Any account can see the mark, and give a folder this name.
+    let (_, mark) = open.trim().rsplit_once('-').unwrap();
+    let planted = links.with_file_name(format!("logstep-shared-0-{mark}")).display().to_string();
+    let draft = links.with_file_name(format!("logstep-draft-{mark}")).display().to_string();
+    job.sh(&format!("mkdir -p {draft}/private; touch {draft}/private/data; mv {draft} {planted}"));
+    host.signal(Signal::KILL);
+    let guards = format!("grep -lszx 'LOGSTEP_RU[N]={mark}' /proc/[0-9]*/cmdline; true");
+    wait_until("its guard is done", || job.sh(&guards).is_empty());
+    job.sh(&format!("rm {planted}/private/data && rm -r {planted}"));
+}
+
+#[test]
 fn all_hosts_but_the_last_are_killed() {
     survives(|scene| scene.hosts.drain(..HOSTS - 1).for_each(Host::kill));
 }

@@ -4,7 +4,8 @@
 //! neither. So a small shell outside the process group waits on a pipe that only the host can write
 //! to. If the pipe closes with nothing written, the shell kills every process that has the host's
 //! mark in its environment, with their descendants. Then it removes the host's
-//! [local folders](super::local_dir), which have the mark in their names.
+//! [local folders](super::local_dir), which have the mark in their names. Any account can give a folder
+//! such a name, so it deletes nothing but links, and those only in the user's own folders.
 
 use std::{
     env,
@@ -38,7 +39,13 @@ const SCRIPT: &str = r#"exec 3<&0
     done
     mark=${1#*=} prefix=$2
     shift 2
-    for place; do rm -rf "$place/$prefix"*"-$mark"; done
+    for place; do
+        for folder in "$place/$prefix"*"-$mark"; do
+            [ -O "$folder" ] && [ ! -h "$folder" ] || continue
+            for link in "$folder"/* "$folder"/.*; do [ -h "$link" ] && rm -f "$link"; done
+            rmdir "$folder"
+        done
+    done
 } &"#;
 
 /// Keeps that shell waiting. Dropping this dismisses it.

@@ -7,10 +7,10 @@ A host on a copy that opened a later epoch left a gap in the true log, which end
 that it had only heard of.
 
 **Fix.** Hosts also vote on a file that the planner makes in the state folder, and those that join a lone launch look
-for its plan there. A member opens an epoch only in a log that has the last one's record. If more hosts are excluded
-than are left, each must see the plan and the output before it exits 0.
+for its plan there. A member opens an epoch only in a log that has the last one's record. If several hosts are excluded,
+and no more are left, each must see the plan and the output before it exits 0.
 
-**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the three after it in
+**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the four after it in
 `crates/cli/tests/processes/views.rs`.
 
 **Cost.** One round trip and one empty file for each launch of several hosts, and one look-up for each epoch. A host on

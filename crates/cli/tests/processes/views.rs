@@ -197,6 +197,16 @@ fn hosts_that_join_a_launch_on_a_copy_of_the_state_folder_stop_it() {
 
 #[test]
 fn hosts_that_outnumber_those_that_excluded_them_must_see_the_output() {
+    // The first of seven hosts asks the third and the fifth for their opinions.
+    excluded_by_hosts_on_a_copy([0, 2, 4], &[1, 3, 5, 6]);
+}
+
+#[test]
+fn so_must_hosts_that_are_as_many_as_those() {
+    excluded_by_hosts_on_a_copy([0, 4, 5], &[1, 2, 3]);
+}
+
+fn excluded_by_hosts_on_a_copy(polled: [usize; 3], sound: &[usize]) {
     if !machine::have_root() {
         return;
     }
@@ -207,14 +217,14 @@ fn hosts_that_outnumber_those_that_excluded_them_must_see_the_output() {
     job.store_in(&job.path("results"));
     job.run("").assert_refused(&["failed"]);
     job.sh("cp -a results copy; rm ran");
-    let hosts = Job::loopback_hosts(7);
+    let count = polled.len() + sound.len();
+    let hosts = Job::loopback_hosts(count);
     let options = |index| {
         format!("{hosts} --host-index {index} --threads 1 --start-wait 5m --save-every 100ms")
     };
-    // The first of seven hosts asks the third and the fifth for their opinions.
-    let _polled = [0, 2, 4].map(|index| job.start_under(&ON_THE_COPY, &options(index)));
-    let sound = [1, 3, 5, 6].map(|index| job.start(&options(index)));
-    wait_until("every host is at work", || job.attempts().len() >= 7);
+    let _polled = polled.map(|index| job.start_under(&ON_THE_COPY, &options(index)));
+    let sound = Vec::from_iter(sound.iter().map(|&index| job.start(&options(index))));
+    wait_until("every host is at work", || job.attempts().len() >= count);
     job.write("go", "");
     let is_excluded = |host: &Host| host.stderr().contains("this host is excluded");
     wait_until("they are excluded", || sound.iter().all(is_excluded));

@@ -232,8 +232,9 @@ impl EventLoop {
         let is_late = self.launched_before == Some(launch.id);
         let is_unconfirmed =
             self.is_anothers_lone_plan(&epoch) && self.confirmed != Some(launch.id);
-        // If most hosts have been excluded, the few that are left may be those with the wrong mount.
-        let is_outnumbered = view.excluded.len() > view.hosts.len();
+        // If half of the hosts have been excluded, those that are left may have the wrong mount. Of
+        // only two, both have voted on the plan.
+        let is_outnumbered = view.excluded.len() >= view.hosts.len().max(2);
         let doubts_inputs = is_late || is_unconfirmed;
         let doubts_output = is_unconfirmed || is_outnumbered;
         if !doubts_inputs && !doubts_output {

@@ -6,9 +6,10 @@ was dropped again and again (`mounts` 10).
 **Cause.** The epoch that dropped one let the other back in, and a dropped host had no trial to pass.
 
 **Fix.** Every host remembers evictions for half an hour. At the third, the proposer excludes the host, which then stays
-out four times as long at each relapse. A host that has died is a new one when it is restarted.
+out four times as long at each relapse. A host that has died is a new one when it is restarted. Two that take turns
+beside one steady host are excluded too, though no view has all three.
 
-**Test.** `membership::a_host_that_keeps_being_dropped_is_excluded_the_third_time`, in `membership-sim`.
+**Test.** `membership::a_host_that_keeps_being_dropped_is_excluded_the_third_time` and the test after it, in `membership-sim`.
 
 **Cost.** A host that is paused three times in half an hour stays out for 10 s. Of only two hosts that keep
-losing each other neither is excluded, since the leader's link may be the bad one. The junior just waits ever longer to rejoin.
+losing each other [neither is excluded](new-control-flapping-host-of-two-unnamed.md), since the leader's link may be the bad one. The junior just waits ever longer to rejoin.

@@ -73,6 +73,21 @@ fn a_host_that_keeps_being_dropped_is_excluded_the_third_time() {
 }
 
 #[test]
+fn so_it_is_if_it_takes_turns_with_another_beside_one_steady_host() {
+    let mut world = working(3, 0);
+    world.inject(Fault::Pause(1));
+    expect_work(&mut world, 2, SUSPECT_AFTER + SOON);
+    for (sleeper, waker) in [(2, 1), (1, 2), (2, 1), (1, 2)] {
+        world.run_for(LONG);
+        world.inject(Fault::Pause(sleeper));
+        world.run_for(SUSPECT_AFTER);
+        world.inject(Fault::Wake(waker));
+        expect_work(&mut world, 2, LONG);
+    }
+    assert_eq!(world.witness.openings().next_back().expect("an epoch").view.excluded.len(), 1);
+}
+
+#[test]
 fn but_of_two_hosts_that_keep_losing_each_other_neither_is_blamed() {
     each_victim(2, |world, victim| {
         for _ in 0..3 {
@@ -84,6 +99,19 @@ fn but_of_two_hosts_that_keep_losing_each_other_neither_is_blamed() {
             world.run_for(LONG);
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "it goes unnamed")]
+fn though_one_of_two_that_keeps_being_paused_should_be() {
+    let mut world = working(2, 0);
+    for _ in 0..3 {
+        world.inject(Fault::Pause(1));
+        expect_work(&mut world, 1, SUSPECT_AFTER + SOON);
+        world.inject(Fault::Wake(1));
+        world.run_for(LONG);
+    }
+    assert!(world.witness.openings().any(|it| !it.view.excluded.is_empty()), "it goes unnamed");
 }
 
 #[test]

@@ -29,6 +29,13 @@ impl Evictions {
         self.0.iter().filter(|&&(id, at)| id == host.id && now < at + FORGIVEN).count()
     }
 
+    /// Whether a host outside the `view` has been dropped lately, has come back, and was dropped again.
+    pub fn is_another_flapping(&self, view: &View, now: Duration) -> bool {
+        let is_outside = |id| view.hosts.iter().all(|host| host.id != id);
+        let mut seen = BTreeSet::new();
+        self.0.iter().any(|&(id, at)| now < at + FORGIVEN && is_outside(id) && !seen.insert(id))
+    }
+
     /// The exclusion of a host that is about to be dropped, if that has happened too often.
     pub fn exclusion(&self, host: &Host, now: Duration) -> Option<Exclusion> {
         (self.count(host, now) >= TOLERATED).then(|| Exclusion {

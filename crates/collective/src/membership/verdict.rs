@@ -157,7 +157,9 @@ impl<'a> ViewPlanner<'a> {
                 return Some(Exclusion { address: host.address, reason: reason.into(), trial });
             }
             // Of two hosts that keep losing each other, it cannot be told whose link is bad.
-            let has_third = self.view.hosts.len() + self.view.excluded.len() > 2;
+            // A third may be out just now, if two take turns to fall silent.
+            let has_third = self.view.hosts.len() + self.view.excluded.len() > 2
+                || evictions.is_another_flapping(self.view, *now);
             evictions.exclusion(host, *now).filter(|_| has_third && !self.is_dead(index))
         };
         let new = (0..self.view.hosts.len()).filter(leaves).filter_map(exclusion);

@@ -11,5 +11,5 @@ folder had a log, launches nothing, and stops if it has (`host/namesakes`).
 
 **Test.** `a_host_with_a_state_folder_of_its_own_runs_no_job_there` in `crates/cli/tests/processes/views.rs`.
 
-**Cost.** Anybody who can listen at the addresses of missing hosts can stop a minority that has never met the rest, with
+**Cost.** Anybody who can listen at the addresses of missing hosts can [stop a minority](new-launch-stranger-stops-a-minority.md) that has never met the rest, with
 its saved work kept. The hash is no obstacle, since any caller is told it. A host that can reach no other still cannot know.

@@ -14,6 +14,5 @@ apart, so catching that swap would take opening each of ten million lanes, on up
 `so_is_a_lane_with_other_content` in `crates/cli/tests/processes/views.rs`.
 
 **Cost.** An open and three small reads for each such file, whenever it is planned or listed. That is every lane of a
-campaign whose lanes all have one size and date (`rehearsal.rs`).
-An item has one more
-field.
+campaign whose lanes all have one size and date (`rehearsal.rs`: 234,000 requests for 103,200 lanes, where 27,000 do
+otherwise). An item has one more field.

@@ -4,6 +4,7 @@
 //! gives. So once its bug is mended it fails the suite, until it is moved among the other tests.
 
 mod bam;
+mod hosts;
 mod index;
 mod inputs;
 mod output;

@@ -1,9 +1,14 @@
 //! What a job cannot tell of its inputs.
 
+use rustix::io::Errno;
 use tempfile::TempDir;
 
 use crate::{
-    harness::{Job, Signal, machine, wait_until},
+    harness::{
+        Job, Signal,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
     views::{start, start_without, two_folders},
 };
 
@@ -32,9 +37,8 @@ fn a_host_that_wakes_takes_over_from_a_last_member_that_could_not_read_its_input
     assert!(hosts.remove(0).wait().status.success(), "the sound host gave up too");
 }
 
-#[test]
-#[should_panic(expected = "the swap went unnoticed")]
-fn lanes_of_one_size_and_date_that_change_places_between_large_patterns_are_refused() {
+/// Two samples, `A` and `C`, with so many lanes that they are listed without being read.
+fn large_patterns() -> (Job, TempDir) {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
     job.sh("echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv
@@ -46,6 +50,13 @@ fn lanes_of_one_size_and_date_that_change_places_between_large_patterns_are_refu
             done
         done");
     job.set("--samples", "sheet.csv");
+    (job, data)
+}
+
+#[test]
+#[should_panic(expected = "the swap went unnoticed")]
+fn lanes_of_one_size_and_date_that_change_places_between_large_patterns_are_refused() {
+    let (job, _data) = large_patterns();
     job.run("").assert_success();
     job.sh("mv A/1.fq spare; mv C/1.fq A/1.fq; mv spare C/1.fq");
     assert!(!job.run("").status.success(), "the swap went unnoticed");
@@ -71,4 +82,28 @@ fn a_folder_is_missed_by_a_host_that_finishes_alone() {
     let exit = start_without(&job, "in/b", &options).wait();
     let is_right = !exit.status.success() || job.sh("cat results/out/part-*").contains("49");
     assert!(is_right, "the output lacks a folder");
+}
+
+#[test]
+#[should_panic(expected = "the new lane went unnoticed")]
+fn an_excluded_host_that_started_after_a_lane_was_added_does_not_take_the_output_for_its_own() {
+    let (job, _data) = large_patterns();
+    let list = format!("{} --threads 1 --suspect-after 5m", Job::loopback_hosts(2));
+    let options = |index| format!("{list} --host-index {index} --start-wait 5m");
+    job.write("hold", "");
+    let lane = Calls::all("pread64", "*C/33.fq");
+    let hosts = [0, 1].map(|index| job.start_faulty(lane.clone(), Fault::Hold, &options(index)));
+    wait_until("a lane is being mapped", || job.matching_calls() > 0);
+    let [first, other] = hosts;
+    other.kill();
+    wait_until("one host is left", || job.count("live_nodes") == 1);
+    job.sh("sed s/@r/@new/ A/1.fq >A/new.fq");
+    let (calls, fault) = (Calls::all("open64", "*/.logstep-plan"), Fault::Error(Errno::NOENT));
+    let late = job.start_faulty(calls, fault, &options(1));
+    wait_until("it is excluded", || late.stderr().contains("this host is excluded"));
+    job.sh("rm hold");
+    first.wait().assert_success();
+    let is_refused = !late.wait().status.success();
+    job.run("").assert_refused(&["new.fq"]);
+    assert!(is_refused, "the new lane went unnoticed");
 }

@@ -61,7 +61,7 @@ def end_host(job, command, pids, name):
     if job.rng.random() < 0.6:
         linger(job)
         if not command.running:
-            job.start(command.host, command.arguments)
+            job.start(command.host, job.same_job(command.arguments))
 
 
 def kill_host(job):

@@ -115,11 +115,7 @@ class Job:
         """Starts the job on a new shape of cluster; `beside` a running one, on other ports."""
         rng = self.rng
         count = max(least, rng.choice(self.host_counts))
-        common = [*self.workload.arguments, "--output", self.output]
-        if common[0] != "call" and "--overwrite" in common and self.is_done():
-            # That option would run a finished job of the user's code again. A script's has a value.
-            at = common.index("--overwrite")
-            del common[at : at + (1 if common[0] == "stream" else 2)]
+        common = [*self.same_job(self.workload.arguments), "--output", self.output]
         common += ["--state", self.state] * self.is_apart
         common += ["--hosts", ",".join(self.site.addresses[:count])]
         common += ["--port", self.port + beside * PORTS_A_LAUNCH]
@@ -134,6 +130,14 @@ class Job:
         }
         if not beside:
             self.hosts = started
+
+    def same_job(self, arguments):
+        """Drops --overwrite if it would run a finished job of the user's code again."""
+        words = list(arguments)
+        if words[0] != "call" and "--overwrite" in words and self.is_done():
+            at = words.index("--overwrite")
+            del words[at : at + (1 if words[0] == "stream" else 2)]  # A script's has a value.
+        return words
 
     def start(self, host, arguments):
         self.commands.append(Command(self, host, arguments))

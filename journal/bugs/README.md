@@ -6,6 +6,8 @@ also among the README's [known issues](../../README.md#known-issues).
 
 ## What the fixes cost
 
+- **Speed.** On 32 quiet cores, 35ccb59 took 1.06x the time and 1.05x the CPU time of 27d24a8 to call eight patients of 2 Mb, and 0.99x to group 500 MB.
+  Those are medians of three runs of half a second, so within the noise. No large benchmark has been run since the fixes.
 - **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again.
 - **Planning and listing** read two or three times as much, since hosts vote on them.
 - **`--overwrite`** runs a finished job of the user's own code again. After a `kill -9` it first waits for twice `--suspect-after`.
@@ -71,7 +73,8 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A planner whose first writes hung held up the launch for good](new-launch-first-writes-hang.md).
 - new: [The guard of a killed host deleted whatever was in a folder of the right name](new-launch-guard-deletes-a-planted-folder.md).
 - new: [The last member's own fault ends the launch for hosts that are outside it](new-launch-last-member-fails-for-all.md). **Open.**
-- new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md).
+- new: [A late host exits 1 from a complete job, if it cannot read the plans just then](new-launch-late-host-fails-at-the-end.md). **Open.**
+- new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md). **Partly open.**
 - new: [One host's wrong mount can end the launch for hosts that are paused or held up](new-launch-one-wrong-mount-ends-paused-hosts.md). **Open.**
 - new: [A passing error of storage made all hosts refuse `--overwrite`](new-launch-passing-error-blocks-overwrite.md).
 - new: [One host of two whose writes hang holds up the listing](new-launch-second-lister-cannot-write.md). **Open.**
@@ -112,6 +115,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [No job started if one call of the first host to the log never returned](new-control-first-applicant-hangs-in-one-call.md).
 - new: [A first host that cannot write the log keeps the job from being launched](new-control-first-host-cannot-write-the-log.md).
 - new: [Of two hosts, one that keeps falling silent is never named](new-control-flapping-host-of-two-unnamed.md). **Open.**
+- new: [Rare hangs and failures in fresh seeds of the simulator](new-control-found-by-fresh-seeds.md). **Open.**
 - new: [A leader whose folder of plans was hidden failed the job on all hosts](new-control-hidden-plans-fail-the-job.md).
 - new: [A host whose storage stalls is dropped, and never excluded](new-control-host-with-stalled-storage-is-not-excluded.md).
 - new: [Of two hosts with a failing link, the junior is excluded, whichever end is bad](new-control-junior-of-two-is-blamed.md). **Open.**

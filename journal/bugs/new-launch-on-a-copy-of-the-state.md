@@ -10,6 +10,10 @@ that it had only heard of.
 for its plan there. A member opens an epoch only in a log that has the last one's record. If several hosts are excluded,
 and no more are left, each must see the plan and the output before it exits 0.
 
+**Open.** If that host starts so long before the others that it launches alone, it announces phases that only its copy has. Those that
+join then stop the job, and if none does, it publishes there. It has no second view to hold its own against.
+Expected to fail: `known_issues::launching::a_host_that_is_alone_on_a_copy_of_the_state_folder_announces_no_phase`.
+
 **Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the four after it in
 `crates/cli/tests/processes/views.rs`.
 

@@ -7,6 +7,7 @@ mod bam;
 mod hosts;
 mod index;
 mod inputs;
+mod launching;
 mod output;
 mod pauses;
 mod sheet;

@@ -139,7 +139,7 @@ fn so_is_the_folder_that_it_has_chosen_for_the_output() {
 }
 
 /// A job that has failed, with a `copy` of its output's and state's folder. It now waits for `go`.
-fn copied() -> Job {
+pub fn copied() -> Job {
     let map = "[ -e copy ] && touch mapping && until [ -e go ]; do sleep 0.1; done && cat";
     let job = two_folders(map);
     job.run("").assert_refused(&["failed"]);
@@ -147,7 +147,7 @@ fn copied() -> Job {
     job
 }
 
-const ON_THE_COPY: [&str; 6] =
+pub const ON_THE_COPY: [&str; 6] =
     ["unshare", "--mount", "sh", "-c", r#"mount --bind copy results && exec "$@""#, "sh"];
 
 #[test]

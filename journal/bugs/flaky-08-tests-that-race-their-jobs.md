@@ -1,6 +1,6 @@
 # Tests raced the jobs that they watched
 
-**Showed.** Five process tests each failed in one or two of four runs on a crowded machine, with nothing wrong in the job.
+**Showed.** Six process tests failed now and then on a crowded machine, with nothing wrong in the job.
 
 **Cause.** Each relied on being quick enough. The table has the details.
 
@@ -13,6 +13,7 @@
 | `watching::a_running_job_has_a_live_view…` | The tasks ended before the view began | They wait for its first frame |
 | `sealing::*` | The gate read the variables of every process on the machine, for so long that the commit counted as stalled | Only those of its own job |
 | `scale::no_process_of_200…` | It counted 124 sockets, two minutes after it had listed the processes. Most of those were short `sleep`s, and its own reducers use up all process ids in under a minute. So it most likely counted a stranger's. This was not reproduced | The job is stopped for the listing and the count, and a failure names the process |
+| `answers::a_mappers_background_child…` | It kills the first of a host's nodes, and the harness took a mapper's orphaned shell for one. That came first if process ids had just wrapped: 6 runs of 16 with the wrap forced | No shell is a node: 0 of 16 |
 | `groups::hosts_that_arrive…` | Hosts had three seconds to reach the job (never seen to fail) | It waits for their links |
 | `large_files::a_job_resumes…` | The job could end before the kill (never seen to fail) | Its reads are held in the middle of the file |
 

@@ -53,7 +53,9 @@ impl Host {
         if processes.iter().any(|it| it.pid == self.child.id() && it.name == "rig.sh") {
             return Vec::new();
         }
-        processes.retain(|process| process.parent == self.child.id() && process.name != "sh");
+        // The command also adopts the shells that mappers leave in the background.
+        let is_shell = |process: &Process| ["sh", "bash"].contains(&&*process.name);
+        processes.retain(|process| process.parent == self.child.id() && !is_shell(process));
         processes
     }
 

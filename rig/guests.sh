@@ -11,8 +11,8 @@ work=$(realpath -m "$1") n=$2 script=$(realpath "$3") self=$(realpath "$0")
 mkdir -p "$work"; cd "$work"
 
 fetch_kernel() {
-  apt-get update -qq
-  apt-get download "$(apt-cache depends linux-image-amd64 | awk '/Depends: linux-image/ { print $2 }')"
+  apt-get -o Acquire::Retries=10 update -qq
+  apt-get -o Acquire::Retries=10 download "$(apt-cache depends linux-image-amd64 | awk '/Depends: linux-image/ { print $2 }')"
   dpkg -x linux-image-*.deb unpacked; rm linux-image-*.deb
   [[ -d unpacked/lib ]] || ln -s usr/lib unpacked/lib
   depmod -b unpacked "$(ls unpacked/lib/modules)"

@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use crate::harness::{Job, data, machine};
+use crate::harness::{
+    Job, data,
+    file_faults::{Calls, Fault},
+    machine,
+};
 
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 
@@ -74,9 +78,13 @@ fn ten_million_tasks_each_count_once_across_a_kill() {
     let _turn = machine::take_turn(8);
     let job = Job::new().args(["tiny_tasks"]);
     job.sh(r#"seq 0 1000 9999999 | awk '{ print $1 "\t" $1 + 999 }' >expected"#);
-    let host = job.start("--nodes 4 --threads 1 --save-every 100ms");
+    // So that the job cannot end before the kill.
+    job.write("hold", "");
+    let parts = Calls::all("open64", "*.part");
+    let host = job.start_faulty(parts, Fault::Hold, "--nodes 4 --threads 1 --save-every 100ms");
     job.await_saved_over(0);
     host.kill();
+    job.assert_no_output();
     job.finish([job.start("--nodes 16")]);
     let files: usize = job.sh("find out out.state -type f | wc -l").trim().parse().unwrap();
     assert!(files < 1000, "{files} files");

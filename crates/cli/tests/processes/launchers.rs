@@ -1,6 +1,16 @@
 //! Jobs as a scientist starts them: under a real Slurm, or under mpirun.
 
-use std::{fs, os::unix::process::ExitStatusExt, process};
+use std::{
+    fs,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::{
+            net::{SocketAddr, UnixListener},
+            process::ExitStatusExt,
+        },
+    },
+    process,
+};
 
 use rustix::{
     process::Signal,
@@ -18,7 +28,7 @@ const MPIRUN: [&str; 3] = ["mpirun.openmpi", "--allow-run-as-root", "--oversubsc
 
 #[test]
 fn plain_srun_needs_no_list_of_hosts() {
-    let Some(slurm) = Slurm::up(3, 17_100) else { return };
+    let Some(slurm) = Slurm::up(3) else { return };
     let job = Job::call(&slurm.home.path("cohort"), COHORT);
     // Two hosts get two tasks each, and the third gets one.
     let srun = ["env", &slurm.variable(), "srun", "--nodes=3", "--ntasks=5"];
@@ -37,7 +47,7 @@ with logstep.Job('out') as job:
     for divisor in 100, 10, 2:
         pairs = job.run(pairs, map=lambda it: [(it[0] % divisor, it[1])], reduce=lambda _, v: sum(v))
     print(list(pairs))";
-    let Some(slurm) = Slurm::up(3, 17_900) else { return };
+    let Some(slurm) = Slurm::up(3) else { return };
     slurm.home.write("job.py", SCRIPT);
     let (variable, python) = (slurm.variable(), PYTHON.join(" "));
     let said = slurm.home.sh(&format!("env {variable} srun --nodes=3 --ntasks=5 {python} job.py"));
@@ -61,10 +71,11 @@ with logstep.Job('out', start_wait='1h') as job:
         pairs = job.run(pairs, map=lambda it: [(0, it[1] + 1)])
     answer = list(pairs)
 print(answer, file=open('answers', 'a'))";
-    let Some(slurm) = Slurm::up(3, 17_800) else { return };
+    let Some(slurm) = Slurm::up(3) else { return };
     slurm.home.write("job.py", SCRIPT);
     let srun = "srun --nodes=3 --ntasks=6 --no-kill --kill-on-bad-exit=0";
-    slurm.sh(&format!("{srun} {} job.py >log 2>&1 </dev/null &", PYTHON.join(" ")));
+    // It waits for the crashed host until it is dropped.
+    let _srun = slurm.start(&format!("{srun} {} job.py", PYTHON.join(" ")));
     wait_until("the first step runs", || slurm.home.path("mapping").exists());
     slurm.rig("crash", "h1");
     slurm.home.write("crashed", "");
@@ -75,7 +86,7 @@ print(answer, file=open('answers', 'a'))";
 
 #[test]
 fn a_batch_job_outlives_a_host_and_its_time_limit_and_ends_on_fewer_hosts() {
-    let Some(slurm) = Slurm::up(4, 17_200) else { return };
+    let Some(slurm) = Slurm::up(4) else { return };
     let job = Job::paced(&data::skewed(MIB), 100);
     job.allow(20);
     let script = format!("{ROOT}/examples/slurm/campaign.sbatch");
@@ -290,16 +301,31 @@ struct Slurm {
     home: Job,
     /// Short, since it holds a Unix socket.
     dir: String,
+    _ports: UnixListener,
 }
 
 impl Slurm {
     /// Nothing, without root.
-    fn up(hosts: u16, ports: u16) -> Option<Self> {
-        let dir = format!("/tmp/logstep-slurm-{}-{ports}", process::id());
-        let slurm = machine::have_root().then(|| Self { home: Job::new(), dir })?;
-        // Another run of the tests on this machine most likely takes other ports.
-        slurm.rig("up", &format!("{hosts} {}", ports + fastrand::u16(..20) * 5));
+    fn up(hosts: u16) -> Option<Self> {
+        if !machine::have_root() {
+            return None;
+        }
+        // A socket that is named after the first port keeps other tests from taking the same ones.
+        let reserve = |port| {
+            let name = SocketAddr::from_abstract_name(format!("logstep-slurm-{port}")).unwrap();
+            Some((port, UnixListener::bind_addr(&name).ok()?))
+        };
+        let (port, _ports) = (17_100..18_000).step_by(10).find_map(reserve).unwrap();
+        let dir = format!("/tmp/logstep-slurm-{port}-{}", fastrand::u32(..));
+        let slurm = Self { home: Job::new(), dir, _ports };
+        slurm.rig("up", &format!("{hosts} {port}"));
         Some(slurm)
+    }
+
+    fn start(&self, line: &str) -> Host {
+        let mut command = self.home.command("/usr/bin/env");
+        command.arg(self.variable()).args(line.split(' '));
+        Host::spawn(&mut command, self.home.path("log"))
     }
 
     fn variable(&self) -> String {

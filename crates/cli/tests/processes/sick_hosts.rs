@@ -65,13 +65,16 @@ fn tasks_that_fail_once_on_any_host_exclude_nobody() {
 
 #[test]
 fn some_seconds_in_which_every_task_fails_exclude_nobody() {
-    let job = Job::numbered(200, "[ -e outage ] && exit 1; sleep 0.05", "");
+    // The tasks time the outage themselves. If this thread did, and woke late, it would last longer.
+    let map = r#"[ $LOGSTEP_TASK -lt 150 ] || until [ -e outage ]; do sleep 0.05; done
+        [ -e outage ] && (($(date +%s%3N) < $(date +%s%3N -r outage) + 4000)) &&
+        echo >>failed && exit 1; sleep 0.05"#;
+    let job = Job::numbered(200, map, "");
     let hosts = job.start_numbered(4, "--threads 1");
     wait_until("tasks succeed", || job.attempts().len() > 20);
     job.write("outage", "");
-    std::thread::sleep(ms(4000));
-    std::fs::remove_file(job.path("outage")).unwrap();
     job.finish(hosts);
+    assert!(job.path("failed").exists(), "the outage came too late");
     assert_eq!(job.count("epoch"), 1);
 }
 

@@ -19,7 +19,8 @@
 
 static int is_logstep(void) {
     char program[PATH_MAX] = "";
-    return readlink("/proc/self/exe", program, sizeof program - 1) > 0 && !fnmatch("*/logstep", program, 0);
+    return readlink("/proc/self/exe", program, sizeof program - 1) > 0 &&
+           !fnmatch("*/@(logstep|examples/*)", program, FNM_EXTMATCH);
 }
 
 // Gives the error that the call is to meet, or 0.

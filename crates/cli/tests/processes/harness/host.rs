@@ -53,9 +53,9 @@ impl Host {
         if processes.iter().any(|it| it.pid == self.child.id() && it.name == "rig.sh") {
             return Vec::new();
         }
-        // The command also adopts the shells that mappers leave in the background.
-        let is_shell = |process: &Process| ["sh", "bash"].contains(&&*process.name);
-        processes.retain(|process| process.parent == self.child.id() && !is_shell(process));
+        // The command also adopts whatever mappers leave in the background.
+        let program = procfs::program(self.pid());
+        processes.retain(|it| it.parent == self.pid() && procfs::program(it.pid) == program);
         processes
     }
 

@@ -286,7 +286,7 @@ impl Job {
         format!("LD_PRELOAD={}.so", self.path(name).display())
     }
 
-    fn command(&self, program: &str) -> Command {
+    pub fn command(&self, program: &str) -> Command {
         // To search a `PATH` of the child's own, std would `fork`. That copies the page tables of
         // all the tests, and holds up their threads for seconds.
         assert!(program.starts_with('/'));

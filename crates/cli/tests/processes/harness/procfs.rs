@@ -1,6 +1,6 @@
 //! Processes as the kernel sees them. Any of them may vanish while it is looked at.
 
-use std::{collections::HashSet, fs};
+use std::{collections::HashSet, fs, path::PathBuf};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -25,6 +25,11 @@ pub fn group(leader: u32) -> Vec<Process> {
         (state != "Z" && !is_thread && group.parse() == Ok(leader)).then_some(process)
     };
     fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
+}
+
+/// The file that a process runs.
+pub fn program(pid: u32) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{pid}/exe")).ok()
 }
 
 /// Whether a process has been stopped by a signal.

@@ -62,5 +62,5 @@ On a loaded machine the halt came first, and the test of that case failed. The c
 - A host that *starts* alone, on a private folder in the place of the whole state, knows it only if it can reach other hosts of its
   roster (`host/namesakes`). Otherwise it runs a job of its own there. If it starts on a copy and joins the others, its nodes know and it resigns, but should it
   propose an epoch before that, the record goes to the copy.
-- Before Linux 5.8 the device stands in for the mount, so a private folder of the same file system passes.
+- Before Linux 3.15 the device stands in for the mount, so a private folder of the same file system passes.
 - If the output is on another file system, a copy of the whole folder around it passes for a node that starts later.

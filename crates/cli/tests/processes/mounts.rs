@@ -16,11 +16,15 @@ const GATES: &str = "until [ -e go ]; do sleep 0.1; done; sleep 0.1
 
 /// Three hosts that have begun their first tasks, each with mounts of its own.
 fn start(job: &Job, options: &str) -> Vec<Host> {
+    start_under(job, &[], options)
+}
+
+fn start_under(job: &Job, wrapper: &[&str], options: &str) -> Vec<Host> {
     let list = Job::loopback_hosts(3);
     let start = |index| {
         let options =
             format!("{list} --host-index {index} --threads 2 --save-every 100ms {options}");
-        job.start_under(&["unshare", "--mount"], &options)
+        job.start_under(&[&["unshare", "--mount"], wrapper].concat(), &options)
     };
     let hosts = (0..3).map(start).collect();
     wait_until("every host is at work", || job.attempts().len() >= 6);
@@ -50,6 +54,18 @@ fn assert_saved_work_holds(job: &Job, hosts: Vec<Host>) {
     job.write("end", "");
     job.finish([job.start("")]);
     assert_eq!(job.tasks_since(attempts), 1, "tasks that were announced as saved ran again");
+}
+
+#[test]
+fn an_old_kernel_tells_two_mounts_of_one_file_system_apart() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(TASKS, GATES, "");
+    let hosts = start_under(&job, &["env", &job.preload("old_kernel")], "");
+    on_host(&job, &hosts[1], &copy("out.state/runs"));
+    job.write("go", "");
+    assert_saved_work_holds(&job, hosts);
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl FileSystem for Model {
     }
 
     fn volume(&self, _: &Path) -> io::Result<Volume> {
-        Ok(Volume { device: 0, mount: None, is_local: true })
+        Ok(Volume { device: 0, mount: MountId(0), is_local: true })
     }
 
     fn create_in_memory(&self, _: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {

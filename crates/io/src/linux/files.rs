@@ -18,7 +18,7 @@ use std::{
 use memmap2::Mmap;
 use rustix::{
     fs::{
-        AtFlags, CWD, MemfdFlags, OFlags, SealFlags, StatxFlags, fadvise, fcntl_add_seals,
+        AtFlags, MemfdFlags, OFlags, SealFlags, StatxFlags, fadvise, fcntl_add_seals,
         fcntl_get_seals, memfd_create, statat, statfs, statx,
     },
     io::Errno,
@@ -94,12 +94,11 @@ impl FileSystem for Linux {
     }
 
     fn volume(&self, path: &Path) -> io::Result<Volume> {
-        let mount = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID);
-        Ok(Volume {
-            device: fs::metadata(path)?.dev(),
-            mount: mount.map(|found| found.stx_mnt_id).ok(),
-            is_local: statfs(path).is_ok_and(|found| LOCAL_KINDS.contains(&(found.f_type as u32))),
-        })
+        // This goes first, since it has the automounter do its work.
+        let is_local = statfs(path).is_ok_and(|found| LOCAL_KINDS.contains(&(found.f_type as u32)));
+        let file =
+            File::options().read(true).custom_flags(OFlags::PATH.bits() as i32).open(path)?;
+        Ok(Volume { device: File::metadata(&file)?.dev(), mount: file.place()?.mount, is_local })
     }
 
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
@@ -163,6 +162,12 @@ impl FileSystem for Linux {
     }
 }
 
+/// The number of an open file's mount, which `/proc` has told since Linux 3.15.
+fn mount_by_proc(file: &File) -> io::Result<Option<u64>> {
+    let facts = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
+    Ok(facts.lines().find_map(|line| line.strip_prefix("mnt_id:")?.trim().parse().ok()))
+}
+
 impl OpenFile for File {
     fn read(&self, buffer: &mut [u8], offset: Option<u64>) -> io::Result<usize> {
         count_request();
@@ -197,7 +202,9 @@ impl OpenFile for File {
             }
             // An old kernel does not tell, and a container may forbid the question.
             Ok(_) | Err(Errno::NOSYS | Errno::PERM) => {
-                File::metadata(self).map(|it| Place { mount: MountId(it.dev()), inode: it.ino() })
+                let found = File::metadata(self)?;
+                let mount = mount_by_proc(self)?.unwrap_or(found.dev());
+                Ok(Place { mount: MountId(mount), inode: found.ino() })
             }
             Err(error) => Err(error.into()),
         }

@@ -236,7 +236,7 @@ pub struct Place {
     pub inode: u64,
 }
 
-/// Tells one of a machine's mounts from the others, for as long as it is in use. Before Linux 5.8,
+/// Tells one of a machine's mounts from the others, for as long as it is in use. Before Linux 3.15,
 /// two mounts of one file system have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MountId(pub u64);
@@ -246,8 +246,8 @@ pub struct MountId(pub u64);
 pub struct Volume {
     /// The file system.
     pub device: u64,
-    /// Which mount of it, where the kernel tells.
-    pub mount: Option<u64>,
+    /// Which mount of it.
+    pub mount: MountId,
     /// Whether it is this machine's own, so that its cache and its dates are never behind.
     pub is_local: bool,
 }

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use logstep_io::traits::{FileSystem, Metadata, Names, OpenFile, OpenFlags, Volume};
+use logstep_io::traits::{FileSystem, Metadata, MountId, Names, OpenFile, OpenFlags, Volume};
 
 use super::{
     file::ServerFile,
@@ -115,7 +115,7 @@ impl FileSystem for Client {
     fn volume(&self, path: &Path) -> io::Result<Volume> {
         self.metadata(path, true)?;
         let is_local = server(|server| server.caching == Caching::default());
-        Ok(Volume { device: 1, mount: None, is_local })
+        Ok(Volume { device: 1, mount: MountId(0), is_local })
     }
 
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {

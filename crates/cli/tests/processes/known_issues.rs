@@ -8,6 +8,7 @@ mod hosts;
 mod index;
 mod inputs;
 mod launching;
+mod links;
 mod output;
 mod pauses;
 mod sheet;

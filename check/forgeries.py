@@ -26,6 +26,10 @@ def forgeries(events):
     death = {**exit_, "t": end + 1, "command": said["command"], "status": -15, "output": False}
     yield "honest_exits", "death by SIGTERM", {**said, "text": "logstep: epoch 1:"}, plea, death
     yield "saved_stays_saved", "a lost phase", poll(saved_phases=0)
+    # With several phases, no one file holds all the work.
+    if not select(events, "damage") and len({tasks for *_, tasks in promises.saves(events)}) > 3:
+        damage = {"t": end, "kind": "damage", "path": "runs/0/1/0.pack"}
+        yield "saved_stays_saved", "all lost to one damaged file", damage, poll(saved_tasks=0)
     yield "finishes", "a hang", {"t": end, "kind": "hang", "commands": [0], "seconds": 120}
     yield "finishes", "an orphan", {"t": end, "kind": "leftover", "processes": ["sh"]}
     yield "goes_on_without", "a wait", {"t": end, "kind": "stuck", "lost": 0, "seconds": 120}
@@ -38,7 +42,8 @@ def forgeries(events):
     yield "names_the_sick", "a host that comes and goes", ailment, *4 * [drop]
     excess = select(events, "job")[0]["memory_mib"] + 49
     yield "within_memory", "too much memory", {"t": calm, "kind": "memory", "mib": excess}
-    yield "tidy", "a scratch file", {**files, "written": ["/var/tmp/spill"]}
+    yield "writes_nowhere_else", "a scratch file", {**files, "written": ["/var/tmp/spill"]}
+    yield "tidy", "a draft left behind", {**files, "state": ["report.html.draft"]}
     yield "tidy", "a run left behind", {**files, "state": ["runs/1"]}
     is_new = not select(events, "job")[0].get("earlier_answers")
     if is_new and select(events, "mapper start") and not select(events, "damage"):

@@ -13,7 +13,8 @@ DROPS_UNNAMED = 3
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
 KEPT_FILES = re.compile(
-    r"[^/]+|(log|plans)/.+|listings/.+\.listing|(listings|out)/\.logstep"
+    r"heartbeat|waiting|secret|report\.(html|json)|provenance\.json|logstep_mqc\.json"
+    r"|(log|plans)/.+|listings/.+\.listing|(listings|out)/\.logstep"
     r"|logs/\w+\.jsonl|reruns/\w+/\d+/(host-\d+|verdict.*)|reruns/overwrite-\w+/\w+"
     r"|reruns/again-\w+/(host-\d+|new-run|resumed)|reruns/progress"
 )
@@ -33,6 +34,19 @@ def saves(events):
             yield event["t"], int(found[1]), int(found[2])
         elif event["kind"] == "status":
             yield event["t"], event["reply"]["saved_phases"], event["reply"]["saved_tasks"]
+
+
+def lost_to_damage(events, until):
+    """How many saved tasks damage may have cost by then: a phase's for each file that it struck."""
+    damages = [it for it in select(events, "damage") if it["t"] < until]
+    files = sum(not damage["path"].endswith(".part") for damage in damages)
+    sizes, phase, fewest = [], 0, 0
+    for _, phases, tasks in sorted(saves(events), key=lambda claim: (claim[1], claim[0])):
+        if phases > phase:
+            sizes.append(tasks - fewest)
+            phase, fewest = phases, tasks
+        fewest = min(fewest, tasks)
+    return sum(sorted(sizes, reverse=True)[:files])
 
 
 def right_answer(events):
@@ -66,9 +80,9 @@ def old_output_stays_whole(events):
             return
 
 
-def has_cause(events, past, end, said):
+def has_cause(events, past, end):
     """Whether a command that failed has named something that happened, and that may stop it."""
-    if select(past, "full") and any("No space left" in line for line in said):
+    if select(past, "full") and "No space left" in excuses.last_words(events, end)[1]:
         return True
     return excuses.could_not_agree(events, end) or excuses.was_last_or_outside(events, end)
 
@@ -94,19 +108,18 @@ def honest_exits(events):
             asked = {-15: "TERM", -2: "INT"}.get(status) in sent
             excused = asked and excuses.had_nothing_to_save(events, end)
         else:
-            excused = has_cause(events, past, end, said)
+            excused = has_cause(events, past, end)
         if not excused:
             yield f"command {number} ended with {status}, saying {said[-2:]}"
 
 
 def saved_stays_saved(events):
     """`status` never shows less than has been announced, even after a power cut."""
-    damaged = first_time(events, "damage")
     claims = list(saves(events))
     for poll in select(events, "status"):
+        reply, damaged = poll["reply"], lost_to_damage(events, poll["t"])
         for when, phases, tasks in claims:
-            reply = poll["reply"]
-            lost_tasks = reply["saved_tasks"] < tasks and poll["t"] < damaged
+            lost_tasks = reply["saved_tasks"] + damaged < tasks
             if when < poll["asked"] and (reply["saved_phases"] < phases or lost_tasks):
                 yield f"{tasks} tasks were saved in phase {phases}, but then status gave {reply}"
                 return
@@ -119,9 +132,8 @@ def saved_tasks_rest(events):
     """
     if select(events, "job")[0]["workload"] not in ("Stream", "Long", "Small", "Files", "Attempts"):
         return
-    damaged = first_time(events, "damage")
-    starts = [start for start in select(events, "mapper start") if start["t"] < damaged]
-    starts = [start for start in starts if not excuses.is_trial(events, start)]
+    damaged = lost_to_damage(events, math.inf)
+    starts = [start for start in select(events, "mapper start") if not excuses.is_trial(events, start)]
     ends, absences = select(events, "mapper end"), select(events, "absence")
 
     def back_in_touch(command, away):
@@ -144,7 +156,7 @@ def saved_tasks_rest(events):
         again = {start["task"] for start in starts if start["t"] > idle}
         again |= {start["task"] for start in informed if start["t"] > when + START_LAG_SECONDS}
         resting = {end["task"] for end in ends if end["t"] < when} - again
-        if len(resting) < tasks:
+        if len(resting) + damaged < tasks:
             yield f"phase {phases} saved {tasks} tasks, but only {len(resting)} never ran again"
             return
 
@@ -230,8 +242,8 @@ def within_memory(events):
         yield f"a node held {peak:.0f} MiB, over {limit}"
 
 
-def tidy(events):
-    """Only the output and the state folder are written. In the end: a report, and no data."""
+def writes_nowhere_else(events):
+    """Only the output and the state folder are written."""
     job = select(events, "job")[0]
     shared, state = Path(job["shared"]), Path(job["state"])
     allowed = [Path(job["output"]), state, shared / "inputs", shared / "lost+found"]
@@ -242,6 +254,11 @@ def tidy(events):
         for path in files["written"]:
             if not any(Path(path).is_relative_to(folder) for folder in allowed):
                 yield f"{path} was written"
+
+
+def tidy(events):
+    """In the end the state folder has a report, and no data."""
+    for files in select(events, "files"):
         if data := [name for name in files["state"] if not KEPT_FILES.fullmatch(name)]:
             yield f"the state folder still holds {data[:4]}"
         if missing := [field for field in REPORT_FIELDS if field not in files["report"]]:
@@ -249,13 +266,14 @@ def tidy(events):
 
 
 PROMISES = [right_answer, honest_exits, saved_stays_saved, saved_tasks_rest, finishes]
-PROMISES += [goes_on_without, finished_is_finished, within_memory, tidy]
+PROMISES += [goes_on_without, finished_is_finished, within_memory, writes_nowhere_else, tidy]
 PROMISES += [verifies, old_output_stays_whole, blames_justly, names_the_sick]
 
 
 # A script's status and state folder are those of one step after another.
 OF_PYTHON = [right_answer, honest_exits, finished_steps_rest, finishes, goes_on_without]
 OF_PYTHON += [within_memory, verifies, old_output_stays_whole, blames_justly, names_the_sick]
+OF_PYTHON += [writes_nowhere_else]
 
 
 def binding(events):

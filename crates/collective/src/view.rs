@@ -62,6 +62,8 @@ pub struct Host {
     pub address: SocketAddr,
     /// The code that it runs the job with.
     pub build: Build,
+    /// What it had mounted as it started.
+    pub mounts: Mounts,
     /// Worker threads of each node.
     pub threads: u16,
     /// The memory budget of each node.
@@ -73,6 +75,10 @@ pub struct Host {
 /// Equal for hosts whose programs give the same answers. Their engines may differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Build(pub u64);
+
+/// Equal for hosts that have the same kinds of file system mounted in the same places.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mounts(pub u32);
 
 /// One node process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -79,7 +79,11 @@ impl Planned {
             out.display(),
             discard.map(|it| format!(", discarding {}", it.account)).unwrap_or_default()
         );
-        Ok(Sight { digest: xxh3_64(&postcard::to_stdvec(&all)?), summary })
+        Ok(Sight {
+            digest: xxh3_64(&postcard::to_stdvec(&all)?),
+            inputs: inputs.len() as u64,
+            summary,
+        })
     }
 
     /// Gives the saved work that this plan can go on from once the tasks in `discards` are given
@@ -189,7 +193,7 @@ pub fn prepare(
 pub fn prepare_alone(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
     let outset = Outset { records: 0, overwrites: None, hosts: (1, 1) };
     let me = ([127, 0, 0, 1], 0).into();
-    prepare(spec, anchor, outset, &mut Panel::new(me, vec![me], &|_, _, _| {}, <_>::default()))
+    prepare(spec, anchor, outset, &mut Panel::new(me, Vec::new(), &|_, _, _| {}, <_>::default()))
 }
 
 /// Gives this host's answer to another that plans.
@@ -275,7 +279,7 @@ fn look_for(path: &Path, anchor: &Anchor) -> Result<Sight> {
         true => format!("the folder {folder}"),
         false => format!("no folder {folder}, or another by that name"),
     };
-    Ok(Sight { digest: is_there.into(), summary })
+    Ok(Sight { digest: is_there.into(), inputs: 0, summary })
 }
 
 /// Whether a file that another host has just made shows here.

@@ -183,3 +183,8 @@ pub fn take_request_count() -> u64 {
 pub fn volume(path: impl AsRef<Path>) -> io::Result<Volume> {
     machine::current().files.volume(path.as_ref())
 }
+
+/// See [`FileSystem::mounts`](crate::traits::FileSystem::mounts).
+pub fn mounts() -> Vec<String> {
+    machine::current().files.mounts()
+}

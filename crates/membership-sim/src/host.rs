@@ -328,6 +328,7 @@ impl<N: NodeSide> World<N> {
                 id: process.id,
                 address,
                 build: Default::default(),
+                mounts: Default::default(),
                 threads,
                 memory_bytes,
                 nodes: vec![],

@@ -2,9 +2,49 @@
 //!
 //! A host cannot tell an empty mount point from an empty folder. So whatever decides the answer, a
 //! plan or a listing, is made by several hosts, and what most of them find counts.
+//!
+//! Most may lack the same mount, though. So one host, an *envoy*, is also asked for each set of
+//! [`Mounts`] that no voter has. A host with other mounts than the winners' cannot be outvoted if it
+//! finds more inputs than they do: either they lack a mount, or it has one too many.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use logstep_collective::view::Mounts;
 
 /// So many hosts that find the same settle it. Two would not do: mounts go missing by the rack.
 const QUORUM: usize = 3;
+
+/// Only so many sets of mounts, the commonest, have an envoy.
+const MOST_ENVOYS: usize = 8;
+
+/// The places of the hosts that may be asked, by their mounts. The commonest come first.
+pub struct Electorate(Vec<Vec<usize>>);
+
+impl Electorate {
+    /// Takes each host's mounts.
+    pub fn new(hosts: impl Iterator<Item = Mounts>) -> Self {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        hosts.enumerate().for_each(|(place, mounts)| alike.entry(mounts).or_default().push(place));
+        let mut alike = Vec::from_iter(alike.into_values());
+        alike.sort_by_key(|places| (Reverse(places.len()), places[0]));
+        Self(alike)
+    }
+
+    /// Each place once, in the order in which to ask for votes. `first` varies that order.
+    pub fn voters(&self, first: usize) -> impl Iterator<Item = usize> {
+        self.0.iter().flat_map(move |places| in_turn(places, first))
+    }
+
+    /// For each set of mounts, the first host that `may_be_asked`.
+    pub fn envoys(&self, first: usize, may_be_asked: impl Fn(usize) -> bool) -> Vec<usize> {
+        let envoy = |places: &Vec<usize>| in_turn(places, first).find(|&it| may_be_asked(it));
+        self.0.iter().take(MOST_ENVOYS).filter_map(envoy).collect()
+    }
+}
+
+fn in_turn(places: &[usize], first: usize) -> impl Iterator<Item = usize> {
+    far_apart(first, places.len()).map(|at| places[at])
+}
 
 /// The votes of some hosts `H`. Those with equal findings `F` agree.
 #[derive(Clone, Debug)]
@@ -59,7 +99,7 @@ impl<H: PartialEq, F: PartialEq> Ballot<H, F> {
 
 /// The places below `hosts`, each once, in the order in which to ask them. It begins at `first`, and
 /// goes on in long strides, since neighbours tend to share their faults.
-pub fn far_apart(first: usize, hosts: usize) -> impl Iterator<Item = usize> {
+fn far_apart(first: usize, hosts: usize) -> impl Iterator<Item = usize> {
     let has_common_factor = |n: usize| {
         let (mut a, mut b) = (n, hosts);
         while b > 0 {
@@ -95,6 +135,13 @@ mod tests {
         assert_eq!(settle("bbaaa"), (5, Some('a')));
         assert_eq!(settle("aaaaaaaaa"), (3, Some('a')));
         assert_eq!(settle("abcdefghi"), (5, None));
+    }
+
+    #[test]
+    fn the_commonest_mounts_vote_first_and_all_have_an_envoy() {
+        let electorate = Electorate::new([7, 5, 5, 9, 5, 7].map(Mounts).into_iter());
+        assert_eq!(Vec::from_iter(electorate.voters(0)), [1, 2, 4, 0, 5, 3]);
+        assert_eq!(electorate.envoys(0, |place| place != 0), [1, 5, 3]);
     }
 
     #[test]

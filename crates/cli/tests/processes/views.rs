@@ -72,6 +72,31 @@ fn two_hosts_that_differ_stop_and_name_both_views() {
 }
 
 #[test]
+fn most_hosts_cannot_outvote_one_with_other_mounts_that_finds_more() {
+    if !machine::have_root() {
+        return;
+    }
+    for (count, blind) in [(3, &[0, 1][..]), (3, &[1, 2]), (6, &[0, 2, 3, 4, 5])] {
+        let job = two_folders("cat");
+        for host in start(&job, count, (blind, "in/b"), "") {
+            host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+        }
+        job.assert_no_output();
+    }
+}
+
+#[test]
+fn a_few_hosts_that_lack_a_mount_are_outvoted_though_they_are_next_in_turn() {
+    if !machine::have_root() {
+        return;
+    }
+    // If all had the same mounts, the first of seven hosts would ask the third and the fifth.
+    let job = two_folders("cat");
+    let mut hosts = start(&job, 7, (&[0, 2, 4], "in/b"), "");
+    job.finish([6, 5, 3, 1].map(|index| hosts.remove(index)));
+}
+
+#[test]
 fn the_output_goes_to_the_folder_that_most_hosts_see() {
     if !machine::have_root() {
         return;
@@ -223,7 +248,10 @@ fn excluded_by_hosts_on_a_copy(polled: [usize; 3], sound: &[usize]) {
         format!("{hosts} --host-index {index} --threads 1 --start-wait 5m --save-every 100ms")
     };
     let _polled = polled.map(|index| job.start_under(&ON_THE_COPY, &options(index)));
-    let sound = Vec::from_iter(sound.iter().map(|&index| job.start(&options(index))));
+    // Their mounts look like the others', so they are not asked for that.
+    let alike =
+        ["unshare", "--mount", "sh", "-c", r#"mount --bind results results && exec "$@""#, "sh"];
+    let sound = Vec::from_iter(sound.iter().map(|&index| job.start_under(&alike, &options(index))));
     wait_until("every host is at work", || job.attempts().len() >= count);
     job.write("go", "");
     let is_excluded = |host: &Host| host.stderr().contains("this host is excluded");
@@ -295,6 +323,18 @@ fn no_lane_is_lost_with_the_mount_of_a_host_that_lists() {
     }
     let (job, _data) = two_runs();
     finish_without(&job, start(&job, 3, (&[1], "data/run2"), ""), &[1]);
+}
+
+#[test]
+fn nor_with_that_of_most_hosts() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    for host in start(&job, 4, (&[0, 1, 2], "data/run2"), "") {
+        host.wait().assert_refused(&["the hosts see different files"]);
+    }
+    job.assert_no_output();
 }
 
 #[test]

@@ -32,6 +32,7 @@ fn config_among(hosts: u16, seat: Seat) -> Config {
             id: HostId(seat.0.into()),
             address: addresses[seat.index()],
             build: Build::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 1 << 30,
             nodes: Vec::new(),

@@ -635,7 +635,7 @@ impl EventLoop {
         }
         let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
         detached(move || {
-            let hosts = epoch.view.hosts.iter().map(|host| host.address).collect();
+            let hosts = epoch.view.hosts.iter().map(|host| (host.address, host.mounts)).collect();
             let checked = witness.with_panel(me, hosts, |workload, state, panel| {
                 workload.second(state, &epoch.launch, panel)
             });

@@ -90,6 +90,7 @@ mod tests {
             id: HostId(u64::from(host)),
             address: address(host),
             build: Default::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: (0..8).map(|serial| Node { serial, port: 0 }).collect(),

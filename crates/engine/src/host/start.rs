@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, path::Path, syn
 use anyhow::{Context, Error, Result, bail, ensure};
 use logstep_collective::{
     membership::{Config, LogStatus, Roster, Seat},
-    view::{Host, HostId, NodeId},
+    view::{Host, HostId, Mounts, NodeId},
 };
 use logstep_io::{
-    process,
+    fs, process,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{self, Instant},
@@ -290,6 +290,7 @@ fn configure(
         id,
         address: addresses[placement.index],
         build: workload.build(),
+        mounts: Mounts(xxh3_64(fs::mounts().join("\n").as_bytes()) as u32),
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
         nodes: Vec::new(),

@@ -1,6 +1,7 @@
 //! The host's file calls. Each kind has a thread, which may hang without harm to the others.
 
 use std::{
+    collections::BTreeMap,
     io::{self, Write},
     path::Path,
     sync::Arc,
@@ -383,12 +384,13 @@ impl LogClient {
         let witness = self.witness.as_ref().expect("a host listens before it proposes");
         let me = view.hosts.iter().find(|host| host.id == self.me).expect("it is in its view");
         let overwrites = self.overwritable.filter(|_| self.may_overwrite());
-        let mut hosts = Vec::from_iter(view.hosts.iter().map(|host| host.address));
+        let mut hosts = Vec::from_iter(view.hosts.iter().map(|host| (host.address, host.mounts)));
         let roster = self.placement.as_ref().map_or(&[][..], |it| &it.roster);
         let named = roster.len().max(1);
         if overwrites.is_some() && 2 * hosts.len() <= named {
             // It takes most hosts to discard, so ask those too that have left the launch to this one.
-            hosts = roster.to_vec();
+            let known = BTreeMap::from_iter(hosts);
+            hosts = roster.iter().map(|&it| (it, *known.get(&it).unwrap_or(&me.mounts))).collect();
         }
         let started = view.hosts.len() + view.excluded.len();
         let outset =

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::{Epoch, HostId};
+use logstep_collective::view::{Epoch, HostId, Mounts};
 use logstep_io::{
     fs::{self, File},
     task::{self, JoinSet},
@@ -106,7 +106,7 @@ impl Witness {
     pub fn with_panel<T>(
         &self,
         me: SocketAddr,
-        hosts: Vec<SocketAddr>,
+        hosts: Vec<(SocketAddr, Mounts)>,
         plan: impl FnOnce(&dyn Workload, &Anchor, &mut Panel) -> T,
     ) -> T {
         let Planner { workload, reap_lock, .. } = &self.planner;

@@ -7,12 +7,13 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Error, Result};
+use logstep_collective::view::Mounts;
 use logstep_io::{
     sync::{Mutex, mpsc},
     time::Instant,
 };
 use logstep_protocol::{
-    ballot::{Ballot, far_apart},
+    ballot::{Ballot, Electorate},
     message::record::Sight,
 };
 use logstep_timing::ROUND;
@@ -60,7 +61,7 @@ pub struct Panel<'a> {
     /// The host that asks.
     pub me: SocketAddr,
     /// It and all that it may ask, in the roster's order.
-    hosts: Vec<SocketAddr>,
+    hosts: Vec<(SocketAddr, Mounts)>,
     /// Sends a question, and returns at once.
     ask: &'a dyn Fn(SocketAddr, Question, Answers),
     /// How much longer another host may take than it should.
@@ -88,7 +89,7 @@ impl<'a> Panel<'a> {
     /// One that has yet to be asked anything.
     pub fn new(
         me: SocketAddr,
-        hosts: Vec<SocketAddr>,
+        hosts: Vec<(SocketAddr, Mounts)>,
         ask: &'a dyn Fn(SocketAddr, Question, Answers),
         patience: Duration,
     ) -> Self {
@@ -116,16 +117,22 @@ impl<'a> Panel<'a> {
     ) -> Result<(T, usize)> {
         let mut ballot = Ballot::default();
         known.into_iter().for_each(|(host, finding)| ballot.cast(host, finding));
-        let first = self.hosts.iter().position(|&host| host == self.me).unwrap_or(0);
-        let order = far_apart(first, self.hosts.len()).map(|place| self.hosts[place]);
+        let first = self.hosts.iter().position(|&(host, _)| host == self.me).unwrap_or(0);
+        let electorate = Electorate::new(self.hosts.iter().map(|&(_, mounts)| mounts));
+        let order = electorate.voters(first).map(|place| self.hosts[place].0);
         let unasked = order.filter(|host| *host != self.me && !ballot.has_voted(host));
         let mut unasked = Vec::from_iter(unasked.take(MOST_ASKED)).into_iter();
         let voters = 1 + ballot.votes().len() + unasked.len();
         let (answers, inbox) = mpsc::channel();
+        let ask = |host| {
+            (self.ask)(host, question.clone(), answers.clone());
+            (host, Instant::now())
+        };
+        let mut asked = vec![self.me];
         let mut ask_more = |awaited: &mut Vec<_>, wanted: usize| {
             for host in unasked.by_ref().take(wanted.saturating_sub(awaited.len())) {
-                (self.ask)(host, question.clone(), answers.clone());
-                awaited.push((host, Instant::now()));
+                awaited.push(ask(host));
+                asked.push(host);
             }
         };
         let (mut awaited, began) = (Vec::new(), Instant::now());
@@ -138,28 +145,64 @@ impl<'a> Panel<'a> {
         let sight = own.as_ref().map(|(_, sight)| sight.clone());
         let Some(finding) = Finding::of(sight) else { return own.map(|(found, _)| (found, 1)) };
         ballot.cast(self.me, finding.clone());
-        while ballot.wanted(voters) > 0 {
-            ask_more(&mut awaited, ballot.wanted(voters));
-            let Some(&(oldest, since)) = awaited.first() else { break };
+        // Waits a short while for an answer, and gives up on a host that has had its time.
+        let listen = |awaited: &mut Vec<(SocketAddr, Instant)>| {
             anyhow::ensure!(!(self.is_overtaken)(), "another host has launched the job");
+            let (oldest, since) = awaited[0];
             let answer = inbox.recv_timeout(patience.saturating_sub(since.elapsed()).min(ROUND));
             if answer.is_err() && since.elapsed() < patience {
-                continue;
+                return Ok(None);
             }
             let (host, answer) = answer.unwrap_or((oldest, None));
             awaited.retain(|&(other, _)| other != host);
-            answer.into_iter().for_each(|answer| ballot.cast(host, answer));
+            Ok(answer.map(|answer| (host, answer)))
+        };
+        while ballot.wanted(voters) > 0 {
+            ask_more(&mut awaited, ballot.wanted(voters));
+            if awaited.is_empty() {
+                break;
+            }
+            listen(&mut awaited)?.into_iter().for_each(|(host, answer)| ballot.cast(host, answer));
         }
-        if ballot.votes().len() > 1 {
-            self.weigh(&ballot, &finding)?;
+        let mut findings = ballot.votes().to_vec();
+        if matches!(finding, Finding::Sight(_)) && !matches!(question, Question::File(_)) {
+            let heard = Vec::from_iter(findings.iter().map(|(host, _)| self.mounts_of(*host)));
+            let envoys = electorate.envoys(first, |place| {
+                let (host, mounts) = self.hosts[place];
+                !asked.contains(&host) && !heard.contains(&Some(mounts))
+            });
+            awaited = envoys.into_iter().map(|place| ask(self.hosts[place].0)).collect();
+            while !awaited.is_empty() {
+                findings.extend(listen(&mut awaited)?);
+            }
         }
-        own.map(|(found, _)| (found, ballot.support(&finding)))
+        if findings.len() > 1 {
+            self.weigh(&ballot, &findings, &finding)?;
+        }
+        own.map(|(found, _)| (found, findings.iter().filter(|(_, it)| *it == finding).count()))
     }
 
-    /// Fails unless this host's `own` finding has won, and is no refusal.
+    fn mounts_of(&self, host: SocketAddr) -> Option<Mounts> {
+        self.hosts.iter().find(|&&(other, _)| other == host).map(|&(_, mounts)| mounts)
+    }
+
+    /// Whether some host finds more inputs, and has other mounts than all that find the `winner`.
+    fn is_contested(&self, winner: &Finding, findings: &[(SocketAddr, Finding)]) -> bool {
+        let Finding::Sight(Sight { inputs, .. }) = winner else { return false };
+        let backers = findings.iter().filter(|(_, finding)| finding == winner);
+        let theirs = Vec::from_iter(backers.map(|(host, _)| self.mounts_of(*host)));
+        findings.iter().any(|(host, finding)| {
+            matches!(finding, Finding::Sight(it) if it.inputs > *inputs)
+                && !theirs.contains(&self.mounts_of(*host))
+        })
+    }
+
+    /// Fails unless this host's `own` finding has won, and is no refusal. The `findings` are the
+    /// voters' and the envoys'.
     fn weigh(
         &mut self,
         ballot: &Ballot<SocketAddr, Finding>,
+        findings: &[(SocketAddr, Finding)],
         own: &Finding,
     ) -> Result<(), Objection> {
         // A host that cannot find a file yields to as many others that can.
@@ -170,14 +213,15 @@ impl<'a> Panel<'a> {
             }
         }
         let winner = ballot.winner().map(|(_, finding)| finding);
-        let Some(winner) = winner.or(seeing.winner().map(|&(_, finding)| finding)) else {
-            return Err(Objection::Final(tie(ballot.votes())));
+        let winner = winner.or(seeing.winner().map(|&(_, finding)| finding));
+        let Some(winner) = winner.filter(|winner| !self.is_contested(winner, findings)) else {
+            return Err(Objection::Final(tie(findings)));
         };
         let reason = |odd: &Finding| match odd {
             Finding::Sight(_) => format!("it finds {odd}, and other hosts find {winner}"),
             _ => format!("it cannot plan the job, and another host can: {odd}"),
         };
-        let odd = ballot.votes().iter().filter(|(_, finding)| finding != winner);
+        let odd = findings.iter().filter(|(_, finding)| finding != winner);
         match winner {
             Finding::Sight(_) if winner == own => {
                 self.dissenters.extend(odd.map(|(host, finding)| (*host, reason(finding))));
@@ -250,11 +294,11 @@ mod tests {
 
     #[test]
     fn a_planner_that_has_been_overtaken_stops_waiting_for_a_silent_host() {
-        let hosts = Vec::from([1, 2].map(|last| SocketAddr::from(([10, 0, 0, last], 1))));
-        let mut panel = Panel::new(hosts[0], hosts, &|_, _, _| {}, 30 * ROUND);
+        let hosts = Vec::from([1, 2].map(|last| (([10, 0, 0, last], 1).into(), Mounts(0))));
+        let mut panel = Panel::new(hosts[0].0, hosts, &|_, _, _| {}, 30 * ROUND);
         let has_waited = Cell::new(false);
         panel.is_overtaken = Box::new(move || has_waited.replace(true));
-        let look = || Ok(((), Sight { digest: 0, summary: String::new() }));
+        let look = || Ok(((), Sight { digest: 0, inputs: 0, summary: String::new() }));
         assert!(panel.settle(&Question::Plan(0), None, look).is_err());
     }
 }

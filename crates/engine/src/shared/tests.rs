@@ -24,6 +24,7 @@ fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles>
             id: *id,
             address,
             build: Default::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: Vec::new(),

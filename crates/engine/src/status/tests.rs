@@ -38,6 +38,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
         id: HostId(1),
         address: (Ipv4Addr::LOCALHOST, port).into(),
         build: Default::default(),
+        mounts: Default::default(),
         threads: 1,
         memory_bytes: 0,
         nodes: vec![Node { serial: 0, port: 0 }, Node { serial: 1, port: 0 }],

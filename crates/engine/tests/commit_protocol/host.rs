@@ -189,6 +189,7 @@ fn view(epoch: Epoch, leader: u64) -> View {
         id: HostId(id),
         address: ([127, 0, 0, 1], 0).into(),
         build: Default::default(),
+        mounts: Default::default(),
         threads: 1,
         memory_bytes: MEMORY_BYTES,
         nodes: vec![Node { serial: 0, port: 1 }],

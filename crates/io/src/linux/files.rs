@@ -101,6 +101,11 @@ impl FileSystem for Linux {
         Ok(Volume { device: File::metadata(&file)?.dev(), mount: file.place()?.mount, is_local })
     }
 
+    fn mounts(&self) -> Vec<String> {
+        let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+        super::mounts::listed_in(&String::from_utf8_lossy(&table))
+    }
+
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let memfd = File::from(memfd_create("logstep-shared", flags)?);

@@ -52,6 +52,12 @@ pub trait FileSystem: Sync {
     /// Describes the mount that a path lies on.
     fn volume(&self, path: &Path) -> io::Result<Volume>;
 
+    /// Where this machine has mounted what kind of file system, as far as inputs may lie there, in
+    /// order. It asks nothing of any file server, and gives nothing if it cannot tell.
+    fn mounts(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Makes a nameless file of zeros in this process's memory. Gives it with a path by which the
     /// machine's other processes can open it, for as long as this one has it open.
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)>;

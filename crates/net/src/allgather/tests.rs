@@ -64,6 +64,7 @@ impl Cluster {
             id: HostId(index as u64),
             address: (Ipv4Addr::LOCALHOST, self.endpoints[index].port()).into(),
             build: Default::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: Vec::new(),

@@ -18,6 +18,7 @@ fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -
             id,
             address,
             build: Default::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: nodes.collect(),

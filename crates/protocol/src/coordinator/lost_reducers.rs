@@ -125,6 +125,7 @@ mod tests {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
             build: Default::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],

@@ -8,7 +8,13 @@ mod inquiry;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    net::SocketAddr,
+    ops::Range,
+    time::Duration,
+};
 
 use logstep_api::Source;
 use logstep_collective::view::{HostId, Rank, Trial};
@@ -18,7 +24,7 @@ use logstep_timing::{Backoff, FOR_EVER, LISTING_COMMITS, OVERDUE};
 use self::inquiry::{Conclusion, Inquiry};
 use crate::{
     judge::Fault,
-    members::Members,
+    members::{MemberHost, Members},
     saved::{
         ledger::Ledger,
         listing::{Batch, BatchId, BatchResult, Listing},
@@ -47,6 +53,8 @@ pub struct Planner {
     /// By their first source.
     inquiries: BTreeMap<u64, Inquiry>,
     attempts: BTreeMap<u32, Attempt>,
+    /// Hosts that have been overdue as envoys. Waiting for them again would hold up every batch.
+    stalled_envoys: BTreeSet<SocketAddr>,
     /// Whether an inquiry has failed, so that the listing will never be complete.
     has_failed: bool,
     found: Vec<Listing>,
@@ -79,6 +87,7 @@ struct Attempt {
     /// How many attempts of the inquiry had been overdue before it.
     stalls: u8,
     is_overdue: bool,
+    is_envoy: bool,
 }
 
 impl Planner {
@@ -99,6 +108,7 @@ impl Planner {
             uncommitted: sources,
             attempts: BTreeMap::new(),
             inquiries: BTreeMap::new(),
+            stalled_envoys: BTreeSet::new(),
             has_failed: false,
             found: Vec::new(),
             last_commit: None,
@@ -156,8 +166,8 @@ impl Planner {
         members: &Members,
         now: Duration,
     ) -> Result<Vec<(HostId, Fault)>, String> {
-        results.into_iter().for_each(|result| self.handle_result(result, now));
-        self.note_the_overdue(now);
+        results.into_iter().for_each(|result| self.handle_result(result, members, now));
+        self.note_the_overdue(members, now);
         let mut faults = Vec::new();
         let is_over = |_: &_, inquiry: &mut Inquiry| inquiry.wanted(members) == 0;
         for (key, inquiry) in Vec::from_iter(self.inquiries.extract_if(.., is_over)) {
@@ -180,16 +190,13 @@ impl Planner {
         Ok(faults)
     }
 
-    fn handle_result(&mut self, result: BatchResult, now: Duration) {
+    fn handle_result(&mut self, result: BatchResult, members: &Members, now: Duration) {
         let Some(attempt) = self.attempts.remove(&result.id.serial) else { return };
         let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry) else { return };
-        match result.listings {
-            Ok(listings) => {
-                self.experience.longest = self.experience.longest.max(Some(now - attempt.since));
-                inquiry.handle_listings(attempt.host, listings);
-            }
-            Err(message) => inquiry.failures.push((attempt.host, message)),
+        if result.listings.is_ok() {
+            self.experience.longest = self.experience.longest.max(Some(now - attempt.since));
         }
+        inquiry.handle_answer(attempt.host, result.listings, members);
     }
 
     /// Gives listings to commit, if it is time.
@@ -227,10 +234,18 @@ impl Planner {
                 let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
                 let (sources, is_review) = (sources.collect(), inquiry.is_review);
                 batches.push((rank, Batch { id, sources, is_review }));
-                inquiry.asked.push(host);
-                let stalls = inquiry.stalls;
-                let attempt =
-                    Attempt { inquiry: key, host, rank, since: now, stalls, is_overdue: false };
+                let (is_envoy, host) = (inquiry.handle_attempt(host, members), host.address);
+                // Nobody takes an envoy's place, so it is given longer.
+                let stalls = inquiry.stalls.max(is_envoy.into());
+                let attempt = Attempt {
+                    inquiry: key,
+                    host,
+                    rank,
+                    since: now,
+                    stalls,
+                    is_overdue: false,
+                    is_envoy,
+                };
                 self.attempts.insert(self.next_serial, attempt);
                 self.next_serial += 1;
             }
@@ -239,12 +254,15 @@ impl Planner {
     }
 
     /// A source may simply be large, so each further attempt is given four times as long.
-    fn note_the_overdue(&mut self, now: Duration) {
+    fn note_the_overdue(&mut self, members: &Members, now: Duration) {
         let first = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
         let patience = Backoff { first, factor: 4, limit: FOR_EVER };
         for attempt in self.attempts.values_mut().filter(|attempt| !attempt.is_overdue) {
             attempt.is_overdue = now - attempt.since > patience.after(attempt.stalls.into());
-            if attempt.is_overdue
+            if attempt.is_overdue && attempt.is_envoy {
+                self.stalled_envoys.insert(attempt.host);
+                self.inquiries.values_mut().for_each(|it| it.dismiss_envoy(attempt.host, members));
+            } else if attempt.is_overdue
                 && let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry)
             {
                 inquiry.stalls = inquiry.stalls.max(attempt.stalls + 1);
@@ -261,10 +279,11 @@ impl Planner {
         if self.inquiries.len() >= room {
             return None;
         }
-        let inquiry = match self.take_sources(settled, room as u64) {
+        let mut inquiry = match self.take_sources(settled, room as u64) {
             Some(sources) => Inquiry::new(sources, self.next_host % members.hosts().len()),
             None => self.unseconded.pop().map(|(host, listing)| Inquiry::review(host, listing))?,
         };
+        inquiry.choose_envoys(members, &self.stalled_envoys);
         self.next_host += 1;
         let key = inquiry.sources.first()?;
         self.inquiries.insert(key, inquiry);
@@ -272,12 +291,12 @@ impl Planner {
     }
 
     /// The node that is to list an inquiry's sources next, if another is wanted and has room.
-    fn next_lister(
+    fn next_lister<'m>(
         &self,
         key: u64,
-        members: &Members,
+        members: &'m Members,
         a_node: usize,
-    ) -> Option<(SocketAddr, Rank)> {
+    ) -> Option<(&'m MemberHost, Rank)> {
         let inquiry = self.inquiries.get(&key)?;
         let busy = Vec::from_iter(self.live().filter(|it| it.inquiry == key).map(|it| it.host));
         if busy.len() >= inquiry.wanted(members) {
@@ -286,7 +305,7 @@ impl Planner {
         let host = inquiry.next_host(members, &busy)?;
         let load = |rank: &Rank| self.live().filter(|it| it.rank == *rank).count();
         let rank = host.ranks.clone().map(Rank).min_by_key(load)?;
-        (load(&rank) < a_node).then_some((host.address, rank))
+        (load(&rank) < a_node).then_some((host, rank))
     }
 
     /// Chooses the sources for a new batch. Those with unsaved work come first, so that a resumed

@@ -74,6 +74,7 @@ mod tests {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
             build: Default::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: (0..nodes).map(|serial| Node { serial, port: 2 }).collect(),

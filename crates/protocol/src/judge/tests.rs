@@ -79,6 +79,7 @@ impl Campaign {
             id: HostId(id),
             address: ([10, 0, 0, 1], id as u16).into(),
             build: Default::default(),
+            mounts: Default::default(),
             threads: 32,
             memory_bytes: 1 << 30,
             nodes: vec![Node { serial: 0, port: 0 }],

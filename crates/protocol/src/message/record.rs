@@ -79,6 +79,8 @@ pub struct Launch {
 pub struct Sight {
     /// Equal for hosts that have found the same.
     pub digest: u64,
+    /// How many inputs it has found.
+    pub inputs: u64,
     /// For people.
     pub summary: String,
 }

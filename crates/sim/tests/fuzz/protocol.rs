@@ -49,6 +49,7 @@ impl Sample {
             id: HostId(1),
             address,
             build: Default::default(),
+            mounts: Default::default(),
             threads: 2,
             memory_bytes: 1 << 19,
             nodes,

@@ -9,7 +9,7 @@ const MAGIC: &str = "logstep record ";
 
 /// The version of the state folder's format: of the records, and of the plans, manifests and runs,
 /// which are reached only through records. Raise it when any of them changes its layout or meaning.
-pub(super) const FORMAT: u32 = 8;
+pub(super) const FORMAT: u32 = 9;
 
 /// Why some bytes are no envelope.
 #[derive(Debug, PartialEq, Eq)]

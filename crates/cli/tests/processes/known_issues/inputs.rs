@@ -9,7 +9,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{start, start_without, two_folders},
+    views::{start_without, two_folders},
 };
 
 #[test]
@@ -60,17 +60,6 @@ fn lanes_of_one_size_and_date_that_change_places_between_large_patterns_are_refu
     job.run("").assert_success();
     job.sh("mv A/1.fq spare; mv C/1.fq A/1.fq; mv spare C/1.fq");
     assert!(!job.run("").status.success(), "the swap went unnoticed");
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_by_most_of_the_hosts_that_are_asked() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    let exits =
-        Vec::from_iter(start(&job, 3, (&[0, 1], "in/b"), "").into_iter().map(|it| it.wait()));
-    let is_right = !exits[2].status.success() || job.sh("cat results/out/part-*").contains("49");
-    assert!(is_right, "the output lacks a folder");
 }
 
 #[test]

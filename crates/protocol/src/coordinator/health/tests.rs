@@ -29,6 +29,7 @@ impl Bench {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
             build: Default::default(),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],
@@ -408,7 +409,10 @@ fn losses_held_against_a_task(others: usize, machines: u8) -> usize {
     orphans.handle_epoch([].into(), false, now);
     for loss in 0..10 {
         let (id, address) = (10 + u64::from(loss), ([10, 0, 1, loss % machines], 1).into());
-        orphans.handle_retry(7, &MemberHost { id: HostId(id), address, ranks: 1..2 });
+        orphans.handle_retry(
+            7,
+            &MemberHost { id: HostId(id), address, mounts: Default::default(), ranks: 1..2 },
+        );
         for host in std::iter::repeat_n(2, others).chain([id]) {
             now += Duration::from_secs(30);
             orphans.handle_epoch([HostId(host)].into(), false, now);

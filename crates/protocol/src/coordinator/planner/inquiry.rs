@@ -1,11 +1,15 @@
 //! One batch of sources, which several hosts list until they [agree](Ballot) on what it holds.
 
-use std::{collections::BTreeSet, net::SocketAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
+use logstep_collective::view::Mounts;
 use logstep_store::ranges::RangeSet;
 
 use crate::{
-    ballot::{Ballot, far_apart},
+    ballot::Ballot,
     members::{MemberHost, Members},
     saved::listing::Listing,
 };
@@ -25,8 +29,14 @@ pub struct Inquiry {
     /// Whether the first vote is a listing that is committed already, and whose tasks are being dealt.
     pub is_review: bool,
     /// The host of each attempt so far.
-    pub asked: Vec<SocketAddr>,
-    pub failures: Vec<(SocketAddr, String)>,
+    asked: Vec<SocketAddr>,
+    /// The mounts of those hosts.
+    mounts: BTreeMap<SocketAddr, Mounts>,
+    failures: Vec<(SocketAddr, String)>,
+    /// The places of the envoys that have not answered. They are asked once the vote is over.
+    unheard: Vec<usize>,
+    /// The envoys that have been asked, each with what it has found.
+    envoys: BTreeMap<SocketAddr, Option<Found>>,
     pub stalls: u8,
 }
 
@@ -42,24 +52,88 @@ struct Found(Vec<Listing>);
 
 impl Inquiry {
     pub fn new(sources: RangeSet, first: usize) -> Self {
-        let (ballot, asked, failures) = Default::default();
-        Self { sources, first, ballot, is_review: false, asked, failures, stalls: 0 }
+        let (ballot, asked, mounts, failures, unheard, envoys) = Default::default();
+        Self {
+            sources,
+            first,
+            ballot,
+            is_review: false,
+            asked,
+            mounts,
+            failures,
+            unheard,
+            envoys,
+            stalls: 0,
+        }
     }
 
     /// For a listing that one host has made alone.
     pub fn review(lister: SocketAddr, listing: Listing) -> Self {
         let source = listing.source;
         let mut inquiry = Self::new(u64::from(source).into(), source as usize);
-        inquiry.handle_listings(lister, vec![listing]);
+        inquiry.ballot.cast(lister, Found(vec![listing]));
         Self { is_review: true, ..inquiry }
     }
 
-    pub fn handle_listings(&mut self, host: SocketAddr, listings: Vec<Listing>) {
-        self.ballot.cast(host, Found(listings));
+    /// Chooses the envoys, among the hosts that have not `stalled` as one.
+    pub fn choose_envoys(&mut self, members: &Members, stalled: &BTreeSet<SocketAddr>) {
+        let may_be_asked = |at: usize| !stalled.contains(&members.hosts()[at].address);
+        self.unheard = members.electorate().envoys(self.first, may_be_asked);
+    }
+
+    /// Notes that a host is being asked, and says whether it is as an envoy.
+    pub fn handle_attempt(&mut self, host: &MemberHost, members: &Members) -> bool {
+        let is_envoy = self.votes_wanted(members) == 0;
+        self.envoys.extend(is_envoy.then_some((host.address, None)));
+        self.asked.push(host.address);
+        self.mounts.insert(host.address, host.mounts);
+        is_envoy
+    }
+
+    /// An envoy that fails says nothing: it may lack the whole source.
+    pub fn handle_answer(
+        &mut self,
+        host: SocketAddr,
+        listings: Result<Vec<Listing>, String>,
+        members: &Members,
+    ) {
+        match (self.envoys.get_mut(&host), listings) {
+            (Some(found), listings) => {
+                *found = listings.ok().map(Found);
+                self.dismiss_envoy(host, members);
+            }
+            (None, Ok(listings)) => self.ballot.cast(host, Found(listings)),
+            (None, Err(message)) => self.failures.push((host, message)),
+        }
+    }
+
+    /// Waits for it no longer.
+    pub fn dismiss_envoy(&mut self, host: SocketAddr, members: &Members) {
+        self.unheard.retain(|&at| members.hosts()[at].address != host);
     }
 
     /// How many attempts should be under way. With none, it is time to [`conclude`](Self::conclude).
     pub fn wanted(&self, members: &Members) -> usize {
+        match self.votes_wanted(members) {
+            0 => self.envoys_wanted(members).count(),
+            votes => votes,
+        }
+    }
+
+    /// Those whose mounts no voter has, if the vote has a winner.
+    fn envoys_wanted<'m>(&self, members: &'m Members) -> impl Iterator<Item = &'m MemberHost> {
+        self.unheard.iter().map(|&at| &members.hosts()[at]).filter(|envoy| {
+            let is_alike = |(voter, _): &(_, _)| self.mounts.get(voter) == Some(&envoy.mounts);
+            let was_asked_to_vote =
+                self.asked.contains(&envoy.address) && !self.envoys.contains_key(&envoy.address);
+            self.ballot.winner().is_some()
+                && !was_asked_to_vote
+                && !self.ballot.has_voted(&envoy.address)
+                && !self.ballot.votes().iter().any(is_alike)
+        })
+    }
+
+    fn votes_wanted(&self, members: &Members) -> usize {
         let votes = self.ballot.votes().len();
         if self.failed_hosts() >= TRIES + votes || votes > 0 && usize::from(self.stalls) >= TRIES {
             return 0;
@@ -73,7 +147,11 @@ impl Inquiry {
         members: &'m Members,
         busy: &[SocketAddr],
     ) -> Option<&'m MemberHost> {
-        let free = self.candidates(members).filter(|host| !busy.contains(&host.address));
+        let is_free = |host: &&MemberHost| !busy.contains(&host.address);
+        if self.votes_wanted(members) == 0 {
+            return self.envoys_wanted(members).find(is_free);
+        }
+        let free = self.candidates(members).filter(is_free);
         free.min_by_key(|host| self.asked.iter().filter(|&&asked| asked == host.address).count())
     }
 
@@ -82,19 +160,20 @@ impl Inquiry {
         let (votes, winner) = (self.ballot.votes(), self.ballot.winner());
         let support = winner.map_or(0, |(_, found)| self.ballot.support(found));
         let is_as_committed = |(_, found): &&(_, Found)| !self.is_review || *found == votes[0].1;
-        match (winner.filter(is_as_committed), self.failures.last()) {
+        let winner = winner.filter(is_as_committed).filter(|(_, it)| !self.is_contested(it));
+        match (winner, self.failures.last()) {
             (_, Some((_, message))) if self.failed_hosts() > support => Err(message.clone()),
             (Some((lister, found)), _) => {
                 let lone_lister = (support == 1).then_some(*lister);
                 let listings = found.0.iter().map(|it| Listing { lone_lister, ..it.clone() });
-                let odd = votes.iter().filter(|(_, other)| other != found);
+                let odd = self.findings().filter(|&(_, other)| other != found);
                 let reason = |odd| format!("it lists {odd}, where other hosts list {found}");
-                let dissenters = odd.map(|(host, odd)| (*host, reason(odd))).collect();
+                let dissenters = odd.map(|(host, odd)| (host, reason(odd))).collect();
                 Ok(Conclusion { listings: listings.collect(), dissenters })
             }
             (None, _) => {
                 let views =
-                    votes.iter().map(|(host, it)| format!("\n  on host {}: {it}", host.ip()));
+                    self.findings().map(|(host, it)| format!("\n  on host {}: {it}", host.ip()));
                 Err(format!(
                     "the hosts see different files for {}:{}\nCheck their mounts, and that no input \
                      is being written. Then run the same command again.",
@@ -103,6 +182,22 @@ impl Inquiry {
                 ))
             }
         }
+    }
+
+    /// What the voters and the envoys have found.
+    fn findings(&self) -> impl Iterator<Item = (SocketAddr, &Found)> {
+        let envoys = self.envoys.iter().filter_map(|(host, found)| Some((*host, found.as_ref()?)));
+        self.ballot.votes().iter().map(|(host, found)| (*host, found)).chain(envoys)
+    }
+
+    /// Whether some host finds more in a source, and has other mounts than all that find the `winner`.
+    fn is_contested(&self, winner: &Found) -> bool {
+        let backers = self.findings().filter(|&(_, found)| found == winner);
+        let theirs = Vec::from_iter(backers.map(|(host, _)| self.mounts.get(&host)));
+        self.findings().any(|(host, found)| {
+            !theirs.contains(&self.mounts.get(&host))
+                && found.0.iter().zip(&winner.0).any(|(a, b)| a.totals.tasks > b.totals.tasks)
+        })
     }
 
     /// How many hosts have failed, and not voted since.
@@ -114,17 +209,19 @@ impl Inquiry {
     /// The first source on which two votes differ.
     fn what_differs(&self) -> String {
         let votes = self.ballot.votes();
-        let pairs = votes.iter().flat_map(|(_, found)| found.0.iter().zip(&votes[0].1.0));
+        let pairs = self.findings().flat_map(|(_, found)| found.0.iter().zip(&votes[0].1.0));
         let odd = pairs.filter(|(one, other)| one.totals != other.totals);
         let source = odd.map(|(listing, _)| listing.source).min().unwrap_or(0);
         format!("set number {} of the inputs", source + 1)
     }
 
     fn candidates<'m>(&self, members: &'m Members) -> impl Iterator<Item = &'m MemberHost> {
-        let hosts = far_apart(self.first, members.hosts().len()).map(|at| &members.hosts()[at]);
+        let hosts = members.electorate().voters(self.first).map(|at| &members.hosts()[at]);
         hosts.take(CANDIDATES).filter(|host| {
             let failures = self.failures.iter().filter(|(failed, _)| *failed == host.address);
-            !self.ballot.has_voted(&host.address) && failures.count() < TRIES
+            !self.ballot.has_voted(&host.address)
+                && !self.envoys.contains_key(&host.address)
+                && failures.count() < TRIES
         })
     }
 }

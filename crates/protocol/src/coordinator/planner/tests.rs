@@ -31,10 +31,15 @@ impl Bench {
     }
 
     fn on(hosts: u64, ledger: Ledger) -> Self {
+        Self::with_odd_mounts(hosts, &[], ledger)
+    }
+
+    fn with_odd_mounts(hosts: u64, odd: &[u64], ledger: Ledger) -> Self {
         let host = |id| Host {
             id: HostId(id),
             address: ([127, 0, 0, id as u8], 1).into(),
             build: Default::default(),
+            mounts: logstep_collective::view::Mounts(odd.contains(&id).into()),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],
@@ -249,4 +254,29 @@ fn a_host_that_fails_at_once_does_not_end_the_job_before_another_has_answered() 
             bench.planner.handle_ledger(&bench.ledger);
         }
     }
+}
+
+#[test]
+fn a_host_with_other_mounts_is_outvoted_only_if_it_finds_less() {
+    let bench = || Bench::with_odd_mounts(20, &[17], Bench::new().ledger);
+    assert_eq!(bench().list_all(&[]), Ok([].into()));
+    assert_eq!(bench().list_all(&[17]), Ok([HostId(17)].into()));
+    let others = Vec::from_iter((0..20).filter(|&rank| rank != 17));
+    assert!(bench().list_all(&others).unwrap_err().contains("on host 127.0.0.17"));
+}
+
+#[test]
+fn an_envoy_that_hangs_is_waited_for_only_once() {
+    let (mut bench, mut hung) = (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), 0);
+    while bench.planner.sources_left() > 0 {
+        let batches = bench.batches();
+        bench.now += if batches.is_empty() { OVERDUE } else { Duration::ZERO };
+        for (rank, batch) in batches {
+            match rank {
+                Rank(3) => hung += 1,
+                _ => bench.succeed(&batch),
+            }
+        }
+    }
+    assert_eq!(hung, 2, "it has room for two batches at once");
 }

@@ -4,7 +4,7 @@
 //! and aligns the pairs that it holds whole: in a file sorted by name or by position, nearly all.
 //! The *strays*, whose mates are in other slices, go to a scratch file, divided by a hash of the
 //! name. A few more tasks each pair one share of all slices' strays. A read whose mate is nowhere is
-//! aligned alone.
+//! aligned alone. Each whole pair leaves a short mark there, which shows if it comes twice.
 
 mod blocks;
 mod reference;
@@ -68,11 +68,11 @@ impl Task<'_> {
             Some(share) => self.sort_strays(share)?,
         };
         let passes_on_strays = self.slice.count > 1 && self.slice.index < self.slice.count;
-        let [pairs, singles]: [&[_]; 2] = match passes_on_strays {
-            true => [&[Kind::Pair], &[Kind::Single]],
-            false => [&[Kind::Pair, Kind::SpotCheck], &[Kind::Single, Kind::Stray]],
+        let singles: &[_] = match passes_on_strays {
+            true => &[Kind::Single],
+            false => &[Kind::Single, Kind::Stray],
         };
-        let mut pairs = Templates::new(&sorted, pairs, &self.path)?;
+        let mut pairs = Templates::new(&sorted, &[Kind::Pair], &self.path)?;
         align(&mut pairs, true)?;
         if singles.iter().any(|&kind| pairs.has_seen(kind)) {
             align(&mut Templates::new(&sorted, singles, &self.path)?, false)?;
@@ -94,8 +94,8 @@ impl Task<'_> {
         let sorted = sorted.with_context(|| source::unreadable(&self.path))?;
 
         if let Some((_, written)) = &mut handovers {
-            let strays = Templates::new(&sorted, &[Kind::Stray, Kind::SpotCheck], &self.path)?;
-            self.stray_files()?.write(slice.index, strays)?;
+            let mates = Templates::new(&sorted, &[Kind::Stray, Kind::Pair], &self.path)?;
+            self.stray_files()?.write(slice.index, mates)?;
             written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
         }
         Ok(sorted)

@@ -1,4 +1,5 @@
-//! The scratch files in which each slice leaves the reads whose mates it lacks.
+//! The scratch files in which each slice leaves the reads whose mates it lacks, and the marks
+//! of its whole pairs.
 //!
 //! A file starts with the offset of each share, and each share is a checksummed list. Its content
 //! depends on the input alone, so any attempt may write it, and one that is lost is made again.
@@ -17,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     blocks::{self, Place},
     sorter::Sorter,
-    templates::{Entry, Templates},
+    templates::{Mark, Templates},
 };
 
 /// The files of one lane.
@@ -32,21 +33,23 @@ impl StrayFiles {
         Self { folder: scratch.join(format!("strays/{lane:032x}")), lane: lane as u64, shares }
     }
 
-    /// Writes a slice's file, all at once. The strays come by ascending hash.
-    pub fn write(&self, slice: u64, mut strays: Templates) -> Result<()> {
+    /// Writes a slice's file, all at once. Its strays and pairs come by ascending mark.
+    pub fn write(&self, slice: u64, mut templates: Templates) -> Result<()> {
         let unwritable = || format!("cannot write in {}", self.folder.display());
         fs::create_dir_all(&self.folder).with_context(unwritable)?;
         let draft = NamedTempFile::new_in(&self.folder).with_context(unwritable)?;
         let (file, mut offsets) = (draft.as_file(), vec![8 * self.shares]);
-        let mut next = strays.next()?;
+        let mut next = templates.next()?;
         for share in 0..self.shares {
             let mut writer =
                 blocks::Writer::new(self.place(file, slice, share, offsets[share as usize]));
             while let Some(entries) = next
-                && self.share_of(Entry::decode(&entries[0])?.hash) == share
+                && let Some(mark) = entries[0].first_chunk()
+                && self.share_of(mark) == share
             {
-                entries.iter().try_for_each(|entry| writer.push(entry)).with_context(unwritable)?;
-                next = strays.next()?;
+                let entry: &[u8] = if let [stray] = entries { stray } else { mark };
+                writer.push(entry).with_context(unwritable)?;
+                next = templates.next()?;
             }
             offsets.push(writer.finish().with_context(unwritable)?);
         }
@@ -99,8 +102,8 @@ impl StrayFiles {
             .for_each(|it| _ = File::open(it));
     }
 
-    fn share_of(&self, hash: u64) -> u64 {
-        ((u128::from(hash) * u128::from(self.shares)) >> 64) as u64
+    fn share_of(&self, &[hash @ .., _, _, _, _]: &Mark) -> u64 {
+        ((u128::from(u64::from_be_bytes(hash)) * u128::from(self.shares)) >> 64) as u64
     }
 
     fn place<'a>(&self, file: &'a File, slice: u64, share: u64, offset: u64) -> Place<'a> {

@@ -5,7 +5,7 @@ use std::{mem, path::Path};
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_cram::{StoredRead, flags};
 use memchr::memchr;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::sorter::{Merge, Sorted};
 use crate::fastq::{Batch, LONGEST_READ, Reads};
@@ -13,10 +13,9 @@ use crate::fastq::{Batch, LONGEST_READ, Reads};
 /// A read, decoded from bytes that sort mates together, and pairs in a random order. So the first
 /// few are a fair sample of the insert sizes, which those of a file sorted by position are not.
 ///
-/// The bytes are a hash of the read group and the name, those two, the read's place in the file, its
-/// number in its pair, its bases and its qualities.
+/// The bytes are a [`Mark`], the read group and the name, the read's place in the file, its number in
+/// its pair, its bases and its qualities.
 pub struct Entry<'a> {
-    pub hash: u64,
     /// What mates have in common.
     key: &'a [u8],
     /// `@` and the name.
@@ -26,19 +25,20 @@ pub struct Entry<'a> {
     letters: &'a [u8],
 }
 
+/// A hash of a read group and a name. Among three billion pairs, two share one in one file of 10^10.
+///
+/// By itself it stands for a pair that its slice had whole. The marks of all slices meet with their
+/// strays, so a pair that comes twice is found out, though no one slice has both copies.
+pub type Mark = [u8; 12];
+
 /// What the reads of one name turn out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Pair,
-    /// One of the few pairs that go with the strays. Those of all slices meet there, so a file that
-    /// has its reads twice is found out, though no one slice has both copies.
-    SpotCheck,
     Single,
     /// One of a pair, whose mate is not among these reads.
     Stray,
 }
-
-const PAIRS_A_SPOT_CHECK: u64 = 1024;
 
 /// One pass over sorted entries, which gives those of some kinds.
 pub struct Templates<'a> {
@@ -49,7 +49,7 @@ pub struct Templates<'a> {
     current: [Vec<u8>; 2],
     /// The entry after those. It is empty at the end.
     next: Vec<u8>,
-    seen: [bool; 4],
+    seen: [bool; 3],
 }
 
 impl<'a> Entry<'a> {
@@ -70,7 +70,9 @@ impl<'a> Entry<'a> {
         );
         ensure!(read.read_group.len() <= LONGEST_READ, "the read group of `{shown}` is too long");
         bytes.clear();
-        bytes.extend(xxh3_64_with_seed(name, xxh3_64(read.read_group)).to_be_bytes());
+        let group = xxh3_64(read.read_group);
+        bytes.extend(xxh3_64_with_seed(name, group).to_be_bytes());
+        bytes.extend(((xxh3_128_with_seed(name, group) >> 96) as u32).to_be_bytes());
         for part in [read.read_group, b"\0@", name, b"\0", &serial.to_be_bytes(), &[number]] {
             bytes.extend_from_slice(part);
         }
@@ -79,12 +81,12 @@ impl<'a> Entry<'a> {
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {
         let decode = || {
-            let (hash, rest) = bytes.split_first_chunk()?;
+            let rest = bytes.get(size_of::<Mark>()..)?;
             let title = &rest[memchr(0, rest)? + 1..];
             let (title, rest) = title.split_at(memchr(0, title)?);
             let key = &bytes[..bytes.len() - rest.len()];
             let (&[.., number], letters) = rest.split_first_chunk::<10>()?;
-            Some(Self { hash: u64::from_be_bytes(*hash), key, title, number, letters })
+            Some(Self { key, title, number, letters })
         };
         decode().context("a sorted read is damaged")
     }
@@ -95,7 +97,7 @@ impl<'a> Templates<'a> {
     pub fn new(sorted: &'a Sorted, wanted: &'a [Kind], path: &'a Path) -> Result<Self> {
         let (mut merge, mut next) = (sorted.merge()?, Vec::new());
         merge.next(&mut next)?;
-        Ok(Self { merge, wanted, path, current: Default::default(), next, seen: [false; 4] })
+        Ok(Self { merge, wanted, path, current: Default::default(), next, seen: [false; 3] })
     }
 
     /// Whether it has given or skipped any of this kind.
@@ -107,9 +109,13 @@ impl<'a> Templates<'a> {
     pub fn next(&mut self) -> Result<Option<&[Vec<u8>]>> {
         while !self.next.is_empty() {
             self.take(0)?;
+            if self.current[0].len() == size_of::<Mark>() {
+                self.refuse_more_of_marked_pair()?;
+                continue;
+            }
             let kind = self.classify()?;
             self.seen[kind as usize] = true;
-            let is_pair = matches!(kind, Kind::Pair | Kind::SpotCheck);
+            let is_pair = kind == Kind::Pair;
             if is_pair {
                 self.take(1)?;
                 let mate = Entry::decode(&self.current[1])?;
@@ -141,9 +147,23 @@ impl<'a> Templates<'a> {
             (0, _) => Ok(Kind::Single),
             (_, 0) => Ok(Kind::Stray),
             (number, its_number) if number == its_number => Err(self.twice(&read, number)),
-            _ if read.hash.is_multiple_of(PAIRS_A_SPOT_CHECK) => Ok(Kind::SpotCheck),
             _ => Ok(Kind::Pair),
         }
+    }
+
+    /// A mark sorts just before all else that has it.
+    fn refuse_more_of_marked_pair(&self) -> Result<()> {
+        if !self.next.starts_with(&self.current[0]) {
+            return Ok(());
+        }
+        Err(match Entry::decode(&self.next) {
+            Ok(stray) => self.twice(&stray, stray.number),
+            Err(_) => anyhow!(
+                "{} has two primary records for each mate of some pair, far apart, so its reads \
+                 cannot be paired. `samtools sort -n` brings them together",
+                self.path.display()
+            ),
+        })
     }
 
     /// The next entry's number in its pair, if it has the name of `read`.

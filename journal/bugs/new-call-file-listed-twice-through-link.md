@@ -5,11 +5,11 @@ the files. The copies were marked as duplicates, so the calls change only under 
 
 **Cause.** Paths are compared as text. The files of each pattern are found apart from all others, on any node.
 
-**Open.** Within one pattern, or one sample's plain rows, files that share a size and a time are compared by their inodes, and get a warning.
-It is no refusal, since a rehearsal is made of such links on purpose. Across patterns, the inodes would have to meet on one node, and
-hosts need not agree on them. Names and stamps do meet there, but a link may have any name.
+**Fix.** Each lane's first task sends a hash of its first batch of reads to its sample's reducer, where equal ones meet. The job
+names two such files on stderr and in its report, whatever their paths, and copies as well as links. It is no refusal, since a rehearsal
+is made of such links on purpose, so their reads still count as often as they are listed. Within one pattern, or one sample's plain rows,
+inodes give the same warning before any work is done.
 
-**Test.** `a_file_that_comes_again_through_a_link_is_named`. What is left: `a_file_that_two_patterns_reach_by_way_of_a_link_is_named`,
-which is expected to fail.
+**Test.** `a_file_that_two_patterns_reach_by_way_of_a_link_is_named` and `a_file_that_comes_again_through_a_link_is_named`.
 
-**Cost.** One `stat` for each file that shares its size and time with another.
+**Cost.** One more pair for each lane, and one `stat` for each file that shares its size and time with another.

@@ -5,12 +5,14 @@ beyond the genome, and a matching checksum, made genotyping panic (b).
 
 **Cause.** Both are believed once their checksums match. The index's blocks go to minibwa's C code as they are.
 
-**Open.** (b) is fixed: reused evidence is held against the genome's size. (a) is not. A pass over the blocks would show
-that their counts add up, but the aligner also relies on the transform being one cycle, and on each sampled position. To
-show that is to walk the whole transform, six billion cache misses for a human genome, at every launch. And whoever can
-write an index can falsify the calls with a sound one, so the operating guide names it among what is trusted.
+**Open.** Mostly mended. (b) Reused evidence is held against the genome's size. (a) As a node opens the index, one pass checks each block's
+counts against its symbols, and that the k-mers' ranges and the runs of `N` are in bounds (`minibwa/bounds.rs`). Then each step of a search
+leads to a row that exists. minibwa itself checks the sampled positions. `logstep index` replaces an index that fails.
+What is left is an index whose counts are all right, but whose rows lead round in a circle that has no sampled position. The aligner then
+hangs. To rule that out is to walk the whole transform, six billion cache misses on each node. And whoever can write an index can falsify the
+calls with a sound one, so the operating guide names it among what is trusted.
 
-**Test.** `reuse::evidence_that_reaches_past_the_genome_is_refused`, and `known_issues::index`, which is expected to
-fail.
+**Test.** `an_index_whose_checksums_were_forged_is_refused_and_can_be_made_again`, `reuse::evidence_that_reaches_past_the_genome_is_refused`,
+and `known_issues::index`, which is expected to fail.
 
-**Cost.** None.
+**Cost.** Each node reads the blocks once, in memory: 3 GB for a human genome.

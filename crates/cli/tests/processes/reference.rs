@@ -1,5 +1,7 @@
 //! The reference's companions: its list of ALT contigs, and its index.
 
+use std::fs;
+
 use tempfile::TempDir;
 
 use crate::harness::Job;
@@ -68,4 +70,37 @@ fn the_answer_and_the_index_are_the_same_with_any_vector_instructions_and_thread
         job.finish([job.start_under(&["env", &setting], "--nodes 2")]);
         job.reset();
     }
+}
+
+#[test]
+fn an_index_whose_checksums_were_forged_is_refused_and_can_be_made_again() {
+    let job = Job::new().args(["logstep", "call", "--reference", "sim/ref.fa"]);
+    job.sh("logstep simulate --output sim --patients 1 --genome-size 60k --depth 2 &&
+            logstep index --no-fast-path sim/ref.fa");
+    // Whole blocks, one count, one count of a first half, some symbols, the primary row, and k-mers.
+    let forgeries = [
+        ("ref.fa.mbw", 64..60_000, 0x11),
+        ("ref.fa.mbw", 6404..6405, 1),
+        ("ref.fa.mbw", 6407..6408, 200),
+        ("ref.fa.mbw", 6432..6464, 0),
+        ("ref.fa.mbw", 16..24, 0),
+        ("ref.fa.kmers", 0..4096, 0x11),
+    ];
+    for (name, bytes, fill) in forgeries {
+        let file = format!("sim/{name}");
+        let mut content = fs::read(job.path(&file)).unwrap();
+        let sound = crc32fast::hash(&content).to_string();
+        content[bytes].fill(fill);
+        let manifest = job.sh("cat sim/ref.fa.logstep");
+        assert!(manifest.contains(&sound), "{name} was not made again");
+        let forged = crc32fast::hash(&content).to_string();
+        job.write("sim/ref.fa.logstep", manifest.replace(&sound, &forged));
+        job.write(&file, content);
+        let limited = ["prlimit", "--core=0", "--cpu=20"];
+        let run = job.start_under(&limited, "--samples sim/samples.csv --serial --threads 1");
+        run.wait().assert_refused(&[name, "is damaged", "run `logstep index"]);
+        job.reset();
+        job.sh("logstep index --no-fast-path sim/ref.fa");
+    }
+    job.run("--samples sim/samples.csv --serial").assert_success();
 }

@@ -200,6 +200,27 @@ fn a_file_that_comes_again_through_a_link_is_named() {
 }
 
 #[test]
+fn a_file_that_two_patterns_reach_by_way_of_a_link_is_named() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 20 && logstep index ref.fa &&
+            ln -s reads/P0001 again");
+    let row = |folder| format!("p,s,1,{folder}/*_R1.fq.gz,{folder}/*_R2.fq.gz\n");
+    let rows = row("reads/P0001") + &row("again");
+    job.write("sheet.csv", format!("patient,sample,lane,fastq_1,fastq_2\n{rows}"));
+    let exit = job.run("--serial");
+    exit.assert_success();
+    let warning = exit.stderr.lines().find(|line| line.contains("come twice"));
+    let names_both = |line: &str| line.contains("again/0") && line.contains("reads/P0001/0");
+    assert!(warning.is_some_and(names_both), "{}", exit.stderr);
+
+    job.reset();
+    job.write("sheet.csv", format!("patient,sample,lane,fastq_1,fastq_2\n{}", row("again")));
+    let exit = job.run("--serial");
+    exit.assert_success();
+    assert!(!exit.stderr.contains("come twice"), "{}", exit.stderr);
+}
+
+#[test]
 fn a_new_file_of_one_row_does_not_pass_for_a_lost_one_of_another() {
     let job = sample_that_comes_in_parts();
     let rows = ["a", "b"].map(|run| format!("p,s,{run},../{run}/fastq/*.fq.gz,\n"));

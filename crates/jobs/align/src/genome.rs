@@ -145,7 +145,10 @@ impl Genome {
             contigs.push((span, name_at..name_at + name_bytes));
             name_at += name_bytes + 1;
         }
-        (position <= bases.len() as u64 * 4).then_some(Self { file, contigs, unknown_runs, bases })
+        let runs = file[unknown_runs.clone()].as_chunks().0.iter().map(read_run);
+        let edges = runs.flat_map(|run| [run.start, run.end]).chain([position]);
+        let is_sound = edges.is_sorted() && position <= bases.len() as u64 * 4;
+        is_sound.then_some(Self { file, contigs, unknown_runs, bases })
     }
 }
 

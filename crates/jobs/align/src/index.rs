@@ -21,7 +21,7 @@ pub(crate) enum Tables {
 }
 
 impl Index {
-    /// Maps the index of this `kind` at `prefix`. Its pages are touched only as reads need them.
+    /// Maps the index of this `kind` at `prefix`. It reads the FM-index's blocks once, to check them.
     pub fn open(prefix: &Path, kind: IndexKind, alt: AltContigs) -> Result<Self> {
         let genome = Arc::new(Genome::open(prefix)?);
         let seeds = || SeedTable::open(&with_suffix(prefix, files::SEEDS), genome.size());

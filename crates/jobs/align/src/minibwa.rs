@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod aligner;
+mod bounds;
 mod ffi;
 mod fm_index;
 mod hits;

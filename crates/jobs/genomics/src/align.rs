@@ -16,6 +16,7 @@ use anyhow::{Result, ensure};
 use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::{router::Router, splits::Splits};
 use crate::{
@@ -56,11 +57,13 @@ impl<'a> Task<'a> {
     }
 
     /// Aligns and emits every read, with help from as much of the `crew` as is idle.
-    pub fn run(self, crew: &Crew) -> Result<()> {
+    /// Gives a hash of the first batch, unless there are no reads.
+    pub fn run(self, crew: &Crew) -> Result<Option<u64>> {
         let _place = crew.join();
         let mut worker = Worker::new(self.index);
         let paired = lock(&self.outlet).router.is_paired();
         let mut more = self.step(&mut worker, paired.then_some(insert::UNKNOWN));
+        let opening = more.then(|| worker.hash_of_batch());
         let insert = paired.then(|| insert::estimate(&worker.hits, worker.batch.len()));
         let is_thorough = !worker.has_many_foreign_reads();
         worker.aligner.set_thorough(is_thorough);
@@ -85,7 +88,8 @@ impl<'a> Task<'a> {
         for (name, reads) in METHOD_COUNTERS.into_iter().zip(outlet.reads_by_method) {
             self.cx.count(name, reads);
         }
-        outlet.router.finish(self.cx)
+        outlet.router.finish(self.cx)?;
+        Ok(opening)
     }
 
     /// Takes one batch from end to end, and says whether there may be more.
@@ -154,6 +158,12 @@ impl<'a> Worker<'a> {
             hits: Alignments::default(),
             splits: Splits::default(),
         }
+    }
+
+    fn hash_of_batch(&self) -> u64 {
+        let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
+        let parts = reads.flat_map(|read| [read.name.to_bytes(), read.bases]);
+        parts.fold(0, |hash, part| xxh3_64_with_seed(part, hash))
     }
 
     /// Whether a tenth of the batch has no place, as in saliva. The most sensitive search would then

@@ -10,10 +10,10 @@ mod work;
 use std::{
     fmt,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Mutex, OnceLock, PoisonError},
 };
 
-use anyhow::Context as _;
+use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
     Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Proportions, Result, Setting, Source,
@@ -34,7 +34,7 @@ use crate::{
     digests,
     fastq::{Reader, Reads},
     grid::Regions,
-    index::Dictionary,
+    index::{self, Dictionary},
     pileup,
     sheet::{self, Folders, Format, Lane},
     sieve::RegionReads,
@@ -50,6 +50,7 @@ pub struct Campaign {
     folders: Folders,
     options: Options,
     index: OnceLock<Index>,
+    opening_index: Mutex<()>,
     study: OnceLock<Study>,
     dictionary: OnceLock<Dictionary>,
     /// The threads that are aligning, or reducing the last stage.
@@ -75,18 +76,32 @@ impl Campaign {
 
     /// A campaign over the sample sheet at `sheet`, against a `reference` that has been indexed.
     pub fn new(reference: PathBuf, sheet: PathBuf, options: Options) -> Self {
-        let (index, study, dictionary, crew, weighers) = Default::default();
+        let (index, opening_index, study, dictionary, crew, weighers) = Default::default();
         let folders = Folders::new(sheet::folder_of(&sheet));
-        Self { reference, sheet, folders, options, index, study, dictionary, crew, weighers }
+        Self {
+            reference,
+            sheet,
+            folders,
+            options,
+            index,
+            opening_index,
+            study,
+            dictionary,
+            crew,
+            weighers,
+        }
     }
 
     /// The host's copy of the index, mapped on first use.
     fn index(&self, cx: &Context) -> Result<&Index> {
+        // Opening it takes a second or two for a human genome, so one thread does it for all.
+        let _turn = self.opening_index.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(index) = self.index.get() {
             return Ok(index);
         }
         let Study { index_kind, alt_contigs, .. } = self.study(cx)?;
-        let index = Index::open(&self.index_prefix(cx), *index_kind, alt_contigs.clone())?;
+        let index = Index::open(&self.index_prefix(cx), *index_kind, alt_contigs.clone())
+            .map_err(|error| anyhow!("{error:#}: {}", index::remedy(&self.reference)))?;
         Ok(self.index.get_or_init(|| index))
     }
 
@@ -128,7 +143,10 @@ impl Campaign {
             let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
-            align::Task::new(index, reads, router, cx).run(&self.crew)
+            match align::Task::new(index, reads, router, cx).run(&self.crew)? {
+                Some(opening) if slice.index == 0 => relay::note_opening(lane, opening, out),
+                _ => Ok(()),
+            }
         };
         match (lane.format, &lane.files[..]) {
             (Format::Bam, &[(ref path, stamp)]) => {
@@ -188,7 +206,7 @@ impl Job for Campaign {
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
-        crate::index::likely_files(&self.reference)
+        index::likely_files(&self.reference)
     }
 
     fn proportions(&self, plan: &Plan) -> Result<Option<Proportions>> {

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use logstep_align::{AltContigs, Genome, IndexKind, builder, with_suffix};
+use logstep_align::{AltContigs, Genome, Index, IndexKind, builder, with_suffix};
 use logstep_api::{Checksum, FileStamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -171,7 +171,7 @@ pub(crate) fn files(prefix: &Path, kind: IndexKind) -> Vec<PathBuf> {
     kind.files(prefix).into_iter().chain([with_suffix(prefix, dictionary::SUFFIX)]).collect()
 }
 
-fn remedy(reference: &Path) -> String {
+pub(crate) fn remedy(reference: &Path) -> String {
     format!("run `logstep index {}`", reference.display())
 }
 
@@ -195,6 +195,7 @@ impl Manifest {
     fn is_sound(&self, reference: &Path) -> bool {
         let mut checksums = self.checksums(reference).into_iter();
         checksums.all(|(file, checksum)| Checksum::crc32_of(&file).ok() == Some(checksum.crc32))
+            && Index::open(reference, self.kind(), AltContigs::default()).is_ok()
     }
 
     pub(crate) fn kind(&self) -> IndexKind {

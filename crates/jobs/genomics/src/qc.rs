@@ -72,6 +72,9 @@ impl Summary {
         let measure = |(profile, genotypes)| Metrics::new(profile, genotypes, territory);
         let metrics: Vec<_> = profiles.iter().zip(&self.genotypes).map(measure).collect();
         let warnings = warnings::of_all(&study.samples, &profiles, &metrics);
-        Report::new(&study.samples, &metrics, &warnings, self.hot_spots.table(genome))
+        let mut report =
+            Report::new(&study.samples, &metrics, &warnings, self.hot_spots.table(genome));
+        report.warnings.extend(study.samples.iter().zip(&profiles).filter_map(warnings::of_twins));
+        report
     }
 }

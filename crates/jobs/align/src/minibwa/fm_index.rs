@@ -9,7 +9,7 @@ use std::{path::Path, ptr, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use minibwa_sys as sys;
 
-use super::ffi;
+use super::{bounds, ffi};
 use crate::{Genome, files, mapping::Mapping, with_suffix};
 
 /// An FM-index of both strands of a genome.
@@ -43,11 +43,9 @@ impl FmIndex {
         let mut index = Self::open_without_kmers(prefix, genome)?;
         let path = with_suffix(prefix, files::KMERS);
         let (table, k) = (Mapping::open(&path)?, index.kmer_length());
-        ensure!(
-            table.len() == size_of::<ffi::Interval>() << (2 * k),
-            "{} is damaged",
-            path.display()
-        );
+        let is_whole = table.len() == size_of::<ffi::Interval>() << (2 * k);
+        let is_sound = is_whole && bounds::kmers_hold(&table, 2 * index.genome.size());
+        ensure!(is_sound, "{} is damaged", path.display());
         // SAFETY: The table is aligned to a page, is only read, and lives as long as the index.
         unsafe {
             ((*index.raw.bwt).kmer_length, (*index.raw.bwt).kmers) = (k, table.as_ptr().cast())
@@ -90,6 +88,7 @@ impl FmIndex {
         let file = Mapping::open(&path)?;
         let header = Header::parse(&file).filter(|header| header.symbols() == 2 * genome.size());
         let header = header.filter(|header| header.file_bytes() == file.len() as u64);
+        let header = header.filter(|&header| bounds::blocks_hold(header, &file));
         let header = header.with_context(|| format!("{} is damaged", path.display()))?;
 
         let contigs = genome.contigs().map(|contig| ffi::Contig {
@@ -103,7 +102,7 @@ impl FmIndex {
         let sequence = vec![ffi::Sequence::new(&genome, &contigs)];
 
         // SAFETY: `mb_bwt_init` returns a zeroed struct with its table of counts filled in, or
-        // aborts. The header has been checked against the file's length.
+        // aborts. The header has been checked against the file's length, and its counts.
         let bwt = unsafe {
             let bwt = &mut *ffi::mb_bwt_init();
             (bwt.primary, bwt.symbols) = (header.primary, header.symbols());
@@ -157,7 +156,7 @@ impl Header {
         self.samples_offset() + 8 * self.samples()
     }
 
-    fn symbols(self) -> u64 {
+    pub(super) fn symbols(self) -> u64 {
         self.cumulative[3]
     }
 

@@ -46,6 +46,15 @@ const INVENTORY: u64 = CRAM + 1;
 /// The order of a slice's [seams](crate::fastq::Reader::seams) among its sample's tallies.
 const SEAMS: u64 = INVENTORY + 1;
 
+/// From this order on, a sample's tallies are the paths of its lanes, each at a hash of its first reads.
+const OPENINGS: u64 = 1 << 63;
+
+/// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths.
+pub fn note_opening(lane: &Lane, hash: u64, out: &mut dyn Emit) -> Result<()> {
+    let (key, path) = (ReadKey::Tally { sample: lane.sample }, lane.files[0].0.to_string_lossy());
+    out.emit_ordered(&key.encode(), OPENINGS | hash, path.as_bytes())
+}
+
 /// Lets the sample's reducer check that the slices of each of its lanes fit together.
 pub fn note_seams(sample: u32, Wrapping(seams): Wrapping<u64>, out: &mut dyn Emit) -> Result<()> {
     match seams {
@@ -131,12 +140,21 @@ impl<'a> Sender<'a> {
     }
 
     /// Adds up the sample's tallies, and passes on the inventory that comes with them.
-    pub fn sum_tallies(&self, values: &mut Values, out: &mut dyn Emit) -> Result<Tally> {
+    pub fn sum_tallies(&mut self, values: &mut Values, out: &mut dyn Emit) -> Result<Tally> {
         let (mut sum, mut seams) = (Tally::default(), Wrapping(0));
+        let mut last_opening = None;
         while let Some(pair) = values.next_pair()? {
             match pair.order {
                 INVENTORY => out.emit_ordered(&self.file_key, INVENTORY, pair.value)?,
                 SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
+                OPENINGS.. => {
+                    let path = String::from_utf8_lossy(pair.value).into_owned();
+                    if let Some((order, other)) = last_opening.replace((pair.order, path.clone()))
+                        && order == pair.order
+                    {
+                        self.profile.twins.get_or_insert([other, path]);
+                    }
+                }
                 _ => sum += postcard::from_bytes(pair.value)?,
             }
         }

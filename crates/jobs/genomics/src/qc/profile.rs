@@ -9,6 +9,8 @@ use crate::{evidence::Evidence, grid, study::Study};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Profile {
     pub tally: Tally,
+    /// The paths of two lanes that start with the same reads, if any do.
+    pub twins: Option<[String; 2]>,
     pub(super) depths: Depths,
     pub(super) fingerprint: Fingerprint,
 }
@@ -22,6 +24,7 @@ impl Profile {
 
     pub fn merge(&mut self, other: Self) {
         self.tally += other.tally;
+        self.twins = self.twins.take().or(other.twins);
         self.depths.merge(&other.depths);
         self.fingerprint.merge(other.fingerprint);
     }

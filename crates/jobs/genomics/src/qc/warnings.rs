@@ -51,6 +51,15 @@ pub fn of_all(samples: &[Sample], profiles: &[Profile], metrics: &[Metrics]) -> 
     warnings
 }
 
+/// It has no label in `qc.tsv`, which must be the same under `--reuse`, where no lane is read.
+pub fn of_twins((Sample { name, .. }, profile): (&Sample, &Profile)) -> Option<String> {
+    let [one, other] = profile.twins.as_ref()?;
+    Some(format!(
+        "sample {name}: {one} and {other} start with the same reads, so those come twice. Unless \
+         that is meant, take one of them out of the sheet"
+    ))
+}
+
 fn of_one((sample, metrics): (&Sample, &Metrics)) -> Vec<Warning> {
     let &Metrics { reads, inferred_sex, contamination, .. } = metrics;
     let mut warnings = Vec::new();

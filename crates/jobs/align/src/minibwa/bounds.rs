@@ -1,0 +1,68 @@
+//! Checks the numbers of an FM-index that minibwa uses as addresses, in one pass.
+//!
+//! A checksum cannot do that, since whoever wrote the index wrote it too. If the counts are those of
+//! the symbols, each step of a search leads from one row to another. Sampled positions need no check:
+//! minibwa drops a seed that is in no contig.
+
+use super::Header;
+use crate::Simd;
+
+/// Whether every count in `file`, which has the length that `header` gives, is right.
+pub fn blocks_hold(header: Header, file: &[u8]) -> bool {
+    let blocks = &file[Header::BYTES as usize..header.samples_offset() as usize];
+    let totals = Simd::detect().run(
+        #[inline(always)]
+        || count_symbols(blocks, header.symbols()),
+    );
+    // A search takes a base and its complement to be equally common. Row 0 is the empty suffix's.
+    totals.is_some_and(|[a, c, g, t]| {
+        header.cumulative == [a, a + c, a + c + g, a + c + g + t]
+            && (a, c) == (t, g)
+            && header.primary > 0
+    })
+}
+
+/// Whether each k-mer's two ranges lie among the rows of an index of so many `symbols`.
+pub fn kmers_hold(table: &[u8], symbols: u64) -> bool {
+    table.as_chunks().0.as_chunks::<4>().0.iter().all(|entry| {
+        let [forward, reverse, size, _] = entry.map(u64::from_le_bytes);
+        // The ranges of a k-mer that does not occur are not used.
+        size == 0 || forward.max(reverse).saturating_add(size) <= symbols + 1
+    })
+}
+
+/// How many there are of each symbol, unless some block says otherwise.
+#[inline(always)]
+fn count_symbols(blocks: &[u8], mut left: u64) -> Option<[u64; 4]> {
+    let mut totals = [0; 4];
+    for block in blocks.as_chunks().0.as_chunks::<8>().0 {
+        let [counts @ .., w0, w1, w2, w3] = block.map(u64::from_le_bytes);
+        let (first, second) = (tally([w0, w1], &mut left), tally([w2, w3], &mut left));
+        for symbol in 0..4 {
+            if counts[symbol] != totals[symbol] | first[symbol] << 56 {
+                return None;
+            }
+            totals[symbol] += first[symbol] + second[symbol];
+        }
+    }
+    Some(totals)
+}
+
+/// The symbols of half a block, of which no more than `left` count. They are taken off that.
+#[inline(always)]
+fn tally(words: [u64; 2], left: &mut u64) -> [u64; 4] {
+    const LOW_BITS: u64 = 0x5555_5555_5555_5555;
+    let mut counts = [0; 4];
+    for word in words {
+        let symbols = (*left).min(32);
+        *left -= symbols;
+        let used = LOW_BITS.unbounded_shr(64 - 2 * symbols as u32);
+        let (low, high) = (word, word >> 1);
+        for (count, bits) in
+            counts.iter_mut().zip([!high & !low, !high & low, high & !low, high & low])
+        {
+            *count += u64::from((bits & used).count_ones());
+        }
+    }
+    counts
+}

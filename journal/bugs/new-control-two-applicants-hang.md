@@ -1,12 +1,11 @@
-# No job starts if calls to the log hang on both of the first two hosts
+# No job started if calls to the log hung on both of the first two hosts
 
 **Showed.** In a test of membership, the proposals of two hosts never returned, though storage answered their probes. The third never had its turn.
 
-**Cause.** Only [the first applicant gives way](new-control-first-applicant-hangs-in-one-call.md), so that a slow server does not have thousands of hosts plan.
+**Cause.** Only [the first applicant gave way](new-control-first-applicant-hangs-in-one-call.md), so that a slow server would not have thousands of hosts plan.
 
-**Open.** No fix was tried. Each further applicant could give way after twice the wait of the one before. Nothing is lost, and the job starts once
-either call returns.
+**Fix.** Each applicant gives way, after twice the wait of the one before.
 
 **Test.** `membership::tests::the_second_applicant_gives_way_too_if_its_call_hangs`.
 
-**Cost.** None.
+**Cost.** If planning is slow everywhere, one more host plans each time that its duration doubles: about six in a quarter of an hour.

@@ -411,9 +411,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 (intent, member.look_every(), member.probe_every(host_state))
             }
             (Role::Outsider(outsider), view) => {
-                if host_state.now > log_requests.last_start + host_state.timing.takeover {
-                    outsider.handle_hung_request(host_state);
-                }
+                outsider.watch_request(host_state, host_state.now - log_requests.last_start);
                 let intent = outsider.step(host_state, view, beat, may_propose);
                 (intent, Some(outsider.look_every(host_state)), host_state.timing.probe_rarely)
             }

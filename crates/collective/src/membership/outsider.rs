@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem::take, time::Duration};
 
-use logstep_timing::{Backoff, FALTERING, LOOK_OFTEN, OVERDUE, ROUND};
+use logstep_timing::{Backoff, FALTERING, FOR_EVER, LOOK_OFTEN, OVERDUE, ROUND};
 
 use super::{
     HostState, Intent, Seat, Waiting,
@@ -111,7 +111,7 @@ impl Outsider {
 
     /// Lets the next applicant plan too, unless there is none or a second is at it already.
     pub fn handle_slow_planning(&mut self, host_state: &HostState) {
-        if self.may_give_way(host_state) {
+        if self.may_give_way(host_state) && host_state.roll.failed_launchers().next().is_none() {
             let reason =
                 "its link is slow, or its storage: another host planned the job far sooner";
             let (address, trial) = (host_state.entry.address, Trial::Send { within: ROUND });
@@ -121,17 +121,21 @@ impl Outsider {
         }
     }
 
-    /// The same if a call to the log has not returned, though storage answers this host's probes.
-    pub fn handle_hung_request(&mut self, host_state: &HostState) {
-        if self.is_first_applicant(host_state) && self.may_give_way(host_state) {
+    /// Gives way too if a call to the log, which has been `under_way` for so long, seems to hang. The
+    /// server may just be slow, so each applicant waits twice as long as the one before.
+    pub fn watch_request(&mut self, host_state: &HostState, under_way: Duration) {
+        let patience = Backoff { first: host_state.timing.takeover, factor: 2, limit: FOR_EVER };
+        if under_way > patience.first
+            && self.is_first_applicant(host_state)
+            && self.may_give_way(host_state)
+            && under_way > patience.after(host_state.roll.failed_launchers().count() as u32)
+        {
             self.launching = Launching::Yielded(None);
         }
     }
 
     fn may_give_way(&self, HostState { roll, .. }: &HostState) -> bool {
-        matches!(self.launching, Launching::Willing)
-            && roll.able_applicants().nth(1).is_some()
-            && roll.failed_launchers().next().is_none()
+        matches!(self.launching, Launching::Willing) && roll.able_applicants().nth(1).is_some()
     }
 
     pub fn resume_launching(&mut self) {

@@ -121,7 +121,6 @@ fn the_first_applicant_gives_way_if_one_call_to_the_log_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "the third host waits for ever")]
 fn the_second_applicant_gives_way_too_if_its_call_hangs() {
     let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
     let mut hosts = [0, 1, 2].map(|seat| {
@@ -134,7 +133,7 @@ fn the_second_applicant_gives_way_too_if_its_call_hangs() {
         host
     });
     // No proposal returns, in half an hour.
-    let mut proposers = BTreeSet::new();
+    let mut proposals = Vec::new();
     for (now, at) in (0..36_000).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 3)) {
         hosts[at].handle_timeout(now);
         while let Some(action) = hosts[at].poll_action() {
@@ -142,13 +141,13 @@ fn the_second_applicant_gives_way_too_if_its_call_hangs() {
                 Action::Send(to, message) => hosts[to.index()].handle_message(now, message),
                 Action::Probe => hosts[at].handle_reply(now, Reply::Probed { answered: true }),
                 Action::Look => hosts[at].handle_reply(now, Reply::Looked(Some(empty()))),
-                Action::Propose(_) => _ = proposers.insert(at),
+                Action::Propose(_) => proposals.push((at, now.as_secs())),
                 _ => {}
             }
         }
     }
-    assert!(proposers.contains(&0) && proposers.contains(&1), "the first two take their turns");
-    assert!(proposers.contains(&2), "the third host waits for ever");
+    let [(0, first), (1, second), (2, third)] = proposals[..] else { panic!("{proposals:?}") };
+    assert!(third - second > (second - first) * 3 / 2, "the waits do not grow: {proposals:?}");
 }
 
 /// The other host may be able to launch the job, once storage answers it again.

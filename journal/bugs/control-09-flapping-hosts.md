@@ -12,4 +12,4 @@ beside one steady host are excluded too, though no view has all three.
 **Test.** `membership::a_host_that_keeps_being_dropped_is_excluded_the_third_time` and the test after it, in `membership-sim`.
 
 **Cost.** A host that is paused three times in half an hour stays out for 10 s. Of only two hosts that keep
-losing each other [neither is excluded](new-control-flapping-host-of-two-unnamed.md), since the leader's link may be the bad one. The junior just waits ever longer to rejoin.
+losing each other neither is excluded [unless it was paused](new-control-flapping-host-of-two-unnamed.md), since the leader's link may be the bad one. The junior just waits ever longer to rejoin.

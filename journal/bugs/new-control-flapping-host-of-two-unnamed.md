@@ -1,14 +1,13 @@
-# Of two hosts, one that keeps falling silent is never named
+# Of two hosts, one that kept being paused was never named
 
 **Showed.** The junior of two hosts was paused three times. It was dropped and came back each time, and was not excluded.
 Each loss costs the wave that is under way.
 
 **Cause.** With no third host, the leader cannot tell a host that is paused from a fault in its own link.
 
-**Open.** Excluding the junior [at the third time](control-09-flapping-hosts.md) was tried, and blamed a sound host when
-the leader's link was the bad one, as [shorter silences still do](new-control-junior-of-two-is-blamed.md). A host knows when
-it has been paused, and could say so as it comes back.
+**Fix.** A host sees a pause in its own clock, and says so as it comes back. One that has said so twice is excluded
+[at its third loss](control-09-flapping-hosts.md). If it is the link that fails, [neither end can be told from the other](new-control-junior-of-two-is-blamed.md).
 
-**Test.** `membership::though_one_of_two_that_keeps_being_paused_should_be`, in `membership-sim`.
+**Test.** `membership::though_one_of_two_that_keeps_being_paused_is`, in `membership-sim`.
 
-**Cost.** None.
+**Cost.** One more flag in a notice.

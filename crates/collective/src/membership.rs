@@ -85,6 +85,8 @@ struct HostState {
     /// The time that this host has spent running. It barely advances while the host is paused or
     /// starved, so that the host does not take its own absence for the silence of others.
     now: Duration,
+    /// When, by that clock, it last woke from a pause that its peers may have noticed.
+    woke_at: Option<Duration>,
     /// This host's entry, as it would stand in the next view.
     entry: Host,
     /// Whether this host is starting nodes that the next view should wait briefly for.
@@ -139,6 +141,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         let host_state = HostState {
             timing,
             now: Duration::ZERO,
+            woke_at: None,
             entry: config.host.clone(),
             settling: true,
             is_on_probation: false,
@@ -389,8 +392,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     }
 
     fn advance(&mut self, now: Duration) {
-        self.host_state.now +=
-            now.saturating_sub(self.last_input).min(2 * self.host_state.timing.idle);
+        let (host_state, gap) = (&mut self.host_state, now.saturating_sub(self.last_input));
+        host_state.now += gap.min(2 * host_state.timing.idle);
+        if gap > host_state.timing.suspect_after / 2 {
+            host_state.woke_at = Some(host_state.now);
+        }
         self.last_input = self.last_input.max(now);
     }
 
@@ -474,6 +480,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         let host_state = &mut self.host_state;
         let before = self.opening.as_ref().map(AsRef::as_ref);
         before.inspect(|before| host_state.evictions.handle_view(before, view, host_state.now));
+        host_state.evictions.handle_applicants(host_state.roll.able_applicants().map(|it| it.1));
         let index = view.hosts.iter().position(|host| host.id == host_state.entry.id);
         self.role = match (&mut self.role, before, index) {
             (Role::Member(member), Some(before), Some(index)) => {

@@ -102,16 +102,17 @@ fn but_of_two_hosts_that_keep_losing_each_other_neither_is_blamed() {
 }
 
 #[test]
-#[should_panic(expected = "it goes unnamed")]
-fn though_one_of_two_that_keeps_being_paused_should_be() {
-    let mut world = working(2, 0);
-    for _ in 0..3 {
-        world.inject(Fault::Pause(1));
-        expect_work(&mut world, 1, SUSPECT_AFTER + SOON);
-        world.inject(Fault::Wake(1));
-        world.run_for(LONG);
-    }
-    assert!(world.witness.openings().any(|it| !it.view.excluded.is_empty()), "it goes unnamed");
+fn though_one_of_two_that_keeps_being_paused_is() {
+    each_victim(2, |world, victim| {
+        for excluded in [0, 0, 1] {
+            world.inject(Fault::Pause(victim));
+            expect_work(world, 1, SUSPECT_AFTER + SOON);
+            let view = &world.witness.openings().next_back().expect("an epoch").view;
+            assert_eq!(view.excluded.len(), excluded);
+            world.inject(Fault::Wake(victim));
+            world.run_for(LONG);
+        }
+    });
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use logstep_timing::{FORGIVEN, OVERDUE};
 
+use super::message::Statement;
 use crate::view::{Exclusion, Host, HostId, Trial, View};
 
 /// A host is excluded if it has been dropped so often before.
@@ -14,26 +15,47 @@ const TOLERATED: usize = 2;
 
 /// The recent evictions that a host has seen. Any member may come to propose a view, so each keeps them.
 #[derive(Debug, Default)]
-pub(super) struct Evictions(Vec<(HostId, Duration)>);
+pub(super) struct Evictions(Vec<Eviction>);
+
+#[derive(Debug)]
+struct Eviction {
+    host: HostId,
+    at: Duration,
+    /// Whether the host has since said that it was paused.
+    is_owned: bool,
+}
 
 impl Evictions {
     pub fn handle_view(&mut self, before: &View, view: &View, now: Duration) {
-        self.0.retain(|&(_, at)| now < at + FORGIVEN);
+        self.0.retain(|it| now < it.at + FORGIVEN);
         let members: BTreeSet<_> = view.hosts.iter().map(|host| host.id).collect();
         let dropped = before.hosts.iter().filter(|host| !members.contains(&host.id));
-        self.0.extend(dropped.map(|host| (host.id, now)));
+        self.0.extend(dropped.map(|host| Eviction { host: host.id, at: now, is_owned: false }));
+    }
+
+    /// Takes what the hosts that ask to come back say.
+    pub fn handle_applicants<'a>(&mut self, applicants: impl Iterator<Item = &'a Statement>) {
+        for says in applicants.filter(|says| says.was_paused) {
+            let latest = self.0.iter_mut().rfind(|it| it.host == says.host.id);
+            latest.into_iter().for_each(|it| it.is_owned = true);
+        }
     }
 
     /// How often a host has been dropped lately.
     pub fn count(&self, host: &Host, now: Duration) -> usize {
-        self.0.iter().filter(|&&(id, at)| id == host.id && now < at + FORGIVEN).count()
+        self.recent(now).filter(|it| it.host == host.id).count()
+    }
+
+    /// Whether a host has been dropped too often for what it knows to have been its own pauses.
+    pub fn keeps_being_paused(&self, host: &Host, now: Duration) -> bool {
+        self.recent(now).filter(|it| it.host == host.id && it.is_owned).count() >= TOLERATED
     }
 
     /// Whether a host outside the `view` has been dropped lately, has come back, and was dropped again.
     pub fn is_another_flapping(&self, view: &View, now: Duration) -> bool {
         let is_outside = |id| view.hosts.iter().all(|host| host.id != id);
         let mut seen = BTreeSet::new();
-        self.0.iter().any(|&(id, at)| now < at + FORGIVEN && is_outside(id) && !seen.insert(id))
+        self.recent(now).any(|it| is_outside(it.host) && !seen.insert(it.host))
     }
 
     /// The exclusion of a host that is about to be dropped, if that has happened too often.
@@ -43,5 +65,9 @@ impl Evictions {
             reason: "its link keeps failing, or it keeps being paused".into(),
             trial: Trial::Send { within: OVERDUE },
         })
+    }
+
+    fn recent(&self, now: Duration) -> impl Iterator<Item = &Eviction> {
+        self.0.iter().filter(move |it| now < it.at + FORGIVEN)
     }
 }

@@ -283,6 +283,7 @@ impl Member {
                 timeouts,
                 excludes,
                 yields_launch: false,
+                was_paused: false,
             };
             roll.post(author, says, now);
         }

@@ -88,6 +88,8 @@ pub(super) struct Statement {
     pub excludes: Vec<Exclusion>,
     /// Whether an applicant leaves the launch of the job to another.
     pub yields_launch: bool,
+    /// Whether an applicant had been paused when it was last dropped. Its link was then not to blame.
+    pub was_paused: bool,
 }
 
 /// From the weakest evidence to the strongest.

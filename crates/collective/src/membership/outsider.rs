@@ -57,6 +57,8 @@ pub(super) struct Past {
     /// The hosts that it accused or was accused by. It does not rejoin until it can reach them.
     rivals: BTreeSet<HostId>,
     evicted_at: Duration,
+    /// Whether it had just woken from a pause then.
+    was_paused: bool,
     brief_stays: u32,
 }
 
@@ -287,6 +289,7 @@ impl Outsider {
             timeouts: 0,
             excludes: exclusion.into_iter().collect(),
             yields_launch,
+            was_paused: self.past.was_paused,
         };
         if !host_state.roll.is_open(host_state.now, &host_state.timing) {
             host_state.roll.call_again(host_state.now);
@@ -372,6 +375,9 @@ impl Past {
         Self {
             was_member: true,
             evicted_at: host_state.now,
+            was_paused: host_state
+                .woke_at
+                .is_some_and(|at| host_state.now < at + host_state.timing.takeover),
             brief_stays: self.brief_stays + 1,
             ..self
         }

@@ -160,7 +160,8 @@ impl<'a> ViewPlanner<'a> {
             // A third may be out just now, if two take turns to fall silent.
             let has_third = self.view.hosts.len() + self.view.excluded.len() > 2
                 || evictions.is_another_flapping(self.view, *now);
-            evictions.exclusion(host, *now).filter(|_| has_third && !self.is_dead(index))
+            let is_its_own = has_third || evictions.keeps_being_paused(host, *now);
+            evictions.exclusion(host, *now).filter(|_| is_its_own && !self.is_dead(index))
         };
         let new = (0..self.view.hosts.len()).filter(leaves).filter_map(exclusion);
         let all = self.view.excluded.iter().chain(self.unfit.values().copied()).cloned().chain(new);

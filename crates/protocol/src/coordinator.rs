@@ -231,7 +231,7 @@ impl Coordinator {
         if let Some(saved) =
             self.saves.handle_answers(save, saving, self.levels, &self.members, now)
         {
-            self.handle_saved(saved);
+            self.handle_saved(saved, now);
         }
         if let Some(answers) = step {
             self.handle_answers(answers, now);
@@ -241,7 +241,7 @@ impl Coordinator {
     /// Gives the orders that answer the last report.
     pub fn poll_orders(&mut self, now: Duration) -> Orders {
         if self.is_stopping() {
-            self.health.withdraw_renewal_unless_stalled();
+            self.health.withdraw_needless_renewal();
         } else {
             self.health.consult_judge(self.is_busy(), &self.members, now);
         }
@@ -412,7 +412,7 @@ impl Coordinator {
         }
     }
 
-    fn handle_saved(&mut self, saved: Saved) {
+    fn handle_saved(&mut self, saved: Saved, now: Duration) {
         match (saved, &self.course) {
             (Saved::Durable(change), _) => self.commits.push(change),
             (Saved::Nothing, _) => {}
@@ -420,6 +420,12 @@ impl Coordinator {
             (Saved::Failed(_), Course::ToTheOutput) if self.health.is_renewing() => {}
             (Saved::Failed(_), Course::Stopping { halt, .. }) if *halt != Halt::Stopped => {
                 self.halt(halt.clone());
+            }
+            (Saved::Failed(_), Course::Stopping { .. })
+                if self.health.may_save_again(&self.members) =>
+            {
+                self.saves.close();
+                self.health.renew_to_save(now);
             }
             (Saved::Failed(failure), _) => self.halt(Halt::Failed(failure)),
             (Saved::AuditFailed, _) => self.halt(audit_failed("the tasks of a save")),

@@ -92,6 +92,8 @@ enum EpochState {
 enum Cause {
     Failure,
     Stall,
+    /// The last save of a job that is stopping has failed.
+    LastSave,
     Verdict,
 }
 
@@ -272,11 +274,23 @@ impl Health {
         (!copies.is_empty()).then_some(Command::Remember(copies))
     }
 
-    /// A job that is stopping needs no new epoch, unless its last save has stalled.
-    pub fn withdraw_renewal_unless_stalled(&mut self) {
-        if matches!(self.epoch, EpochState::Ending { cause, .. } if cause != Cause::Stall) {
+    /// A job that is stopping needs no new epoch, unless its last save has stalled or failed.
+    pub fn withdraw_needless_renewal(&mut self) {
+        if let EpochState::Ending { cause: Cause::Failure | Cause::Verdict, .. } = self.epoch {
             self.epoch = EpochState::Idle;
         }
+    }
+
+    /// Whether a save has failed in this epoch, and may succeed in the next.
+    pub fn may_save_again(&self, members: &Members) -> bool {
+        self.steps.has_failed_a_save(members)
+            && self.steps.fatal(self.milestone(), members).is_none()
+    }
+
+    /// Ends the epoch, though the job is stopping.
+    pub fn renew_to_save(&mut self, now: Duration) {
+        self.withdraw_needless_renewal();
+        self.renew(now + ROUND, Cause::LastSave);
     }
 
     /// Whether the epoch is about to end, so that nothing is worth starting.

@@ -22,6 +22,8 @@ enum State {
     UnderWay(Save),
     /// The last one ended at this time, without the silent nodes.
     EndedShort(Duration),
+    /// The next is left to the next epoch.
+    Closed,
 }
 
 struct Save {
@@ -60,7 +62,7 @@ impl Saves {
     pub fn is_free(&self, levels: Levels, now: Duration) -> bool {
         match self.state {
             State::Idle => true,
-            State::UnderWay(_) => false,
+            State::UnderWay(_) | State::Closed => false,
             State::EndedShort(end) => levels.silent == 0 || now >= end + self.every,
         }
     }
@@ -73,6 +75,11 @@ impl Saves {
     pub fn start(&mut self, id: WriteId, sequence: u64, tasks: RangeSet) {
         assert!(!self.is_under_way(), "two saves at once");
         self.state = State::UnderWay(Save { id, sequence, tasks, answers: None, is_void: false });
+    }
+
+    /// Lets no more start in this epoch.
+    pub fn close(&mut self) {
+        self.state = State::Closed;
     }
 
     /// Keeps the save under way from being committed, since damage has been found. Some of its

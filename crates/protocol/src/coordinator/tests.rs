@@ -148,6 +148,22 @@ fn missing(file: &str) -> Damage {
     Damage { file: file.into(), folder: "runs".into(), flaw, seen_by: HostId(1) }
 }
 
+fn error(host: u64, work: Work) -> Failure {
+    let milestone = Milestone::default();
+    Failure {
+        attempt: Attempt { serial: 0, work, input: None, is_trial: false, milestone },
+        node: NodeId { host: HostId(host), serial: 0 },
+        host_name: format!("n{host}"),
+        epoch: Epoch(1),
+        cause: Cause::Error,
+        message: "it failed".into(),
+        origin: Origin::Unknown,
+        has_worked: true,
+        has_recovered: false,
+        age: Duration::from_secs(1),
+    }
+}
+
 fn surveyed(sketch: Sketch) -> Answer {
     Answer::Surveyed(Survey { tasks: RangeSet::from(0..30).into(), sketch, ..Survey::default() })
 }
@@ -188,19 +204,7 @@ fn an_overdue_task_is_dealt_once_more_when_threads_idle_and_the_loser_is_told() 
 fn a_retry_that_is_given_back_goes_to_another_host_even_if_it_failed_there() {
     let mut bench = Bench::with_hosts(1, 2);
     bench.claim(asking(1));
-    let (work, milestone) = (Work::Map(0.into()), Milestone::default());
-    let failure = Failure {
-        attempt: Attempt { serial: 0, work, input: None, is_trial: false, milestone },
-        node: NodeId { host: HostId(1), serial: 0 },
-        host_name: "first".into(),
-        epoch: Epoch(1),
-        cause: Cause::Error,
-        message: "it failed".into(),
-        origin: Origin::Unknown,
-        has_worked: true,
-        has_recovered: false,
-        age: Duration::from_secs(1),
-    };
+    let failure = error(1, Work::Map(0.into()));
     let mut give_back = |failures| {
         let claims = Claims { returned: 0.into(), ..Claims::default() };
         let health = HealthReport { failures, ..HealthReport::default() };
@@ -281,6 +285,25 @@ fn a_shuffle_that_lost_a_block_halts_the_job() {
     let sent = Audit { blocks: 1, bytes: 1, checksum: 1 };
     bench.answer_step(Answer::Shuffled(Shuffled { sent, ..Shuffled::default() }));
     assert!(bench.failure().contains("a shuffle"));
+}
+
+#[test]
+fn a_stop_whose_save_fails_saves_again_in_a_new_epoch_unless_it_fails_on_every_host() {
+    for failing in [1, 2] {
+        let mut bench = Bench::with_hosts(1, 2);
+        bench.finish(0..5);
+        assert!(orders_a_save(&bench.tick(Report { stop: true, ..Report::default() })));
+        let failures = (1..=failing).map(|host| error(host, Work::Save)).collect();
+        let health = HealthReport { failures, ..HealthReport::default() };
+        let save = Some(SaveAnswers { id: bench.last_save, nodes: 2, saved: Err("broke".into()) });
+        assert!(!orders_a_save(&bench.tick(Report { save, health, ..Report::default() })));
+        if failing == 2 {
+            assert_eq!(bench.failure(), "broke");
+        } else {
+            assert!(bench.coordinator.poll_effect().is_none(), "the launch has ended");
+            assert!(bench.coordinator.poll_renewal(SAVE_EVERY).is_some());
+        }
+    }
 }
 
 #[test]

@@ -120,6 +120,11 @@ impl FailedSteps {
         sets.iter().collect()
     }
 
+    pub fn has_failed_a_save(&self, members: &Members) -> bool {
+        let is_error = |it: &&Failure| it.cause == Cause::Error && it.epoch == members.epoch();
+        self.failures.iter().filter(is_error).any(|it| it.attempt.work == Work::Save)
+    }
+
     /// Whether the next wave may well crash a node.
     pub fn expects_crash(&self, milestone: Milestone) -> bool {
         epochs_of(self.open(milestone).filter(|it| it.is_crash())) >= 2

@@ -1,16 +1,15 @@
-# A bad task is never named if it hangs on one of only three hosts
+# A bad task is named late, or never, if it hangs on one of only three hosts
 
 **Showed.** In the simulator, one task failed on two hosts, and no read of the third returned. The job waited for that
-attempt ever longer. A task that crashes its node, and has one attempt that hangs, also takes many minutes to be named,
-since each attempt beside the hung one waits longer than the last.
+attempt ever longer.
 
 **Cause.** A task is given up only once it has failed on three hosts. An attempt that runs long is no failure, and says
 nothing of its host.
 
-**Open.** Counting a long attempt as a failure would fail a job whose task is long and can succeed only on that host. No
-other sign tells the two apart. `--task-timeout` does.
+**Open.** It is mended in part. A host now counts once the task has been given up there twice, the second time after ten minutes and a hundred times
+a task's usual time. That holds only if other tasks have succeeded on the hosts where it failed. If none has, two runs look the same for any length of time:
+in one the task is bad and hangs on the third host, and in the other it is long, and only the third has the program that it needs. The first should fail, and the second finish.
 
-**Test.** `health::tests::a_task_that_fails_on_two_hosts_of_three_and_hangs_on_the_last_is_named`, which is expected to
-fail.
+**Test.** `health::tests::a_task_that_fails_on_two_hosts_of_three_and_hangs_twice_on_the_last_is_named`, and the expected failure after it.
 
-**Cost.** All other work is saved meanwhile, and `status` names the task and the host.
+**Cost.** A task that fails on two sound hosts, and needs over a hundred times the usual time on the third, now fails the job. On four hosts it always could.

@@ -30,6 +30,10 @@ const LOST_HOSTS: usize = 4;
 /// A task must fail on this many hosts, or on all, to fail for good.
 const HOSTS: usize = 3;
 
+/// A host counts as one of those once the task has been given up there as stalled so often. The last
+/// of these attempts has had ten minutes, and a hundred times a task's usual time.
+const STALLS: usize = 2;
+
 /// During an outage, when all tasks fail, a task has this many errors or timeouts.
 const ERRORS_IN_OUTAGE: usize = 6;
 
@@ -56,7 +60,7 @@ pub struct FailedTasks {
     /// Tasks that were running when a node died.
     watched: RangeSet,
     /// The batches that were given up as stalled, and are not done.
-    stalled: Vec<RangeSet>,
+    stalled: Vec<(RangeSet, HostId)>,
     done_count: Option<u64>,
     last_success: Option<Duration>,
     /// Spreads retries over hosts and nodes.
@@ -78,7 +82,9 @@ impl FailedTasks {
     pub fn handle_failure(&mut self, failure: Failure, members: &Members, now: Duration) {
         let Work::Map(tasks) = &failure.attempt.work else { return };
         if failure.cause == Cause::Stall {
-            return self.stalled.push(tasks.clone());
+            let case = failure.attempt.work.task().and_then(|task| self.unsettled.get_mut(&task));
+            case.into_iter().for_each(|case| case.has_news = true);
+            return self.stalled.push((tasks.clone(), failure.node.host));
         }
         if failure.cause != Cause::Error && !failure.attempt.is_trial {
             self.watched.add(tasks);
@@ -129,7 +135,7 @@ impl FailedTasks {
             .for_each(|task| _ = self.unsettled.entry(task).or_default());
         self.unsettled.retain(|&task, _| !done.contains(task));
         self.verdicts.retain(|&task, _| !done.contains(task));
-        self.stalled.retain(|tasks| !done.covers(tasks));
+        self.stalled.retain(|(tasks, _)| !done.covers(tasks));
         self.bad = self.bad.minus(done);
         self.watched = self.watched.minus(done);
 
@@ -144,11 +150,11 @@ impl FailedTasks {
                     None => case.failures.iter().any(|it| it.has_worked),
                 }
         };
-        let is_hopeless = |_: &u64, case: &mut Case| {
+        let is_hopeless = |&task: &u64, case: &mut Case| {
             let error_limit = if is_outage(case) { ERRORS_IN_OUTAGE } else { ERRORS };
             std::mem::take(&mut case.has_news)
                 && case.is_exhausted(error_limit)
-                && case.is_at_fault(failing, members)
+                && case.is_at_fault(case.hangs(task, &self.stalled), failing, members)
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
             self.bad.add(&task.into());
@@ -284,11 +290,27 @@ impl Case {
 
     /// Whether the hosts that it failed on cannot be the cause. If everything fails on those, and
     /// others are too busy to try it, then it waits for the others, however long that takes.
-    fn is_at_fault(&self, failing: &FailingHosts, members: &Members) -> bool {
+    fn is_at_fault(&self, hangs: usize, failing: &FailingHosts, members: &Members) -> bool {
         let fails_everything = |it: &Failure| failing.fails_everything(it.node.host);
-        self.host_names().len() >= members.hosts().len().min(HOSTS)
+        self.host_names().len() + hangs >= members.hosts().len().min(HOSTS)
             && (!self.failures.iter().all(fails_everything)
                 || members.hosts().iter().all(|host| failing.is_doubted(host.id)))
+    }
+
+    /// On how many other hosts the `task` keeps hanging. That counts only if it has failed where other
+    /// tasks succeed. Otherwise it may be long, and be on the only host that can run it.
+    fn hangs(&self, task: u64, stalled: &[(RangeSet, HostId)]) -> usize {
+        if !self.failures.iter().all(|it| it.has_worked) {
+            return 0;
+        }
+        let mut stalls = BTreeMap::<HostId, usize>::new();
+        for (_, host) in stalled.iter().filter(|(tasks, _)| *tasks == task.into()) {
+            *stalls.entry(*host).or_default() += 1;
+        }
+        stalls
+            .iter()
+            .filter(|&(&host, &times)| times >= STALLS && self.failures_on(host) == 0)
+            .count()
     }
 
     /// The task's name and its error message.

@@ -596,13 +596,27 @@ fn a_task_is_not_given_up_for_errors_of_earlier_epochs_alone() {
     assert!(bench.health.fatal(&bench.members, false).is_some());
 }
 
+/// Whether a task that fails on two hosts of three is named, once it has stalled so often on the last.
+fn is_named_beside_a_hung_host(has_worked: bool, stalls: u32) -> bool {
+    let mut bench = Bench::of(3);
+    let fail = |attempt: u64| Failure {
+        has_worked,
+        ..bench.failure(attempt % 2, Work::Map(7.into()), Cause::Error)
+    };
+    let failures = (0..6).map(fail).collect();
+    bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+    (0..stalls).for_each(|epoch| bench.replay(Work::Map(7.into()), Cause::Stall, &[(epoch, 2)]));
+    bench.health.fatal(&bench.members, false).is_some()
+}
+
+#[test]
+fn a_task_that_fails_on_two_hosts_of_three_and_hangs_twice_on_the_last_is_named() {
+    assert_eq!([1, 2].map(|stalls| is_named_beside_a_hung_host(true, stalls)), [false, true]);
+}
+
 /// One of the README's known issues.
 #[test]
 #[should_panic(expected = "the job still waits")]
-fn a_task_that_fails_on_two_hosts_of_three_and_hangs_on_the_last_is_named() {
-    let mut bench = Bench::of(3);
-    (0..6).for_each(|attempt| drop(bench.fail(attempt % 2, shared(7))));
-    bench.replay(Work::Map(7.into()), Cause::Stall, &[(6, 2), (7, 2), (8, 2)]);
-    bench.fail(0, shared(7));
-    assert!(bench.health.fatal(&bench.members, false).is_some(), "the job still waits");
+fn so_it_is_if_those_two_have_finished_no_task() {
+    assert!(is_named_beside_a_hung_host(false, 5), "the job still waits");
 }

@@ -1,13 +1,13 @@
-# Pauses of its node get a sound task blamed
+# Pauses or kills of its node get a sound task blamed
 
 **Showed.** The nodes of three hosts were paused for twice `--suspect-after`, again and again, under one long task. The fifth pause failed the job.
 
-**Cause.** So that [a task that stops its node](new-control-task-that-stops-its-node.md) is named, each silence counted as a crash of the node's calls.
-A host cannot tell who has stopped a node.
+**Cause.** So that [a task that stops its node](new-control-task-that-stops-its-node.md) was named, each silence counted as a crash of the node's calls.
 
-**Open.** It is mended in part: a silence now counts only once the node has been restarted eight times in a row, where its host would otherwise give it up.
-So thirteen pauses of a node without its host, none half an hour after the last, still fail the job if one call meets the last five. No saved work is lost.
+**Open.** Pauses by a signal are mended: the host has the node go on, and nothing counts against the task. A debugger or a frozen cgroup that holds one node
+thirteen times still does. So do five kills, and no fix is possible for those. A node that an operator kills five times under one task looks the same to its host as one
+that the task kills each time, or has the kernel kill for its memory. The first job should go on, and the second must name the task. No saved work is lost.
 
-**Test.** `bad_tasks::but_a_few_pauses_count_against_no_task`, and `known_issues::pauses::any_number_of_pauses_counts_against_no_task`.
+**Test.** `bad_tasks::any_number_of_pauses_counts_against_no_task`, and `known_issues::pauses::any_number_of_kills_counts_against_no_task`.
 
-**Cost.** A task that does stop its node is named later.
+**Cost.** See the other page.

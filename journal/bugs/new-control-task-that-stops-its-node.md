@@ -1,11 +1,14 @@
-# A task that stops its node was never named
+# A task that stopped its node never ended
 
 **Showed.** A mapper that sent its node `SIGSTOP` cost every node nine restarts. The hosts then gave up, and named no task.
 
-**Cause.** A host counted the calls of a node that had crashed, and not those of one that it killed for its silence.
+**Cause.** A host killed a silent node and started another, which the task stopped too. A parent is not told who has stopped its child.
 
-**Fix.** It counts both alike, once the node has used up its eight restarts. Before that, [a pause counts against no call](new-control-pauses-blame-a-sound-task.md).
+**Fix.** The leader hears which tasks a silent node was running, and watches them. If a node falls silent under a watched task, or has used up
+its eight restarts, its host sends it `SIGCONT`. The call then goes on, so it does not matter who stopped it. If the node stays silent it is replaced, and
+once it has no restarts left that counts as a crash of its calls.
 
-**Test.** `bad_tasks::so_is_one_that_stops_its_node`.
+**Test.** `bad_tasks::a_task_that_stops_its_node_costs_few_restarts_and_ends`.
 
-**Cost.** Such a task may stop every node eight times before it is named, which on a large cluster takes very long.
+**Cost.** Such a task costs a restart or a few, and `--suspect-after` for each stop. A reducer that does the same costs each of its nodes eight restarts first.
+A node that `SIGCONT` does not wake is then replaced after twice the time. An attempt has one more flag.

@@ -29,6 +29,17 @@ pub struct AttemptHistory {
     is_failing: bool,
 }
 
+/// How a node has gone.
+#[derive(Clone, Copy)]
+pub enum Exit<'a> {
+    /// Its host had no more use for it.
+    Retired,
+    /// It fell silent, most likely for a cause outside it.
+    Paused,
+    /// It crashed, in this way.
+    Crashed(&'a str),
+}
+
 impl AttemptHistory {
     /// The node with this serial starts a call.
     pub fn handle_start(&mut self, node: u32, attempt: Attempt) {
@@ -51,9 +62,14 @@ impl AttemptHistory {
         has_recovered || has_mapped && is_trial
     }
 
+    /// Whether the node with this serial runs a task that is under suspicion.
+    pub fn runs_a_watched_task(&self, node: u32) -> bool {
+        self.running.range((node, 0)..=(node, u64::MAX)).any(|(_, attempt)| attempt.is_watched)
+    }
+
     /// Keeps a failure for later leaders.
     pub fn handle_failure(&mut self, failure: Failure, now: Duration) {
-        self.is_failing |= failure.attempt.work.is_map();
+        self.is_failing |= failure.attempt.work.is_map() && failure.cause != Cause::Pause;
         self.keep(failure, now);
     }
 
@@ -71,12 +87,12 @@ impl AttemptHistory {
         self.failures.push_back((failure, now));
     }
 
-    /// A node is gone. If it crashed, in the way that `how` says, gives a failure for each call that
-    /// it was running.
+    /// A node is gone. If it crashed, gives a failure for each call that it was running. If it was
+    /// paused, gives one for each batch of tasks.
     pub fn handle_exit(
         &mut self,
         node: NodeId,
-        how: Option<&str>,
+        exit: Exit,
         (epoch, host_name): (Epoch, &str),
         now: Duration,
     ) -> Vec<Failure> {
@@ -86,8 +102,13 @@ impl AttemptHistory {
         let last_commit =
             calls.iter().rfind(|(_, it)| it.work == Work::Commit).map(|(key, _)| *key);
         calls.retain(|(key, attempt)| attempt.work != Work::Commit || Some(*key) == last_commit);
-        let Some(how) = how else { return Vec::new() };
         let alone = calls.iter().filter(|(_, attempt)| !attempt.work.is_step()).count() <= 1;
+        let (cause, how) = match exit {
+            Exit::Retired => return Vec::new(),
+            Exit::Paused => (Cause::Pause, "fell silent"),
+            Exit::Crashed(how) => (Cause::Crash { alone }, how),
+        };
+        calls.retain(|(_, attempt)| cause != Cause::Pause || attempt.work.is_map());
         // A reducer may be given up for crashes that a task beside it has caused.
         let task = calls.iter().find(|(_, attempt)| attempt.work.is_map());
         let beside = task.map(|(_, task)| format!(" while it also ran {task}")).unwrap_or_default();
@@ -97,7 +118,7 @@ impl AttemptHistory {
             node,
             host_name: host_name.to_owned(),
             epoch,
-            cause: Cause::Crash { alone },
+            cause,
             origin: Origin::Unknown,
             has_worked: self.has_worked,
             has_recovered: false,
@@ -111,7 +132,9 @@ impl AttemptHistory {
     /// The failures to repeat to a new leader.
     pub fn replay(&mut self, now: Duration) -> Vec<Failure> {
         self.failures.retain(|(it, then)| {
-            !(it.has_recovered && it.cause == Cause::Error && now > *then + FORGIVEN)
+            let may_lapse =
+                it.cause == Cause::Pause || it.has_recovered && it.cause == Cause::Error;
+            !(may_lapse && now > *then + FORGIVEN)
         });
         self.failures
             .iter()
@@ -130,11 +153,13 @@ mod tests {
     fn a_crash_counts_against_only_the_latest_of_its_nodes_commits() {
         let mut history = AttemptHistory::default();
         for (serial, work) in (0..).zip([Work::Commit, Work::Commit, Work::Map(7.into())]) {
-            let (input, is_trial, milestone) = Default::default();
-            history.handle_start(0, Attempt { serial, work, input, is_trial, milestone });
+            let (input, is_trial, is_watched, milestone) = Default::default();
+            history
+                .handle_start(0, Attempt { serial, work, input, is_trial, is_watched, milestone });
         }
         let node = NodeId { host: HostId(0), serial: 0 };
-        let crashes = history.handle_exit(node, Some("crashed"), (Epoch(3), ""), Duration::ZERO);
+        let crashes =
+            history.handle_exit(node, Exit::Crashed("crashed"), (Epoch(3), ""), Duration::ZERO);
         assert_eq!(Vec::from_iter(crashes.iter().map(|it| it.attempt.serial)), [1, 2]);
     }
 
@@ -143,7 +168,10 @@ mod tests {
         for is_trial in [false, true] {
             let (mut history, work, milestone) =
                 (AttemptHistory::default(), Work::Map(7.into()), <_>::default());
-            history.handle_start(0, Attempt { serial: 1, work, input: None, is_trial, milestone });
+            history.handle_start(
+                0,
+                Attempt { serial: 1, work, input: None, is_trial, is_watched: true, milestone },
+            );
             assert_eq!(history.handle_end(0, 1, true), is_trial);
         }
     }

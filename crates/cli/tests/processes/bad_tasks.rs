@@ -62,27 +62,25 @@ fn a_task_that_crashes_its_node_is_named_within_ten_epochs() {
     }
 }
 
-#[test]
-fn so_is_one_that_stops_its_node() {
-    let job = job(10, "7", &CRASH.replace("kill -9", "kill -STOP"));
-    let hosts = job.start_numbered(1, "--nodes 2 --threads 1 --suspect-after 1s");
-    assert_eq!(named(hosts, &["fell silent"]), [7].into());
-}
-
-/// Runs a sound task whose node is paused in each of its first so many attempts.
-pub fn survives_pauses(times: usize) -> bool {
-    let pause = CRASH.replace("kill -9", "kill -STOP");
-    let job = job(1, "0", &format!("[ $(wc -l <ran) -gt {times} ] || {{ {pause}; }}"));
-    let exit = job.start("--nodes 1 --threads 1 --suspect-after 1s").wait();
-    if !exit.status.success() {
-        exit.assert_refused(&["task 0", "fell silent"]);
-    }
-    exit.status.success()
+/// Stops the node that runs it, as a pause from outside would, and waits until that goes on.
+fn pause() -> String {
+    CRASH.replace("kill -9", "kill -STOP").replace(
+        "sleep 60",
+        r#"while [ "$(cut -d' ' -f3 /proc/$pid/stat)" = T ]; do sleep 0.1; done"#,
+    )
 }
 
 #[test]
-fn but_a_few_pauses_count_against_no_task() {
-    assert!(survives_pauses(6));
+fn a_task_that_stops_its_node_costs_few_restarts_and_ends() {
+    let job = job(10, "7", &pause());
+    job.finish(job.start_numbered(3, "--nodes 1 --threads 1 --suspect-after 1s"));
+    assert!(attempts_at(&job, 7) <= 6, "{}", job.status());
+}
+
+#[test]
+fn any_number_of_pauses_counts_against_no_task() {
+    let job = job(1, "0", &format!("for i in $(seq 14); do {}; done", pause()));
+    job.finish([job.start("--nodes 1 --threads 1 --suspect-after 1s")]);
 }
 
 #[test]

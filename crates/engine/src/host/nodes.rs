@@ -14,7 +14,7 @@ use logstep_io::{
     task,
 };
 use logstep_protocol::{
-    attempt_history::AttemptHistory,
+    attempt_history::{AttemptHistory, Exit},
     coordinator::HostStatus,
     message::{health::Failure, record::Halt},
     probation::TrialId,
@@ -244,6 +244,20 @@ impl Nodes {
             }
         }
         for serial in hung {
+            self.handle_silence(serial);
+        }
+    }
+
+    /// Replaces a node that has hung. If it has been stopped, nothing tells by whom, and a call that
+    /// stops its node would stop the next one too. So where that may be, it is first told to go on.
+    fn handle_silence(&mut self, serial: u32) {
+        let Some(process) = self.processes.get_mut(&serial) else { return };
+        let may_recur = self.history.runs_a_watched_task(serial) || process.crashes >= MAX_RESTARTS;
+        if may_recur && process.watchdog.give_another_chance(self.now) {
+            let (slot, host) = (process.slot, &self.node_config.host_name);
+            self.console.say(format!("node {slot} on {host} fell silent; sending it SIGCONT"));
+            self.supervisor.ask(ProcessCommand::Wake { serial });
+        } else {
             self.kill(serial, Lifecycle::Silent);
         }
     }
@@ -434,18 +448,18 @@ impl Nodes {
             _ => dead.exit.as_deref().unwrap_or_default(),
         };
         let crashes = if self.now >= dead.born + FORGIVEN { 1 } else { dead.crashes + 1 };
-        let crash = match dead.lifecycle {
-            Lifecycle::Retired => None,
-            // A call may stop its node, but a pause is far likelier to come from outside. So it
+        let exit = match dead.lifecycle {
+            Lifecycle::Retired => Exit::Retired,
+            // A call may wedge its node, but a silence is far likelier to come from outside. So it
             // counts against the calls only once the slot has no restarts left.
-            Lifecycle::Silent if crashes <= MAX_RESTARTS => None,
-            _ => Some(how),
+            Lifecycle::Silent if crashes <= MAX_RESTARTS => Exit::Paused,
+            _ => Exit::Crashed(how),
         };
         let (id, place) =
             (NodeId { serial, ..self.node_config.id }, (self.epoch, &*self.node_config.host_name));
-        let failures = self.history.handle_exit(id, crash, place, self.now);
-        let calls = failures.iter().map(|it| &it.attempt.work).filter(|work| work.is_call());
-        let calls: Vec<_> = calls.map(ToString::to_string).collect();
+        let failures = self.history.handle_exit(id, exit, place, self.now);
+        let calls = failures.iter().filter(|it| it.is_crash() && it.attempt.work.is_call());
+        let calls: Vec<_> = calls.map(|it| it.attempt.work.to_string()).collect();
         if !failures.is_empty() {
             self.pass_on(failures, false);
         }

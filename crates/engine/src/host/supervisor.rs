@@ -43,6 +43,9 @@ pub(super) enum ProcessCommand {
     Kill {
         serial: u32,
     },
+    Wake {
+        serial: u32,
+    },
     /// Some child has exited.
     Reap,
     KillAll {
@@ -85,7 +88,8 @@ impl NodeProcesses {
             for command in std::iter::once(first).chain(queue.try_iter()) {
                 match command {
                     ProcessCommand::Start { serial } => self.start(serial),
-                    ProcessCommand::Kill { serial } => self.kill(serial),
+                    ProcessCommand::Kill { serial } => self.signal(serial, |it, pid| it.kill(pid)),
+                    ProcessCommand::Wake { serial } => self.signal(serial, |it, pid| it.wake(pid)),
                     ProcessCommand::Reap => {}
                     ProcessCommand::KillAll { done } => {
                         self.children.kill_all();
@@ -109,9 +113,9 @@ impl NodeProcesses {
             });
     }
 
-    fn kill(&mut self, serial: u32) {
+    fn signal(&mut self, serial: u32, send: fn(&mut dyn Children, u32)) {
         if let Some((&pid, _)) = self.serials.iter().find(|&(_, &found)| found == serial) {
-            self.children.kill(pid);
+            send(&mut *self.children, pid);
         }
     }
 

@@ -19,6 +19,7 @@ pub(super) struct Watchdog {
     last_heard: Duration,
     last_stirred: Duration,
     naps: Option<u64>,
+    is_last_chance: bool,
 }
 
 /// How often a node says that it is alive, and its host checks.
@@ -28,11 +29,26 @@ pub(super) fn alive_period(suspect_after: Duration) -> Duration {
 
 impl Watchdog {
     pub fn new(now: Duration, suspect_after: Duration) -> Self {
-        Self { suspect_after, last_heard: now, last_stirred: now, naps: None }
+        Self {
+            suspect_after,
+            last_heard: now,
+            last_stirred: now,
+            naps: None,
+            is_last_chance: false,
+        }
     }
 
     pub fn handle_message(&mut self, now: Duration) {
         *self = Self::new(now, self.suspect_after);
+    }
+
+    /// Starts the wait again for a node that has hung, and says so, unless it has not spoken since the last time.
+    pub fn give_another_chance(&mut self, now: Duration) -> bool {
+        let is_given = !self.is_last_chance;
+        if is_given {
+            *self = Self { is_last_chance: true, ..Self::new(now, self.suspect_after) };
+        }
+        is_given
     }
 
     /// Call it every [`alive_period`]. It examines a silent node only twice in `suspect_after`,
@@ -75,6 +91,15 @@ mod tests {
     #[test]
     fn a_paused_node_is_given_up_on_time() {
         assert_eq!(seconds_to_live(|_| (false, 7)), 10.5);
+    }
+
+    #[test]
+    fn a_node_gets_one_more_chance_for_each_time_that_it_speaks() {
+        let mut watchdog = Watchdog::new(Duration::ZERO, SUSPECT_AFTER);
+        for now in [SUSPECT_AFTER, 3 * SUSPECT_AFTER] {
+            assert_eq!([now; 2].map(|now| watchdog.give_another_chance(now)), [true, false]);
+            watchdog.handle_message(now);
+        }
     }
 
     #[test]

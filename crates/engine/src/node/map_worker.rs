@@ -120,6 +120,7 @@ impl<'a> Worker<'a> {
             cx,
             input: batch.is_watched.then(input).flatten(),
             is_trial: batch.mode == Mode::Trial,
+            is_watched: batch.is_watched,
         };
         let watched = runtime.node_state.monitor.watch_call(Work::Map(batch.tasks.clone()), call);
         let result = self.run_batch(&batch.tasks, cx);

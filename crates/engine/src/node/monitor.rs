@@ -90,6 +90,7 @@ pub struct Call<'a> {
     pub cx: &'a Context,
     pub input: Option<String>,
     pub is_trial: bool,
+    pub is_watched: bool,
 }
 
 impl Monitor {
@@ -237,9 +238,10 @@ impl Monitor {
     fn start(self: &Arc<Self>, work: Work, call: Option<Call>, is_known_to_host: bool) -> Watched {
         let mut state = self.state.lock();
         let (serial, milestone) = (state.next_serial, state.milestone);
-        let (cx, input, is_trial) =
-            call.map_or((None, None, false), |it| (Some(it.cx.clone()), it.input, it.is_trial));
-        let attempt = Attempt { serial, work, input, is_trial, milestone };
+        let (cx, input, is_trial, is_watched) = call.map_or_else(Default::default, |it| {
+            (Some(it.cx.clone()), it.input, it.is_trial, it.is_watched)
+        });
+        let attempt = Attempt { serial, work, input, is_trial, is_watched, milestone };
         if is_known_to_host {
             self.host.tell(ToHost::CallStarted(attempt.clone()));
         }
@@ -460,7 +462,7 @@ mod tests {
             let monitor = monitor();
             let cx = Context::new(NodeContext::new([], ".".into(), 1, 1 << 20));
             let step = monitor.watch(Work::Store);
-            let call = Call { cx: &cx, input: None, is_trial: false };
+            let call = Call { cx: &cx, input: None, is_trial: false, is_watched: false };
             let reducer = monitor.watch_call(Work::Reduce(KeyRange::ALL), call);
             thread::sleep(SHORTEST_TICK);
             if is_given_up {

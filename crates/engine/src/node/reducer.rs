@@ -168,7 +168,7 @@ impl Reduction<'_> {
             let (cx, started) = (self.cx.fork(), Instant::now());
             let named = Work::Reduce(abridged(keys));
             let done = attempt::retry(&cx, || {
-                let call = Call { cx: &cx, input: None, is_trial: false };
+                let call = Call { cx: &cx, input: None, is_trial: false, is_watched: false };
                 let _watched = runtime.node_state.monitor.watch_call(named.clone(), call);
                 let mut pair_reader = PairReader::open(
                     &delivery.pieces,

@@ -57,6 +57,12 @@ impl Family {
             }
         }
     }
+
+    fn signal(&self, pid: u32, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(pid as i32).filter(|pid| self.marks.contains_key(pid)) {
+            _ = kill_process(pid, signal);
+        }
+    }
 }
 
 impl Children for Family {
@@ -83,9 +89,11 @@ impl Children for Family {
     }
 
     fn kill(&mut self, pid: u32) {
-        if let Some(pid) = Pid::from_raw(pid as i32).filter(|pid| self.marks.contains_key(pid)) {
-            _ = kill_process(pid, Signal::KILL);
-        }
+        self.signal(pid, Signal::KILL);
+    }
+
+    fn wake(&mut self, pid: u32) {
+        self.signal(pid, Signal::CONT);
     }
 
     fn reap(&mut self, strays: bool) -> Vec<(u32, Exit)> {

@@ -84,6 +84,9 @@ pub trait Children: Send {
     /// Kills a child, unless it has been reaped.
     fn kill(&mut self, pid: u32);
 
+    /// Lets a child go on, if a signal has stopped it.
+    fn wake(&mut self, pid: u32);
+
     /// Gives the children that have exited, and kills what they left running. With `strays` it also
     /// reaps processes that it did not start, so no other thread may then be waiting for one.
     fn reap(&mut self, strays: bool) -> Vec<(u32, Exit)>;

@@ -86,7 +86,14 @@ mod tests {
     fn failure(host: u32, task: u64, age: u64) -> Failure {
         let (work, milestone) = (Work::Map(task.into()), Default::default());
         Failure {
-            attempt: Attempt { serial: task, work, input: None, is_trial: false, milestone },
+            attempt: Attempt {
+                serial: task,
+                work,
+                input: None,
+                is_trial: false,
+                is_watched: false,
+                milestone,
+            },
             node: NodeId { host: HostId(1 << 63 | u64::from(host)), serial: 0 },
             host_name: format!("node{host:04}.cluster.example.org"),
             epoch: Epoch(1),

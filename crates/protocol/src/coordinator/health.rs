@@ -389,8 +389,9 @@ impl Health {
         if !self.failures.seen.insert(failure.id()) {
             return;
         }
-        // A task that was given up may only have been long, which says nothing of its host.
-        if !(failure.attempt.work.is_map() && failure.cause == FailureCause::Stall) {
+        // A task that was given up may only have been long, and one that was paused may be at fault.
+        let is_telling = !matches!(failure.cause, FailureCause::Stall | FailureCause::Pause);
+        if is_telling || !failure.attempt.work.is_map() {
             self.judge.handle_failure(&failure, now);
         }
         if let (Some(task), Origin::LostHost) = (failure.attempt.work.task(), failure.origin) {

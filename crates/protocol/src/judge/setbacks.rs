@@ -70,6 +70,7 @@ impl Setbacks {
             }
             (_, Cause::Stall) => is_present() && failure.origin != Origin::Crowd,
             (_, Cause::Timeout) => true,
+            (_, Cause::Pause) => false,
         };
         let company = self.hosts.get(&failure.epoch).map_or(0, BTreeSet::len);
         is_telling && failure.age < FORGIVEN && 2 * company <= members.hosts().len()

@@ -103,6 +103,8 @@ pub struct Attempt {
     pub input: Option<String>,
     /// Whether it is a [`Mode::Trial`].
     pub is_trial: bool,
+    /// Whether it is a map task that has failed before, or was running when a node was lost.
+    pub is_watched: bool,
     /// How far the job had come.
     pub milestone: Milestone,
 }
@@ -121,6 +123,8 @@ pub enum Cause {
     },
     /// It made no progress for so long that the leader gave it up.
     Stall,
+    /// Its node fell silent, and was replaced. That counts against neither the task nor the host.
+    Pause,
 }
 
 /// What a failure comes of, as far as the engine can see. That decides what it says of its host.

@@ -217,6 +217,10 @@ impl Children for Family {
         kill(pid as Pid);
     }
 
+    fn wake(&mut self, pid: u32) {
+        executor::resume(pid as Pid);
+    }
+
     fn reap(&mut self, _strays: bool) -> Vec<(u32, Exit)> {
         let reap = |pid| {
             with(pid, |process| {

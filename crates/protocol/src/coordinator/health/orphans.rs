@@ -213,6 +213,7 @@ fn crash(task: u64, Sent { host, address, .. }: Sent, alone: bool, members: &Mem
             work: Work::Map(task.into()),
             input: None,
             is_trial: false,
+            is_watched: false,
             milestone: Milestone::default(),
         },
         node: NodeId { host, serial: u32::MAX },

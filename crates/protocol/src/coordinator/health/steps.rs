@@ -179,6 +179,7 @@ pub fn stall_of(running: &Running, place: u8, milestone: Milestone, members: &Me
             work: running.work.clone(),
             input: None,
             is_trial: false,
+            is_watched: false,
             milestone,
         },
         node: running.node,

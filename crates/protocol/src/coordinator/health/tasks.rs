@@ -89,6 +89,9 @@ impl FailedTasks {
         if failure.cause != Cause::Error && !failure.attempt.is_trial {
             self.watched.add(tasks);
         }
+        if failure.cause == Cause::Pause {
+            return;
+        }
         // The failure of a batch counts against none of its tasks, since any may be the cause. They
         // now run one at a time, and only those failures count.
         let Some(task) = failure.attempt.work.task().filter(|_| !failure.attempt.is_trial) else {

@@ -61,7 +61,14 @@ impl Bench {
         self.serial += 1;
         let (serial, milestone) = (self.serial, Milestone::default());
         Failure {
-            attempt: Attempt { serial, work, input: None, is_trial: false, milestone },
+            attempt: Attempt {
+                serial,
+                work,
+                input: None,
+                is_trial: false,
+                is_watched: false,
+                milestone,
+            },
             node: NodeId { host: HostId(host), serial: 0 },
             host_name: format!("n{host}"),
             epoch: Epoch(9),

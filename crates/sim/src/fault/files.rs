@@ -156,7 +156,10 @@ pub fn take_output() {
 
 /// Lets each host wait for an output that has been taken, and then say that it is missing.
 pub fn excuse_missing_output() {
-    for excuse in [Excuse::failure(&["finds neither its output"]), Excuse::StalledCommit] {
+    for excuse in [
+        Excuse::failure(&["finds neither its output", "finds no new output"]),
+        Excuse::StalledCommit,
+    ] {
         excuse.grant(Whom::Everyone, Term::For(Duration::from_secs(3600)));
     }
 }

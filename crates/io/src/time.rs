@@ -43,6 +43,11 @@ pub fn thread_time() -> Duration {
     machine::current().clock.thread_time()
 }
 
+/// The processor time that this process has used.
+pub fn process_time() -> Duration {
+    machine::current().clock.process_time()
+}
+
 /// Waits for some time, counted from this call.
 pub fn sleep(time: Duration) -> impl Future<Output = ()> + Send + Sync {
     sleep_until(Instant::now() + time.min(FOR_EVER))

@@ -15,7 +15,7 @@ use logstep_collective::view::{Epoch, NodeId, Rank};
 use logstep_io::{
     sync::Mutex,
     thread,
-    time::{Instant, sleep},
+    time::{Instant, process_time, sleep, thread_time},
 };
 use logstep_protocol::message::health::{
     Attempt, Cause, Delays, Failure, HealthReport, Milestone, Origin, Running, Work,
@@ -54,6 +54,10 @@ struct State {
     last_traffic: Option<Instant>,
     /// When a map task or a save last ended. Its bytes are noted only with the next report.
     last_other_end: Option<Instant>,
+    /// When a map task was last seen to compute.
+    last_computing: Option<Instant>,
+    /// When the processor time of the threads beside the event loop was last read, and what it was.
+    processor_time: Option<(Instant, Duration)>,
     harmless_silence: Duration,
     /// The longest silences of the last two saves, and of the last two commits.
     save_silences: [Duration; 2],
@@ -188,6 +192,10 @@ impl Monitor {
         let computing = reducers.flat_map(|it| &it.cx).filter(|cx| cx.take_progress()).count();
         if self.has_moved.swap(false, Relaxed) || computing > 0 {
             state.end_silence();
+        }
+        // A limit that the user has set is the only one for a task.
+        if state.are_tasks_computing(Instant::now()) || self.timeout.is_some() {
+            state.last_computing = Some(Instant::now());
         }
         let silences: Vec<_> = state.running.values().map(|it| state.silence_of(it)).collect();
         for (entry, silence) in state.running.values_mut().zip(silences) {
@@ -325,8 +333,22 @@ impl State {
     fn silence_of(&self, entry: &Entry) -> Duration {
         let traffic = self.last_traffic.filter(|_| !matches!(entry.attempt.work, Work::Reduce(_)));
         let send = self.last_send.filter(|_| entry.attempt.work == Work::Send);
-        let moved = self.last_move.max(traffic).max(send);
+        let computing = self.last_computing.filter(|_| entry.attempt.work.is_map());
+        let moved = self.last_move.max(traffic).max(send).max(computing);
         moved.map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
+    }
+
+    /// Whether a task has said so, or the threads beside the calling event loop have used a fiftieth
+    /// of a processor since the last look.
+    fn are_tasks_computing(&mut self, now: Instant) -> bool {
+        if self.processor_time.is_some_and(|(looked, _)| now < looked + OVERDUE) {
+            return false;
+        }
+        let used = process_time().saturating_sub(thread_time());
+        let before = self.processor_time.replace((now, used));
+        let tasks = self.running.values().filter(|it| it.attempt.work.is_map());
+        tasks.flat_map(|it| &it.cx).filter(|cx| cx.take_progress()).count() > 0
+            || before.is_some_and(|(_, before)| used > before + OVERDUE / 50)
     }
 
     /// One long silence may have been a stall of the file server, so it takes two.
@@ -454,6 +476,20 @@ mod tests {
         monitor.note_traffic();
         let was_held_up = before.elapsed() >= ROUND;
         assert!(was_held_up || monitor.report(Rank(0)).delays.harmless_silence.is_zero());
+    }
+
+    #[test]
+    fn a_task_that_computes_is_not_silent() {
+        let (mut state, now) = (State::default(), Instant::now());
+        assert!(!state.are_tasks_computing(now));
+        let (done, has_computed) = logstep_io::sync::mpsc::channel();
+        let compute = move || {
+            while thread_time() < OVERDUE / 25 {}
+            done.send(()).unwrap();
+        };
+        thread::spawn("map", compute).unwrap();
+        has_computed.recv().unwrap();
+        assert!(state.are_tasks_computing(now + OVERDUE));
     }
 
     #[test]

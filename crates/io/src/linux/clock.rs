@@ -23,6 +23,10 @@ impl Clock for Linux {
         clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
     }
 
+    fn process_time(&self) -> Duration {
+        clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
+
     fn timer(&self, deadline: Instant) -> Pin<Box<dyn Future<Output = ()> + Send + Sync>> {
         Box::pin(tokio::time::sleep_until(deadline.into()))
     }

@@ -19,6 +19,11 @@ pub trait Clock: Sync {
         Duration::ZERO
     }
 
+    /// The same for all threads of the process. Without it, they seem to wait.
+    fn process_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// A future that is ready from `deadline` on. It is made and polled on an event loop.
     fn timer(&self, deadline: Instant) -> Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
 

@@ -15,7 +15,7 @@ use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
 
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{FORGIVEN, ROUND};
+use logstep_timing::{FORGIVEN, ROUND, UNTIMED_STRAGGLING};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -52,6 +52,8 @@ pub struct Health {
     steps: FailedSteps,
     failures: Failures,
     longest: Option<Running>,
+    /// Since when no thread has been free, with nothing else under way that tasks may wait for.
+    jammed_since: Duration,
     /// For the next orders.
     orders: HealthOrders,
     /// The standing orders that were last sent.
@@ -115,6 +117,7 @@ impl Health {
             steps: FailedSteps::default(),
             failures: Failures::default(),
             longest: None,
+            jammed_since: Duration::ZERO,
             orders: HealthOrders::default(),
             standing: StandingOrders::default(),
             epoch: EpochState::Idle,
@@ -207,7 +210,7 @@ impl Health {
         self.look_for_stalls(&report.delays, scheduler.task_time(), members, now);
         self.longest = report.delays.longest;
         self.tend_tasks(scheduler, members, now);
-        self.look_for_a_hung_task(scheduler.task_time(), members, now);
+        self.look_for_a_hung_task(scheduler, members, now);
 
         let failed = self.steps.avoided(self.milestone(), members).plus(&self.suspicion.avoided);
         members.set_avoided(failed.plus(&self.judge.failing.doubted(members)));
@@ -430,14 +433,24 @@ impl Health {
         findings.faults.into_iter().for_each(|(host, fault)| self.judge.handle_fault(host, fault));
     }
 
-    fn look_for_a_hung_task(&mut self, usual: Option<Duration>, members: &Members, now: Duration) {
+    fn look_for_a_hung_task(&mut self, scheduler: &Scheduler, members: &Members, now: Duration) {
+        let is_idle = matches!(self.epoch, EpochState::Idle);
+        if scheduler.has_room() || !is_idle || self.host_status.is_storage_stalled {
+            self.jammed_since = now;
+        }
+        // The node's finished tasks would be lost with it.
+        let is_worthwhile = scheduler.has_overdue() && scheduler.held().is_empty();
+        let jammed_for = if is_worthwhile { now - self.jammed_since } else { Duration::ZERO };
         if let Some(longest) = &self.longest
             && self.orders.standing.stuck.is_none()
             && !self.host_status.is_storage_stalled
-            && self.tasks.has_stalled(longest, usual, now)
+            && self.tasks.has_stalled(longest, scheduler.task_time(), jammed_for, now)
         {
             let hung = Running { silence: longest.age, ..longest.clone() };
-            let stall = steps::stall_of(&hung, u8::MAX, self.milestone(), members);
+            let mut stall = steps::stall_of(&hung, u8::MAX, self.milestone(), members);
+            if longest.silence >= UNTIMED_STRAGGLING {
+                stall.origin = Origin::Idle;
+            }
             self.orders.standing.stuck = members.rank_of(hung.node);
             self.handle_finding(stall, members, now);
         }

@@ -42,6 +42,8 @@ pub struct Scheduler {
     pub second_attempts: SecondAttempts,
     accepted: RangeSet,
     demand: Demand,
+    /// Whether some task would get another attempt, if a thread were free.
+    has_overdue: bool,
     /// How many tasks the nodes want in reserve.
     reserve: u64,
     /// Moving sums of the tasks run and the seconds they took, which give the recent mean task
@@ -65,6 +67,7 @@ impl Scheduler {
             second_attempts,
             accepted: RangeSet::default(),
             demand: Demand::default(),
+            has_overdue: false,
             reserve: 0,
             timed: (0.0, 0.0),
             nodes: members.nodes(),
@@ -97,6 +100,16 @@ impl Scheduler {
         &self.held
     }
 
+    /// Whether some thread is free to take a task.
+    pub fn has_room(&self) -> bool {
+        self.demand.now > 0
+    }
+
+    /// Whether a task is overdue, and may be attempted a second time.
+    pub fn has_overdue(&self) -> bool {
+        self.has_overdue
+    }
+
     /// How long the oldest unsaved task has waited, in this epoch and earlier ones.
     pub fn longest_wait(&self, now: Duration) -> Option<Duration> {
         self.ages.oldest(now).map(|(_, waited)| waited)
@@ -115,6 +128,7 @@ impl Scheduler {
         self.withheld.remove(&claims.inherited);
         self.pending.add(&claims.returned.plus(&claims.lost));
         (self.demand, self.reserve) = (claims.demand, claims.reserve);
+        self.has_overdue = !claims.overdue.is_empty();
         self.second_attempts.advance(now, &self.done);
         if self.pending.len() < self.demand.now {
             let due = self.second_attempts.take_due(&claims.overdue.minus(&self.done));

@@ -58,7 +58,7 @@ pub struct Running {
     pub host_name: String,
     /// How long it has run.
     pub age: Duration,
-    /// How long its node has gone without moving a pair or a byte.
+    /// How long its node has gone without moving a pair or a byte. A map task that computes is not silent.
     pub silence: Duration,
     /// How long its node's last two pieces of such work both went without, if it is a save or a commit.
     pub usual_silence: Duration,
@@ -142,6 +142,8 @@ pub enum Origin {
     LostHost,
     /// It stalled while most hosts were held up too.
     Crowd,
+    /// It is a task that stalled while its node computed nothing.
+    Idle,
 }
 
 /// Fingerprints of the saved work. As long as they are the same as when a wave or save failed, that

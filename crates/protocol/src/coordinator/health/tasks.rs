@@ -31,7 +31,8 @@ const LOST_HOSTS: usize = 4;
 const HOSTS: usize = 3;
 
 /// A host counts as one of those once the task has been given up there as stalled so often. The last
-/// of these attempts has had ten minutes, and a hundred times a task's usual time.
+/// of these attempts has had ten minutes, and a hundred times a task's usual time. Once is enough if
+/// it computed nothing.
 const STALLS: usize = 2;
 
 /// During an outage, when all tasks fail, a task has this many errors or timeouts.
@@ -60,11 +61,17 @@ pub struct FailedTasks {
     /// Tasks that were running when a node died.
     watched: RangeSet,
     /// The batches that were given up as stalled, and are not done.
-    stalled: Vec<(RangeSet, HostId)>,
+    stalled: Vec<Stall>,
     done_count: Option<u64>,
     last_success: Option<Duration>,
     /// Spreads retries over hosts and nodes.
     turn: usize,
+}
+
+struct Stall {
+    tasks: RangeSet,
+    host: HostId,
+    was_idle: bool,
 }
 
 #[derive(Default)]
@@ -84,7 +91,8 @@ impl FailedTasks {
         if failure.cause == Cause::Stall {
             let case = failure.attempt.work.task().and_then(|task| self.unsettled.get_mut(&task));
             case.into_iter().for_each(|case| case.has_news = true);
-            return self.stalled.push((tasks.clone(), failure.node.host));
+            let (host, was_idle) = (failure.node.host, failure.origin == Origin::Idle);
+            return self.stalled.push(Stall { tasks: tasks.clone(), host, was_idle });
         }
         if failure.cause != Cause::Error && !failure.attempt.is_trial {
             self.watched.add(tasks);
@@ -138,7 +146,7 @@ impl FailedTasks {
             .for_each(|task| _ = self.unsettled.entry(task).or_default());
         self.unsettled.retain(|&task, _| !done.contains(task));
         self.verdicts.retain(|&task, _| !done.contains(task));
-        self.stalled.retain(|(tasks, _)| !done.covers(tasks));
+        self.stalled.retain(|stall| !done.covers(&stall.tasks));
         self.bad = self.bad.minus(done);
         self.watched = self.watched.minus(done);
 
@@ -225,15 +233,23 @@ impl FailedTasks {
     /// Whether to give up the work that has run `longest`, and replace its node.
     ///
     /// A task that keeps failing must be tried on other hosts, and their threads may all be hung. So
-    /// once nothing else succeeds either, the oldest task makes room. It may just be long, and so
-    /// gets ten times as long the next time.
-    pub fn has_stalled(&self, longest: &Running, usual: Option<Duration>, now: Duration) -> bool {
+    /// once nothing else succeeds either, the oldest task makes room. So it does if it computes nothing,
+    /// and no thread has been free for another attempt. It may just be long, and so gets ten times as
+    /// long the next time.
+    pub fn has_stalled(
+        &self,
+        longest: &Running,
+        usual: Option<Duration>,
+        jammed_for: Duration,
+        now: Duration,
+    ) -> bool {
         let first = UNTIMED_STRAGGLING.max(usual.unwrap_or_default().saturating_mul(10));
         let patience = Backoff { first, ..STALL }.after(self.stalled.len() as u32);
         longest.work.is_map()
             && longest.age > patience
             && self.last_success.is_none_or(|success| now - success > patience)
-            && self.unsettled.values().any(|case| case.is_exhausted(ERRORS))
+            && (longest.silence.min(jammed_for) > patience
+                || self.unsettled.values().any(|case| case.is_exhausted(ERRORS)))
     }
 
     /// Whether a task that may well crash its node is about to run.
@@ -302,13 +318,13 @@ impl Case {
 
     /// On how many other hosts the `task` keeps hanging. That counts only if it has failed where other
     /// tasks succeed. Otherwise it may be long, and be on the only host that can run it.
-    fn hangs(&self, task: u64, stalled: &[(RangeSet, HostId)]) -> usize {
-        if !self.failures.iter().all(|it| it.has_worked) {
+    fn hangs(&self, task: u64, stalled: &[Stall]) -> usize {
+        if !self.failures.iter().any(|it| it.has_worked) {
             return 0;
         }
         let mut stalls = BTreeMap::<HostId, usize>::new();
-        for (_, host) in stalled.iter().filter(|(tasks, _)| *tasks == task.into()) {
-            *stalls.entry(*host).or_default() += 1;
+        for stall in stalled.iter().filter(|stall| stall.tasks == task.into()) {
+            *stalls.entry(stall.host).or_default() += if stall.was_idle { STALLS } else { 1 };
         }
         stalls
             .iter()

@@ -5,7 +5,7 @@ use super::*;
 use crate::members::MemberHost;
 use crate::message::{
     health::{Attempt, Cause, Delays, Mode, Origin, Retry, Work},
-    report::Claims,
+    report::{Claims, Demand},
 };
 
 const HOSTS: u64 = 4;
@@ -406,6 +406,47 @@ fn a_task_that_keeps_failing_gets_the_oldest_thread_and_the_next_time_waits_ten_
     (0..4).for_each(|_| drop(bench.fail(1, shared(7))));
     assert!(!replaces(&mut bench, 599) && replaces(&mut bench, 601));
     assert!(!bench.health.judge.failing.is_doubted(HostId(2)));
+}
+
+/// Runs task 7 on host 2 for so many seconds, and says whether its node is then replaced.
+fn is_replaced(bench: &mut Bench, seconds: u64, is_computing: bool, claims: &Claims) -> bool {
+    let mut longest = running(2, Work::Map(7.into()), seconds);
+    longest.silence *= (!is_computing).into();
+    bench.now += longest.age;
+    let delays = Delays { longest: Some(longest), ..Delays::default() };
+    let report = HealthReport { delays, ..HealthReport::default() };
+    bench.scheduler.handle_claims(claims.clone(), bench.now);
+    bench.health.handle_report(report, &mut bench.scheduler, &mut bench.members, bench.now);
+    bench.health.orders.standing.stuck == Some(Rank(2))
+}
+
+#[test]
+fn a_task_that_computes_nothing_gives_up_its_thread_if_no_other_is_free() {
+    let jammed = Claims { overdue: 7.into(), ..Claims::default() };
+    let replaces = |seconds, is_computing, claims: &Claims, is_saved| {
+        let mut bench = Bench::new();
+        if is_saved {
+            bench.scheduler.handle_saved(&(0..1000).into(), &(900..1000).into());
+        }
+        is_replaced(&mut bench, seconds, is_computing, claims)
+    };
+    assert!(replaces(61, false, &jammed, true) && !replaces(50, false, &jammed, true));
+    assert!(!replaces(10_000, true, &jammed, true), "it computes");
+    assert!(!replaces(10_000, false, &jammed, false), "finished tasks would be lost");
+    assert!(!replaces(10_000, false, &Claims::default(), true), "it may run only once");
+    let roomy = Claims { demand: Demand { now: 1, ahead: 0 }, ..jammed };
+    assert!(!replaces(10_000, false, &roomy, true), "another thread can run it");
+}
+
+#[test]
+fn a_task_that_fails_on_two_hosts_of_three_and_computes_nothing_on_the_last_is_named() {
+    for is_computing in [false, true] {
+        let mut bench = Bench::of(3);
+        (0..6).for_each(|attempt| drop(bench.fail(attempt % 2, shared(7))));
+        assert!(is_replaced(&mut bench, 61, is_computing, &Claims::default()));
+        bench.tick(Claims::default(), HealthReport::default());
+        assert_eq!(bench.health.fatal(&bench.members, false).is_none(), is_computing);
+    }
 }
 
 /// Ten times the host of task 7 is lost, each time after so many `others`. They are on so many

@@ -143,7 +143,10 @@ impl Witness {
 
     /// How long a chore takes, or why it fails. Gives nothing if storage does not answer in time.
     pub async fn try_chore(&self, chore: Chore) -> Option<Result<Duration, String>> {
-        let path = files::probe_path(self.state.home(), chore.epoch, self.me, fastrand::u64(..));
+        // Two names, since the file may be left behind.
+        let [path, subfolder] = [(); 2].map(|()| {
+            files::probe_path(self.state.home(), chore.epoch, self.me, fastrand::u64(..))
+        });
         let state = self.state.clone();
         let folders = files::written_folders(state.home(), self.planner.workload.output());
         let attempt = move || {
@@ -156,7 +159,7 @@ impl Witness {
             let took =
                 took.map_err(|error| format!("it cannot write {}: {error}", path.display()))?;
             for folder in &folders {
-                use_folder(folder, path.file_name().unwrap_or_default())
+                use_folder(folder, subfolder.file_name().unwrap_or_default())
                     .map_err(|error| format!("it cannot use {}: {error}", folder.display()))?;
             }
             Ok(took)

@@ -64,6 +64,8 @@ pub struct Checker {
     old_output: Option<BTreeMap<PathBuf, Vec<u8>>>,
     /// Where that has been renamed to. Its bytes may not tell it from the new output.
     grave: Option<PathBuf>,
+    /// Whether a power cut would undo that rename.
+    is_burial_unsynced: bool,
     /// Whether a stall has been reported, and excused.
     has_stalled: bool,
     tasks: u64,
@@ -176,7 +178,12 @@ impl Checker {
             self.saved_work.note_withdrawal(path.with_extension("staging"));
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "replaced") {
-            self.grave = Some(path.to_owned());
+            (self.grave, self.is_burial_unsynced) = (Some(path.to_owned()), true);
+        }
+        self.is_burial_unsynced &= call != Call::Sync || Some(path) != Path::new(OUTPUT).parent();
+        if call == Call::Create && self.is_burial_unsynced && path.parent() == self.grave.as_deref()
+        {
+            violation("the old output was changed while a power cut could still put it back");
         }
         let is_in_grave =
             path.ancestors().any(|it| it.extension().is_some_and(|it| it == "replaced"));

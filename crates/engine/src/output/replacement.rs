@@ -128,9 +128,11 @@ pub(super) fn make_room(sealed: &Sealed) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         made => made,
     };
+    // The rename is made durable first, or a power cut could put the old output back with the marker in it.
     make(&grave)
+        .and_then(|()| [parent(&grave), parent(output)].into_iter().try_for_each(sync_dir))
         .and_then(|()| make(&grave.join(MARKER)))
-        .and_then(|()| [&grave, parent(&grave)].into_iter().try_for_each(sync_dir))
+        .and_then(|()| sync_dir(&grave))
         .with_context(|| format!("cannot write in {}", grave.display()))
 }
 

@@ -99,6 +99,12 @@ impl Judge {
         self.speeds.handle_evidence(evidence, holdup, members, elapsed);
     }
 
+    /// Takes that storage does not answer, and has not for some seconds. Those have counted against
+    /// the hosts that it caught loading.
+    pub fn handle_outage(&mut self) {
+        self.speeds.watch_loading_afresh();
+    }
+
     /// Takes the end of a shuffle, and how long it took.
     pub fn handle_shuffle_end(&mut self, took: Duration) {
         self.speeds.handle_shuffle_end(took);

@@ -154,8 +154,9 @@ impl Health {
         members: &Members,
         now: Duration,
     ) {
-        if !self.host_status.is_storage_stalled {
-            self.judge.handle_evidence(evidence, holdup, members, now);
+        match self.host_status.is_storage_stalled {
+            true => self.judge.handle_outage(),
+            false => self.judge.handle_evidence(evidence, holdup, members, now),
         }
     }
 

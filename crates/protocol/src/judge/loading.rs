@@ -39,7 +39,7 @@ impl Loading {
 
     /// Starts afresh, but for the time that the loading has taken so far. Sound hosts end it some
     /// seconds apart, however late in it an epoch begins.
-    pub fn handle_epoch(&mut self, now: Duration) {
+    pub fn restart(&mut self, now: Duration) {
         let head_start = match self.most_took {
             None => self.head_start + (now - self.began),
             Some(took) => self.head_start.max(took),

@@ -110,10 +110,7 @@ impl Speeds {
         // Those that never ended are no standard for their second try.
         self.writes.latest.retain(|party, _| !self.warned.contains(party));
         self.test_write = None;
-        self.streaks.remove(&Gauge::Loading);
-        self.cases.retain(|party, case| {
-            is_here(party) && !matches!(case.gauge, Gauge::Loading | Gauge::Writes)
-        });
+        self.cases.retain(|party, case| is_here(party) && case.gauge != Gauge::Writes);
         for measurements in [&mut self.tasks, &mut self.writes] {
             measurements.fresh.retain(|party, _| is_here(party));
             measurements.latest.retain(|party, _| is_here(party));
@@ -122,7 +119,14 @@ impl Speeds {
         // A roll call of thousands of hosts takes seconds.
         self.epoch_cost = EPOCH_COST * (1 + members.hosts().len() as u32 / 4000);
         self.silences = Silences::new(members);
-        self.loading.handle_epoch(self.now);
+        self.watch_loading_afresh();
+    }
+
+    /// Forgets who has been behind with the shared files.
+    pub(super) fn watch_loading_afresh(&mut self) {
+        self.streaks.remove(&Gauge::Loading);
+        self.cases.retain(|_, case| case.gauge != Gauge::Loading);
+        self.loading.restart(self.now);
     }
 
     /// Takes a sum of reports, which comes `elapsed` after the last.

@@ -164,6 +164,21 @@ fn silence_counts_only_from_when_storage_answers_again() {
 }
 
 #[test]
+fn stalls_of_storage_do_not_add_up_against_a_host_that_is_loading() {
+    let Bench { mut health, members, .. } = Bench::new();
+    let nobody = &RangeSet::default();
+    let (at_step, at_save, silent) = (nobody, nobody, nobody);
+    let holdup = Holdup { needs_everyone: false, needs_leader: false, at_step, at_save, silent };
+    for second in 0..60 {
+        // Each stall is noticed only after some seconds.
+        health.host_status.is_storage_stalled = second % 10 >= 5;
+        let evidence = Evidence { loading: 3.into(), ..Evidence::default() };
+        health.handle_evidence(evidence, &holdup, &members, Duration::from_secs(second));
+        assert!(!health.judge.wants_an_epoch(&members, Milestone::default()), "at {second} s");
+    }
+}
+
+#[test]
 fn work_that_is_given_up_names_each_cause_once() {
     let mut bench = Bench::new();
     for (epoch, message) in [(7, "a.pack: disk full"), (8, "b.pack: disk full"), (9, "a panic")] {

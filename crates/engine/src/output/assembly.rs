@@ -15,7 +15,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     run::{Appender, Error, Extent, Flaw, Folder},
-    storage::patiently,
+    storage::{patiently, refresh},
     sum::Summer,
 };
 
@@ -168,6 +168,8 @@ fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result
 fn recover(saved: &str, name: &str, folders: &Folders) -> Result<bool, Error> {
     let path = folders.out.path_of(saved);
     let failed = |cause| Error::Io { action: "create", path: path.clone(), cause };
+    // A cached listing may be older than the withdrawal.
+    refresh(folders.out.path());
     let withdrawn = files::list(folders.out.path(), |it| it.ends_with(files::WITHDRAWN));
     let mut withdrawn = withdrawn.map_err(failed)?;
     withdrawn.sort_by_cached_key(|folder| fs::metadata(folder).map(|it| it.modified).ok());

@@ -57,6 +57,8 @@ pub fn damage() {
         let is_work = ["runs", "out"].iter().any(|it| file.starts_with(Path::new(STATE).join(it)));
         is_work && !file.ends_with(MARKER) && file.extension().is_none_or(|it| it != "leaving")
     });
+    // A power cut may bring back a part's first name, though its bytes are an old output's by now.
+    files.retain(|file| server(|server| server.hard_links(file, OUTPUT.as_ref()).is_empty()));
     let favoured = files.iter().filter(|file| file.extension().is_some_and(|it| it == kind));
     let Some(file) = chance::choose(favoured).or_else(|| chance::choose(&files)) else { return };
     let damage =

@@ -139,6 +139,12 @@ impl Rounds<'_> {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => joined.push(latest),
                 Err(error) => return Err(error.into()),
             }
+            // Checks that storage has failed leave rounds without a verdict. One wait does for them all.
+            for round in latest + 1..=self.latest()? {
+                self.sign(round, self.host);
+                joined.push(round);
+                latest = round;
+            }
         }
     }
 
@@ -255,6 +261,25 @@ mod tests {
         let rounds = Rounds { progress, folder: state.path().into(), host: 0 };
         assert!(rounds.await_verdict(&mut vec![1], Duration::ZERO).is_none());
         assert_eq!(looks.into_inner(), 6);
+    }
+
+    #[test]
+    fn a_host_does_not_wait_out_each_round_that_has_no_verdict() {
+        let state = tempfile::tempdir().unwrap();
+        let rounds = |progress| Rounds { progress, folder: state.path().into(), host: 0 };
+        let (others, looks) = (rounds(&|| None), AtomicU32::new(0));
+        // While it waits, the first round ends in a refusal. Only the last of those that follow has a verdict.
+        let progress = || {
+            if looks.fetch_add(1, Relaxed) == 0 {
+                (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
+                let refusal = Verdict::Refused { message: String::new(), hosts: 1, by: 1 };
+                others.announce(1, &refusal).and(others.announce(3, &Verdict::Passed)).unwrap();
+            }
+            None
+        };
+        fs::create_dir(others.path(1)).unwrap();
+        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(Verdict::Passed))));
+        assert_eq!(looks.load(Relaxed), 1);
     }
 
     #[test]

@@ -43,6 +43,14 @@ fn a_sealed_folder_with_an_unreadable_file_is_withdrawn() {
 }
 
 #[test]
+fn a_short_outage_while_the_shared_files_load_fails_nothing() {
+    let job = Job::paced(&data::keyed(MIB, |line, _| line.to_string()), 2);
+    let calls = Calls { name: "pread64", path: "*.blueprint", numbers: 1..=3 };
+    job.finish([job.start_faulty(calls, Fault::Error(Errno::IO), OPTIONS)]);
+    assert!(job.sh("cat faults.log").len() > 3);
+}
+
+#[test]
 fn an_outage_of_all_parts_discards_nothing() {
     let job = killed_at("linkat", "*.staging/*");
     let attempts = job.attempts().len();

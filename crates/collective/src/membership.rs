@@ -413,6 +413,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 if host_state.roll.stop() && !std::mem::replace(&mut self.stopping, true) {
                     self.actions.push_back(Action::Stop);
                 }
+                let is_proposing = log_requests.under_way && log_requests.is_proposal;
+                member.handle_proposal(is_proposing.then_some(log_requests.last_start));
                 let intent = member.step(host_state, view, beat, may_propose);
                 (intent, member.look_every(), member.probe_every(host_state))
             }

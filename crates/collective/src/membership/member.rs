@@ -37,6 +37,8 @@ pub(super) struct Member {
     between_waves: Admission,
     /// Whether a new epoch would be proposed if no work were under way.
     is_epoch_due: bool,
+    /// Whether it is still at a proposal that it began as an outsider.
+    is_overtaken: bool,
     index: usize,
     joined: Duration,
     epoch_start: Duration,
@@ -79,6 +81,7 @@ impl Member {
             admission: Default::default(),
             between_waves: Admission::OnlyMany,
             is_epoch_due: false,
+            is_overtaken: false,
             index,
             joined: host_state.now,
             epoch_start: host_state.now,
@@ -147,6 +150,11 @@ impl Member {
         }
     }
 
+    /// Takes when this host began the proposal that it is at, if any.
+    pub fn handle_proposal(&mut self, began: Option<Duration>) {
+        self.is_overtaken = began.is_some_and(|began| began < self.joined);
+    }
+
     pub fn handle_renewal(&mut self) {
         self.wants_renewal = true;
     }
@@ -213,12 +221,15 @@ impl Member {
     }
 
     pub fn probe_every(&self, host_state: &HostState) -> Duration {
-        let may_propose_soon = self.index < 3 + self.turn(host_state);
-        if may_propose_soon {
+        if self.may_propose_soon(host_state) {
             host_state.timing.probe_often
         } else {
             host_state.timing.probe_rarely
         }
+    }
+
+    fn may_propose_soon(&self, host_state: &HostState) -> bool {
+        self.index < 3 + self.turn(host_state)
     }
 
     /// How many of the most senior members have had their time to open the epoch that is called
@@ -254,6 +265,11 @@ impl Member {
         let renew =
             self.wants_renewal || !in_doubt && self.broken_at.is_some_and(|at| now >= at + delay);
 
+        // It may be passed over, and must not be taken for a host whose storage is slow.
+        let has_excuse = (self.is_overtaken || host_state.probe.has_errors(now))
+            && self.may_propose_soon(host_state)
+            && host_state.roll.calls_for_an_epoch();
+
         let roll = &mut host_state.roll;
         let timeouts = self.all_strikes().into_values().filter(|&it| it >= SILENT_STRIKES).count();
         let is_accused = || roll.accusations().any(|(_, accused, _)| accused == self.index);
@@ -272,13 +288,14 @@ impl Member {
         if renew {
             roll.raise_renew();
         }
-        if has_news || has_spoken || must_answer_for_itself {
+        if has_news || has_spoken || must_answer_for_itself || has_excuse {
             let (host, excludes) = (host_state.entry.clone(), self.excludes.clone());
             let says = Statement {
                 host,
                 ready: !host_state.settling,
                 stalled,
                 has_errors: host_state.probe.has_errors(now),
+                is_overtaken: self.is_overtaken,
                 accused,
                 timeouts,
                 excludes,

@@ -79,6 +79,8 @@ pub(super) struct Statement {
     pub stalled: bool,
     /// Whether its calls to storage have failed lately, as opposed to hung.
     pub has_errors: bool,
+    /// Whether a member has yet to finish planning a launch that another has made. It can propose nothing until then.
+    pub is_overtaken: bool,
     /// Members that it cannot work with, by their places in the view.
     pub accused: Vec<(usize, Suspicion)>,
     /// With how many hosts its nodes' links have lately timed out. An accusation does not say which

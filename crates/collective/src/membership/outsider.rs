@@ -285,6 +285,7 @@ impl Outsider {
                 && self.may_rejoin(host_state),
             stalled: host_state.is_stalled(),
             has_errors: false,
+            is_overtaken: false,
             accused: Vec::new(),
             timeouts: 0,
             excludes: exclusion.into_iter().collect(),

@@ -104,6 +104,55 @@ fn view_of_second(news: impl Fn(&mut Membership<Opening, ()>, Duration)) -> Opti
     None
 }
 
+/// What keeps a senior member from proposing a view.
+#[derive(Clone, Copy, PartialEq)]
+enum Hindrance {
+    HungCall,
+    Errors,
+    /// It was still planning when the launch began.
+    Planning,
+}
+
+/// How many hosts the junior of two excludes as it passes over the senior.
+fn excluded_for(hindrance: Hindrance) -> usize {
+    let nodes = vec![Node { serial: 0, port: 1 }];
+    let entries = [0, 1].map(|seat| Host { nodes: nodes.clone(), ..config(Seat(seat)).host });
+    let status = |opening| LogStatus { opening, ending: None, heartbeat: 0 };
+    let mut hosts = [0, 1].map(|seat| {
+        let mut host = Membership::<Opening, ()>::new(config(Seat(seat)), NOW, status(None));
+        host.handle_link(NOW, Seat(1 - seat), LinkEvent::Up);
+        host.handle_local(NOW, Local::Nodes { nodes: nodes.clone(), settling: false });
+        host
+    });
+    for (now, at) in (0..2400).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 2)) {
+        if now == Duration::from_secs(5) {
+            let opening = Opening(View::new(Epoch(1), entries.to_vec()));
+            let learner = usize::from(hindrance == Hindrance::Planning);
+            hosts[learner].handle_reply(now, Reply::Looked(Some(status(Some(opening)))));
+        } else if now == Duration::from_secs(6) {
+            hosts[1].handle_local(now, Local::Renew);
+        }
+        hosts[at].handle_timeout(now);
+        while let Some(action) = hosts[at].poll_action() {
+            let answered = hindrance != Hindrance::Errors || at == 1 || now.as_secs() != 10;
+            match action {
+                Action::Send(_, message) => hosts[1 - at].handle_message(now, message),
+                Action::Probe => hosts[at].handle_reply(now, Reply::Probed { answered }),
+                Action::Look => hosts[at].handle_reply(now, Reply::Looked(Some(status(None)))),
+                Action::Propose(view) if at == 1 => return view.excluded.len(),
+                _ => {}
+            }
+        }
+    }
+    panic!("the junior never proposes");
+}
+
+#[test]
+fn a_member_that_is_passed_over_is_not_blamed_for_errors_or_for_a_plan_that_was_overtaken() {
+    use Hindrance::*;
+    assert_eq!([HungCall, Errors, Planning].map(excluded_for), [1, 0, 0]);
+}
+
 #[test]
 fn a_planner_that_errors_have_held_up_gives_way_and_does_not_ask_to_be_excluded() {
     for answered in [true, false] {

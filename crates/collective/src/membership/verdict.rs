@@ -144,7 +144,8 @@ impl<'a> ViewPlanner<'a> {
             let host = &self.view.hosts[index];
             let says = self.statement(index);
             let is_stalled = self.is_here(index) && says.is_some_and(|says| says.stalled);
-            let is_passed_over = passed_over.contains(&index);
+            let is_passed_over =
+                passed_over.contains(&index) && !says.is_some_and(|says| says.is_overtaken);
             let has_errors = probe.has_errors(*now) || says.is_some_and(|says| says.has_errors);
             if has_errors && (is_stalled || is_passed_over) {
                 return None;

@@ -8,7 +8,7 @@ a sum over the lanes, so the files that were left could not be checked.
 
 **Fix.** The evidence keeps an inventory, with a mark for each file. It is reused only if it has every file that is there, and
 only "not found" counts as gone. If some files are new and others gone, the job refuses (`archive/choice.rs`). A file
-is known by its path from the pattern's first wildcard, or from where its sample's patterns part, since each run's folder may have the same names in it.
+is known by its path from the pattern's first wildcard, or from where its sample's patterns part, however they are spelt, since each run's folder may have the same names in it.
 
 **Test.** `no_file_that_is_there_is_ignored_whatever_else_is_gone` and
 `a_new_run_whose_files_have_the_old_names_does_not_pass_for_the_whole_sample`, and `a_new_file_of_one_row_does_not_pass_for_a_lost_one_of_another`.

@@ -235,6 +235,9 @@ fn a_new_file_of_one_row_does_not_pass_for_a_lost_one_of_another() {
     job.sh("mv a/fastq/L2.fq.gz away");
     job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
     job.sh("mv away a/fastq/L2.fq.gz");
+    // Nor does a file seem lost because its row is spelt in another way.
+    let respelt = rows.concat().replace("../a/", &format!("{}/./", job.path("a").display()));
+    job.write("sim/sheet.csv", HEADER.to_owned() + &respelt);
     job.run("--serial --reuse old").assert_success();
 }
 

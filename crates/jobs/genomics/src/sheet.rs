@@ -107,15 +107,24 @@ impl Row {
         Path::new(self.files.first().map_or("", |cell| &cell.text))
     }
 
+    /// Its first path from the root of the file system, which is the same however the sheet spells it.
+    fn full_path(&self, root: &Path) -> PathBuf {
+        let path = root.join(self.first_path());
+        origin::tidy(&std::path::absolute(&path).unwrap_or(path))
+    }
+
     /// See [`Lane::own_steps`]. They start at the first wildcard or, if that is earlier, after the
     /// `shared` steps with which all patterns of its sample start.
-    fn own_steps(&self, shared: usize) -> usize {
+    fn own_steps(&self, shared: usize, root: &Path) -> usize {
         if self.is_plain() {
             return 1;
         }
         let is_fixed = |step: &&std::ffi::OsStr| !pattern::is_pattern(&step.to_string_lossy());
         let steps = |cell: &Cell| Path::new(&cell.text).iter().skip_while(is_fixed).count();
-        self.files.iter().map(steps).fold(self.first_path().iter().skip(shared).count(), usize::max)
+        self.files
+            .iter()
+            .map(steps)
+            .fold(self.full_path(root).iter().skip(shared).count(), usize::max)
     }
 
     fn is_plain(&self) -> bool {

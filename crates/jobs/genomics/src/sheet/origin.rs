@@ -82,7 +82,7 @@ impl Inventory {
     /// That of some files of one row, with its [`Lane::own_steps`].
     pub fn of(files: &[(PathBuf, FileStamp)], own_steps: usize) -> Self {
         let place = |path: &Path| {
-            let steps: PathBuf = path.iter().rev().take(own_steps).collect();
+            let steps: PathBuf = tidy(path).iter().rev().take(own_steps).collect();
             xxh3_64(steps.as_os_str().as_bytes()).to_le_bytes()
         };
         Self::sorted(files.iter().map(|file| [version(file), place(&file.0)]).collect())
@@ -140,7 +140,7 @@ fn version((path, stamp): &(PathBuf, FileStamp)) -> [u8; 8] {
 }
 
 /// Takes out `.` and `..` without asking the file system.
-fn tidy(path: &Path) -> PathBuf {
+pub(super) fn tidy(path: &Path) -> PathBuf {
     let mut tidy = PathBuf::new();
     for step in path.components() {
         match step {

@@ -57,9 +57,10 @@ impl RowSet {
         let sets: Vec<_> = rows.chunk_by(go_together).collect();
         let few_files = stamps::FEW_FILES / sets.len().max(1);
         let samples = rows.chunk_by(|a, b| a.sample == b.sample);
-        let shared: HashMap<_, _> = samples.map(|it| (it[0].sample, shared_steps(it))).collect();
+        let shared: HashMap<_, _> =
+            samples.map(|it| (it[0].sample, shared_steps(it, root))).collect();
         let set = |rows: &[Row]| {
-            let own_steps = rows[0].own_steps(shared[&rows[0].sample]);
+            let own_steps = rows[0].own_steps(shared[&rows[0].sample], root);
             Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files, own_steps }
         };
         sets.into_iter().map(set).collect()
@@ -150,10 +151,10 @@ fn lanes_of(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<Ve
 }
 
 /// How many steps the first patterns of these rows all start with.
-fn shared_steps(rows: &[Row]) -> usize {
-    let patterns = || rows.iter().filter(|row| !row.is_plain()).map(Row::first_path);
+fn shared_steps(rows: &[Row], root: &Path) -> usize {
+    let patterns = || rows.iter().filter(|row| !row.is_plain()).map(|row| row.full_path(root));
     let Some(first) = patterns().next() else { return 0 };
-    let shared = |other: &Path| first.iter().zip(other).take_while(|(a, b)| a == b).count();
+    let shared = |other: PathBuf| first.iter().zip(&other).take_while(|(a, b)| a == b).count();
     patterns().map(shared).min().unwrap_or(0)
 }
 

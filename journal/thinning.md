@@ -33,8 +33,8 @@ usual size, and of one seed, so a few errors either way are chance.
 | SNP sites in 15 people with a missing paralogue | 870 and 862 | 7 | 7 | 53 | 2 |
 
 Nothing has changed at 30x. The two depths draw other people for HLA. A tenth of the reads of those at 300x gives 696 errors, so
-**HLA is still 9% worse at 300x than at 30x.** The cause is [reads from elsewhere](bugs/new-call-strays-pass-at-300x.md), and with another seed
-there is no difference. No other set is worse at 300x. The table is from before [a change to `StrandBias`](bugs/new-call-deep-homozygotes-fail-strand-bias.md),
+HLA was 9% worse at 300x than at 30x. The cause was [reads from elsewhere](bugs/new-call-strays-pass-at-300x.md), and that page has a newer
+table, of more seeds. The table is from before [a change to `StrandBias`](bugs/new-call-deep-homozygotes-fail-strand-bias.md),
 which saves 6 more errors in the duplications, and 2 in the paralogues.
 
 | Wrong genotypes in tandem duplications of 80 to 250 bases, of 240 | 30x | 100x | 300x | 600x |

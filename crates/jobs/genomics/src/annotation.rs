@@ -23,8 +23,9 @@ pub struct Annotations {
     pub reads: u64,
     /// Those of them that show an alternate allele.
     pub alternate_reads: u64,
-    /// Whether each carrier has two alternate alleles. An artefact of one strand would give it one.
-    pub is_on_both_chromosomes: bool,
+    /// Whether the genotypes are more than an artefact of one strand could give. That would leave a
+    /// diploid carrier the reference's allele, and would not show on both strands of a haploid one.
+    pub rules_out_artefact: bool,
 }
 
 /// A reason why a record is not `PASS`.
@@ -61,10 +62,10 @@ impl Filter {
     };
     const STRAND_BIAS: Self = Self {
         name: "StrandBias",
-        description: "FS > 60 for a SNP, or FS > 200 for an indel, unless every carrier has two alternate alleles",
+        description: "FS > 60 for a SNP, or FS > 200 for an indel, unless no carrier has the reference's allele and, if one is haploid, a tenth of each strand's reads show the variant",
         fails: |variant, figures| match variant.locus.kind {
             // The reference's reads are then strays, of which a deep pile has enough to seem biased.
-            _ if figures.is_on_both_chromosomes => false,
+            _ if figures.rules_out_artefact => false,
             Kind::Snp => figures.strand_bias > 60.0,
             Kind::Indel => figures.strand_bias > 200.0,
         },
@@ -84,10 +85,10 @@ impl Annotations {
     /// They are rounded as the VCF shows them, so that a reader's filter agrees with ours.
     pub fn of(variant: &Variant, verdict: &Verdict) -> Self {
         let (mut reads, mut alternate_reads, mut squares, mut strands) = (0, 0, 0, [[0; 2]; 2]);
-        let mut is_on_both_chromosomes = true;
+        let (mut any_has_reference, mut any_is_haploid) = (false, false);
         for (class, call) in variant.classes.iter().filter(|(_, call)| call.is_carrier()) {
-            is_on_both_chromosomes &=
-                call.ploidy == Ploidy::Diploid && call.alleles.is_some_and(|[low, _]| low > 0);
+            any_has_reference |= call.copies().contains(&0);
+            any_is_haploid |= call.ploidy != Ploidy::Diploid;
             let of_all = |count: u32| u64::from(count) * u64::from(class.samples);
             for &(number, support) in &class.reads.alleles {
                 reads += of_all(support.reads);
@@ -99,6 +100,8 @@ impl Annotations {
             }
         }
         let known: u64 = strands.as_flattened().iter().sum();
+        let [reference, alternate] = strands;
+        let is_on_both_strands = (0..2).all(|strand| 9 * alternate[strand] >= reference[strand]);
         Self {
             quality_by_depth: rounded(variant.quality / reads.max(1) as f64),
             mapping_quality: (known > 0).then(|| rounded((squares as f64 / known as f64).sqrt())),
@@ -106,7 +109,7 @@ impl Annotations {
             relative_depth: verdict.relative_depth.map(rounded),
             reads,
             alternate_reads,
-            is_on_both_chromosomes,
+            rules_out_artefact: !any_has_reference && (!any_is_haploid || is_on_both_strands),
         }
     }
 }

@@ -7,6 +7,7 @@ mod codec;
 mod coverage;
 pub mod doubt;
 mod findings;
+mod imbalance;
 mod observation;
 mod site;
 mod thinning;

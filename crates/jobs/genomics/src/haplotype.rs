@@ -72,9 +72,16 @@ impl Window {
             candidates.add_events(&inside.cloned().collect::<Vec<_>>());
         }
         let mut common = self.snps.clone();
-        for (bases, reads) in proposals::from_reads(pile, self, span) {
+        let proposals = proposals::from_reads(pile, self, span);
+        let most = proposals.first().map_or(0, |&(_, reads)| reads);
+        for (bases, reads) in proposals {
             let known = candidates.haplotypes.len();
             candidates.add(bases);
+            // A rare gap has not widened the window, so it may differ from the true haplotype only
+            // beyond the reads' excerpts. Then no read would show either clearly, and both be lost.
+            if 20 * reads < most && candidates.mimics_an_earlier(known) {
+                candidates.haplotypes.pop();
+            }
             let added = candidates.haplotypes[known..].iter().filter(|_| reads > 1);
             common.extend(added.flat_map(|haplotype| haplotype.events.clone()));
         }

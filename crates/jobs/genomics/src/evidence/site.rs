@@ -1,6 +1,10 @@
 //! A place where one sample's reads were weighed: a record of a gVCF, in effect.
 
-use super::{Weight, weight};
+use super::{
+    Weight,
+    imbalance::{self, Minority},
+    weight,
+};
 use crate::allele::{Allele, Kind};
 
 /// One sample's alleles at one place, and the likelihood of each genotype.
@@ -56,6 +60,22 @@ impl Site {
             *best = likelihood.min(*best);
         }
         i32::from(best[0]) - i32::from(best[1])
+    }
+
+    /// Lets the homozygote of one allele stand in for a heterozygote whose other has [too few reads](imbalance).
+    pub fn allow_for_imbalance(&mut self) {
+        let all = genotypes(self.alleles.len()).zip(&self.likelihoods);
+        let Some((mut pair, _)) = all.min_by_key(|&(_, likelihood)| likelihood) else { return };
+        pair.sort_by_key(|&allele| self.alleles[allele].1.reads);
+        let [minor, major] = pair.map(|allele| self.alleles[allele].1.reads);
+        let minority = if pair[0] == 0 { Minority::Nearer } else { Minority::Further };
+        let Some(most) = imbalance::most_for_heterozygote(major, minor, minority) else { return };
+        // The heterozygote is the best, and so at 0.
+        let (most, index) = (most.round() as i16, genotype_index([pair[1]; 2]));
+        let homozygote = self.likelihoods[index].min(most.max(0) as u16);
+        let rise = most.min(0).unsigned_abs();
+        self.likelihoods.iter_mut().for_each(|it| *it = it.saturating_add(rise));
+        self.likelihoods[index] = homozygote;
     }
 
     /// Some motifs make a sequencer misread a base again and again, in one direction. So where one

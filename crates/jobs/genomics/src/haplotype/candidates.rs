@@ -18,6 +18,9 @@ use crate::{
 /// More than one wrong base costs, in decibels.
 pub const MISFIT: u32 = 65;
 
+/// A read shows an allele if it fits that one better than all others by this many decibels.
+pub const CLEAR: u16 = 8;
+
 /// A window's reads and haplotypes. The first haplotype is the reference.
 pub struct Candidates<'a> {
     pub reference: &'a Reference,
@@ -130,6 +133,14 @@ impl<'a> Candidates<'a> {
             duplicated,
             doubled_reads,
         });
+    }
+
+    /// Whether haplotype `index` exists, and no read tells it from one of those before it.
+    pub fn mimics_an_earlier(&self, index: usize) -> bool {
+        let (earlier, [haplotype, ..]) = self.haplotypes.split_at(index) else { return false };
+        earlier.iter().any(|other| {
+            other.misfits.iter().zip(&haplotype.misfits).all(|(a, b)| a.abs_diff(*b) < CLEAR)
+        })
     }
 
     /// The reads that fit none of these haplotypes.

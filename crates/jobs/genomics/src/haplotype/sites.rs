@@ -4,7 +4,7 @@
 //! pair's other events. So two ways of explaining the same reads compete, and are not both called.
 
 use super::{
-    candidates::{Candidates, Haplotype},
+    candidates::{CLEAR, Candidates, Haplotype},
     diplotypes::{Diplotypes, ORDINARY, SECOND_COPY},
     duplication,
 };
@@ -39,6 +39,12 @@ pub fn sites(
         if !divergent.clone().any(|event| event.site() == (position, kind)) {
             site.allow_for_strand_artefacts();
         }
+        // A long gap itself changes the number of a chromosome's reads.
+        let is_long =
+            |allele: &Allele| allele.change().unsigned_abs() as usize >= duplication::SHORTEST;
+        if !site.alleles.iter().any(|(allele, _)| is_long(allele)) {
+            site.allow_for_imbalance();
+        }
         Some((position, site))
     };
     places.into_iter().filter_map(weigh).collect()
@@ -46,9 +52,6 @@ pub fn sites(
 
 /// A SNP that is less likely than this, in decibels, leaves only strays.
 const HOPELESS: f64 = 20.0;
-
-/// A read shows an allele if it fits that one better than all others by this many decibels.
-const CLEAR: u16 = 8;
 
 /// One site's alleles among the haplotypes.
 struct Locus<'a> {

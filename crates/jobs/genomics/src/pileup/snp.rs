@@ -94,6 +94,7 @@ pub fn weigh(pile: &Pile, position: i32, calibration: &Calibration) -> Site {
     let all = all.map(|(allele, (support, weight))| (allele, support, weight));
     let mut site = Site::from_weights(position as u32, Kind::Snp, all);
     site.allow_for_strand_artefacts();
+    site.allow_for_imbalance();
     site
 }
 

@@ -136,11 +136,13 @@ fn behind_clips(pile: &Pile, side: Side) -> Vec<Assembled> {
     let mut clipped: Vec<&Read> = pile.reads.iter().filter(is_telling).collect();
     clipped.sort_by_key(|read| read.edge(side));
 
+    // In a deep pile, chimeras and bad tails meet by chance, and would link one place to the next.
+    // So there it takes more clips, and closer ones.
+    let depth = |read: &Read| pile.depth(read.edge(side)).max(pile.depth(read.edge(side) - 1));
+    let reach = |read: &Read| (250 / depth(read).max(1)).clamp(1, 8) as i32;
     let mut found = Vec::new();
-    for reads in clipped.chunk_by_mut(|a, b| b.edge(side) - a.edge(side) <= 8) {
-        // In a deep pile, chimeras and bad tails meet by chance.
-        let edge = reads[0].edge(side);
-        if reads.len() < (pile.depth(edge).max(pile.depth(edge - 1)) as usize / 25).max(2) {
+    for reads in clipped.chunk_by_mut(|a, b| b.edge(side) - a.edge(side) <= reach(a)) {
+        if reads.len() < (depth(reads[0]) as usize / 15).max(2) {
             continue;
         }
         reads.sort_by_key(|read| Reverse(length(read)));

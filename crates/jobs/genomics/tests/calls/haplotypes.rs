@@ -246,3 +246,32 @@ fn a_repeat_that_has_grown_beside_a_deletion_is_left_aligned() {
         assert_ne!(record[3].bytes().last(), record[4].bytes().last(), "{record:?}");
     }
 }
+
+#[test]
+fn a_deep_homozygote_stays_one_though_a_tenth_of_the_reads_show_the_reference() {
+    let mut cohort = Cohort::new(&[3000], &[(1200, "T"), (1500, "TAC"), (1799, "TCAG")]);
+    // A SNP that stands alone, two that make a window, and a gap.
+    let edits = [(1200, 1, "G"), (1500, 1, "G"), (1502, 1, "T"), (1800, 2, "")];
+    for _ in 0..9 {
+        cohort.tile("a", 1000..2000, &edits);
+    }
+    cohort.tile("a", 1000..2000, &[]);
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    let genotypes: Vec<_> = records.iter().map(|record| &record[9][..3]).collect();
+    assert_eq!(genotypes, ["1/1"; 4], "{records:?}");
+}
+
+#[test]
+fn one_read_that_slipped_does_not_hide_a_snp_at_the_end_of_its_repeat() {
+    let bases = "TG".repeat(15) + "CTGGCTTTAAAT";
+    let mut cohort = Cohort::new(&[3000], &[(1470, &bases)]);
+    let snps = [(1500, 1, "T"), (1503, 1, "A")];
+    for _ in 0..12 {
+        cohort.tile("a", 1000..2000, &snps);
+    }
+    let slipped = cohort.chromosome(1445..1549, &[(1480, 4, ""), snps[0], snps[1]]);
+    cohort.add_lane("a", &[vec![slipped]]);
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    let calls: Vec<_> = records.iter().map(|record| (&*record[1], &record[9][..3])).collect();
+    assert_eq!(calls, [("1501", "1/1"), ("1504", "1/1")]);
+}

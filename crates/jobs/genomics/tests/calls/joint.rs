@@ -121,11 +121,20 @@ fn a_deep_homozygote_passes_though_some_strays_on_one_strand_show_the_reference(
 }
 
 #[test]
-#[should_panic(expected = "a true haploid variant is filtered")]
 fn a_deep_haploid_variant_passes_though_some_strays_on_one_strand_show_the_reference() {
     let records = deep_variant_with_strays("chrM");
-    assert_eq!(&records[0][9][..2], "1:", "{records:?}");
-    assert!(records[0][6] != "StrandBias", "a true haploid variant is filtered");
+    assert_eq!((&*records[0][6], &records[0][9][..2]), ("PASS", "1:"), "{records:?}");
+}
+
+#[test]
+fn a_haploid_variant_that_the_other_strand_contradicts_does_not_pass() {
+    let mut cohort = Cohort::with_names(&["chrM"], &[3000], &[(1500, "T")]);
+    let read = |at, edits: &[_]| cohort.chromosome(at..at + READ, edits);
+    let forward = (1410..1490).map(|at| read(at, &[(1500, 1, "G")]));
+    let reverse = (1450..1456).map(|at| reverse_complement(&read(at, &[])));
+    cohort.add_lane("a", &[forward.chain(reverse).collect()]);
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    assert!(records[0][6].contains("StrandBias") && records[0][9].starts_with("1:"), "{records:?}");
 }
 
 #[test]

@@ -213,15 +213,25 @@ fn a_divergent_haplotype_passes_even_if_some_of_its_reads_are_lost() {
     }
 }
 
+#[test]
+fn a_few_stray_reads_pass_no_more_often_for_being_ten_times_as_many() {
+    assert_depth_adds_no_false_calls(10);
+}
+
 /// An open bug: see `journal/bugs/new-call-strays-pass-at-300x.md`.
 #[test]
 #[should_panic(expected = "more false calls pass at 300x")]
-fn a_few_stray_reads_pass_no_more_often_for_being_ten_times_as_many() {
+fn strays_that_are_a_fifth_of_the_reads_pass_no_more_often_for_being_ten_times_as_many() {
+    assert_depth_adds_no_false_calls(6);
+}
+
+/// Short stretches gain one read from elsewhere for so many of their own.
+fn assert_depth_adds_no_false_calls(own_reads: usize) {
     let false_calls = DEPTHS.map(|depth| {
         let (mut lab, own) = (Lab::of_one_contig(), snps(0..GENOME, 2000));
         lab.heterozygote("a", 0..GENOME, depth, &own);
         for start in own.iter().map(|at| at + 500) {
-            lab.copy("a", start..start + 900, depth / 10, &[start + 450]);
+            lab.copy("a", start..start + 900, depth / own_reads, &[start + 450]);
         }
         let Calls { passing, .. } = lab.call(Builtin, "");
         assert!(own.iter().all(|at| passing.contains(at)), "{depth}x: {passing:?}");

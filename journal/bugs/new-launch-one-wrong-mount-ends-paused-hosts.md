@@ -1,12 +1,12 @@
-# One host's wrong mount can end the launch for hosts that are paused or held up
+# One host's wrong mount ended the launch for hosts that were paused or held up
 
 **Showed.** In a test of membership, a host could not plan for want of an input while the other was paused. It sent its refusal to that one too.
 
-**Cause.** A host that gets no other's vote cannot tell its own missing mount from a mistake in the command, and a mistake has to end all hosts.
+**Cause.** A host that gets no other's vote cannot tell its own missing mount from a mistake in the command, and passed its verdict on to hosts that had never looked.
 
-**Open.** A wrong mount of the state folder is surely the host's own, and [ends it alone](new-state-wrong-mount-ends-a-paused-host.md), unless seven
-others have failed before it. For the inputs no fix was tried. Nothing is lost, and the same command starts the job once the hosts answer.
+**Fix.** Such a host ends alone, and the others try for themselves. They do so together, so a real mistake is then confirmed by a vote, and ends all.
+A host that has heard of the failure accepts it only once its own storage has not answered for over three times `--suspect-after`, so that it does not hold the allocation for ever.
 
-**Test.** `membership::tests::nor_does_one_that_lacks_the_mount_of_the_inputs`.
+**Test.** `membership::tests::a_host_that_cannot_launch_ends_no_other`, and `a_failure_that_one_host_has_met_alone_ends_another_only_if_storage_never_lets_it_try`.
 
-**Cost.** None.
+**Cost.** A new message between hosts. Hosts that wake after a lone refusal take a few seconds, or `--start-wait`, to repeat it. Eight hosts that fail in turn still end all.

@@ -7,6 +7,6 @@ paused. Both exited 1, with the first one's wrong mount as the cause.
 
 **Fix.** If the cause is a wrong mount of the state folder, which is surely its own, it ends alone.
 
-**Test.** Seed 39 of the simulator, when it was found, and `membership::tests::a_host_that_is_unfit_to_launch_ends_no_other`.
+**Test.** Seed 39 of the simulator, when it was found, and `membership::tests::a_host_that_cannot_launch_ends_no_other`.
 
 **Cost.** If fewer hosts than may try all have a wrong mount, each finds that out for itself.

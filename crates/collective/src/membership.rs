@@ -16,6 +16,9 @@
 //! [`Membership::handle_timeout`] at [`Membership::poll_timeout`]. `O` is the log's record that
 //! opens an epoch, called an *opening* here and in the engine, and `E` says how a launch ended.
 //! Both are only passed along.
+//!
+//! A failure that one host has met alone may come of its own mounts, so it ends no other. They try
+//! for themselves, all together, and what several of them meet ends all.
 
 mod bits;
 mod config;
@@ -36,7 +39,7 @@ use std::{collections::VecDeque, time::Duration};
 use logstep_timing::OVERDUE;
 
 pub use config::{Config, Roster, Seat};
-pub use interface::{Action, Admission, LinkEvent, Local, LogStatus, Reply, Waiting};
+pub use interface::{Action, Admission, Ending, LinkEvent, Local, LogStatus, Reply, Waiting};
 pub use message::Message;
 
 use self::{
@@ -64,8 +67,10 @@ pub struct Membership<O, E> {
     /// launch, and must not make this host exit.
     ended_before_start: Option<Epoch>,
     log_requests: LogRequests,
-    /// Why this host could not launch the job. It becomes the ending if no other host can either.
-    refusal: Option<(E, Reach)>,
+    /// Why this host could not launch the job. It ends with that if no other host can either.
+    refusal: Option<E>,
+    /// What another host has failed with, alone. It counts only if storage never lets this one try.
+    hearsay: Option<E>,
     stopping: bool,
     ended: bool,
     actions: VecDeque<Action<O, E>>,
@@ -126,14 +131,7 @@ struct LogRequests {
     no_proposal_before: Duration,
 }
 
-/// Whom a refusal ends, if no host can launch the job.
-#[derive(Clone, Copy, Debug)]
-enum Reach {
-    AllHosts,
-    ThisHost,
-}
-
-impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
+impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     /// Starts as an outsider, given a first look at the commit log.
     pub fn new(config: Config, now: Duration, first: LogStatus<O, E>) -> Self {
         let timing = Timing::new(&config);
@@ -158,6 +156,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             opening: first.opening,
             log_requests: LogRequests::default(),
             refusal: None,
+            hearsay: None,
             stopping: false,
             ended: false,
             actions: VecDeque::new(),
@@ -188,7 +187,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             Body::Gossip(_) => {}
             Body::Ended { epoch, ending } => self.end_epoch(epoch, ending),
             Body::Refused(ending) if header.epoch == self.epoch() => self.refuse(ending),
-            Body::Refused(_) => {}
+            Body::GaveUp(ending) if header.epoch == self.epoch() => self.hearsay = Some(ending),
+            Body::Refused(_) | Body::GaveUp(_) => {}
         }
     }
 
@@ -226,9 +226,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,
             (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),
-            (Local::Ended(ending), Role::Member(_)) | (Local::Objected(ending), _) => {
-                self.end_epoch(self.epoch(), ending)
-            }
+            (Local::Ended(ending), Role::Member(_)) => self.conclude(self.epoch(), ending),
+            (Local::Objected(ending), _) => self.end_epoch(self.epoch(), ending),
             _ => {}
         }
     }
@@ -250,22 +249,16 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.log_requests.under_way = false;
                 self.refuse(ending);
             }
-            Reply::Outvoted(ending, reason) => {
-                self.yield_launch(ending, Reach::AllHosts, Some(reason))
-            }
+            Reply::Outvoted(ending, reason) => self.yield_launch(ending, Some(reason)),
             // An error that every host meets, such as a full disk, is not tried on all of them.
-            Reply::CannotLaunch(ending, _) | Reply::Unfit(ending, _)
-                if self.host_state.roll.failed_launchers().count() + 1 >= LAUNCHERS =>
+            Reply::CannotLaunch(ending, _)
+                if self.host_state.roll.failed_launchers().count() + 1 >= LAUNCHERS
+                    || self.host_state.config.roster.size() == 1 =>
             {
                 self.log_requests.under_way = false;
                 self.refuse(ending);
             }
-            Reply::CannotLaunch(ending, reason) => {
-                self.yield_launch(ending, Reach::AllHosts, reason)
-            }
-            Reply::Unfit(ending, reason) => {
-                self.yield_launch(ending, Reach::ThisHost, Some(reason))
-            }
+            Reply::CannotLaunch(ending, reason) => self.yield_launch(ending, reason),
             Reply::Looked(log_status) => {
                 self.log_requests.under_way = false;
                 self.log_requests.last_return = self.host_state.now;
@@ -299,12 +292,10 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             self.next_beat = now + self.host_state.timing.beat;
         }
         self.play_role(beat);
-        match self.refusal.take_if(|_| self.host_state.has_no_launcher()) {
-            Some((ending, Reach::AllHosts)) => self.refuse(ending),
-            Some((ending, Reach::ThisHost)) if !self.is_member() => {
-                self.ended = true;
-                self.actions.push_back(Action::End(ending));
-            }
+        let HostState { probe, timing, now, .. } = &self.host_state;
+        let hearsay = self.hearsay.take_if(|_| probe.is_stalled(*now, timing.brief));
+        match self.refusal.take_if(|_| self.host_state.has_no_launcher()).or(hearsay) {
+            Some(ending) if !self.is_member() => self.give_up(ending),
             _ => self.talk(),
         }
     }
@@ -465,7 +456,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             outsider.handle_heartbeat(heartbeat, self.host_state.now);
         }
         if let Some((epoch, ending)) = epoch.zip(ending) {
-            self.end_epoch(epoch, ending);
+            self.conclude(epoch, ending);
         }
     }
 
@@ -474,7 +465,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         if view.epoch <= self.epoch() || self.ended {
             return;
         }
-        self.refusal = None;
+        (self.refusal, self.hearsay) = (None, None);
         // An applicant that skipped an epoch may have been a member of it, so its nodes must be
         // replaced too.
         let may_have_served =
@@ -515,6 +506,19 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         self.opening = Some(opening);
     }
 
+    /// Takes the ending that an epoch's own members have come to.
+    fn conclude(&mut self, epoch: Epoch, ending: E) {
+        let view = self.opening.as_ref().map(AsRef::as_ref);
+        let was_alone = view.is_some_and(|view| view.epoch == epoch && view.hosts.len() == 1);
+        if !was_alone || !ending.is_failure() {
+            self.end_epoch(epoch, ending);
+        } else if self.is_member() {
+            self.give_up(ending);
+        } else if Some(epoch) > self.ended_before_start {
+            self.hearsay = Some(ending);
+        }
+    }
+
     fn end_epoch(&mut self, epoch: Epoch, ending: E) {
         if epoch >= self.epoch() && Some(epoch) > self.ended_before_start {
             self.end(Body::Ended { epoch, ending: ending.clone() }, ending);
@@ -522,12 +526,12 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     }
 
     /// Leaves the launch to the next host, which is to exclude this one if there is a `reason`.
-    fn yield_launch(&mut self, ending: E, reach: Reach, reason: Option<String>) {
+    fn yield_launch(&mut self, ending: E, reason: Option<String>) {
         self.log_requests.under_way = false;
         if let Role::Outsider(outsider) = &mut self.role {
             let address = self.host_state.entry.address;
             outsider.yield_launch(reason.map(|reason| Exclusion::for_plan(address, reason)));
-            self.refusal = Some((ending, reach));
+            self.refusal = Some(ending);
         }
     }
 
@@ -535,6 +539,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         if !self.is_member() {
             self.end(Body::Refused(ending.clone()), ending);
         }
+    }
+
+    /// Ends this host, and leaves the others to try for themselves.
+    fn give_up(&mut self, ending: E) {
+        self.end(Body::GaveUp(ending.clone()), ending);
     }
 
     fn end(&mut self, farewell: Body<O, E>, ending: E) {
@@ -548,7 +557,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         let links = &self.host_state.links;
         let mut send =
             |seat, body| self.actions.push_back(Action::Send(seat, Message { header, body }));
-        if let (Some(opening), Body::Ended { .. }) = (&self.opening, &farewell) {
+        if let (Some(opening), Body::Ended { .. } | Body::GaveUp(_)) = (&self.opening, &farewell) {
             links.strangers().for_each(|seat| send(seat, Body::Opened(opening.clone())));
         }
         links.open().for_each(|seat| send(seat, farewell.clone()));

@@ -278,3 +278,22 @@ fn a_host_that_can_sync_nothing_from_the_start_exits_with_the_others() {
     wait_until("it has met an error", || job.matching_calls() > 0);
     job.finish([sick, job.start(&options(1)), job.start(&options(2))]);
 }
+
+#[test]
+fn a_host_that_wakes_after_the_last_member_has_failed_tries_for_itself() {
+    for sound in [1, 2] {
+        let map = format!("until [ -e go ]; do sleep 0.1; done; [ $HOST = {sound} ] || exit 1");
+        let job = Job::numbered(4, &map, "");
+        let mut hosts = job.start_numbered(2, "--threads 1 --start-wait 5m --suspect-after 2s");
+        wait_until("the job runs", || job.count("live_nodes") == 2);
+        hosts[1].signal_all(Signal::STOP);
+        wait_until("one host is left", || job.count("live_nodes") == 1);
+        job.write("go", "");
+        hosts.remove(0).wait().assert_refused(&["failed"]);
+        hosts[0].signal_all(Signal::CONT);
+        match sound {
+            1 => job.finish(hosts),
+            _ => hosts.remove(0).wait().assert_refused(&["failed"]),
+        }
+    }
+}

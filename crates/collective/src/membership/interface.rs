@@ -5,6 +5,12 @@ use serde::{Deserialize, Serialize};
 use super::{Message, Seat};
 use crate::view::{Epoch, Exclusion, Host, Node, NodeId, View};
 
+/// How a launch has ended.
+pub trait Ending: Clone {
+    /// Whether it has failed, as opposed to finished or stopped on request.
+    fn is_failure(&self) -> bool;
+}
+
 /// Something for the caller to do.
 #[derive(Clone, Debug)]
 pub enum Action<O, E> {
@@ -119,13 +125,11 @@ pub enum Reply<O, E> {
     /// The proposed view would start a launch, and the job refuses to be launched.
     Refused(E),
     /// The same, for a reason that may be this host's alone, such as a file that it cannot find. If
-    /// another host can launch the job, this one is excluded for the reason given, if any.
+    /// another host can launch the job, this one is excluded for the reason given, if any. If none
+    /// does, this one ends without ending any that is only paused.
     CannotLaunch(E, Option<String>),
     /// The same, and other hosts are known to be able to. This one is excluded for the reason given.
     Outvoted(E, String),
-    /// The same, for a reason that is surely this host's alone, such as a wrong mount. If no other host
-    /// launches the job, this one ends without ending any that is only paused.
-    Unfit(E, String),
     /// Answers [`Action::Knock`].
     Knocked {
         /// Whether every address refused the connection, or was answered by another process.

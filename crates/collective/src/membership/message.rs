@@ -38,6 +38,8 @@ pub(super) enum Body<O, E> {
     },
     /// The launch that was to follow the sender's epoch will not start.
     Refused(E),
+    /// The sender ends with a failure that no other host has confirmed.
+    GaveUp(E),
 }
 
 /// The state of a roll call, with the notices that this link has not carried yet. They travel

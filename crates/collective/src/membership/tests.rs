@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, iter::from_fn, net::SocketAddr, sync::Arc, time::Duration};
 
 use super::{
-    Action, Config, LinkEvent, Local, LogStatus, Membership, Message, Reply, Roster, Seat,
+    Action, Config, Ending, LinkEvent, Local, LogStatus, Membership, Message, Reply, Roster, Seat,
     message::Body,
 };
 use crate::view::{Build, Epoch, Host, HostId, Node, View};
@@ -16,6 +16,21 @@ struct Opening(View);
 impl AsRef<View> for Opening {
     fn as_ref(&self) -> &View {
         &self.0
+    }
+}
+
+impl Ending for () {
+    fn is_failure(&self) -> bool {
+        false
+    }
+}
+
+#[derive(Clone)]
+struct Failed;
+
+impl Ending for Failed {
+    fn is_failure(&self) -> bool {
+        true
     }
 }
 
@@ -201,7 +216,7 @@ fn the_second_applicant_gives_way_too_if_its_call_hangs() {
 
 /// The other host may be able to launch the job, once storage answers it again.
 #[test]
-fn a_host_that_cannot_launch_refuses_for_all_only_while_storage_answers() {
+fn a_host_that_cannot_launch_gives_up_only_while_storage_answers() {
     for storage_answers in [false, true] {
         let empty = LogStatus { opening: None, ending: None, heartbeat: 0 };
         let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, empty);
@@ -222,25 +237,15 @@ fn a_host_that_cannot_launch_refuses_for_all_only_while_storage_answers() {
     }
 }
 
+/// The other is paused, and may well be able to launch the job.
 #[test]
-fn a_host_that_is_unfit_to_launch_ends_no_other() {
-    ends_alone(|| Reply::Unfit((), "a wrong mount".into()));
-}
-
-#[test]
-#[should_panic(expected = "it ends both")]
-fn nor_does_one_that_lacks_the_mount_of_the_inputs() {
-    ends_alone(|| Reply::CannotLaunch((), Some("an input is missing".into())));
-}
-
-/// A host's planning ends in this `reply`. The other is paused, and may well be able to launch the job.
-fn ends_alone(reply: impl Fn() -> Reply<Opening, ()>) {
+fn a_host_that_cannot_launch_ends_no_other() {
     let empty = LogStatus { opening: None, ending: None, heartbeat: 0 };
     let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, empty);
     host.handle_link(NOW, Seat(1), LinkEvent::Up);
     for now in (0..600).map(|tick| Duration::from_millis(100) * tick) {
         if now == Duration::from_secs(5) {
-            host.handle_reply(now, reply());
+            host.handle_reply(now, Reply::CannotLaunch((), Some("an input is missing".into())));
         }
         host.handle_timeout(now);
         while let Some(action) = host.poll_action() {
@@ -253,4 +258,34 @@ fn ends_alone(reply: impl Fn() -> Reply<Opening, ()>) {
         }
     }
     panic!("it never ends");
+}
+
+#[test]
+fn a_failure_that_one_host_has_met_alone_ends_another_only_if_storage_never_lets_it_try() {
+    for (storage_returns, outcome) in [(20, "it tries"), (600, "it ends")] {
+        let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
+        let config_of_first = Config { start_wait: Some(Duration::ZERO), ..config(Seat(0)) };
+        let mut host = Membership::<Opening, Failed>::new(config_of_first, NOW, empty());
+        let nodes = vec![Node { serial: 0, port: 1 }];
+        host.handle_local(NOW, Local::Nodes { nodes, settling: false });
+        let header = config(Seat(1)).header(Epoch(0));
+        let [stall, news, recovery] = [0, 15, storage_returns].map(Duration::from_secs);
+        let mut times = (0..1200).map(|tick| stall + Duration::from_millis(100) * tick);
+        let found = times.find_map(|now| {
+            if now == news {
+                host.handle_message(now, Message { header, body: Body::GaveUp(Failed) });
+            }
+            if now >= recovery {
+                host.handle_reply(now, Reply::Probed { answered: true });
+                host.handle_reply(now, Reply::Looked(Some(empty())));
+            }
+            host.handle_timeout(now);
+            from_fn(|| host.poll_action()).find_map(|action| match action {
+                Action::Propose(_) if now >= news => Some("it tries"),
+                Action::End(Failed) => Some("it ends"),
+                _ => None,
+            })
+        });
+        assert_eq!(found, Some(outcome));
+    }
 }

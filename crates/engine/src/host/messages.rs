@@ -3,7 +3,7 @@
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_collective::{
-    membership::Admission,
+    membership::{self, Admission},
     view::{Epoch, Exclusion, NodeId},
 };
 use logstep_net::Secret;
@@ -224,5 +224,11 @@ mod tests {
             memory_bytes: 0,
         };
         assert!(!format!("{node_config:?}").contains("213"));
+    }
+}
+
+impl membership::Ending for Ending {
+    fn is_failure(&self) -> bool {
+        matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. }))
     }
 }

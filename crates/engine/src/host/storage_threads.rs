@@ -334,11 +334,7 @@ impl LogClient {
                     match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
                         Next::Yield => None,
                         _ if self.is_log_hidden() => None,
-                        // This ends only this host. Those that have given way to it have their own causes.
-                        _ if view.hosts.len() == 1 && wrong_mount_in(&refusal).is_some() => {
-                            return Err(refusal);
-                        }
-                        _ => return Ok(self.weigh_refusal(refusal, &view)),
+                        _ => return Ok(self.weigh_refusal(refusal)),
                     }
                 }
             },
@@ -412,7 +408,7 @@ impl LogClient {
     }
 
     /// Another host gets to plan, unless the refusal is that of most.
-    fn weigh_refusal(&self, refusal: Error, view: &View) -> Reply<LoggedEpoch, Ending> {
+    fn weigh_refusal(&self, refusal: Error) -> Reply<LoggedEpoch, Ending> {
         match refusal.downcast_ref() {
             Some(Objection::Outvoted(why)) => {
                 return Reply::Outvoted(failure(&refusal), why.clone());
@@ -421,16 +417,12 @@ impl LogClient {
             None if refusal.is::<Unconfirmed>() => {
                 return Reply::CannotLaunch(failure(&refusal), None);
             }
-            None if view.hosts.len() == 1 => return Reply::Refused(failure(&refusal)),
             None => {}
         }
         let refusal = self.check_log_mount().err().unwrap_or(refusal);
         let reason = format!("it cannot plan the job, and another host can: {refusal:#}");
-        if wrong_mount_in(&refusal).is_some() {
-            return Reply::Unfit(failure(&refusal), reason);
-        }
         // An error that may pass, such as a full disk, says nothing about the host.
-        let is_setup = Finding::of(Err(&refusal)).is_some();
+        let is_setup = wrong_mount_in(&refusal).is_some() || Finding::of(Err(&refusal)).is_some();
         Reply::CannotLaunch(failure(&refusal), is_setup.then_some(reason))
     }
 

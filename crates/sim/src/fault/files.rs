@@ -88,10 +88,9 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
     }
     note!(Events, "machine {machine} sees {} wrongly", folder.display());
     trace::count(if name.is_empty() { "mounts that dropped away" } else { "mounts spoilt" }, 1);
-    // The failure of a launch on one host is passed on by any other launch that waits behind it. So is
-    // that of a last member which cannot read the inputs, which is a known issue.
+    // The failure of a launch on one host is passed on by any other launch that waits behind it.
     let is_alone = site(|it| it.clusters.iter().any(|it| it.machines == (machine..machine + 1)));
-    let failure = match is_alone || name == INPUTS {
+    let failure = match is_alone {
         true => Excuse::failure(&[&folder.to_string_lossy()]),
         false => Excuse::OwnFailure(folder.to_string_lossy().into()),
     };

@@ -57,6 +57,9 @@ use crate::view::{Epoch, Exclusion, Host, View};
 /// So many hosts try to launch a job, unless others are known to be able to.
 const LAUNCHERS: usize = 8;
 
+/// So many leaders step down for an error before the next one's is taken for the job's.
+const HAND_OVERS: usize = 2;
+
 /// One host's part in deciding who takes part.
 #[derive(Debug)]
 pub struct Membership<O, E> {
@@ -71,6 +74,8 @@ pub struct Membership<O, E> {
     refusal: Option<E>,
     /// What another host has failed with, alone. It counts only if storage never lets this one try.
     hearsay: Option<E>,
+    /// How many members have stepped down in earlier epochs.
+    hand_overs: usize,
     stopping: bool,
     ended: bool,
     actions: VecDeque<Action<O, E>>,
@@ -157,6 +162,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             log_requests: LogRequests::default(),
             refusal: None,
             hearsay: None,
+            hand_overs: 0,
             stopping: false,
             ended: false,
             actions: VecDeque::new(),
@@ -227,6 +233,13 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::Fenced, _) => self.log_requests.look_now = true,
             (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),
             (Local::Ended(ending), Role::Member(_)) => self.conclude(self.epoch(), ending),
+            (Local::StepDown(ending), Role::Member(member)) => {
+                let has_successor = view.is_some_and(|view| view.hosts.len() > 1);
+                let tries = self.hand_overs + self.host_state.roll.stepping_down().count();
+                if !has_successor || tries >= HAND_OVERS || !member.step_down() {
+                    self.conclude(self.epoch(), ending);
+                }
+            }
             (Local::Objected(ending), _) => self.end_epoch(self.epoch(), ending),
             _ => {}
         }
@@ -466,6 +479,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             return;
         }
         (self.refusal, self.hearsay) = (None, None);
+        self.hand_overs += self.host_state.roll.stepping_down().count();
         // An applicant that skipped an epoch may have been a member of it, so its nodes must be
         // replaced too.
         let may_have_served =

@@ -41,6 +41,13 @@ pub fn is_trouble(error: &Error) -> bool {
     system_errors(error).any(storage::is_trouble)
 }
 
+/// Whether one host's mount may give it, while the same call works on another.
+pub fn may_come_of_a_mount(error: &Error) -> bool {
+    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    let kinds = [NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem];
+    is_trouble(error) || system_errors(error).any(|it| kinds.contains(&it.kind()))
+}
+
 /// Whether it was the engine's own reading or writing that failed.
 pub fn is_storage_error(error: &Error) -> bool {
     error.chain().any(|link| store_error(link).is_some())

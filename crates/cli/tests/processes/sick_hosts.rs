@@ -7,7 +7,7 @@ use rustix::{io::Errno, process::Signal};
 use crate::{
     bad_tasks::CRASH,
     harness::{
-        Job,
+        Host, Job,
         file_faults::{Calls, Fault},
         machine, ms, wait_until,
     },
@@ -295,5 +295,55 @@ fn a_host_that_wakes_after_the_last_member_has_failed_tries_for_itself() {
             1 => job.finish(hosts),
             _ => hosts.remove(0).wait().assert_refused(&["failed"]),
         }
+    }
+}
+
+/// Calls that only a leader makes, and that no witness repeats: before the seal, and after it.
+const LEADERS_CALLS: [(&str, &str, Errno); 4] = [
+    ("mkdir", "*.staging", Errno::IO),
+    ("linkat", "*out.state/log/000000000[1-9]", Errno::ROFS),
+    ("rename", "*.staging", Errno::ACCESS),
+    ("mkdir", "*.staging", Errno::NOENT),
+];
+
+/// Starts `count` hosts, of which the first few are `sick`: each of them meets the error in those calls.
+fn start_with_sick_leaders(
+    job: &Job,
+    (sick, count): (usize, usize),
+    (name, path, error): (&str, &str, Errno),
+) -> Vec<Host> {
+    let hosts = Job::loopback_hosts(count);
+    let start = |index| {
+        let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 5m");
+        match index < sick {
+            true => job.start_faulty(Calls::all(name, path), Fault::Error(error), &options),
+            false => job.start(&options),
+        }
+    };
+    (0..count).map(start).collect()
+}
+
+#[test]
+fn a_leader_that_alone_cannot_use_one_file_leaves_the_job_to_another() {
+    thread::scope(|scope| {
+        for calls in LEADERS_CALLS {
+            scope.spawn(move || {
+                let job = Job::numbered(6, "", "");
+                job.finish(start_with_sick_leaders(&job, (1, 3), calls));
+                assert!(job.matching_calls() > 0);
+            });
+        }
+    });
+}
+
+#[test]
+fn an_error_that_every_leader_meets_fails_the_job_and_blames_no_host() {
+    for calls in [LEADERS_CALLS[0], LEADERS_CALLS[2]] {
+        let job = Job::numbered(6, "", "");
+        for host in start_with_sick_leaders(&job, (5, 5), calls) {
+            host.wait().assert_refused(&["os error"]);
+        }
+        assert!(job.excluded().is_empty() && job.count("epoch") <= 5);
+        job.finish([job.start("")]);
     }
 }

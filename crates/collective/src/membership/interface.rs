@@ -94,6 +94,9 @@ pub enum Local<E> {
     Stop,
     /// A node says that the launch is over.
     Ended(E),
+    /// This member has met an error in a leader's work, and nothing shows whose fault that is. It leaves the
+    /// view without blame, so that another can try. If enough have tried, the launch ends so.
+    StepDown(E),
     /// This host has found that the launch must not go on. That holds even if it has been left out since.
     Objected(E),
 }

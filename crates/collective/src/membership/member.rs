@@ -55,6 +55,7 @@ pub(super) struct Member {
     /// A cache of which member, if any, has each seat that refused a dial.
     occupants: BTreeMap<Seat, Option<usize>>,
     wants_renewal: bool,
+    is_stepping_down: bool,
     excludes: Vec<Exclusion>,
     past: Past,
 }
@@ -93,6 +94,7 @@ impl Member {
             broken_at: None,
             occupants: BTreeMap::new(),
             wants_renewal: false,
+            is_stepping_down: false,
             excludes: Vec::new(),
             past,
         }
@@ -157,6 +159,12 @@ impl Member {
 
     pub fn handle_renewal(&mut self) {
         self.wants_renewal = true;
+    }
+
+    /// Asks to be left out of the next view. Gives false if it has asked before, and so to no avail.
+    pub fn step_down(&mut self) -> bool {
+        self.wants_renewal = true;
+        !replace(&mut self.is_stepping_down, true)
     }
 
     pub fn handle_exclusion(&mut self, exclusion: Exclusion) {
@@ -255,6 +263,7 @@ impl Member {
         let (accused, stalled) = (self.accusations(host_state, view), host_state.is_stalled());
         let has_news = !accused.is_empty()
             || !self.excludes.is_empty()
+            || self.is_stepping_down
             || stalled
             || host_state.settling
             || host_state.entry.nodes != view.hosts[self.index].nodes;
@@ -299,7 +308,7 @@ impl Member {
                 accused,
                 timeouts,
                 excludes,
-                yields_launch: false,
+                yields_launch: self.is_stepping_down,
                 was_paused: false,
             };
             roll.post(author, says, now);

@@ -90,7 +90,7 @@ pub(super) struct Statement {
     pub timeouts: usize,
     /// Hosts that have been found unfit. Unlike an accusation, this needs no second opinion.
     pub excludes: Vec<Exclusion>,
-    /// Whether an applicant leaves the launch of the job to another.
+    /// Whether an applicant leaves the launch of the job to another, or a member the lead.
     pub yields_launch: bool,
     /// Whether an applicant had been paused when it was last dropped. Its link was then not to blame.
     pub was_paused: bool,

@@ -147,6 +147,11 @@ impl RollCall {
         self.renew || self.member_statements().any(|(_, says)| complains(says))
     }
 
+    /// The places of the members that leave the lead to another.
+    pub fn stepping_down(&self) -> impl Iterator<Item = usize> {
+        self.member_statements().filter(|(_, says)| says.yields_launch).map(|(index, _)| index)
+    }
+
     /// Whether a member that has answered is still starting nodes.
     pub fn awaits_nodes(&self) -> bool {
         self.member_statements().any(|(index, says)| !says.ready && self.members.contains(index))

@@ -17,8 +17,8 @@ use crate::view::{Exclusion, Host, Trial, View};
 pub(super) struct ViewPlanner<'a> {
     host_state: &'a HostState,
     view: &'a View,
-    /// The members that are to be excluded, by their places in the view.
-    unfit: BTreeMap<usize, &'a Exclusion>,
+    /// The members that are to be excluded, or that step down, by their places in the view.
+    unfit: BTreeMap<usize, Option<&'a Exclusion>>,
 }
 
 /// The two members that watch the one at `index`, and that it watches.
@@ -29,15 +29,20 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
 
 /// Grants the exclusions that members have asked for, as long as one host stays that can
 /// propose a view.
-fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, &'a Exclusion> {
+fn unfit_members<'a>(
+    host_state: &'a HostState,
+    view: &View,
+) -> BTreeMap<usize, Option<&'a Exclusion>> {
     let mut unfit = BTreeMap::new();
     let can_propose = |index| {
         host_state.roll.members().contains(index)
             && !is_replaced(host_state, view, index)
             && host_state.roll.statement(Author::Member(index)).is_none_or(|says| !says.stalled)
     };
-    for exclusion in host_state.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
-        let index = view.hosts.iter().position(|host| host.address == exclusion.address);
+    let exclusions = host_state.roll.member_statements().flat_map(|(_, says)| &says.excludes);
+    let place = |it: &Exclusion| view.hosts.iter().position(|host| host.address == it.address);
+    let blameless = host_state.roll.stepping_down().map(|index| (Some(index), None));
+    for (index, exclusion) in exclusions.map(|it| (place(it), Some(it))).chain(blameless) {
         // Some other member must be able to propose the next view. One that has died or lost its
         // storage cannot.
         let would_stay =
@@ -165,7 +170,13 @@ impl<'a> ViewPlanner<'a> {
             evictions.exclusion(host, *now).filter(|_| is_its_own && !self.is_dead(index))
         };
         let new = (0..self.view.hosts.len()).filter(leaves).filter_map(exclusion);
-        let all = self.view.excluded.iter().chain(self.unfit.values().copied()).cloned().chain(new);
+        let all = self
+            .view
+            .excluded
+            .iter()
+            .chain(self.unfit.values().flatten().copied())
+            .cloned()
+            .chain(new);
         all.filter(|it| hosts.iter().all(|host| host.address != it.address)).collect()
     }
 

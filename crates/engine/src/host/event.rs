@@ -11,6 +11,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::{
     epoch_log::LoggedEpoch,
     messages::{Ending, ToHost},
+    witness::Diagnosis,
 };
 
 pub(super) type Events = UnboundedSender<Event>;
@@ -21,8 +22,10 @@ pub(super) enum Event {
     Reply(Reply<LoggedEpoch, Ending>),
     /// From the node with this serial.
     Node(u32, NodeEvent),
-    /// What is wrong with this host's mount, if the other hosts have no such trouble.
-    MountChecked(Option<String>),
+    /// How this host's mount compares with the others'.
+    MountChecked(Diagnosis),
+    /// This host could not put a sealed output in place.
+    Unpublished(Error),
     /// How long a trial took, unless it failed.
     Tried(TrialId, Option<Duration>),
     /// The host in this seat has another state folder at the same path.

@@ -43,7 +43,7 @@ use super::{
     event::{Event, Events},
     failure,
     files::Files,
-    fitness::Fitness,
+    fitness::{Fitness, Stake},
     host_names::HostNames,
     messages::{Ending, NodeConfig, ToHost, ToNode},
     namesakes::Namesakes,
@@ -342,8 +342,8 @@ impl EventLoop {
                     self.membership.wake();
                 }
             }
-            Event::MountChecked(fault) => {
-                if let Some(local) = self.fitness.handle_mount_check(fault) {
+            Event::MountChecked(diagnosis) => {
+                if let Some(local) = self.fitness.handle_mount_check(diagnosis) {
                     self.tell(local);
                 }
             }
@@ -367,6 +367,10 @@ impl EventLoop {
                 };
                 self.membership.handle_reply(now, reply);
             }
+            Event::Unpublished(error) if self.membership.is_member() => {
+                self.tell(Local::StepDown(failure(&error)));
+                self.membership.handle_reply(now, Reply::Looked(None));
+            }
             Event::Seconded(launch) => self.confirmed = Some(launch),
             Event::NotSeconded(launch, error)
                 if self.latest_epoch().is_some_and(|it| it.launch.id == launch) =>
@@ -381,7 +385,9 @@ impl EventLoop {
                 }
             }
             Event::NotSeconded(..) => {}
-            Event::LogHidden { error, .. } | Event::Fatal(error) => return Err(error),
+            Event::LogHidden { error, .. } | Event::Unpublished(error) | Event::Fatal(error) => {
+                return Err(error);
+            }
         }
         Ok(())
     }
@@ -407,10 +413,10 @@ impl EventLoop {
         self.membership.opening().map(|opened| Arc::clone(&opened.opening))
     }
 
-    /// Takes an error of storage. `ending` is how the launch ends if this host is not at fault.
-    fn check_mount(&mut self, ending: Option<Ending>, missed: Option<String>) {
+    /// Takes an error of storage.
+    fn check_mount(&mut self, stake: Option<Stake>, missed: Option<String>) {
         if let Some(epoch) = self.latest_epoch().filter(|_| self.membership.is_member()) {
-            self.fitness.handle_error(ending, missed, &epoch);
+            self.fitness.handle_error(stake, missed, &epoch);
         }
     }
 
@@ -462,7 +468,13 @@ impl EventLoop {
             ToHost::CannotWork(cause) => self.handle_inability(cause),
             ToHost::CannotRecord(halt) => {
                 self.unrecorded = self.entered_epoch().map(|epoch| (epoch, halt.clone()));
-                self.check_mount(Some(Ending::Halted(halt)), None);
+                self.check_mount(Some(Stake::Ending(Ending::Halted(halt))), None);
+            }
+            ToHost::CannotCommit(cause) => {
+                self.console.warn(format!("warning: a commit has failed: {cause}"));
+                let halt = Halt::Failed(cause);
+                self.unrecorded = self.entered_epoch().map(|epoch| (epoch, halt.clone()));
+                self.check_mount(Some(Stake::Commit(Ending::Halted(halt))), None);
             }
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Fenced => self.tell(Local::Fenced),
@@ -517,7 +529,7 @@ impl EventLoop {
                 let missed = is_not_found(&error).then(|| format!("{error:#}"));
                 // The other hosts repeat the ending, so it says where the error was met.
                 let error = error.context(format!("on host {}", process::machine_name()));
-                self.check_mount(Some(failure(&error)), missed);
+                self.check_mount(Some(Stake::Ending(failure(&error))), missed);
             }
             Err(_) if self.fitness.is_on_probation() => {}
             Err(error) => return Err(error),

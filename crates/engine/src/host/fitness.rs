@@ -20,7 +20,7 @@ use super::{
     console::Console,
     event::{Event, Events},
     messages::Ending,
-    witness::{Chore, Witness},
+    witness::{Chore, Diagnosis, Witness},
 };
 
 /// How many members are asked for a second opinion.
@@ -39,9 +39,17 @@ pub(super) struct Fitness {
 /// host's fault, and such an ending waits here.
 enum Mount {
     Trusted,
-    BeingChecked(Option<Ending>),
+    BeingChecked(Option<Stake>),
     /// This host has asked to be excluded.
-    Bad(Option<Ending>),
+    Bad(Option<Stake>),
+}
+
+/// What comes of an error that is not shown to be this host's fault.
+pub(super) enum Stake {
+    /// The launch ends.
+    Ending(Ending),
+    /// So it does, unless another leader succeeds. A commit has failed, and no chore tries every file.
+    Commit(Ending),
 }
 
 /// A trial for this host's nodes to run.
@@ -75,20 +83,20 @@ impl Fitness {
     /// Takes a member's error of storage, and has its mount checked.
     pub fn handle_error(
         &mut self,
-        ending: Option<Ending>,
+        stake: Option<Stake>,
         missed: Option<String>,
         epoch: &EpochRecord,
     ) {
         match &mut self.mount {
-            Mount::BeingChecked(first) | Mount::Bad(first) => *first = first.take().or(ending),
+            Mount::BeingChecked(first) | Mount::Bad(first) => *first = first.take().or(stake),
             Mount::Trusted => {
-                self.mount = Mount::BeingChecked(ending);
+                self.mount = Mount::BeingChecked(stake);
                 let (witness, chore, peers) =
                     (self.witness.clone(), chore(epoch), self.peers(epoch));
                 self.spawn(async move {
                     let is_alone = peers.is_empty();
                     Event::MountChecked(if is_alone {
-                        None
+                        Diagnosis::Shared
                     } else {
                         witness.check_mount(chore, missed, peers).await
                     })
@@ -98,12 +106,17 @@ impl Fitness {
     }
 
     /// Takes the outcome of that check, and gives what membership has to be told.
-    pub fn handle_mount_check(&mut self, fault: Option<String>) -> Option<Local<Ending>> {
-        match (mem::replace(&mut self.mount, Mount::Trusted), fault) {
-            (Mount::BeingChecked(ending), None) => ending.map(Local::Ended),
-            (Mount::BeingChecked(ending), Some(reason)) => {
-                self.mount = Mount::Bad(ending);
+    pub fn handle_mount_check(&mut self, diagnosis: Diagnosis) -> Option<Local<Ending>> {
+        match (mem::replace(&mut self.mount, Mount::Trusted), diagnosis) {
+            (Mount::BeingChecked(stake), Diagnosis::Own(reason)) => {
+                self.mount = Mount::Bad(stake);
                 Some(self.resign(reason, Trial::Write { within: None }))
+            }
+            (Mount::BeingChecked(Some(Stake::Commit(ending))), Diagnosis::Unclear) => {
+                Some(Local::StepDown(ending))
+            }
+            (Mount::BeingChecked(stake), _) => {
+                stake.map(|(Stake::Ending(ending) | Stake::Commit(ending))| Local::Ended(ending))
             }
             (unchanged, _) => {
                 self.mount = unchanged;
@@ -120,10 +133,10 @@ impl Fitness {
     /// This host is in a new epoch. If it had resigned, that was not granted, and it checks again.
     pub fn handle_member(&mut self, epoch: &EpochRecord) {
         self.probation.handle_member();
-        if let Mount::Bad(ending) = &mut self.mount {
-            let ending = ending.take();
+        if let Mount::Bad(stake) = &mut self.mount {
+            let stake = stake.take();
             self.mount = Mount::Trusted;
-            self.handle_error(ending, None, epoch);
+            self.handle_error(stake, None, epoch);
         }
     }
 

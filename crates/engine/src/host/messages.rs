@@ -122,6 +122,8 @@ pub enum ToHost {
     Tried(Option<Duration>),
     /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
     CannotRecord(Halt),
+    /// Storage has failed the leader, and might not fail another.
+    CannotCommit(String),
     /// The node has met something else in the place of the shared storage, at this path.
     WrongMount(PathBuf),
     /// The node cannot begin to work, as when it cannot read its host's copy of the plan. None of the
@@ -205,6 +207,12 @@ pub enum Ending {
     Halted(Halt),
 }
 
+impl membership::Ending for Ending {
+    fn is_failure(&self) -> bool {
+        matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. }))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use logstep_collective::view::HostId;
@@ -224,11 +232,5 @@ mod tests {
             memory_bytes: 0,
         };
         assert!(!format!("{node_config:?}").contains("213"));
-    }
-}
-
-impl membership::Ending for Ending {
-    fn is_failure(&self) -> bool {
-        matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. }))
     }
 }

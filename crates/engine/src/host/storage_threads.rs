@@ -161,6 +161,7 @@ impl StorageThreads {
                 Err(error) if wrong_mount_in(&error).is_some() => {
                     Event::LogHidden { error, is_proposal }
                 }
+                Err(error) if error.is::<Unpublished>() => Event::Unpublished(error),
                 Err(error) => Event::Fatal(error),
             });
         })?;

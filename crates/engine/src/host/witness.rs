@@ -68,6 +68,16 @@ pub(super) struct Chore {
     pub shared_files: Vec<PathBuf>,
 }
 
+/// Whose fault an error of storage is.
+pub(super) enum Diagnosis {
+    /// This host's, for this reason.
+    Own(String),
+    /// Other hosts fail too.
+    Shared,
+    /// The chore has not met the error, or no other host has answered.
+    Unclear,
+}
+
 /// The first frame on a link.
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -116,15 +126,15 @@ impl Witness {
         reap_lock.hold(|| plan(&**workload, &self.state, &mut panel))
     }
 
-    /// Says what is wrong, if this host cannot do a chore that one of its `peers` can. A shared
-    /// file that it has `missed` counts even if it is back, or its error would end the launch for all.
+    /// Compares this host with its `peers` by a chore. A shared file that it has `missed` counts even
+    /// if it is back, or its error would end the launch for all.
     pub async fn check_mount(
         self: Arc<Self>,
         chore: Chore,
         missed: Option<String>,
         peers: Vec<SocketAddr>,
-    ) -> Option<String> {
-        let mut error = self.try_chore(chore.clone()).await?.err().or(missed.clone())?;
+    ) -> Diagnosis {
+        let own_error = async || self.try_chore(chore.clone()).await?.err().or(missed.clone());
         let ask = |peer| {
             let (witness, request) = (Arc::clone(&self), Request::Try(chore.clone()));
             timeout(SECOND_OPINION, async move {
@@ -132,13 +142,25 @@ impl Witness {
                 postcard::from_bytes::<bool>(&receiver.recv().await.ok()?).ok()
             })
         };
+        let mut error = own_error().await;
         // A disk that is nearly full has room at one moment and none at the next, so take turns.
         for _ in 0..2 {
+            if error.is_none() {
+                break;
+            }
             let mut answers: JoinSet<_> = peers.iter().copied().map(&ask).collect();
-            while !matches!(answers.join_next().await?, Ok(Ok(Some(true)))) {}
-            error = self.try_chore(chore.clone()).await?.err().or(missed.clone())?;
+            let mut so_far = Diagnosis::Unclear;
+            loop {
+                match answers.join_next().await {
+                    Some(Ok(Ok(Some(true)))) => break,
+                    Some(Ok(Ok(Some(false)))) => so_far = Diagnosis::Shared,
+                    Some(_) => {}
+                    None => return so_far,
+                }
+            }
+            error = own_error().await;
         }
-        Some(format!("{error}, unlike other hosts"))
+        error.map_or(Diagnosis::Unclear, |it| Diagnosis::Own(format!("{it}, unlike other hosts")))
     }
 
     /// How long a chore takes, or why it fails. Gives nothing if storage does not answer in time.

@@ -6,7 +6,6 @@ use anyhow::{Error, Result};
 use logstep_protocol::{
     coordinator::{Effect, Outcome, OutputOutcome},
     message::{
-        health::Origin,
         orders::WriteId,
         record::{Halt, Record, Sealed},
         usage::Usage,
@@ -27,7 +26,7 @@ use super::{
 };
 use crate::{
     date::unix_ms,
-    errors::{origin_of, wrong_mount_in},
+    errors::{may_come_of_a_mount, wrong_mount_in},
     host::messages::{Ending, ToHost},
     launch::resume,
     node::{blocking::blocking, runtime::JobRuntime, steps::damage_in},
@@ -258,9 +257,9 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(runtime, Some(error)) => {}
         // Such an error may be this host's alone, which it finds out before it ends the launch.
         Stop::Error(error) | Stop::Sealed(Err(error))
-            if origin_of(error) == Origin::Io && writer.opening.view.hosts.len() > 1 =>
+            if may_come_of_a_mount(error) && writer.opening.view.hosts.len() > 1 =>
         {
-            node_state.uplink.tell_host(ToHost::CannotRecord(failed(error)));
+            node_state.uplink.tell_host(ToHost::CannotCommit(node_state.uplink.describe(error)));
         }
         Stop::Error(error) => writer.halt(failed(error)),
         // This launch may add no record after its seal, so a failure is only reported to the host.

@@ -77,6 +77,7 @@ class Job:
         self._run = self._runs.choose(
             self._place if self._overwrites else None, self._first_steps_run
         )
+        self._destination.leave_view(self._run, self._place)
         self._was_finished = self._run <= self._runs.last_finished()
         self._is_open, self._script = True, os.getpid()
         self._series = _engine.Series(self._options)

@@ -18,6 +18,7 @@ from ._errors import JobFailed, warn
 from ._result import LIST, Result, read_list
 from ._runs import Runs, wait_for
 from ._storage import exists, make_folder, names_in, refresh_name, sync
+from ._views import View
 
 # As long as the engine waits for hosts to start.
 _VOTE_SECONDS = 30
@@ -46,13 +47,20 @@ class Output:
         if self._is_apart():
             self._graves = self._path.with_name(f".{self._path.name}.logstep-{runs.id}")
         self._drafts = f".{self._path.name}.logstep-{runs.id}-"
-        # A link to a random word. Hosts that read the same word there see the same folder.
-        self._sign = self._path.with_name(f"{self._drafts}sign")
+        self._view: View | None = None
         self._found = self._list()
         if self._found and not runs.recognise(_digest(self._found)) or self._is_other_folder():
             raise JobFailed(f"{path} exists and is not this job's output: remove it")
         if overwrites and self._found:
             self._check_has_only_its_own()
+
+    def leave_view(self, run: int, place: _engine.Place) -> None:
+        """For whichever hosts live to publish."""
+        if not place.is_alone and (self._overwrites or not self._found):
+            self._view = self._new_view(run, place)
+
+    def _new_view(self, run: int, place: _engine.Place) -> View:
+        return View(self._path.with_name(f"{self._drafts}sign"), self._state, run, place)
 
     def note_unfinished(self) -> None:
         """Tells `logstep status` that the script has more to do."""
@@ -63,7 +71,9 @@ class Output:
         launch = place.launch if self._overwrites else None
         was_due = self._is_due(last)
         if was_due:
-            self._await_same_view(last, place)
+            if not place.is_alone:
+                self._view = self._view or self._new_view(run, place)
+                self._view.confirm(_VOTE_SECONDS, lambda: not self._is_due(last))
             if self._found and self._overwrites:
                 self._await_second_host(last, place)
             with self._turn(last, place):
@@ -92,8 +102,8 @@ class Output:
         self._empty_graves()
         if place.is_first or was_due:
             self._remove_drafts(run)
-            with suppress(OSError):
-                self._sign.unlink()
+        if self._view:
+            self._view.remove_sign()
         # Another host has done it, or the state folder of a finished job is read-only.
         with suppress(OSError):
             self._link.symlink_to(self._path)
@@ -183,40 +193,6 @@ class Output:
 
     def _is_apart(self) -> bool:
         return self._path.parent.stat().st_dev != self._state.stat().st_dev
-
-    def _await_same_view(self, last: Result, place: _engine.Place) -> None:
-        """The state folder is known to be shared, but this host may lack the output's mount.
-
-        So it waits for a second that sees the same folder. It goes on alone only if none sees another.
-        """
-        if place.is_alone:
-            return
-        view = "beside"
-        if is_apart := self._is_apart():
-            with suppress(FileExistsError):
-                self._sign.symlink_to(secrets.token_hex(8))
-            try:
-                view = os.readlink(self._sign)
-            except FileNotFoundError:
-                # Another host has published here meanwhile.
-                return
-        votes = self._state / f"views-{_digest(last._list)}"
-        make_folder(votes)
-        (votes / f"{view}-{place.name}").touch()
-
-        def others() -> set[str]:
-            cast = (name.partition("-") for name in names_in(votes))
-            return {its_view for its_view, _, host in cast if host != place.name}
-
-        def is_settled() -> bool:
-            return view in others() or not self._is_due(last)
-
-        if is_apart and not wait_for(is_settled, _VOTE_SECONDS) and others():
-            self._sign.unlink(missing_ok=True)
-            raise JobFailed(
-                f"{place.name} sees another folder at {self._path.parent} than other hosts do: "
-                "check its mount. The steps are saved"
-            )
 
     def _await_second_host(self, last: Result, place: _engine.Place) -> None:
         """One host may have a wrong mount, or the script of an earlier run."""

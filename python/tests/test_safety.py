@@ -172,23 +172,36 @@ def test_a_host_does_not_publish_in_a_folder_that_it_alone_sees(run, elsewhere, 
     assert os.listdir(shared) == ["out"] and not os.listdir(elsewhere / "private")
 
 
-class PublishedPrivately(Exception):
-    """A script has ended with status 0, though the output is not where the others would find it."""
-
-
-@pytest.mark.xfail(strict=True, raises=PublishedPrivately, reason="no other host shows its view")
-def test_a_lone_survivor_does_not_publish_in_a_folder_that_it_alone_sees(start, run, elsewhere):
+def all_but_one_die(run, outputs, status):
+    """Each host has its own path for the output, as if it had other mounts. The last survives."""
     script = f"""
         logstep._output._VOTE_SECONDS = 0.1
-        hosts = [f"127.7.{random.randrange(255)}.{{n}}" for n in (1, 2)]
+        hosts = [f"127.7.{os.getpid() % 255}.{{n + 1}}" for n in range({len(outputs)})]
         cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2], start_wait="1s")
         with logstep.Job(sys.argv[1], state="state", **cluster) as job:
             job.run([(0, 0)])
-            if sys.argv[2] == "0": os.kill(os.getpid(), 9)
+            if int(sys.argv[2]) < len(hosts) - 1: os.kill(os.getpid(), 9)
     """
-    run(script, "shared/out", "0", status=-9)
-    if start(script, elsewhere / "out", "1").wait(120) == 0 and not Path("shared/out").exists():
-        raise PublishedPrivately
+    for index, output in enumerate(outputs):
+        said = run(script, output, str(index), status=-9 if index < len(outputs) - 1 else status)
+    return said
+
+
+@pytest.mark.parametrize("is_private", [True, False], ids=["own disk", "bare mount point"])
+def test_a_lone_survivor_does_not_publish_in_a_folder_that_it_alone_sees(
+    run, elsewhere, is_private
+):
+    sound, wrong = (Path("shared/out"), elsewhere / "out")[:: 1 if is_private else -1]
+    assert "sees another folder" in all_but_one_die(run, [sound, wrong], 1) and not wrong.exists()
+    # Its mount has been mended.
+    all_but_one_die(run, [sound, sound], 0)
+    assert os.listdir(sound.parent) == ["out"]
+
+
+def test_a_lone_survivor_publishes_where_most_of_the_dead_would_have(run, elsewhere):
+    sound = elsewhere / "shared/out"
+    all_but_one_die(run, [elsewhere / "private/out", sound, sound], 0)
+    assert os.listdir(sound.parent) == ["out"]
 
 
 def test_hosts_publish_together_on_another_file_system(start, elsewhere):

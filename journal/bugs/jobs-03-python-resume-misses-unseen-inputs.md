@@ -1,18 +1,24 @@
 # A resume can mix two versions of what only other code reads
 
-**Showed.** A file that nothing names and that only another program or a library in C opens is changed between a stop
-and its resume. The output has pairs from both versions. So it is with an environment variable, which gets a warning if
-the code names it, and with a file that the code names, if the edit is not clearly later than a kill.
+**Showed.** Something that nothing names is changed between a stop and its resume, and the output has pairs from both
+versions. That is mended for a variable that a function reads from `os.environ` or names in a shell's command, for the
+files of a shell's pattern, for a path that goes through `os.fsencode`, as h5py's do, and for a file that C keeps open.
+It remains for what a program finds by itself, as `find d | xargs cat` and `printenv K` do, and for a file that only the
+code names, if the edit is not clearly later than a kill.
 
-**Cause.** Python's audit hook sees only Python's own opens, and no `stat`.
+**Cause.** Workers see only what passes through Python, and no `stat`.
 
-**Open.** The hook now also takes the words of commands, SQLite's and ctypes' paths, and listings. To see all needs
-ptrace, which some sites forbid, and which would still have to tell data from each host's system files. Counting every
-file that changed while the job was stopped, or every variable, refuses unchanged jobs: each launch has new logs, and a
-new `SLURM_JOB_ID` and `TMPDIR`. Running saved tasks again to compare them repeats their side effects, and misses one
-file in thousands.
+**Open.** A look at `/proc/self/fd` after each call is kept, but sees no file that has been closed, and no other
+process's. A trial of inotify on the working folder saw what `xargs cat` read there. It missed a file in another folder,
+and reported a log that an unrelated process read, with nothing to tell the two apart, so unchanged jobs would be
+refused. A seccomp filter needs `no_new_privs`, under which a setuid program, as Singularity may be, lost its rights in
+a trial. Some sites forbid ptrace. A program's `getenv` is no system call at all: a job whose tool uses `$K` for its
+answer, and one whose tool ignores it, look the same, and only the first may be refused.
 
 **Test.** `test_a_resume_does_not_mix_versions_of_what_only_other_code_reads` in `python/tests/test_resumes.py`, which
-is expected to fail.
+is expected to fail. The mended cases are in the tests around it.
 
-**Cost.** None.
+**Cost.** A variable that differs in each launch, and that a function reads even for a message, gets the step refused,
+unless its name shows that or it is read from `os.environb`. A host that comes late with another value is left out. A
+variable that workers have found to differ between hosts only gets a warning. Each call lists its descriptors, and a
+command's patterns are expanded twice.

@@ -1,17 +1,22 @@
 # A Python resume can mix two versions of what each launch makes anew
 
-**Showed.** The script reads a number from a file, which is edited between a stop and its resume. The output has pairs
-from both versions if the number reaches the functions only as a package's setting, such as NumPy's print precision;
-in an HDF5 file that the script writes; or in a written file of over 1 MiB, whose size and samples stay the same.
+**Showed.** The script gets a number from a file or an argument, which changes between a stop and its resume. The output
+had pairs from both versions if the number reached the functions only as a package's setting, such as NumPy's print
+precision; in an HDF5 file that the script writes; or in a written file of over 1 MiB, whose size and samples stayed the
+same.
 
-**Cause.** What the script itself reads is not noted. A file that it has just written has a new date in every launch.
-If only C opens that file, it may be a log, and gets a warning. If it is large, it is only sampled.
+**Cause.** What the script itself read was not noted, h5py's files were not seen, and large files were only sampled.
 
-**Open.** Counting all that the script reads would refuse jobs whose file of options also has the number of nodes.
-Counting all that it writes would refuse those that name their log. Reading large files whole is untried: each worker
-would read each, even where its tasks need one page. Pass such a value in `shared`, where it is compared.
+**Open.** All three are mended where the number comes from a file: those that the script reads now count
+(`_script_reads`). An HDF5 file counts like any other. A large file that the script has written has a checksum, which
+counts if the arguments differ, since an archive holds the time at which it was made. What remains is an argument or a
+variable that only becomes a package's setting, and a variable that changes a large file between its samples.
+`job.py 1` and `job.py 2` look the same whether the number is set in a library in C, and must be refused, or is the
+number of processes for the script's own plots, and must resume. Pass such a value in `shared`, where it is compared.
 
-**Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` in `python/tests/test_resumes.py`,
-which is expected to fail.
+**Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it in
+`python/tests/test_resumes.py`. One case of the next is expected to fail.
 
-**Cost.** None.
+**Cost.** An edit to a file of parameters refuses every step before which it was read, even if only a later step or a
+reducer uses the new value. Only the job's own options may change there. An audit hook stays in the script. A large file
+that the script has written is read once more, and by each worker that uses it if the code does not name it.

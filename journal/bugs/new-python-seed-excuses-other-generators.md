@@ -1,15 +1,14 @@
-# A `seed` on one generator can hide that tasks share another
+# A `seed` on one generator hid that tasks shared another
 
 **Showed.** A function seeded a generator of its own, and also drew from a global one. Each worker repeated the same
 draws, with status 0.
 
-**Cause.** If the code does not show which object it seeds, that may be the global one, so every generator is excused.
+**Cause.** If the code did not show which object it seeds, that might be the global one, so every generator was excused.
 
-**Open.** Mended for a local variable of a function that makes a `Random` or a `RandomState`. An argument or an
-attribute still excuses all. Refusing those would refuse `self.rng.seed(task)`, which is sound, and NumPy's `seed`
-cannot be watched.
+**Fix.** Such a generator is watched in the worker. Its state must not change in a call before its own `seed` is called,
+or its state is set. NumPy's `RandomState` is watched by way of its bit generator. A generator that the code seeds by
+its variable's name is still trusted, as is a `RandomState` that is no Mersenne twister.
 
-**Test.** `test_a_shared_generator_is_seen_beside_one_that_is_passed_on_and_seeded` in `python/tests/test_meaning.py`,
-which is expected to fail. The mended case is in the test before it.
+**Test.** `test_a_shared_generator_must_itself_be_seeded_before_a_task_draws` in `python/tests/test_meaning.py`.
 
-**Cost.** None.
+**Cost.** Two or three copies of the generator's state in each call.

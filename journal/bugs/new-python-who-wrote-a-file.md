@@ -2,19 +2,21 @@
 
 **Showed.** A file that is added to a task's folder while the script runs, or within 10 s of a kill, passes for output:
 the step is reused, with a warning. The other way round, a step fails if several tasks name a file that was there
-before, and a program such as `tee` or SQLite writes it. And a step is refused once a later one has rewritten a file
-that it read.
+before, and a program such as `tee` or SQLite writes it. And a step was refused once a later one had rewritten or used
+up a file that it read, which is mended.
 
-**Cause.** Only Python's own writes and a shell's `>` are seen, and each step knows only those of its own workers. For
-the rest there is only the date.
+**Cause.** Only Python's own writes and a shell's `>` are seen. For the rest there is only the date.
 
-**Open.** No file system says who wrote a file, and fanotify needs root and sees one host. Taking every unseen write for
-a change fails each job whose tools write beside their inputs. Taking it for the job's lets a replaced input give a
-mixed answer. SQLite's audit event comes before its connection can be watched. Reading later steps' notes is untried: in
-a loop, each step would read those of all the others.
+**Open.** Steps now note which older files they write or remove, in one place for the run. An earlier step reads that
+only when it finds a change, and excuses one that came while the script ran. For the rest, take two runs in which a task
+starts a tool, and a file in its folder appears or changes meanwhile. In one the tool has written it, perhaps by way of
+a server or another host, and the job must go on. In the other a colleague has, and it must not. Names, dates, owners
+and all that Python sees are the same. inotify, which was [tried](jobs-03-python-resume-misses-unseen-inputs.md), names
+no process, and sees one host.
 
-**Test.** `test_a_sample_that_is_added_while_the_script_runs_is_not_taken_for_output`,
-`test_a_script_resumes_after_a_step_has_rewritten_what_an_earlier_one_read` and a case of
-`test_a_log_that_all_tasks_name_is_no_input` in `python/tests/test_resumes.py`, which are expected to fail.
+**Test.** `test_a_sample_that_is_added_while_the_script_runs_is_not_taken_for_output` and a case of
+`test_a_log_that_all_tasks_name_is_no_input` in `python/tests/test_resumes.py`, which are expected to fail. The mended
+cases are in `test_a_script_resumes_after_a_step_has_rewritten_what_an_earlier_one_read` and the test after it.
 
-**Cost.** None.
+**Cost.** A small file for each older file that a step after the first writes. If someone else changes such a file too
+while the script runs, or removes it, the earlier step is kept.

@@ -17,12 +17,13 @@ from . import _salt
 
 _salt.fix()
 
-from . import _outline
+from . import _outline, _script_reads
 from ._errors import JobFailed
 from ._job import Job
 from ._keys import Key
 from ._result import Result, read
 
 _outline.read_sources()
+_script_reads.listen()
 
 __all__ = ["Job", "JobFailed", "Key", "Result", "read"]

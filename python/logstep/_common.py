@@ -21,8 +21,13 @@ from ._objects import is_a
 _NUMPY = [
     f"numpy.random.{it}" for it in ("Generator", "RandomState", "BitGenerator", "SeedSequence")
 ]
+_TWISTER = "numpy.random.MT19937"
 _FEW_ITEMS = 100
 _LOOK_EVERY = 64
+_SHARED = (
+    "all tasks share the random generator in `{}`, so each worker would repeat the same draws: "
+    "make one in each task, as in `default_rng([seed, task])`"
+)
 _UNSEEDED = (
     "a function draws from `{}` without seeding it. The script's seed does not apply in workers, "
     "so the draws will differ from run to run: seed it in each task"
@@ -76,21 +81,80 @@ class Rewinds:
         called = {(method, None), (method, id(cursor))} & self.calls
         return bool(called) and hasattr(cursor, method)
 
+    def name(self, cursor: Any) -> bool:
+        """Whether the code shows that it seeds this very one."""
+        return ("seed", id(cursor)) in self.calls and hasattr(cursor, "seed")
+
+
+class _Seeded:
+    """In a worker, a shared generator that the code may seed. Each call must do so before it draws."""
+
+    def __init__(self, variable: str, generator: Any) -> None:
+        self.variable = variable
+        if isinstance(generator, random.Random):
+            self._state = generator.getstate
+            for method in "seed", "setstate":
+                setattr(generator, method, partial(self._seed, getattr(generator, method)))
+        else:
+            bits = generator._bit_generator
+            self._state = lambda: pickle.dumps(bits.state, 4)
+            generator._bit_generator = _watched_bits(bits, self._seed)
+        # As the call found it, until the call seeds it.
+        self._before: Any = self._state()
+        self._has_drawn = False
+
+    @staticmethod
+    def is_possible(generator: Any) -> bool:
+        is_legacy = is_a(generator, "numpy.random.RandomState")
+        bits = getattr(generator, "_bit_generator", None)
+        return isinstance(generator, random.Random) or is_legacy and is_a(bits, _TWISTER)
+
+    def has_drawn_unseeded(self) -> bool:
+        """After each call."""
+        self._look()
+        self._before = self._state() if self._before is None else self._before
+        return self._has_drawn
+
+    def _look(self) -> None:
+        self._has_drawn |= self._before is not None and self._state() != self._before
+
+    def _seed(self, method: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+        self._look()
+        self._before = None
+        return method(*arguments, **options)
+
+
+def _watched_bits(bits: Any, seed: Callable[..., Any]) -> Any:
+    """A `RandomState` has no room for our methods, but it is seeded by way of its bit generator."""
+
+    class Watched(sys.modules["numpy.random"].MT19937):  # type: ignore[misc]
+        _legacy_seeding = staticmethod(partial(seed, bits._legacy_seeding))
+        state = property(lambda _: bits.state, lambda _, it: seed(setattr, bits, "state", it))
+
+        def __reduce_ex__(self, protocol: Any) -> Any:
+            return bits.__reduce_ex__(protocol)
+
+    return Watched(0)
+
 
 class Watch:
     """Notices when a call changes what tasks have in common. The script makes it for its workers.
 
     `cursors` are those that the code does not put where each task needs them, with `seed` or `seek`.
+    `doubtful` are those of which it does not show that, since it seeds an argument or an attribute.
     """
 
     def __init__(
         self,
         variables: list[tuple[str, Callable[[], Any]]],
         cursors: list[tuple[str, Any]],
+        doubtful: list[tuple[str, Any]],
         calls_seed: bool,
     ) -> None:
         self._variables = variables
         self._cursors = [(variable, it, state(it)) for variable, it in cursors]
+        self._doubtful = {id(it): (name, it) for name, it in doubtful if _Seeded.is_possible(it)}
+        self._seeded: list[_Seeded] = []
         self._calls_seed = calls_seed
         self._calls = 0
         # Each is a warning, what to look at after a call, and how that looked before the first.
@@ -111,6 +175,7 @@ class Watch:
 
     def start(self) -> None:
         """In a new worker. Any library may draw from the global generators, so they are renewed."""
+        self._seeded = [_Seeded(*pair) for pair in self._doubtful.values()]
         looks = []
         for name, generator in _globals().items():
             generator.seed()
@@ -127,14 +192,14 @@ class Watch:
             if state(cursor) == first:
                 continue
             if is_generator(cursor):
-                raise JobFailed(
-                    f"all tasks share the random generator in `{variable}`, so each worker would "
-                    "repeat the same draws: make one in each task, as in `default_rng([seed, task])`"
-                )
+                raise JobFailed(_SHARED.format(variable))
             raise JobFailed(
                 f"all tasks share the open file `{variable}`, so each worker would read the same "
                 "lines: open it inside the function, or `seek` first"
             )
+        for generator in self._seeded:
+            if generator.has_drawn_unseeded():
+                raise JobFailed(_SHARED.format(generator.variable))
         self._calls += 1
         # A look costs more than a small task. A change lasts, so a later look finds it too.
         if self._calls > _LOOK_EVERY and self._calls % _LOOK_EVERY:

@@ -21,7 +21,7 @@ from typing import Any, Callable, Iterable
 
 from . import _classes, _common, _salt
 from ._errors import JobFailed
-from ._objects import LOCKS, NotUnderstood, essence
+from ._objects import LOCKS, NotUnderstood, essence, is_a
 from ._own_code import (
     Uses,
     imported_by,
@@ -144,7 +144,7 @@ class Fingerprint:
         scope = vars(sys.modules["__main__"]) if imports_it or "f_globals" in self.names else {}
         for name, value in sorted(scope.items()):
             is_meant = (name in self.names or name in self.texts) and not name.startswith("__")
-            if is_meant and (_is_plain(value) or type(value) in (list, tuple, dict)):
+            if is_meant and (_is_plain(value) or _is_data(value)):
                 self.enqueue(scope, name, value)
 
     def _queue_subclasses(self) -> None:
@@ -413,6 +413,13 @@ def _is_namespace(value: Any) -> bool:
 
 def _is_plain(value: Any) -> bool:
     return type(value) in _ATOMS or type(value) is FunctionType
+
+
+def _is_data(value: Any) -> bool:
+    """As opposed to such things as a `Job` or a file, which a word may name by chance."""
+    kinds = list, tuple, dict, set, frozenset, Namespace, SimpleNamespace
+    is_table = is_a(value, "numpy.ndarray", "numpy.generic", "pandas.DataFrame", "pandas.Series")
+    return isinstance(value, kinds) or is_table or is_own(type(value).__module__)
 
 
 def _cells(function: FunctionType) -> dict[str, Any]:

@@ -12,7 +12,7 @@ from ._fingerprint import ADDRESSES, SALT, Fingerprint
 from ._inputs import Inputs, existing
 from ._life import Lives
 from ._opened import Opened
-from ._outline import Code, Outline
+from ._outline import Code
 from ._result import Result
 from ._storage import digest, make_folder, remember, stamp
 
@@ -34,6 +34,7 @@ class Identity:
 
     Args:
         context: Further settings, for what comes before the step.
+        options: The job's, which are free to change.
 
     Attributes:
         settings: Digests by name, such as `map` or `map: K`. The engine keeps them with saved work.
@@ -47,8 +48,9 @@ class Identity:
         parts: dict[str, Any],
         number: int,
         context: dict[str, str],
-        outline: Outline,
+        code: Code,
         lives: Lives,
+        options: dict[str, Any],
     ) -> None:
         self._tasks, self._shared = parts["tasks"], parts["shared"]
         self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
@@ -57,7 +59,6 @@ class Identity:
         self.packages = {module.partition(".")[0] for it in prints for module in it.installed}
         self.locks = [pair for it in prints for pair in it.locks]
         self.settings = {name: value for it in prints for name, value in it.digests.items()}
-        code = outline.so_far()
         self.settings.update({**context, SCRIPT: code.script_digest()})
 
         notes = Path(lives.state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
@@ -75,7 +76,7 @@ class Identity:
         if code.modules:
             self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
         self.opened = Opened(notes / f"opened-{mapping}", self.inputs.paths(), lives)
-        self.settings.update(self.opened.changes(paths))
+        self.settings.update(self.opened.changes(paths, options))
 
         if hints := self._hints(paths):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
@@ -122,10 +123,12 @@ class Identity:
         cursors = [pair for it in prints for pair in it.cursors if pair[0] != "tasks"]
         if self._prints["tasks"].repeats_a_generator:
             cursors += self._generators_in_several_tasks()
+        cursors = [pair for pair in cursors if not any(it.rewinds.name(pair[1]) for it in prints)]
+        doubtful = [pair for pair in cursors if any(it.rewinds.cover(pair[1]) for it in prints)]
         cursors = [pair for pair in cursors if not any(it.rewinds.cover(pair[1]) for it in prints)]
         variables = [pair for it in prints for pair in it.variables]
         variables += [("shared", lambda: self._shared[0])] if self._shared else []
-        return Watch(variables, cursors, any(it.rewinds.seeds_globals for it in prints))
+        return Watch(variables, cursors, doubtful, any(it.rewinds.seeds_globals for it in prints))
 
     def _generators_in_several_tasks(self) -> list[tuple[str, Any]]:
         """The first that it finds."""

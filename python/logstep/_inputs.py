@@ -20,9 +20,9 @@ from typing import Any, Iterable, Iterator, NamedTuple
 
 from ._errors import JobFailed, warn
 from ._life import SCRIPT_BEGAN, Life, Lives
+from ._notes import Notes
 from ._storage import (
     CONTENT_BYTES,
-    Notes,
     digest,
     exists,
     glance,
@@ -72,7 +72,7 @@ def accesses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         how, paths = WRITTEN, arguments[:2]
     elif event == "os.system":
         how, paths = WRITTEN, _redirected_to(arguments[0])
-    elif event == "subprocess.Popen" and _is_shell(arguments[1]):
+    elif event == "subprocess.Popen" and is_shell(arguments[1]):
         folder = os.fsdecode(arguments[2] or "")
         how, paths = WRITTEN, [os.path.join(folder, it) for it in _redirected_to(arguments[1][2])]
     else:
@@ -83,7 +83,7 @@ def accesses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
     return []
 
 
-def _is_shell(command: Any) -> bool:
+def is_shell(command: Any) -> bool:
     words = [os.path.basename(os.fsdecode(it)) for it in command[:2]] if command[2:] else []
     return words in (["sh", "-c"], ["bash", "-c"])
 
@@ -97,6 +97,18 @@ def _redirected_to(command: str | bytes) -> list[str]:
         if arrow:
             paths += shlex.split(word)
     return paths
+
+
+def patterns_in(command: str | bytes) -> list[str]:
+    """The words that a shell would expand to files' names."""
+    patterns = []
+    for arrow, word in _SHELL_WORD.findall(os.fsdecode(command)):
+        if word.startswith("#") or arrow == "<<":
+            break
+        # A bare `*` may be arithmetic, and the working folder gets new logs in every launch.
+        if not arrow and word != "*" and re.fullmatch(r"[^'\"\\]*[*?[][^'\"\\]*", word):
+            patterns.append(word)
+    return patterns
 
 
 def _own_logs() -> set[tuple[int, int]]:
@@ -228,7 +240,12 @@ class Inputs:
             if path in read or len(self._namers[path]) > 1:
                 raise JobFailed(_changed_midway([path]))
             # Only this task names it, and a program that it ran or a library in C has written it.
-            self._note([path], UPDATED if status_of(os.path.join(self._here, path)) else _USED_UP)
+            whole = os.path.normpath(os.path.join(self._here, path))
+            self._note([path], UPDATED if status_of(whole) else _USED_UP)
+            self._lives.note_rewrite(whole)
+        for root in named - self._glances.keys():
+            if len(self._namers[root]) == 1 and not status_of(os.path.join(self._here, root)):
+                self._note(list(self._ledger[root]), _USED_UP)
         self._in_call.clear()
 
     def check_step(self, planned: str) -> None:
@@ -310,6 +327,9 @@ class Inputs:
             for name in self._texts.intersection(_listing(folder)):
                 self._roots_of.setdefault(name, set()).add(os.path.join(folder, name))
         # A task that has removed its file still names it.
+        for text in self._texts if self._ledger else ():
+            if text[:1] == "~" and (root := os.path.expanduser(text)) in self._ledger:
+                self._roots_of.setdefault(text, set()).add(root)
         for root in self._ledger:
             folder, name = os.path.split(root)
             for text in self._texts & {root, name if folder in self._folders else root}:
@@ -338,7 +358,9 @@ class Inputs:
                 judge = judge or _Judge(
                     *self._lives.last(has_just_run), self._notes.read(), self._lives.is_step_saved()
                 )
-                own = judge.own_changes(root, changed, files, known, doubts)
+                own = {it for it in changed if self._is_rewritten_later(it, files.get(it))}
+                others = [it for it in changed if it not in own]
+                own |= judge.own_changes(root, others, files, known, doubts)
             for path in changed:
                 if path in files and path not in inputs and path not in own:
                     stamps[path] = self._stamp(path, files[path], True)
@@ -348,6 +370,9 @@ class Inputs:
                 )
                 page.append([root, path, stamps.get(path), version, is_intermediate])
         return page, doubts
+
+    def _is_rewritten_later(self, path: str, file: _File | None) -> bool:
+        return self._lives.is_rewritten_later(os.path.abspath(path), file and file.arrived)
 
     def _stamp(self, path: str, file: _File, is_input: bool) -> str | None:
         if file.is_folder:

@@ -8,7 +8,7 @@ import sys
 from functools import cached_property, partial
 from typing import Any, Callable, Iterable
 
-from . import _engine, _salt, _stops
+from . import _engine, _salt, _script_reads, _stops
 from ._calls import Step
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, warn
@@ -21,7 +21,7 @@ from ._outline import Outline
 from ._output import Output
 from ._result import Result
 from ._runs import Runs
-from ._storage import digest, exists
+from ._storage import digest, exists, patiently
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -70,8 +70,15 @@ class Job:
         return _engine.place(self._options)
 
     @reporting_storage()
+    @_script_reads.paused()
     def __enter__(self) -> Job:
         _stops.heed()
+        patiently(self._begin)
+        self._is_open, self._script = True, os.getpid()
+        self._series = _engine.Series(self._options)
+        return self
+
+    def _begin(self) -> None:
         self._runs = Runs(self._state, self._output)
         self._destination = Output(self._output, self._state, self._runs, self._overwrites)
         self._run = self._runs.choose(
@@ -79,11 +86,9 @@ class Job:
         )
         self._destination.leave_view(self._run, self._place)
         self._was_finished = self._run <= self._runs.last_finished()
-        self._is_open, self._script = True, os.getpid()
-        self._series = _engine.Series(self._options)
-        return self
 
     @reporting_storage()
+    @_script_reads.paused()
     def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
         if os.getpid() != self._script:
             # A fork of the script is on its way out.
@@ -103,7 +108,7 @@ class Job:
                 "made: leave the block first. Its steps are saved"
             ) from None
         if error is None and self._results:
-            self._publish()
+            patiently(self._publish)
 
     def _first_steps_run(self) -> int:
         first = os.path.join(self._state, "step-1")
@@ -121,11 +126,12 @@ class Job:
                 else "Pass overwrite=True to run the job again"
             )
             warn(
-                f"{self._output} is the output of an earlier run. Installed packages, the "
-                f"environment, and files that only other programs open were not compared. {remedy}"
+                f"{self._output} is the output of an earlier run. Installed packages, and what "
+                f"only other programs read, were not compared. {remedy}"
             )
 
     @reporting_storage()
+    @_script_reads.paused()
     def run(
         self,
         tasks: Iterable[Any],
@@ -165,17 +171,19 @@ class Job:
         folder = os.path.join(self._state, f"step-{number}")
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
-        self._runs.check_folder()
-        lives = Lives(self._state, self._output, number, lambda: not self._place.launch)
-        identity = Identity(parts, number, self._context(chunksize), self._outline, lives)
+        patiently(self._runs.check_folder)
+        lives = Lives(self._state, self._output, self._run, number, lambda: not self._place.launch)
+        context, code = self._context(chunksize), self._outline.so_far()
+        identity = patiently(lambda: Identity(parts, number, context, code, lives, self._options))
 
-        is_saved = exists(folder)
         if self._overwrites:
-            is_saved = self._holds(folder, identity, explains=True)
+            is_saved = patiently(lambda: self._holds(folder, identity, explains=True))
+        else:
+            is_saved = patiently(lambda: exists(folder))
         if self._series.must_run(is_saved):
             self._launch(step, identity, folder, lives, is_saved)
         try:
-            result = Result(folder, identity.classes)
+            result = patiently(lambda: Result(folder, identity.classes))
         except OSError as error:
             raise JobFailed(
                 f"{self._place.name} cannot read the result of step {number}: {error}. Check this "
@@ -240,7 +248,7 @@ class Job:
         lives.mark_between_steps(False)
         if not is_saved:
             self._has_worked = True
-            self._destination.note_unfinished()
+            patiently(self._destination.note_unfinished)
         arguments = [f"--output={folder}", f"--tasks={step.task_count()}"]
         arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
         try:

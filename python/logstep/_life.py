@@ -4,14 +4,16 @@ from __future__ import annotations
 
 import time
 from contextlib import suppress
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Callable, Iterable, NamedTuple
 
+from ._notes import Notes
 from ._storage import exists, names_in, status_of
 
 # Files get their dates from CLOCK_REALTIME_COARSE, which is some milliseconds behind.
-_FILE_CLOCK = 5
-SCRIPT_BEGAN = time.clock_gettime_ns(_FILE_CLOCK)
+file_clock = partial(time.clock_gettime_ns, 5)
+SCRIPT_BEGAN = file_clock()
 # A leader changes its state folder every second. Workers may outlast the last change by this much.
 _SIGN_SECONDS = 2
 _UNSEEN_NS = 10 * 10**9
@@ -31,10 +33,13 @@ class Life(NamedTuple):
 class Lives:
     """As one step sees them. `own` are the job's state folder and its output."""
 
-    def __init__(self, state: str, output: str, step: int, is_alone: Callable[[], bool]) -> None:
+    def __init__(
+        self, state: str, output: str, run: int, step: int, is_alone: Callable[[], bool]
+    ) -> None:
         self._is_alone = is_alone
         self.state, self.own, self._step = state, (state, output), step
         self._between_steps = Path(state, "inputs", "between-steps")
+        self._rewrites = Notes(Path(state, "inputs", f"rewrites-{run}"))
 
     def mark(self, what: str) -> None:
         """`step` when this step's workers have ended, and `script` if it was the script's latest."""
@@ -60,11 +65,39 @@ class Lives:
         self.mark("script")
         self.mark_between_steps(False)
         marked = time.time_ns()
-        while 0 <= marked - time.clock_gettime_ns(_FILE_CLOCK) < 10**8:
+        while 0 <= marked - file_clock() < 10**8:
             time.sleep(0.001)
 
     def is_step_saved(self) -> bool:
         return exists(Path(self.state, f"step-{self._step}"))
+
+    def was_in_step(self, date: int) -> bool:
+        """Whether no script had come back from this step by then."""
+        if saved := status_of(Path(self.state, f"step-{self._step}", "checksums.tsv")):
+            return date < saved.st_mtime_ns
+        # Hosts do not leave a step that fails at the very same moment.
+        spread = 0 if self._is_alone() else _SIGN_SECONDS * 10**9
+        return date < self._of([self._step], []).date - spread
+
+    def note_rewrite(self, path: str) -> None:
+        """This step writes or removes a file that an earlier one may have read."""
+        if self._step > 1:
+            self._rewrites.add([(path, str(self._step))])
+
+    def is_rewritten_later(self, path: str, date: int | None) -> bool:
+        """Whether a change comes of a later step, and so leaves this one's result as it is.
+
+        A file that is gone has no date.
+        """
+        if not any(int(step) > self._step for step in self._rewriters.get(path, ())):
+            return False
+        if date is None:
+            return self.is_step_saved()
+        return not self.was_in_step(date) and not self.changed_while_stopped(date, is_lenient=True)
+
+    @cached_property
+    def _rewriters(self) -> dict[str, set[str]]:
+        return self._rewrites.read()
 
     def job_began(self) -> int:
         return _latest([Path(self.state, "runs", "id")])

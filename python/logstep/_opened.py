@@ -1,37 +1,48 @@
 """The files that a step's functions use, though no task names them: `open(f"chr{n}.txt")`.
 
 Only running the functions shows which they are. So workers note each with the version that they saw,
-and a later launch compares. They see what Python opens or lists, and the words of the commands that it
-runs. They do not see what those commands, or libraries in C, open by themselves.
+and a later launch compares. They see what Python opens or lists, the words of the commands that it runs,
+the paths that it encodes for libraries in C, and what those keep open. They do not see what else such
+code finds by itself. The environment's variables are noted likewise.
 """
 
 from __future__ import annotations
 
+import fcntl
+import glob
 import importlib.util
 import os
 import re
 import stat
 import sys
 import time
+import zlib
 from contextlib import suppress
+from functools import lru_cache
+from itertools import islice
 from pathlib import Path
-from typing import Any, Container
+from typing import Any, Callable, Container, Iterator
 
-from . import _result
-from ._errors import JobFailed
-from ._inputs import READ, UPDATED, WRITTEN, accesses
+from . import _environment, _inherited, _result, _script_reads
+from ._errors import JobFailed, warn
+from ._inputs import READ, UPDATED, WRITTEN, accesses, is_shell, patterns_in
 from ._life import SCRIPT_BEGAN, Lives
+from ._notes import Notes
 from ._outline import read_sources
 from ._own_code import is_own_file
-from ._storage import Notes, digest, exists, glance, names_in, remember, stamp, status_of
+from ._storage import digest, exists, glance, names_in, recall, remember, stamp, status_of
 
 # Smaller files count by their content, and larger ones by size, date and a few samples.
 _CONTENT_BYTES = 1 << 20
 _SAMPLES = 4
 _DATED = ", dated "
+# A large one that the script has just written also has its arguments, and a checksum.
+_MADE = ", made from "
 _FILES_A_WORKER = 10_000
 _FILES_NAMED = 5
 _WORDS_A_COMMAND = 100
+_FOLDERS_A_COMMAND = 3
+_ENTERED = re.compile(r"""\b(?:cd|pushd)\s+(?:-\S*\s+)*("[^"]+"|'[^']+'|[^\s'";&|)]+)""")
 # What lies here belongs to the host, and may differ on the next.
 _SYSTEM = "/bin/", "/etc/", "/lib/", "/lib64/", "/opt/", "/run/", "/sbin/", "/usr/", "/var/"
 # And so does this, unless the job itself is on that file system.
@@ -47,6 +58,13 @@ _LISTED, _GIVEN, _ABSENT = "listed", "given to other code", "absent"
 # The note on a file that one call has used, and that a later one has had to do without.
 _MISSED = "missed"
 _LISTING = "a listing "
+# How the name of a variable starts. No file's name does, since it is normalised.
+_VARIABLE = "./$"
+_ENCODED = "logstep.fsencode"
+_EVENTS = {
+    *("open", "os.truncate", "os.remove", "os.rename", "os.listdir", "os.scandir", _ENCODED),
+    *_HANDED_ON,
+}
 
 
 class Opened:
@@ -64,6 +82,8 @@ class Opened:
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
         self._step_began = time.time_ns()
         self._versions = self._notes.read()
+        self._environment = _environment.Environment()
+        self._variables_in_call: set[str] = set()
         # Files that earlier launches have used, and that this one has not found.
         self._gone: set[str] = set()
         self._room = _FILES_A_WORKER
@@ -71,21 +91,33 @@ class Opened:
         self._in_call: dict[str, str] = {}
         # How each looked that it has given to other code, which may read it or write it.
         self._before: dict[str, Any] = {}
+        # Those that a worker has from the script.
+        self._descriptors: set[int] = set()
         self._is_noting = self._is_in_child = False
 
-    def changes(self, mentioned: list[str]) -> dict[str, str]:
+    def changes(self, mentioned: list[str], options: dict[str, Any]) -> dict[str, str]:
         """Settings for the files that are not as they were first seen.
 
         `mentioned` are the paths in the step's code and variables, which a library in C may open.
+        `options` are the job's.
         """
-        changed = self._edits(mentioned)
+        changed = {**self._edits(mentioned), **self._edits_for_script(options)}
         for path, versions in sorted(self._versions.items()):
-            if WRITTEN not in versions and (now := self._change(path, versions)):
+            if path.startswith(_VARIABLE):
+                changed.update(self._change_of_variable(path[len(_VARIABLE) :], versions))
+            elif WRITTEN not in versions and (now := self._change(path, versions)):
                 changed[path] = now
         settings = {f"map: {path}": changed[path] for path in list(changed)[:_FILES_NAMED]}
         if len(changed) > _FILES_NAMED:
             settings["map: other files that it read"] = digest(list(changed.items()))
         return settings
+
+    def _change_of_variable(self, name: str, versions: set[str]) -> dict[str, str]:
+        if len(versions) > 1:
+            warn(f"functions read ${name}, which differs from host to host, and so is not compared")
+            return {}
+        now = self._environment.version(name)
+        return {f"${name}": now} if now and {now} != versions else {}
 
     def _change(self, path: str, versions: set[str]) -> str | None:
         """Its new version, if it has one. It may go, as long as no call misses it."""
@@ -94,14 +126,19 @@ class Opened:
             if _MISSED not in versions and _ABSENT not in versions:
                 self._gone.add(path)
             return _ABSENT if _MISSED in versions else None
-        now, versions = self._version(os.path.abspath(path), status), versions - {_MISSED}
-        if not now or versions == {now}:
+        whole, versions = os.path.abspath(path), versions - {_MISSED}
+        if not (now := self._version(whole, status)):
             return None
         is_listing = now.startswith(_LISTING)
         if status.st_mtime_ns >= SCRIPT_BEGAN and len(versions) == 1:
-            # The script has made it again, as in every launch, and only its date is new.
-            if min(versions).partition(_DATED)[0] == now.partition(_DATED)[0]:
+            # The script has made it again, as in every launch, so its date says nothing.
+            if _is_made_alike(min(versions), now):
                 return None
+            now = re.sub(rf"{_DATED}\d+|{_MADE}\w+", "", now)
+        elif {it.partition(_MADE)[0] for it in versions} == {now.partition(_MADE)[0]}:
+            return None
+        if self._lives.is_rewritten_later(whole, status.st_ctime_ns):
+            return None
         if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
             # The job itself adds files. If it has not added this one, that must be remembered.
             if not self._lives.changed_while_stopped(status.st_ctime_ns, is_lenient=not is_listing):
@@ -111,36 +148,86 @@ class Opened:
 
     def _edits(self, mentioned: list[str]) -> dict[str, str]:
         """The versions of those that have changed while the job was stopped, as no log does."""
+        return self._compare(
+            "mentioned",
+            mentioned,
+            self._version,
+            lambda date: self._was_stopped(date, is_lenient=True),
+        )
+
+    def _edits_for_script(self, options: dict[str, Any]) -> dict[str, str]:
+        """Of the files that it has read. It may write one itself, but not while it is in this step."""
+
+        def version(path: str, status: os.stat_result) -> str | None:
+            if status.st_size > _CONTENT_BYTES or self._is_local(path, status):
+                return self._version(path, status)
+            return _script_reads.version(path, options)
+
+        def is_edit(date: int) -> bool:
+            # One that differs and is older than the job is this host's own.
+            return date >= self._lives.job_began() and (
+                self._lives.was_in_step(date) or self._was_stopped(date, is_lenient=False)
+            )
+
+        # Hosts must agree, whichever files each has read.
+        record = self._record("script")
+        paths = list(recall(record)) if exists(record) else _script_reads.paths()
+        return self._compare("script", paths, version, is_edit)
+
+    def _was_stopped(self, date: int, *, is_lenient: bool) -> bool:
+        return not self._lives.was_between_steps(date) and self._lives.changed_while_stopped(
+            date, is_lenient=is_lenient
+        )
+
+    def _record(self, name: str) -> Path:
+        return self._folder.with_name(f"{self._folder.name}-{name}")
+
+    def _compare(
+        self,
+        record: str,
+        paths: list[str],
+        version_of: Callable[[str, os.stat_result], str | None],
+        is_edit: Callable[[int], bool],
+    ) -> dict[str, str]:
+        """For files that no worker has noted, and of which only a change's date tells who made it."""
         sources = {os.path.abspath(it) for it in read_sources().values()}
         now, dates = {}, {}
-        for path in map(os.path.abspath, mentioned):
+        for path in map(os.path.abspath, paths):
             name, status = self._name(path), status_of(path)
             if status and stat.S_ISREG(status.st_mode) and path not in sources:
-                if self._is_data(path, name) and (version := self._version(path, status)):
+                if self._is_data(path, name) and (version := version_of(path, status)):
                     now[name], dates[name] = version, status.st_ctime_ns
         if not now:
             return {}
         first = {name: version for name, version in now.items() if dates[name] < SCRIPT_BEGAN}
-        first = remember(self._folder.with_name(f"{self._folder.name}-mentioned"), first)
+        first = remember(self._record(record), first)
         edits = {}
         for name in sorted(now.keys() & first.keys() - self._versions.keys()):
-            # The verdict is kept, since the date of the edit will fall within the job's life.
-            verdict = self._folder.with_name(f"{self._folder.name}-{digest([name, now[name]])}")
-            if now[name] != first[name] and (
-                exists(verdict)
-                or dates[name] < SCRIPT_BEGAN
-                and not self._lives.was_between_steps(dates[name])
-                and self._lives.changed_while_stopped(dates[name], is_lenient=True)
-            ):
-                edits[name] = remember(verdict, now[name])
+            if now[name] != first[name]:
+                # The verdict is kept, since the date will come to fall within the job's life.
+                verdict = self._record(digest([record, name, now[name]]))
+                if not exists(verdict) and dates[name] < SCRIPT_BEGAN:
+                    is_edited = is_edit(dates[name])
+                    # The state folder of a finished job may be read-only.
+                    if is_edited or not self._lives.is_step_saved():
+                        remember(verdict, is_edited)
+                if exists(verdict) and recall(verdict):
+                    edits[name] = now[name]
         return edits
 
     def listen(self) -> None:
         """Outside the script, since a hook cannot be removed."""
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
-            if self._is_noting or len(self._in_call) >= self._room:
+            if event not in _EVENTS or self._is_noting:
                 return
+            for path, how in accesses(event, arguments):
+                if how != READ and self._is_older_data(path):
+                    self._lives.note_rewrite(path)
+            if len(self._in_call) >= self._room:
+                return
+            if command := _shell_command(event, arguments):
+                self._variables_in_call.update(re.findall(r"\$\{?([A-Za-z_]\w*)", command))
             if not (uses := _uses(event, arguments)):
                 return
             caller = getattr(sys._getframe().f_back, "f_globals", {})
@@ -162,7 +249,14 @@ class Opened:
             if self._is_in_child:
                 self.note()
 
+        def heard(variable: str) -> None:
+            self._variables_in_call.add(variable)
+            if self._is_in_child:
+                self.note()
+
         sys.addaudithook(hook)
+        _environment.listen(heard)
+        _report_encoded_paths()
 
     def start(self) -> None:
         """In a new worker. A fork of it, as in a `Pool`, has no call to wait for the end of."""
@@ -172,24 +266,47 @@ class Opened:
             self._in_call.clear()
 
         os.register_at_fork(after_in_child=in_child)
+        self._descriptors = _inherited.descriptors()
 
     def note(self) -> None:
         """After a call that has succeeded. A file that made one fail is free to be mended."""
         self._is_noting = True
         try:
+            for path in () if self._is_in_child else self._kept_open():
+                self._in_call.setdefault(path, READ)
             new = [pair for use in list(self._in_call.items()) if (pair := self._new_note(*use))]
+            new += filter(None, map(self._note_on_variable, sorted(self._variables_in_call)))
             self._room -= len(new)
             self._notes.add(new)
             self._in_call.clear()
             self._before.clear()
+            self._variables_in_call.clear()
         finally:
             self._is_noting = False
+
+    def _kept_open(self) -> Iterator[str]:
+        """What a library in C has opened for reading, and has not closed."""
+        for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - self._descriptors:
+            with suppress(OSError):
+                if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY:
+                    status = os.fstat(descriptor)
+                    if stat.S_ISREG(status.st_mode) and status.st_nlink:
+                        yield os.readlink(f"/proc/self/fd/{descriptor}")
+
+    def _note_on_variable(self, variable: str) -> tuple[str, str] | None:
+        name, version = _VARIABLE + variable, self._environment.version(variable)
+        if version is None or name in self._versions:
+            return None
+        self._versions[name] = {version}
+        return name, version
 
     def _new_note(self, path: str, how: str) -> tuple[str, str] | None:
         if how == _GIVEN and (before := self._before.get(path)) != glance(path):
             if before is None or os.path.isdir(path):
                 return None
             how = WRITTEN
+            if before[2] < self._step_began:
+                self._lives.note_rewrite(path)
         path = path if how == WRITTEN else _source_of(path)
         name = self._name(path)
         if name in self._gone and how in (READ, _LISTED) and not status_of(path):
@@ -231,10 +348,15 @@ class Opened:
             or not is_own_file(path)
         )
 
+    def _is_older_data(self, path: str) -> bool:
+        status = None if path.startswith(f"{self._lives.state}/") else status_of(path)
+        return (
+            bool(status) and stat.S_ISREG(status.st_mode) and status.st_ctime_ns < self._step_began
+        )
+
     def _version(self, path: str, status: os.stat_result) -> str | None:
         """None for what another host or launch cannot be expected to find the same."""
-        is_elsewhere = status.st_dev not in self._devices
-        if is_elsewhere and path.startswith(_LOCAL):
+        if self._is_local(path, status):
             return None
         if stat.S_ISDIR(status.st_mode):
             return _LISTING + digest(names_in(path))
@@ -242,7 +364,59 @@ class Opened:
             return stamp(path, _CONTENT_BYTES)
         version = f"{status.st_size} bytes like {_sample(path, status.st_size)}"
         # It may be this host's own copy, with a date of its own.
-        return version if is_elsewhere else f"{version}{_DATED}{status.st_mtime_ns}"
+        is_elsewhere = status.st_dev not in self._devices
+        version += "" if is_elsewhere else f"{_DATED}{status.st_mtime_ns}"
+        if _script_reads.was_at_work(status.st_mtime_ns):
+            version += f"{_MADE}{digest(sys.argv[1:])} as {_checksum(path, glance(path))}"
+        return version
+
+    def _is_local(self, path: str, status: os.stat_result) -> bool:
+        return status.st_dev not in self._devices and path.startswith(_LOCAL)
+
+
+def _report_encoded_paths() -> None:
+    """h5py, pysam and their like pass a path through `os.fsencode`, on its way to C.
+
+    They hold that function already. But it looks up `os.fspath` in each call.
+    """
+    fspath, fsencode = os.fspath, os.fsencode.__code__
+
+    def reporting(path: Any) -> Any:
+        path, caller = fspath(path), sys._getframe(1)
+        if caller.f_code is fsencode:
+            package = str(getattr(caller.f_back, "f_globals", {}).get("__name__"))
+            if package not in ("os", "subprocess", "posixpath"):
+                sys.audit(_ENCODED, path)
+        return path
+
+    os.fspath = reporting
+
+
+def _shell_command(event: str, arguments: tuple[Any, ...]) -> str:
+    """Empty if the event starts no shell."""
+    if event == "subprocess.Popen" and is_shell(arguments[1]):
+        return os.fsdecode(arguments[1][2])
+    return os.fsdecode(arguments[0]) if event == "os.system" else ""
+
+
+def _is_made_alike(first: str, now: str) -> bool:
+    """A large file may hold the time at which it was written. So its checksum counts only if the
+    script has had other arguments."""
+    (first, _, first_made), (now, _, now_made) = first.partition(_MADE), now.partition(_MADE)
+    is_alike = not (first_made and now_made) or any(
+        map(str.__eq__, first_made.split(" as "), now_made.split(" as "))
+    )
+    return is_alike and first.partition(_DATED)[0] == now.partition(_DATED)[0]
+
+
+@lru_cache(maxsize=None)
+def _checksum(path: str, _glance: Any) -> int:
+    """Workers have it from the script, if the code names the file."""
+    checksum = 0
+    with suppress(PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
+        while block := file.read(_CONTENT_BYTES):
+            checksum = zlib.crc32(block, checksum)
+    return checksum
 
 
 def _sample(path: str, size: int) -> str:
@@ -258,33 +432,44 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
     """Absolute paths, each with what an audit event does to it."""
     if event in ("open", "os.rename"):
         return accesses(event, arguments)
-    folder = ""
     if event in ("os.listdir", "os.scandir"):
-        how, words = _LISTED, [] if isinstance(arguments[0], int) else [arguments[0] or "."]
+        how, paths = _LISTED, [] if isinstance(arguments[0], int) else [arguments[0] or "."]
+    elif event == _ENCODED:
+        how, paths = _GIVEN, arguments
     elif event in _HANDED_ON:
-        given = arguments[_HANDED_ON[event]] or []
-        texts = [os.fsdecode(it) for it in (given if isinstance(given, (list, tuple)) else [given])]
-        # Not what follows `>`, which the command writes.
-        parts = re.findall(r">+\s*\S+|([^\s'\"<>|;&()=:?,]+)", " ".join(texts))
-        quoted = re.findall(r"""(?<![^\s=])["']([^"']+)["']""", " ".join(texts))
-        words = [*texts, *filter(None, parts), *quoted][:_WORDS_A_COMMAND]
-        words += _modules_run_by(" ".join(texts))
-        for entered in re.findall(r"\bcd\s+[\"']?([^\s'\";&|]+)", " ".join(texts))[:1]:
-            words += [os.path.join(entered, it) for it in words]
-        how, words = _GIVEN, [os.path.expanduser(os.path.expandvars(it)) for it in words]
-        if event == "subprocess.Popen":
-            folder = os.fsdecode(arguments[2] or "")
+        how, paths = _GIVEN, _paths_in_command(event, arguments)
     else:
         return []
+    # The function may have removed the folder that it is in.
     with suppress(FileNotFoundError):
-        return [(os.path.abspath(os.path.join(folder, os.fsdecode(it))), how) for it in words]
+        return [(os.path.abspath(os.fsdecode(it)), how) for it in paths]
     return []
 
 
-def _modules_run_by(command: str) -> list[str]:
-    """The files that `python -m` would look for in the command's folder."""
-    modules = re.findall(r"python[\d.]*(?:\s+-\w+)*?\s+-m\s*([\w.]+)", command)
-    return [it.replace(".", "/") + end for it in modules for end in (".py", "/__main__.py")]
+def _paths_in_command(event: str, arguments: tuple[Any, ...]) -> Iterator[str]:
+    """Whatever its words could mean, in each folder that it could be in."""
+    given = arguments[_HANDED_ON[event]] or []
+    texts = [os.fsdecode(it) for it in (given if isinstance(given, (list, tuple)) else [given])]
+    command = " ".join(texts)
+    # Not what follows `>`, which the command writes.
+    parts = re.findall(r">+\s*\S+|([^\s'\"<>|;&()=:?,]+)", command)
+    quoted = re.findall(r"""(?<![^\s=])["']([^"']+)["']""", command)
+    words = [*texts, *filter(None, parts), *quoted][:_WORDS_A_COMMAND]
+    for module in re.findall(r"\s-[a-zA-Z]*?m\s*([\w.]+)", command) if "python" in command else ():
+        words += [module.replace(".", "/") + end for end in (".py", "/__main__.py")]
+    folders = [os.fsdecode(arguments[2] or "") if event == "subprocess.Popen" else ""]
+    for entered in _ENTERED.findall(command)[:_FOLDERS_A_COMMAND]:
+        # A subshell may have come back from the one before.
+        folders += [os.path.join(it, _expanded(entered.strip("'\""))) for it in folders]
+    for folder in folders:
+        yield from (os.path.join(folder, _expanded(it)) for it in words)
+        for pattern in patterns_in(_shell_command(event, arguments)):
+            matches = glob.iglob(os.path.join(glob.escape(folder), _expanded(pattern)))
+            yield from islice(matches, _FILES_A_WORKER)
+
+
+def _expanded(word: str) -> str:
+    return os.path.expanduser(os.path.expandvars(word))
 
 
 def _source_of(path: str) -> str:

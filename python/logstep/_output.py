@@ -16,8 +16,8 @@ from typing import Iterator
 from . import _engine
 from ._errors import JobFailed, warn
 from ._result import LIST, Result, read_list
-from ._runs import Runs, wait_for
-from ._storage import exists, make_folder, names_in, refresh_name, sync
+from ._runs import Runs
+from ._storage import exists, make_folder, names_in, refresh_name, sync, wait_for
 from ._views import View
 
 # As long as the engine waits for hosts to start.
@@ -47,6 +47,7 @@ class Output:
         if self._is_apart():
             self._graves = self._path.with_name(f".{self._path.name}.logstep-{runs.id}")
         self._drafts = f".{self._path.name}.logstep-{runs.id}-"
+        self._sign = self._path.with_name(f"{self._drafts}sign")
         self._view: View | None = None
         self._found = self._list()
         if self._found and not runs.recognise(_digest(self._found)) or self._is_other_folder():
@@ -57,10 +58,7 @@ class Output:
     def leave_view(self, run: int, place: _engine.Place) -> None:
         """For whichever hosts live to publish."""
         if not place.is_alone and (self._overwrites or not self._found):
-            self._view = self._new_view(run, place)
-
-    def _new_view(self, run: int, place: _engine.Place) -> View:
-        return View(self._path.with_name(f"{self._drafts}sign"), self._state, run, place)
+            self._view = View(self._sign, self._state, run, place)
 
     def note_unfinished(self) -> None:
         """Tells `logstep status` that the script has more to do."""
@@ -72,7 +70,7 @@ class Output:
         was_due = self._is_due(last)
         if was_due:
             if not place.is_alone:
-                self._view = self._view or self._new_view(run, place)
+                self._view = self._view or View(self._sign, self._state, run, place)
                 self._view.confirm(_VOTE_SECONDS, lambda: not self._is_due(last))
             if self._found and self._overwrites:
                 self._await_second_host(last, place)
@@ -102,8 +100,8 @@ class Output:
         self._empty_graves()
         if place.is_first or was_due:
             self._remove_drafts(run)
-        if self._view:
-            self._view.remove_sign()
+        with suppress(OSError):
+            self._sign.unlink()
         # Another host has done it, or the state folder of a finished job is read-only.
         with suppress(OSError):
             self._link.symlink_to(self._path)

@@ -15,13 +15,12 @@ from __future__ import annotations
 
 import os
 import secrets
-import time
 from pathlib import Path
 from typing import Callable
 
 from . import _engine
 from ._errors import JobFailed
-from ._storage import exists, make_folder, names_in, recall, refresh_name, remember
+from ._storage import exists, make_folder, names_in, recall, refresh_name, remember, wait_for
 
 
 class Runs:
@@ -99,14 +98,3 @@ class Runs:
     def _may_be_late(self, run: int, place: _engine.Place) -> bool:
         is_its_launch = place.launch and place.launch == recall(self._folder / f"{run}.finished")
         return bool(is_its_launch) and not exists(self._folder / f"{run}.left" / str(place.rank))
-
-
-def wait_for(condition: Callable[[], bool], seconds: float) -> bool:
-    """Thousands of hosts may do this, so each looks ever less often."""
-    began = time.monotonic()
-    while not condition():
-        waited = time.monotonic() - began
-        if waited > seconds:
-            return False
-        time.sleep(min(0.01 + waited / 4, 2))
-    return True

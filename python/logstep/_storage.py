@@ -9,15 +9,32 @@ import marshal
 import os
 import secrets
 import stat
+import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable, TypeVar
 
 _ABSENT = errno.ENOENT, errno.ENOTDIR
 # What a string that is no path gives, or one that leads where this user may not look.
 _NO_INPUT = *_ABSENT, errno.ENAMETOOLONG, errno.ELOOP, errno.EACCES, errno.EINVAL, errno.EILSEQ
 # Files count by their content up to this size, and otherwise by size and date.
 CONTENT_BYTES = 16 << 20
+_TROUBLE = errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.EROFS
+# Four seconds in all, as in the engine.
+_PAUSES = 0.01, 0.1, 0.4, 0.5, 1, 2
+_T = TypeVar("_T")
+
+
+def patiently(call: Callable[[], _T]) -> _T:
+    """Repeats a call for a few seconds while it fails as storage in trouble makes calls fail."""
+    for pause in _PAUSES:
+        try:
+            return call()
+        except OSError as error:
+            if error.errno not in _TROUBLE:
+                raise
+        time.sleep(pause)
+    return call()
 
 
 def digest(plain: Any) -> str:
@@ -93,9 +110,11 @@ def sync(path: str | Path) -> None:
 
 def make_folder(path: Path) -> None:
     """Durably. Its parent must exist, or a state folder that was removed would come back."""
-    with suppress(FileExistsError):
-        path.mkdir()
-        sync(path.parent)
+    # A host that cannot write may still follow the others.
+    if not exists(path):
+        with suppress(FileExistsError):
+            path.mkdir()
+            sync(path.parent)
 
 
 def remember(path: Path, value: Any) -> Any:
@@ -117,25 +136,12 @@ def recall(path: Path) -> Any:
     return json.loads(path.read_text())
 
 
-class Notes:
-    """Pairs of strings that workers add to. Each host has a file of its own in each launch."""
-
-    def __init__(self, folder: Path) -> None:
-        self._file = folder / secrets.token_hex(8)
-
-    def add(self, pairs: list[tuple[str, str]]) -> None:
-        if pairs:
-            make_folder(self._file.parent)
-            with open(self._file, "ab", buffering=0) as file:
-                file.write("".join(f"\n{json.dumps(pair)}" for pair in pairs).encode())
-
-    def read(self) -> dict[str, set[str]]:
-        """Everybody's, by their first string."""
-        found: dict[str, set[str]] = {}
-        for name in names_in(self._file.parent):
-            for line in self._file.with_name(name).read_bytes().splitlines():
-                # A kill may have cut a line short.
-                with suppress(ValueError):
-                    key, value = json.loads(line)
-                    found.setdefault(key, set()).add(value)
-        return found
+def wait_for(condition: Callable[[], bool], seconds: float) -> bool:
+    """Thousands of hosts may do this, so each looks ever less often."""
+    began = time.monotonic()
+    while not condition():
+        waited = time.monotonic() - began
+        if waited > seconds:
+            return False
+        time.sleep(min(0.01 + waited / 4, 2))
+    return True

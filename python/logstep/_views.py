@@ -19,8 +19,7 @@ from typing import Callable
 
 from ._engine import Place
 from ._errors import JobFailed
-from ._runs import wait_for
-from ._storage import make_folder, names_in, sync
+from ._storage import make_folder, names_in, sync, wait_for
 
 _BESIDE = "beside"
 
@@ -54,15 +53,11 @@ class View:
         needed = max([int(self._is_disputed()), *map(self._hosts, self._rivals())]) + 1
         if self._hosts(self._own) < needed:
             if self._hosts(self._own) <= 1:
-                self.remove_sign()
+                self._sign.unlink(missing_ok=True)
             raise JobFailed(
                 f"{self._place.name} sees another folder at {self._sign.parent} than other hosts "
                 f"do: check its mount. If that is sound, remove {self._folder}. The steps are saved"
             )
-
-    def remove_sign(self) -> None:
-        with suppress(OSError):
-            self._sign.unlink()
 
     def _is_disputed(self) -> bool:
         """By a host of any launch."""

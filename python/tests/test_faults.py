@@ -290,18 +290,54 @@ class GaveUp(Exception):
     """A script has failed on a fault that a job should survive."""
 
 
-@pytest.mark.xfail(strict=True, raises=GaveUp, reason="between steps, no engine excludes a host")
-def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start):
-    script = """
-        def fail(*_): raise OSError(5, "Input/output error")
+@pytest.mark.parametrize(
+    "call",
+    [
+        "mkdir",
+        pytest.param(
+            "stat",
+            marks=pytest.mark.xfail(strict=True, raises=GaveUp, reason="no engine excludes it"),
+        ),
+    ],
+)
+def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start, call):
+    script = f"""
+        def fail(*_, **__): raise OSError(5, "Input/output error")
         with job:
             pairs = job.run([(0, 0)])
-            if sys.argv[2] == "1": os.mkdir = fail
+            if sys.argv[2] == "1":
+                # The other host is ahead, or soon will be.
+                while not os.path.exists("out.state/step-2.state"): time.sleep(0.01)
+                os.{call} = fail
             job.run(pairs)
+            while sys.argv[2] == "1" and not os.access("out", os.F_OK): time.sleep(0.01)
     """
     statuses, said = on_two_hosts(start, script)
     if statuses[1] == 1 and "Input/output error" in said:
         raise GaveUp
+    assert statuses == [0, 0], said
+
+
+@pytest.mark.parametrize("call", ["mkdir", "stat", "lstat", "listdir", "link", "fsync", "rename"])
+def test_a_script_outlasts_a_passing_error_of_storage_before_between_and_after_steps(run, call):
+    said = run(f"""
+        real, script, errors = os.{call}, os.getpid(), []
+        def failing(path=".", *more, **options):
+            is_storage = type(path) is int or "out" in os.path.relpath(path)
+            if errors and is_storage and os.getpid() == script: raise errors.pop()
+            return real(path, *more, **options)
+        def fail_twice(): errors[:] = [OSError(5, "Input/output error"), OSError(116, "Stale")]
+        os.{call} = failing
+        fail_twice()
+        with logstep.Job("out", threads=1) as job:
+            fail_twice()
+            pairs = job.run([(0, 1)])
+            fail_twice()
+            job.run(pairs)
+            fail_twice()
+        print(list(logstep.read("out")))
+    """)
+    assert said.startswith("[(0, 1)]")
 
 
 @pytest.mark.xfail(strict=True, raises=GaveUp, reason="no engine looks after a saved step")

@@ -92,21 +92,24 @@ def test_a_shared_file_or_generator_is_seen_at_any_depth_and_beside_another(run,
     assert "all tasks share" in run(f"import random\n{setup}\n{step}", status=1)
 
 
-class Repeated(Exception):
-    """Workers have made the same draws."""
-
-
-@pytest.mark.xfail(strict=True, raises=Repeated, reason="the code does not show what it seeds")
-def test_a_shared_generator_is_seen_beside_one_that_is_passed_on_and_seeded(start):
-    script = """
-        import random
-        shared = random.Random(1)
-        def draw(own): return own.seed(1), shared.random()
-        with logstep.Job("out", threads=1) as job:
-            job.run([1], map=lambda n: [(n, draw(random.Random()))])
+@pytest.mark.parametrize("kind", ["random.Random", "numpy.random.RandomState"])
+def test_a_shared_generator_must_itself_be_seeded_before_a_task_draws(run, kind):
+    script = f"""
+        import copy, numpy, random
+        shared = {kind}(1)
+        def seed(it, n): it.seed(n)
+        def other(n): return seed({kind}(), n), shared.random()
+        def late(n): return shared.random(), seed(shared, n)
+        def once(n): return n or seed(shared, n), shared.random()
+        def sound(n): return seed(shared, n), shared.random(), copy.deepcopy(shared).random()
+        f = dict(other=other, late=late, once=once, sound=sound)[sys.argv[1]]
+        with logstep.Job(sys.argv[1], threads=1) as job:
+            pairs = list(job.run(range(3), map=lambda n: [(n, f(n))]))
+        assert pairs == [(n, f(n)) for n in range(3)]
     """
-    if start(script).wait(120) == 0:
-        raise Repeated
+    for way in "other", "late", "once":
+        assert "share the random generator in `shared`" in run(script, way, status=1)
+    run(script, "sound")
 
 
 def test_a_file_that_is_closed_just_before_the_fork_does_no_harm(run):

@@ -87,7 +87,8 @@ def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
 COPY = """
     import subprocess
     with logstep.Job("out", state=sys.argv[1], nodes=int(sys.argv[2]), threads=1) as job:
-        job.run(range(50), map=lambda n: [(n, subprocess.check_output("cat dat[a]", shell=True))])
+        read = lambda: subprocess.check_output("cat $(echo dat)a", shell=True)
+        job.run(range(50), map=lambda n: [(n, read())])
 """
 
 

@@ -4,7 +4,9 @@ import json
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
+from textwrap import indent
 
 import h5py
 import pytest
@@ -73,6 +75,15 @@ def test_an_edit_to_the_script_is_refused_however_the_step_reaches_it(run, scrip
     assert "JobFailed" in run(script.replace("111", "2222", 1) + HALF, status=1)
 
 
+@pytest.mark.parametrize("kind", ["numpy.array", "set", "lambda it: argparse.Namespace(k=it)"])
+def test_data_that_a_function_finds_by_importing_the_script_is_compared(run, kind):
+    script = f"import argparse, numpy\nV = ({kind})([int(sys.argv[1])])\n"
+    script += "f = lambda n: __import__('__main__').V" + HALF
+    run(script, "1", status=1)
+    Path("go").touch()
+    assert "map: V" in run(script, "2", status=1)
+
+
 def test_a_module_that_is_passed_as_data_counts_by_its_variables(run):
     write("config.py", "")
     script = """
@@ -120,8 +131,14 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("subprocess.check_output(['cat', '%d' % 0], cwd='d%s' % '')", "d/0"),
         ("os.waitpid(os.posix_spawnp('cat', ['cat', 'd/%d' % 0], {}), 0)", "d/0"),
         ("os.popen('cd d && cat %d' % 0).read()", "d/0"),
+        ("os.popen('(cd .cache); cd -- d && cat %d' % 0).read()", "d/0"),
+        ("os.popen('cd .cache && cd \"../d\" && cat a*').read()", "d/a 0"),
         ("os.popen('cat ~/d/%d' % 0).read()", "d/0"),
         ("os.popen('cat \"$HOME/d/a %d\"' % 0).read()", "d/a 0"),
+        ("os.popen('cat d/*').read()", "d/0"),
+        ("os.popen('cat d/*').read()", "d/new"),
+        ("subprocess.check_output('cat [0]', shell=True, cwd='d%s' % '')", "d/0"),
+        ("__import__('ctypes').CDLL(None).open(b'd/%d' % 0, 0)", "d/0"),
         ("os.listdir('d%s' % '')", "d/new"),
         ("read('d/%s' % 'new')", "d/new"),
     ],
@@ -152,55 +169,187 @@ class Refused(Exception):
     """A sound script has failed."""
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="only Python's own looks at files are seen")
-@pytest.mark.parametrize("use", ["os.popen('cat d/*').read()", "os.environ['K']"])
-def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, use, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="only what passes through Python is seen")
+@pytest.mark.parametrize("command", ["find d -type f | xargs cat", "printenv K"])
+def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, command, monkeypatch):
     def edit(text="new"):
         write("d/0", text), monkeypatch.setenv("K", text)
 
     edit("old")
-    if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, f"f = lambda n: {use}", edit, 0):
+    script = f"f = lambda n: os.popen({command!r}).read().strip()"
+    if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, script, edit, 0):
         raise Mixed
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="what each launch makes anew is not compared")
 @pytest.mark.parametrize(
-    "setup, use",
+    "use",
     [
-        ("numpy.set_printoptions(precision=K)", "len(str(numpy.array([1 / 3]))) - 4"),
-        ("with h5py.File('h5', 'w') as it: it['v'] = [K]", "int(h5py.File('h5')['v'][0])"),
-        ("numpy.save('large', [K] + [0] * 2**18)", "int(numpy.load('large.npy')[0])"),
+        "os.environ['K']",
+        "os.getenv('k'.upper(), 'old')",
+        "dict(os.environ) and os.path.expandvars('$K')",
+        "os.popen('printf %s $K').read()",
     ],
 )
+def test_a_change_in_a_variable_that_a_function_has_read_is_refused(run, use, monkeypatch):
+    monkeypatch.setenv("K", "old")
+    script = f"f = lambda n: {use}"
+    assert "map: $K" in stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "new"))
+    again = script + HALF.replace("keep_going", "overwrite")
+    assert run(again).startswith("[(0, 'new'), (1, 'new')]") and "is reused" in run(script + HALF)
+
+
+def test_variables_that_differ_in_each_launch_do_not_stop_a_resume(run):
+    script = """
+import subprocess, tempfile
+for name in "SLURM_JOB_ID", "MY_SCRATCH_DIR", "TEMP", "MARK": os.environ[name] = str(os.getpid())
+def f(n):
+    os.environ["SLURM_JOB_ID"], os.getenv("MY_SCRATCH_DIR"), os.environb[b"MARK"]
+    tempfile.gettempdir(), os.environ.copy(), subprocess.run("true", env={**os.environ, "A": ""})
+    os.environ["OWN"] = str(os.getpid())
+    return os.environ["OWN"]
+"""
+    stop_edit_and_resume(run, script, lambda: None, 0)
+
+
+def test_an_edit_to_an_hdf5_file_whose_path_a_function_builds_is_refused(run):
+    def make(value):
+        with h5py.File("chr0.h5", "w") as file:
+            file["v"] = [value]
+
+    script = "import h5py\nf = lambda n: int(h5py.File('chr%d.h5' % 0)['v'][0])"
+    make(1)
+    assert "map: chr0.h5" in stop_edit_and_resume(run, script, lambda: make(2))
+
+
+def test_hdf5_files_that_the_job_writes_do_not_stop_a_resume(run):
+    script = """
+import h5py
+with h5py.File("table.h5", "w") as file: file["v"] = [1]
+def f(n):
+    with h5py.File("result%d.h5" % 0, "w") as file: file["v"] = [os.getpid()]
+    return int(h5py.File("table.h5")["v"][0])
+"""
+    write("result0.h5", "of another job")
+    # HDF5 has dates in seconds.
+    stop_edit_and_resume(run, script, lambda: time.sleep(1), 0)
+    assert "is reused" in run(script + HALF)
+
+
+MADE_BY_THE_SCRIPT = [
+    ("numpy.set_printoptions(precision=K)", "len(str(numpy.array([1 / 3]))) - 4"),
+    ("with h5py.File('h5', 'w') as it: it['v'] = [K]", "int(h5py.File('h5')['v'][0])"),
+    ("numpy.save('large', [K] + [0] * 2**18)", "int(numpy.load('large.npy')[0])"),
+]
+
+
+@pytest.mark.parametrize("setup, use", MADE_BY_THE_SCRIPT)
 def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file(run, setup, use):
     script = f"import h5py, numpy\nK = int(open('k').read())\n{setup}\nf = lambda n: {use}"
     write("k", "1")
-    if "[(0, 1), (1, 2)]" in stop_edit_and_resume(run, script, lambda: write("k", "2"), 0):
+    assert "map: k" in stop_edit_and_resume(run, script, lambda: write("k", "2"))
+    write("k", "1")
+    assert run(script + HALF).startswith("[(0, 1), (1, 1)]")
+
+
+@pytest.mark.parametrize(
+    "setup, use",
+    [
+        pytest.param(
+            *MADE_BY_THE_SCRIPT[0],
+            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="no package is compared"),
+        ),
+        *MADE_BY_THE_SCRIPT[1:],
+    ],
+)
+def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument(
+    start, run, setup, use
+):
+    script = f"import h5py, numpy\nK = int(sys.argv[1])\n{setup}\nf = lambda n: {use}{HALF}"
+    run(script, "1", status=1)
+    Path("go").touch()
+    printed, said = start(script, "2").communicate(timeout=120)
+    if "[(0, 1), (1, 2)]" in printed:
         raise Mixed
+    assert "the job has changed" in said
+    assert run(script, "1", "unused").startswith("[(0, 1), (1, 1)]")
 
 
-class HeldUp(Exception):
-    """A script has had to wait for storage, where it need not."""
+def test_a_large_file_that_each_launch_writes_may_hold_the_time(run):
+    script = "open('table', 'w').write(f'{time.time():f}' + 'a' * 2**21)\n"
+    stop_edit_and_resume(run, script + "f = lambda n: open('table').read()[-1]", lambda: None, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=HeldUp, reason="each script reads the notes of all hosts")
-@pytest.mark.parametrize("hosts, limit", [(1, 0), (200, 50)], ids=["locked", "many"])
-def test_a_resume_does_not_open_each_file_that_an_earlier_host_has_appended_to(run, hosts, limit):
-    """Only a file server can make a read wait, so this shows the cause."""
-    script = (
-        "is_notes = lambda path: os.path.basename(str(path)).startswith('host-')\n"
-        "sys.addaudithook(lambda what, it: what == 'open' and is_notes(it[0]) and print('notes'))\n"
-        "f = lambda n: open('d/%d' % 0).read()"
+def test_a_file_of_the_scripts_that_is_edited_while_the_step_runs_is_refused(start, run):
+    script = """
+        os.k = open("k").read()
+        def wait(n):
+            open("ran", "w").close()
+            while not os.path.exists("go"): time.sleep(0.01)
+            yield n, os.k
+        with logstep.Job("out", threads=1) as job: job.run([0], map=wait)
+    """
+    write("k", "1")
+    first = start(script)
+    await_true(lambda: os.path.exists("ran"))
+    write("k", "2")
+    await_true(lambda: write("clock", "") or os.stat("clock").st_mtime > os.stat("k").st_ctime)
+    write("go", "")
+    assert first.wait(120) == 0 and "its `map` changed (k)" in run(script, status=1)
+
+
+def test_the_scripts_files_may_have_other_options_and_what_it_has_written_itself(run):
+    script = """
+import json
+options, hosts = json.load(open("options")), open("hosts").read().split()
+launches = open("launches").read()
+f = abs
+try:
+""" + indent(
+        HALF.replace("threads=1", "threads=options['threads'], hosts=hosts, host_index=0"), " "
     )
+    script += "finally: open('launches', 'a').write('x')"
+    write("options", '{"k": 1, "threads": 1}'), write("hosts", "127.0.0.1\n"), write("launches", "")
+    run(script, status=1)
+    write("options", '{"k": 1, "threads": 2}'), write("hosts", "127.0.0.2\n"), write("go", "")
+    assert run(script).startswith("[(0, 0), (1, 1)]")
+    write("options", '{"k": 2, "threads": 2}')
+    assert "its `map` changed (options)" in run(script, status=1)
 
-    def add_hosts():
-        (notes,) = Path("out.state/inputs").glob("*/opened-*/*")
-        for host in range(hosts):
-            shutil.copy(notes, notes.with_name(f"host-{host}"))
 
-    write("d/0", "")
-    if stop_edit_and_resume(run, script, add_hosts, 0).splitlines().count("notes") > limit:
-        raise HeldUp
+NOTES = """
+    def count(event, arguments):
+        if event == "open" and os.path.basename(str(arguments[0])).startswith("note-"): print("note")
+    sys.addaudithook(count)
+    with logstep.Job("out", threads=2) as job:
+        job.run(range(100), map=lambda n: [(n, open("d/%d" % n).read())])
+"""
+
+
+def test_only_one_script_opens_each_of_many_notes(run):
+    for n in range(100):
+        write(f"d/{n}", "old")
+    run(NOTES)
+    assert [run(NOTES).splitlines().count("note") for _ in range(2)] == [100, 0]
+    write("d/99", "new")
+    assert "its `map` changed (d/99)" in run(NOTES, status=1)
+
+
+def test_a_resume_does_not_open_notes_that_a_stalled_host_is_writing(start, run):
+    """Only a file server can keep a file locked. A pipe that nobody writes to stands in for that."""
+    script = """
+def stall(event, arguments):
+    if event == "open" and "/opened-" in str(arguments[0]) and arguments[2] & os.O_WRONLY:
+        if not os.path.exists("stalled"):
+            os.mkfifo(arguments[0]), open("stalled", "w").close()
+sys.addaudithook(stall)
+f = lambda n: open("d/%d" % 0).read()
+"""
+    write("d/0", "old"), write("go", "")
+    first = start(script + HALF)
+    await_true(lambda: os.path.exists("stalled"))
+    first.kill()
+    await_true(lambda: not processes_in_this_folder())
+    assert run(script + HALF).startswith("[(0, 'old'), (1, 'old')]")
 
 
 TEN_FILES = """
@@ -317,6 +466,22 @@ def test_a_program_may_use_up_the_file_of_its_own_task(run):
     assert "its `tasks` changed (a)" in run(script, status=1)
 
 
+@pytest.mark.parametrize("tasks, command", [(["~/a/x", "~/b/x"], "gzip"), (["a", "b"], "rm -r")])
+def test_a_program_may_use_up_its_tasks_folder_or_a_file_at_home(run, tasks, command):
+    script = f"""
+        os.environ["HOME"] = os.getcwd()
+        def use(path):
+            assert "a" in path or os.path.exists("go")
+            yield path, os.system(f"{command} {{path}}")
+        with logstep.Job("out", threads=1, keep_going=True) as job: job.run({tasks}, map=use)
+    """
+    write("a/x", "old"), write("b/x", "old")
+    run(script, status=1)
+    Path("go").touch()
+    run(script)
+    assert "is reused" in run(script)
+
+
 def test_a_file_that_is_replaced_after_its_task_fails_the_step(run):
     script = """
         def read(path):
@@ -342,6 +507,7 @@ def test_a_module_that_only_the_first_launch_loads_does_not_stop_a_resume(run):
     "path, use",
     [
         ("tool.py", "subprocess.check_output([sys.executable, '-m', 'tool'])"),
+        ("tool.py", "os.popen(f'{sys.executable} -W ignore -um tool').read()"),
         ("kit/tool/__main__.py", "os.popen(f'{sys.executable} -u -m kit.tool {n}').read()"),
     ],
 )
@@ -352,7 +518,7 @@ def test_an_edit_to_a_module_that_a_function_runs_as_a_command_is_refused(run, p
 
 
 def test_an_edit_to_a_file_that_only_c_opens_is_refused_in_a_later_step_too(run):
-    script = "PATH = 'data'\nf = lambda n: PATH and os.popen('cat dat[a]').read()"
+    script = "PATH = 'data'\nf = lambda n: PATH and os.popen('cat $(echo dat)a').read()"
     script += HALF.replace("    print(", "    job.run([(0, 0)])\n    print(")
     write("data", "old")
     run(script, status=1)
@@ -470,20 +636,41 @@ def test_a_script_resumes_after_it_has_removed_what_one_step_made_for_another(ru
     assert "its `tasks` changed (given)" in run(script, status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="a step knows only its own workers' writes")
-def test_a_script_resumes_after_a_step_has_rewritten_what_an_earlier_one_read(start, run):
-    script = """
-        def advance(n):
-            text = open(f"state{n % 2}").read()
-            open(f"state{1 - n % 2}", "w").write(text + "x")
+@pytest.mark.parametrize("task", ["n % 2", "f'state{n % 2}'"])
+@pytest.mark.parametrize(
+    "save", ["open(target, 'w').write(text)", "os.system(f'echo {text} >{target}')"]
+)
+def test_a_script_resumes_after_a_step_has_rewritten_what_an_earlier_one_read(run, task, save):
+    script = f"""
+        def advance(task):
+            side = int(str(task)[-1])
+            text, target = open(f"state{{side}}").read().strip() + "x", f"state{{1 - side}}"
+            {save}
             yield 0, 0
         with logstep.Job("out", threads=1) as job:
-            for n in range(2): job.run([n], map=advance)
+            for n in range(3): job.run([{task}], map=advance)
     """
     write("state0", "")
     run(script)
-    if "its `map` changed (state0)" in start(script).communicate(timeout=120)[1]:
-        raise Refused
+    assert run(script).count("is reused") == 3
+    write("state0", "of the user's")
+    assert "changed (state0)" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "task, command", [("a", "gzip a"), ("a", "sed -i s/o/n/ a"), (0, "sed -i s/o/n/ a")]
+)
+def test_a_later_steps_program_may_rewrite_or_use_up_an_earlier_steps_input(run, task, command):
+    script = f"""
+        with logstep.Job("out", threads=1) as job:
+            job.run(["a"], map=lambda path: [(0, open(path).read())])
+            job.run([{task!r}], map=lambda _: [(0, os.system({command!r}))])
+    """
+    write("a", "old")
+    run(script)
+    assert run(script).count("is reused") == 2
+    write("a", "the user's")
+    assert "its `tasks` changed (a)" in run(script, status=1)
 
 
 @pytest.mark.xfail(strict=True, raises=Stale, reason="only its date tells who has made a file")

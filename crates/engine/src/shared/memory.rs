@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use logstep_collective::view::HostId;
 use logstep_io::fs::{self, File};
 use logstep_protocol::message::record::SharedFile;
-use logstep_store::anchor::Anchor;
+use logstep_store::{anchor::Anchor, storage::patiently};
 
 /// An empty copy of the right size, and the path by which this host's processes can open it.
 pub(super) fn create(file: &SharedFile) -> Result<(File, PathBuf)> {
@@ -78,8 +78,7 @@ impl Links {
             _ = fs::remove_dir_all(dir);
             make()
         };
-        make()
-            .or_else(again)
+        patiently(|| make().or_else(again))
             .with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
     }
 

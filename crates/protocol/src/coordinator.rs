@@ -177,6 +177,7 @@ impl Coordinator {
 
     /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.
     pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
+        self.health.handle_storage_delay(delay);
         // If whole tasks take less than a congested request would, the queue is not at the file
         // server. It is on the leader's own link.
         let are_tasks_quick = self.map.scheduler.task_time().is_some_and(|it| it < CONGESTED);

@@ -99,6 +99,11 @@ impl Judge {
         self.speeds.handle_evidence(evidence, holdup, members, elapsed);
     }
 
+    /// Takes how long the leader's latest request to storage has taken, or has waited so far.
+    pub fn handle_storage_delay(&mut self, delay: Duration) {
+        self.speeds.handle_storage_delay(delay);
+    }
+
     /// Takes that storage does not answer, and has not for some seconds. Those have counted against
     /// the hosts that it caught loading.
     pub fn handle_outage(&mut self) {

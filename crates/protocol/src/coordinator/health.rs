@@ -160,6 +160,10 @@ impl Health {
         }
     }
 
+    pub fn handle_storage_delay(&mut self, delay: Duration) {
+        self.judge.handle_storage_delay(delay);
+    }
+
     pub fn handle_shuffle_end(&mut self, took: Duration) {
         self.judge.handle_shuffle_end(took);
     }

@@ -11,7 +11,7 @@ use std::{
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::ROUND;
+use logstep_timing::{CONGESTED, ROUND};
 
 use super::Holdup;
 use crate::members::{Members, Party};
@@ -22,12 +22,20 @@ pub struct Silences {
     silent: RangeSet,
     /// When each silence began that has yet to outlast a round.
     began: BTreeMap<Rank, Duration>,
+    /// Since when storage has been late to answer the leader, if it is.
+    storage_late_since: Option<Duration>,
 }
 
 impl Silences {
     pub fn new(members: &Members) -> Self {
         // Nodes that have yet to report have not fallen silent.
-        Self { silent: (0..members.nodes().into()).into(), began: BTreeMap::new() }
+        Self { silent: (0..members.nodes().into()).into(), ..Self::default() }
+    }
+
+    /// Takes how long the leader's latest request to storage has taken, or has waited so far.
+    pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
+        let since = self.storage_late_since.unwrap_or(now.saturating_sub(delay));
+        self.storage_late_since = (delay > CONGESTED).then_some(since);
     }
 
     /// Takes who is silent now, and gives the parties whose silence has just outlasted a round.
@@ -58,7 +66,13 @@ impl Silences {
         // half of the leader's peers, the leader's may be the slow end.
         let is_telling = members.hosts().len() > 3 || !holdup.needs_everyone;
         let long = self.began.extract_if(.., |_, since| now >= *since + ROUND);
-        long.filter(|_| is_telling).filter_map(|(rank, _)| members.party_at(rank)).collect()
+        // Of only two hosts, it is the leader's that is cut off if it lost storage at the same moment.
+        let is_leaders = |since: Duration| {
+            members.hosts().len() == 2
+                && self.storage_late_since.is_some_and(|late| late.abs_diff(since) < ROUND / 2)
+        };
+        let silent = long.map(|(rank, since)| if is_leaders(since) { Rank::LEADER } else { rank });
+        silent.filter(|_| is_telling).filter_map(|rank| members.party_at(rank)).collect()
     }
 }
 
@@ -70,6 +84,11 @@ mod tests {
 
     /// Who is blamed for a round in which these ranks are silent, given each host's number of nodes.
     fn blamed(nodes: &[u32], silent: RangeSet) -> BTreeSet<Party> {
+        blamed_beside(Duration::ZERO, nodes, silent)
+    }
+
+    /// The same if the leader has waited so long for storage at the end of that round.
+    fn blamed_beside(delay: Duration, nodes: &[u32], silent: RangeSet) -> BTreeSet<Party> {
         let host = |(id, &nodes): (u64, &u32)| Host {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
@@ -88,8 +107,9 @@ mod tests {
             at_save: &nobody,
             silent: &silent,
         };
-        silences.watch(&holdup, &members, Duration::ZERO);
-        silences.watch(&holdup, &members, ROUND)
+        silences.watch(&holdup, &members, 9 * ROUND);
+        silences.handle_storage_delay(delay, 10 * ROUND);
+        silences.watch(&holdup, &members, 10 * ROUND)
     }
 
     #[test]
@@ -97,7 +117,14 @@ mod tests {
         assert_eq!(blamed(&[2, 1, 1], (2..4).into()), [Party::Host(HostId(0))].into());
     }
 
-    /// This is all that the leader sees if its own end of the link is the bad one.
+    #[test]
+    fn so_is_one_of_two_that_loses_storage_at_the_same_moment() {
+        for (delay, host) in [(ROUND, 0), (5 * ROUND, 1)] {
+            assert_eq!(blamed_beside(delay, &[1, 1], 1.into()), [Party::Host(HostId(host))].into());
+        }
+    }
+
+    /// This is all that the leader sees if its own end of the link is bad, and storage has another network.
     #[test]
     #[should_panic(expected = "the junior is blamed")]
     fn of_two_hosts_the_junior_is_not_blamed_for_a_silence_that_may_be_the_leaders() {

@@ -122,6 +122,10 @@ impl Speeds {
         self.watch_loading_afresh();
     }
 
+    pub(super) fn handle_storage_delay(&mut self, delay: Duration) {
+        self.silences.handle_storage_delay(delay, self.now);
+    }
+
     /// Forgets who has been behind with the shared files.
     pub(super) fn watch_loading_afresh(&mut self) {
         self.streaks.remove(&Gauge::Loading);
@@ -144,7 +148,10 @@ impl Speeds {
         self.tasks.add(&evidence.tasks, members, self.now);
         self.writes.add(&evidence.writes, members, self.now);
         for party in self.silences.watch(holdup, members, self.now) {
-            let reason = "its link keeps failing, or it keeps being paused".to_owned();
+            let mut reason = "its link keeps failing, or it keeps being paused".to_owned();
+            if members.hosts().len() == 2 && Some(party) != self.leader {
+                reason += ", or else the link of the only other host is the bad one";
+            }
             self.mark(Gauge::Reports, party, Mark::bad(reason));
         }
         if self.now >= self.next_round {

@@ -102,6 +102,24 @@ fn but_of_two_hosts_that_keep_losing_each_other_neither_is_blamed() {
 }
 
 #[test]
+fn nor_is_one_for_a_third_that_came_and_went_before() {
+    let mut world = working(3, 0);
+    world.inject(Fault::Pause(2));
+    expect_work(&mut world, 2, LONG);
+    world.inject(Fault::Wake(2));
+    world.run_for(LONG);
+    world.inject(Fault::Pause(2));
+    expect_work(&mut world, 2, LONG);
+    for _ in 0..3 {
+        world.inject(Fault::Cut(vec![0], vec![0, 1]));
+        expect_work(&mut world, 1, LONG);
+        assert_eq!(world.witness.openings().next_back().expect("an epoch").view.excluded, []);
+        world.inject(Fault::Heal);
+        world.run_for(LONG);
+    }
+}
+
+#[test]
 fn though_one_of_two_that_keeps_being_paused_is() {
     each_victim(2, |world, victim| {
         for excluded in [0, 0, 1] {

@@ -51,11 +51,13 @@ impl Evictions {
         self.recent(now).filter(|it| it.host == host.id && it.is_owned).count() >= TOLERATED
     }
 
-    /// Whether a host outside the `view` has been dropped lately, has come back, and was dropped again.
-    pub fn is_another_flapping(&self, view: &View, now: Duration) -> bool {
+    /// Whether another host, which is outside the `view`, has been dropped again and again in turn with
+    /// this one. One that was gone before this one's first loss says nothing of it.
+    pub fn takes_turns_with_another(&self, host: &Host, view: &View, now: Duration) -> bool {
         let is_outside = |id| view.hosts.iter().all(|host| host.id != id);
         let mut seen = BTreeSet::new();
-        self.recent(now).any(|it| is_outside(it.host) && !seen.insert(it.host))
+        self.recent(now)
+            .any(|it| !seen.insert(it.host) && is_outside(it.host) && seen.contains(&host.id))
     }
 
     /// The exclusion of a host that is about to be dropped, if that has happened too often.

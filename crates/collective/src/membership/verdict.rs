@@ -165,7 +165,7 @@ impl<'a> ViewPlanner<'a> {
             // Of two hosts that keep losing each other, it cannot be told whose link is bad.
             // A third may be out just now, if two take turns to fall silent.
             let has_third = self.view.hosts.len() + self.view.excluded.len() > 2
-                || evictions.is_another_flapping(self.view, *now);
+                || evictions.takes_turns_with_another(host, self.view, *now);
             let is_its_own = has_third || evictions.keeps_being_paused(host, *now);
             evictions.exclusion(host, *now).filter(|_| is_its_own && !self.is_dead(index))
         };

@@ -3,11 +3,15 @@
 **Showed.** A job of one host was stopped by a signal. After twice `--suspect-after`, an edited command with `--overwrite` on another
 machine discarded its saved work. The paused job is fenced, so no answer is wrong.
 
-**Cause.** Its heartbeat stands still, and its port cannot be reached. Storage and the network show just the same of a job that is dead.
+**Cause.** Its heartbeat stands still, and its port cannot be reached. Only a lock on the file server outlasts a pause and not a death.
 
-**Open.** No wait is long enough, and never to discard would refuse `--overwrite` after every `kill -9`. Only a lock on the file server
-outlasts a pause and not a death. But Lustre may be mounted without locks, and NFS version 3 keeps those of a machine that has crashed.
+**Open.** Mended wherever the mount has locks. The first 16 hosts of an epoch hold one on `plans/lock` (`state/presence`), and `--overwrite` is
+refused while any does. Nothing else asks for it, and no host waits to get it. What remains is a mount whose locks are absent or local to each
+machine (`nolock`, `noflock`, `localflock`), and a job that is paused before it has them, or whose 16 holders all die while the rest are paused.
+There, a job that is paused and one that is killed leave the same bytes and the same silence, and the second must be overwritten.
 
-**Test.** Expected to fail: `known_issues::state::a_job_that_is_paused_on_another_machine_is_not_overwritten`.
+**Test.** `publishing::a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_gone`. Expected to fail:
+`known_issues::state::a_job_that_is_paused_on_a_mount_without_locks_is_not_overwritten`.
 
-**Cost.** None.
+**Cost.** A thread on each host, and 16 opens and locks an epoch at any size. A server keeps the lock of a machine that has crashed: NFS version 4 until its lease
+ends, and version 3 until the machine is back. `--overwrite` is then refused, as it is if the server of locks hangs, and says which file to delete. A resume is not.

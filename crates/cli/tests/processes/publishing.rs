@@ -5,7 +5,7 @@ use rustix::io::Errno;
 use tempfile::TempDir;
 
 use crate::harness::{
-    Job, Signal,
+    Host, Job, Signal,
     file_faults::{Calls, Fault},
     wait_until,
 };
@@ -246,4 +246,43 @@ fn a_job_that_runs_on_another_machine_is_not_overwritten() {
     job.sh("rm hold-old");
     job.finish([running]);
     assert_eq!(job.count("epoch"), 1);
+}
+
+/// Starts so many hosts of the job `old`, which stays in its map, and waits until each holds its lock.
+pub fn start_locking(job: &Job, hosts: usize) -> Vec<Host> {
+    job.write("hold-old", "");
+    let list = Job::loopback_hosts(hosts);
+    let start = |index| {
+        job.start(&format!("{ONE} {list} --host-index {index} --start-wait 5m --suspect-after 1s"))
+    };
+    let hosts = Vec::from_iter((0..hosts).map(start));
+    let is_locking = |host: &Host| {
+        !job.sh(&format!("grep -s POSIX /proc/{}/fdinfo/* || true", host.pid())).is_empty()
+    };
+    wait_until("they hold their locks", || hosts.iter().all(is_locking));
+    hosts
+}
+
+#[test]
+fn a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_gone() {
+    if !crate::harness::machine::have_root() {
+        return;
+    }
+    for is_killed in [true, false] {
+        let mut job = job("old");
+        let mut paused = start_locking(&job, 2);
+        paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+        // The leader is not the only one to tell.
+        paused.remove(0).kill();
+        job.set("--map", "sed s/^/new/");
+        let overwrite =
+            || job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
+        overwrite().assert_refused(&["still holds a lock", "out.state/plans/lock"]);
+        match is_killed {
+            true => paused.remove(0).kill(),
+            false => drop(job.sh("rm out.state/plans/lock")),
+        }
+        overwrite().assert_success();
+        assert_eq!(job.sh("cat out/part-*"), "new1\nnew2\n");
+    }
 }

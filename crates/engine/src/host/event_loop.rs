@@ -60,6 +60,7 @@ use super::{
 use crate::{
     errors::{is_not_found, wrong_mount_in},
     launch::panel::Objection,
+    state::presence::{self, Presence},
 };
 
 /// So many of the most senior members check a launch that one host has planned alone.
@@ -572,6 +573,7 @@ impl EventLoop {
             }
             Action::Leave => {
                 self.progress_reporter.step_down();
+                self.storage_threads.hold(None);
                 self.seconded = None;
                 if self.nodes.inability().is_some() {
                     // The links to the shared files may have gone with a wrong mount.
@@ -619,6 +621,8 @@ impl EventLoop {
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
             }
+            let presence = || Presence::of(self.workload.state(), &opening);
+            self.storage_threads.hold((index < presence::HOLDERS).then(presence));
             if index < SECONDERS {
                 self.second(&opening);
             }

@@ -50,6 +50,7 @@ use crate::{
     },
     state::{
         heartbeat::{Heartbeat, HeartbeatReader},
+        presence::Presence,
         waiting::Waiting,
     },
 };
@@ -74,6 +75,7 @@ pub(super) struct StorageThreads {
     log_requests: mpsc::Sender<LogRequest>,
     probes: mpsc::Sender<()>,
     signs: mpsc::SyncSender<Sign>,
+    presences: mpsc::Sender<Option<Presence>>,
     planning_since: Arc<Mutex<Option<Instant>>>,
     /// The latest epoch that this host has entered.
     entered: Arc<Mutex<Epoch>>,
@@ -144,6 +146,14 @@ impl StorageThreads {
                 tracing::debug!(%error, "cannot write a sign of life");
             }
         })?;
+        let ((presences, presence_queue), mut lock) = (mpsc::channel(), None);
+        serve("presence", presence_queue, move |presence: Option<Presence>| {
+            // First, since closing the file ends all of this process's locks on it.
+            drop(lock.take());
+            lock = presence.and_then(|it| {
+                it.show().inspect_err(|error| tracing::debug!(%error, "cannot take a lock")).ok()
+            });
+        })?;
         let planning_since = Arc::clone(&log_client.planning_since);
         let entered = Arc::clone(&log_client.entered);
         serve("log", request_queue, move |request| {
@@ -165,7 +175,7 @@ impl StorageThreads {
                 Err(error) => Event::Fatal(error),
             });
         })?;
-        Ok(Self { log_requests, probes, signs, planning_since, entered })
+        Ok(Self { log_requests, probes, signs, presences, planning_since, entered })
     }
 
     pub fn ask(&self, request: LogRequest) {
@@ -185,6 +195,11 @@ impl StorageThreads {
 
     pub fn probe(&self) {
         let _ = self.probes.send(());
+    }
+
+    /// Holds this lock, if any, in the place of the last. Nothing waits for that.
+    pub fn hold(&self, presence: Option<Presence>) {
+        let _ = self.presences.send(presence);
     }
 
     /// Skips the sign if storage is behind.

@@ -10,11 +10,17 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Input, Item, Job, Plan, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{OldOutput, Record};
-use logstep_store::storage::{patiently, refresh};
+use logstep_store::{
+    storage::{patiently, refresh},
+    stuck::Patience,
+};
 use logstep_timing::{FALTERING, LOOK_OFTEN, NOTABLE_WAIT};
 
 use super::{Planned, overwrite::History, resume, settings};
-use crate::{JobSpec, listing, output, report, state::heartbeat::Heartbeat};
+use crate::{
+    JobSpec, listing, output, report,
+    state::{heartbeat::Heartbeat, presence::Presence},
+};
 
 /// Sources that are listed at once. Each may take some megabytes.
 const THREADS: usize = 8;
@@ -67,7 +73,8 @@ pub fn check_none_lies_in(
 }
 
 /// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it
-/// takes to replace a leader. This command undoes it if it `discards` work, or has other settings.
+/// takes to replace a leader, and none of its hosts holds its lock. This command undoes it if it `discards`
+/// work, or has other settings.
 ///
 /// That its hosts refuse connections is enough for a resume, but proves nothing: a firewall may reject
 /// this machine, and a job of one host listens only on its own.
@@ -120,5 +127,30 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
         // While storage does not answer, the heartbeat cannot move.
         still_for += began.elapsed().min(2 * LOOK_OFTEN);
     }
-    Ok(())
+    check_is_absent(&Presence::of(state, &opening), state, || look().map(drop))
+}
+
+/// Refuses if a lock is held, or if the file system will not tell though it answers a `look`.
+fn check_is_absent(presence: &Presence, state: &Path, look: impl Fn() -> Result<()>) -> Result<()> {
+    let (patience, lock) = (Patience::default(), presence.path.display());
+    let ask = || {
+        let presence = presence.clone();
+        patience.wait_for(move || presence.is_shown())
+    };
+    let mut answer = ask();
+    if let Ok(None) = answer {
+        // All of storage may have stalled.
+        look()?;
+        answer = ask();
+    }
+    let finding = match answer.with_context(|| format!("cannot read {lock}"))? {
+        Some(false) => return Ok(()),
+        Some(true) => "is silent, but one of its hosts still holds a lock, as when it is paused",
+        None => "may only be paused, and the file system's server of locks does not answer",
+    };
+    bail!(
+        "the job in {} {finding}. So --overwrite leaves it alone: stop it first. If you know that it is \
+         dead, as after a machine has crashed, delete {lock}",
+        state.display()
+    )
 }

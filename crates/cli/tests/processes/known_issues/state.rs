@@ -1,8 +1,9 @@
 use tempfile::TempDir;
 
 use crate::{
-    harness::{Signal, wait_until},
-    publishing::{ON_ANOTHER_MACHINE, job},
+    harness::{Signal, machine},
+    publishing::job,
+    publishing::{ON_ANOTHER_MACHINE, start_locking},
     state_folder::{path_of, written_after_swap},
 };
 
@@ -16,21 +17,15 @@ fn no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_hidden_one() {
 
 #[test]
 #[should_panic(expected = "a job that was only paused has been overwritten")]
-fn a_job_that_is_paused_on_another_machine_is_not_overwritten() {
+fn a_job_that_is_paused_on_a_mount_without_locks_is_not_overwritten() {
     // Without root there is no other machine, and this can show nothing.
-    assert!(
-        crate::harness::machine::have_root(),
-        "a job that was only paused has been overwritten"
-    );
+    assert!(machine::have_root(), "a job that was only paused has been overwritten");
     let mut job = job("old");
-    job.write("hold-old", "");
-    let paused = job.start("--threads 1");
-    wait_until("it maps", || job.path("ran").exists());
-    paused.signal_all(Signal::STOP);
+    let paused = start_locking(&job, 1);
+    paused[0].signal_all(Signal::STOP);
+    // Others then see no lock, as on such a mount.
+    job.sh("cd out.state/plans; rm lock; touch lock");
     job.set("--map", "sed s/^/new/");
-    let mut second = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s");
-    wait_until("it has decided", || {
-        second.has_exited() || second.stderr().contains("hold this job")
-    });
+    let _ = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
     assert!(!job.output().exists(), "a job that was only paused has been overwritten");
 }

@@ -5,10 +5,9 @@
 **Cause.** A leader writes its manifest before the record that names it, and only that record tells it that it has been replaced.
 A clean-up misses a manifest that is made after it has listed the folder.
 
-**Open.** A fenced leader [now deletes its manifest](mounts-11-sealed-folder-deleted.md), and its host clears up too. What remains is a
-manifest that is made during the last clean-up, by a leader that is ended before it can delete it. The same command deletes it.
+**Fix.** A fenced leader [deletes its manifest](mounts-11-sealed-folder-deleted.md), but may be ended first. So the last clean-up goes through a folder
+again, up to three times in all, if it does not stay empty. Once the folder itself is gone, no late process makes it again.
 
-**Test.** None shows what remains: that takes a leader and its host held at two different calls, and the harness gives a host one fault.
-A manifest that is there when the host wakes is deleted, even if the leader stays paused.
+**Test.** `state_folder::a_manifest_that_is_made_during_the_last_clean_up_is_deleted`.
 
-**Cost.** One file is left.
+**Cost.** None, unless there is such a file.

@@ -162,6 +162,9 @@ pub enum EventKind {
     Sealed,
 }
 
+/// The report's files, in the order in which they are written.
+pub(crate) const FILES: [&str; 4] = [provenance::NAME, multiqc::NAME, "report.html", "report.json"];
+
 /// Writes the report of a sealed job into its state folder. The output does not depend on it, so
 /// whatever cannot be written gets a warning and no more.
 pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
@@ -171,12 +174,12 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
         return;
     };
     let files = [
-        (provenance::NAME, serde_json::to_vec_pretty(&provenance::Provenance::of(&report, state))),
-        (multiqc::NAME, serde_json::to_vec_pretty(&multiqc::content(&report))),
-        ("report.html", Ok(html::page(&report).into_bytes())),
-        ("report.json", serde_json::to_vec_pretty(&report)),
+        serde_json::to_vec_pretty(&provenance::Provenance::of(&report, state)),
+        serde_json::to_vec_pretty(&multiqc::content(&report)),
+        Ok(html::page(&report).into_bytes()),
+        serde_json::to_vec_pretty(&report),
     ];
-    for (name, bytes) in files {
+    for (name, bytes) in FILES.into_iter().zip(files) {
         let written = bytes.map_err(Into::into).and_then(|bytes| replace(&state.join(name), bytes));
         written.unwrap_or_else(complain);
     }
@@ -205,8 +208,11 @@ pub(crate) fn warn(warnings: &[String]) {
 
 /// Puts a whole file in place.
 fn replace(path: &Path, bytes: Vec<u8>) -> Result<()> {
-    storage::replace(path, bytes, |_| Ok(()))
-        .with_context(|| format!("cannot write {}", path.display()))
+    let write = || storage::replace(path, bytes.clone(), |_| Ok(()));
+    // Another host's clean-up may take the draft for one that a kill has left.
+    let is_swept = |error: &std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
+    let written = write().or_else(|error| if is_swept(&error) { write() } else { Err(error) });
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// A report in the making.

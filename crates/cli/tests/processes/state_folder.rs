@@ -250,6 +250,36 @@ fn a_rerun_deletes_nothing_in_a_hidden_folder_that_another_account_has_made() {
 }
 
 #[test]
+fn a_manifest_that_is_made_during_the_last_clean_up_is_deleted() {
+    let job = job("old");
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::first("rmdir", "*/manifests"), Fault::Hold, ONE);
+    wait_until("it has emptied the folder", || job.matching_calls() > 0);
+    job.sh("cd out.state/manifests; mkdir 1; touch 1/1-9.manifest; rm ../../hold");
+    job.finish([host]);
+    assert!(!job.state().join("manifests").exists());
+}
+
+#[test]
+fn the_drafts_and_probes_that_kills_leave_are_deleted_at_the_end_and_by_a_rerun() {
+    let job = job("old");
+    let litter = "report.html.9f report.json.9f waiting.9f heartbeat.1 .logstep-draft-9f";
+    let probes = "log/1-9f-7.probe listings/1-9f-7.probe";
+    let scatter = format!(
+        "cd out.state; touch {litter} report.html.mine; mkdir -p {probes}; touch log/1-9f-7.probe/file"
+    );
+    job.write("hold-old", "");
+    let mut first = Some(job.start(ONE));
+    wait_until("it maps", || job.path("ran").exists() && job.state().join("heartbeat").exists());
+    for _ in 0..2 {
+        job.sh(&format!("{scatter}; rm -f ../hold-old"));
+        job.finish([first.take().unwrap_or_else(|| job.start(ONE))]);
+        let left = job.sh(&format!("cd out.state; ls -d {litter} {probes} *.mine 2>&- || true"));
+        assert_eq!(left, "report.html.mine\n");
+    }
+}
+
+#[test]
 fn a_leader_that_wakes_after_the_end_deletes_its_manifest() {
     if !machine::have_root() {
         return;

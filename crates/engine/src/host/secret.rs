@@ -91,7 +91,10 @@ fn write(state: &Path, secret: Secret) -> io::Result<()> {
     let linked = fs::hard_link(&draft, state.join("secret"));
     let _ = fs::remove_file(&draft);
     match linked {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        // The draft is gone if other hosts have finished the job meanwhile, and cleared up.
+        Err(error) if matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {
+            Ok(())
+        }
         result => result,
     }
 }

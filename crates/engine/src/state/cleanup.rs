@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
@@ -25,12 +26,17 @@ use super::{
         leftovers,
     },
     manifests::loose_files,
+    ownership::DRAFT,
     pinned::Pinned,
 };
+use crate::report;
 
 /// A sweep deletes nodes' own files only if the ledger names at most this many, since it must hold
 /// all their names in memory. Otherwise the files of dead nodes stay until the job is complete.
 const MOST_LOOSE_FILES: u64 = 100_000;
+
+/// How often the last clean-up goes through a folder that does not stay empty.
+const PASSES: usize = 3;
 
 /// Deletes the files of manifests that a durable record has released.
 pub fn release(manifests: &[Manifest], folders: &Folders, commit_log: &CommitLog) {
@@ -51,7 +57,7 @@ pub fn remove_manifest(name: &str, folders: &Folders, commit_log: &CommitLog) {
     let path = pinned.folders.path_of(name);
     let _ = fs::remove_file(&path);
     let _ = path.parent().map(fs::remove_dir);
-    pinned.remove_root(pinned.folders.manifests.path());
+    let _ = pinned.remove_root(pinned.folders.manifests.path());
 }
 
 /// Deletes what earlier epochs left behind: whatever `ledger` does not name, and no member of
@@ -126,39 +132,79 @@ pub fn remove_writers_folder(folder: &Path, folders: &Folders, commit_log: &Comm
 
 /// Deletes all but the listings, once the output of the epoch `last` is in place.
 pub fn remove_all(pinned @ Pinned { folders, .. }: &Pinned, last: Epoch) {
-    remove_if_empty(pinned, folders.listings.path());
-    for root in [&folders.manifests, &folders.out, &folders.runs].map(Folder::path) {
-        let entries = leftovers(root, |name| is_made_by(name, last));
-        let contents = Vec::from_iter(entries.iter().map(|entry| leftovers(entry, |_| true)));
-        if !pinned.owns_entries_of(root) {
-            return;
-        }
-        for (entry, content) in entries.iter().zip(contents) {
-            match entry.extension().is_some_and(|it| it == "staging" || it == WITHDRAWN) {
-                true => delete_output_files(&content),
-                false => delete_all(&content),
-            }
-        }
-        for entry in entries {
-            // A later job may have begun to fill an epoch's folder.
-            match pinned.is_hidden_folder(root) && entry.extension().is_none() {
-                true => _ = fs::remove_dir(entry),
-                false => delete_all(&[entry]),
-            }
-        }
-        remove_if_empty(pinned, root);
+    let listings = folders.listings.path();
+    let (probes, kept): (Vec<_>, Vec<_>) = leftovers(listings, |name| name != MARKER)
+        .into_iter()
+        .partition(|path| path.extension().is_some_and(|it| it == "probe"));
+    delete_all(&probes);
+    if kept.is_empty() {
+        let _ = remove_empty(pinned, listings);
     }
+    for root in [&folders.manifests, &folders.out, &folders.runs].map(Folder::path) {
+        // A process that wakes may make a file for as long as the folder is there, and die before it
+        // has deleted that.
+        let _ = (0..PASSES).any(|_| clear(pinned, root, last));
+    }
+    remove_litter(pinned, last);
+}
+
+/// Empties one of the job's folders, and removes it. Gives false if another pass may find more.
+fn clear(pinned: &Pinned, root: &Path, last: Epoch) -> bool {
+    let entries = leftovers(root, |name| is_made_by(name, last));
+    let contents = Vec::from_iter(entries.iter().map(|entry| leftovers(entry, |_| true)));
+    if !pinned.owns_entries_of(root) {
+        return true;
+    }
+    for (entry, content) in entries.iter().zip(contents) {
+        match entry.extension().is_some_and(|it| it == "staging" || it == WITHDRAWN) {
+            true => delete_output_files(&content),
+            false => delete_all(&content),
+        }
+    }
+    for entry in entries {
+        // A later job may have begun to fill an epoch's folder.
+        match pinned.is_hidden_folder(root) && entry.extension().is_none() {
+            true => _ = fs::remove_dir(entry),
+            false => delete_all(&[entry]),
+        }
+    }
+    match &leftovers(root, |name| name != MARKER)[..] {
+        [] if pinned.owns_entries_of(root) => {
+            !remove_empty(pinned, root).is_err_and(|it| it.kind() == ErrorKind::DirectoryNotEmpty)
+        }
+        rest => {
+            !rest.iter().filter_map(|it| it.file_name()?.to_str()).any(|it| is_made_by(it, last))
+        }
+    }
+}
+
+/// Removes a folder that holds only its marker.
+fn remove_empty(pinned: &Pinned, root: &Path) -> io::Result<()> {
+    let _ = fs::remove_file(root.join(MARKER));
+    pinned.remove_root(root)
+}
+
+/// Deletes the drafts and probes that processes have left when they were killed. One that is still at
+/// work takes no harm.
+fn remove_litter(pinned @ Pinned { state, .. }: &Pinned, last: Epoch) {
+    let is_probe = |name: &str| name.ends_with(".probe") && is_made_by(name, last);
+    let litter = [leftovers(state, is_draft), leftovers(&state.join("log"), is_probe)].concat();
+    if !litter.is_empty() && pinned.is_current() {
+        delete_all(&litter);
+    }
+}
+
+/// Whether a name in the state folder is one under which a file is written, before it gets its own.
+fn is_draft(name: &str) -> bool {
+    let is_number = |it: &str| u64::from_str_radix(it, 16).is_ok();
+    let is_drafted =
+        |it| ["heartbeat", "waiting"].iter().chain(&report::FILES).any(|own| *own == it);
+    name.strip_prefix(DRAFT).is_some_and(is_number)
+        || name.rsplit_once('.').is_some_and(|(own, end)| is_drafted(own) && is_number(end))
 }
 
 fn is_made_by(name: &str, last: Epoch) -> bool {
     epoch_of(name).is_some_and(|epoch| epoch <= last)
-}
-
-fn remove_if_empty(pinned: &Pinned, root: &Path) {
-    if leftovers(root, |name| name != MARKER).is_empty() && pinned.owns_entries_of(root) {
-        let _ = fs::remove_file(root.join(MARKER));
-        pinned.remove_root(root);
-    }
 }
 
 /// Deletes the scratch folder, once the output is in place.
@@ -166,7 +212,7 @@ pub fn remove_scratch(pinned: &Pinned) {
     let entries = leftovers(&pinned.scratch, |_| true);
     entries.iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
     delete_all(&entries);
-    pinned.remove_root(&pinned.scratch);
+    let _ = pinned.remove_root(&pinned.scratch);
 }
 
 /// Deletes all cursors. One that is left may make its task fail, but gives no wrong answer.

@@ -8,6 +8,7 @@
 //! then checked again, and what is deleted has a host's or a launch's id in its name.
 
 use std::{
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -28,6 +29,8 @@ const NOWHERE: &str = "/dev/null/nowhere";
 pub struct Pinned<'a> {
     pub folders: Folders,
     pub scratch: PathBuf,
+    /// The state folder, which a later job may use again if the user empties it.
+    pub state: PathBuf,
     /// The path that stands for the hidden folder, if the job has one.
     hidden: Option<PathBuf>,
     commit_log: &'a CommitLog,
@@ -60,7 +63,8 @@ impl<'a> Pinned<'a> {
         };
         let (scratch, folders) = (pin(&anchor.home().join(SCRATCH)), folders.by_way_of(pin));
         commit_log.check_id(1).ok()?;
-        Some(Self { folders, scratch, hidden, commit_log, held, _state: state })
+        let path = home.map_or(anchor.home().to_owned(), |home| home.join("."));
+        Some(Self { folders, scratch, state: path, hidden, commit_log, held, _state: state })
     }
 
     /// Whether a later job may come to use this very folder.
@@ -70,13 +74,18 @@ impl<'a> Pinned<'a> {
 
     /// Whether what has been listed in `root` so far is this job's.
     pub fn owns_entries_of(&self, root: &Path) -> bool {
-        !self.is_hidden_folder(root) || self.commit_log.check_id(1).is_ok()
+        !self.is_hidden_folder(root) || self.is_current()
+    }
+
+    /// Whether the state folder still holds this log.
+    pub fn is_current(&self) -> bool {
+        self.commit_log.check_id(1).is_ok()
     }
 
     /// Removes one of the folders themselves, if it is empty.
-    pub fn remove_root(&self, root: &Path) {
+    pub fn remove_root(&self, root: &Path) -> io::Result<()> {
         let held = self.held.iter().find(|held| held.path == root);
-        let _ = fs::remove_dir(held.map_or(root, |held| &held.name));
+        fs::remove_dir(held.map_or(root, |held| &held.name))
     }
 }
 

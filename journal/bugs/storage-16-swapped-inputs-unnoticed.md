@@ -4,15 +4,17 @@
 
 **Cause.** A file's version was its size and its date.
 
-**Fix.** The version also has a checksum of the file's first, middle and last 4 KiB, which survives `chmod` and `cp -p`.
-`stream` takes it of every input, and every job of its shared files. `call` takes it in a source of up to 64 lanes, and
-otherwise of lanes that have the size and date of another in their source. A change elsewhere in a plain file, or a swap
-between two large sources, is still missed: see `crates/cli/tests/processes/known_issues/inputs.rs`. Sources are listed
-apart, so catching that swap would take opening each of ten million lanes, on up to three hosts, at every launch.
+**Open.** Swaps are mended, and edits in part. Every input's version has a checksum of its first, middle and last 4 KiB, which survives `chmod` and
+`cp -p`. A listing stores it with a hash of the inode's number and change time, and a later one reads only the lanes where those differ
+(`listing/excerpts`). `stream` takes a checksum of all of a file that has up to 1 MiB, or that planning reads anyway: with `--task-lines`, or if it
+is compressed. What remains is an edit elsewhere in a lane, a shared file or a large plain file. The inode shows that it may have happened, but so it
+does after `cp -p`, which must cost no saved work. Only a checksum of all the old bytes tells the two apart. Planning cannot read a petabyte for that. Tasks
+could record one as they read, and the nodes would then read all saved input again after each `chmod -R`. That has not been built.
 
-**Test.** `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` and
-`so_is_a_lane_with_other_content` in `crates/cli/tests/processes/views.rs`.
+**Test.** `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` and the three tests after it, in
+`crates/cli/tests/processes/views.rs`. Expected to fail: `known_issues::inputs::an_edit_that_keeps_a_large_files_size_date_and_excerpts_is_refused`.
 
-**Cost.** An open and three small reads for each such file, whenever it is planned or listed. That is every lane of a
-campaign whose lanes all have one size and date (`rehearsal.rs`: 234,000 requests for 103,200 lanes, where 27,000 do
-otherwise). An item has one more field.
+**Cost.** An open and three small reads of each file, on each host that lists it first. For ten million pairs of files that is 80 million requests and 250 GB
+a lister, beside the work, whose petabyte takes a billion reads. `rehearsal.rs` makes 234,000 requests for 103,200 lanes, where 27,000 did. A later launch
+opens no lane of a large source. After `chmod -R` or a copy, one launch opens all again, as does each rerun of a finished job, on one host. A lane whose first
+block cannot be read now fails the listing, and not just its task. An item has two more fields.

@@ -47,6 +47,9 @@ pub struct Item {
     /// Changes with the files' content, as [`Checksum::of_excerpts`](crate::Checksum::of_excerpts) does.
     /// Two listings are compared by it if both have it.
     pub excerpts: Option<u32>,
+    /// A hash of the files' names, stamps and [identities](FileStamp::identity), which hosts need not
+    /// agree on. If it is set, the engine fills in `excerpts`, and reads them again only once it changes.
+    pub identity: Option<u64>,
     /// How many tasks read them.
     pub tasks: u64,
     /// Set if the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
@@ -74,6 +77,7 @@ impl Item {
         Ok(Self {
             files: vec![(path, stamp)],
             excerpts: None,
+            identity: None,
             tasks: 1,
             sequence: None,
             data: Vec::new(),
@@ -82,7 +86,7 @@ impl Item {
 
     /// Whether it is another listing's item, as far as both tell.
     pub fn is_like(&self, other: &Self) -> bool {
-        let Self { files, excerpts, tasks, sequence, data } = self;
+        let Self { files, excerpts, identity: _, tasks, sequence, data } = self;
         (files, tasks, sequence, data) == (&other.files, &other.tasks, &other.sequence, &other.data)
             && excerpts.zip(other.excerpts).is_none_or(|(ours, theirs)| ours == theirs)
     }

@@ -105,12 +105,15 @@ pub struct Setting {
 }
 
 /// Tells one version of a file from another without reading it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct FileStamp {
     /// The file's size.
     pub bytes: u64,
     /// When it was last written, in nanoseconds since 1970.
     pub modified_ns: i64,
+    /// See [`Metadata::identity`]. It is neither compared nor stored, and is `None` in a stamp that was.
+    #[serde(skip)]
+    pub identity: Option<(u64, i64)>,
 }
 
 impl Plan {
@@ -268,10 +271,17 @@ impl From<&std::fs::Metadata> for FileStamp {
 }
 
 impl From<Metadata> for FileStamp {
-    fn from(Metadata { bytes, modified, .. }: Metadata) -> Self {
+    fn from(Metadata { bytes, modified, identity, .. }: Metadata) -> Self {
         let nanoseconds = |time: Duration| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX);
         let since_1970 = modified.duration_since(UNIX_EPOCH).map(nanoseconds);
-        Self { bytes, modified_ns: since_1970.unwrap_or_else(|it| -nanoseconds(it.duration())) }
+        let modified_ns = since_1970.unwrap_or_else(|it| -nanoseconds(it.duration()));
+        Self { bytes, modified_ns, identity: Some(identity) }
+    }
+}
+
+impl PartialEq for FileStamp {
+    fn eq(&self, other: &Self) -> bool {
+        (self.bytes, self.modified_ns) == (other.bytes, other.modified_ns)
     }
 }
 

@@ -8,6 +8,7 @@
 
 pub mod changes;
 pub mod checks;
+mod excerpts;
 pub mod pages;
 pub mod repairs;
 mod table;
@@ -20,6 +21,7 @@ use logstep_protocol::{saved::listing::Totals, shape::reserved_for};
 pub use table::ItemTable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::excerpts::Known;
 use crate::panics;
 
 /// Fills in the tasks, groups and inputs of a plan that has sources. Each source gets task numbers
@@ -41,14 +43,33 @@ pub fn set_numbers_aside(plan: &mut Plan) -> Result<()> {
     Ok(())
 }
 
-/// Lists source number `place`, and gives `add` each item with its tasks.
+/// Lists a source, which comes with its number, and gives `add` each item with its tasks. It reads no
+/// excerpts, so the listing is not one to store or to compare.
 pub fn list(
     job: &dyn Job,
+    source: (u32, &Source),
+    add: impl FnMut(Range<u64>, Item) -> Result<()>,
+) -> Result<Totals> {
+    number_items(source, |number| job.list(source.1, number), add)
+}
+
+/// The same with excerpts, of which some are `known`.
+fn list_closely(
+    job: &dyn Job,
+    source: (u32, &Source),
+    known: &Known,
+    add: impl FnMut(Range<u64>, Item) -> Result<()>,
+) -> Result<Totals> {
+    number_items(source, |number| known.list(job, source.1, number), add)
+}
+
+fn number_items(
     (place, source): (u32, &Source),
+    find: impl FnOnce(&mut dyn FnMut(Item) -> Result<()>) -> Result<()>,
     mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
 ) -> Result<Totals> {
     let (numbers, mut totals) = (reserved_for(place), Totals::default());
-    let mut number = |item: Item| {
+    let mut number = |mut item: Item| {
         let start = numbers.start + totals.tasks;
         let tasks = start..start.saturating_add(item.tasks);
         let (name, limit) = (&source.name, Source::MAX_TASKS);
@@ -56,13 +77,15 @@ pub fn list(
         if tasks.is_empty() {
             return Ok(());
         }
+        // Hosts and launches compare the digest, and may differ in this.
+        let identity = item.identity.take();
         totals = Totals {
             tasks: totals.tasks + item.tasks,
             bytes: totals.bytes.saturating_add(item.bytes()),
             digest: xxh3_64_with_seed(&postcard::to_stdvec(&item)?, totals.digest),
         };
-        add(tasks, item)
+        add(tasks, Item { identity, ..item })
     };
-    panics::catch("list", || job.list(source, &mut number))?;
+    panics::catch("list", || find(&mut number))?;
     Ok(totals)
 }

@@ -82,8 +82,8 @@ fn sizes_in(path: &Path) -> Vec<usize> {
     }
 }
 
-/// Checks that only the requests grow with the lanes, by less than so many for each hundred.
-fn compare(apart: Duration, requests: usize) {
+/// Checks that only the requests grow with the lanes.
+fn compare(apart: Duration) {
     let (few, many) = (rehearse(4200, 10, apart), rehearse(12_600, 300, apart));
     println!("{few:?}\n{many:?}");
     // Sketches and sets of tasks vary by some kilobytes with the timing. This allows one byte for
@@ -91,18 +91,17 @@ fn compare(apart: Duration, requests: usize) {
     assert!(many.largest_message < few.largest_message + PATIENTS * (8400 + 290) / 8);
     assert!(many.largest_record < few.largest_record + 1024);
     assert!(many.files < 10 + 4 * NODES + 3 * many.phases);
-    // A slice's cursor takes a few requests.
-    assert!(many.requests < few.requests + PATIENTS * (84 * requests + 290 * 3 * 5));
+    // A page of a listing serves dozens of lanes, and each lane takes two requests for its excerpts.
+    // A slice's cursor takes a few.
+    assert!(many.requests < few.requests + PATIENTS * (84 * 225 + 290 * 3 * 5));
 }
 
 #[test]
 fn no_message_record_or_folder_grows_with_the_lanes() {
-    // A page of a listing serves dozens of lanes.
-    compare(Duration::from_secs(1), 25);
+    compare(Duration::from_secs(1));
 }
 
 #[test]
 fn nor_with_lanes_of_one_size_and_date() {
-    // Each takes two more, since it is opened and read to tell it from the others.
-    compare(Duration::ZERO, 225);
+    compare(Duration::ZERO);
 }

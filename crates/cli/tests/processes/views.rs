@@ -475,6 +475,59 @@ fn files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_
     assert_eq!(job.reported("tasks_run"), 1.0);
 }
 
+/// Two samples, `A` and `C`, with many lanes, no two of a sample with one date.
+pub fn large_patterns() -> (Job, TempDir) {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
+    job.sh("echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv
+        for name in A C; do
+            mkdir $name; echo \"$name,$name,1,$name/*.fq,\" >>sheet.csv
+            for lane in $(seq 65); do
+                printf '@r%s\\n%sCGT\\n+\\nFFFF\\n' $lane $name >$name/$lane.fq
+                touch -d @$((1600000000 + lane)) $name/$lane.fq
+            done
+        done");
+    job.set("--samples", "sheet.csv");
+    (job, data)
+}
+
+#[test]
+fn so_are_lanes_of_large_patterns_which_are_opened_again_only_once_their_inodes_have_changed() {
+    let (job, _data) = large_patterns();
+    job.run("").assert_success();
+    let opened_by_rerun = || {
+        job.start_faulty(Calls::all("open64", "*.fq"), Fault::Hold, "").wait().assert_success();
+        job.matching_calls()
+    };
+    assert_eq!(opened_by_rerun(), 0);
+    let swap = "mv A/1.fq spare; mv C/1.fq A/1.fq; mv spare C/1.fq";
+    job.sh(swap);
+    job.run("").assert_refused(&["A/1.fq", "other content"]);
+    job.sh(&format!("{swap}; cp -a A copy; mv A old; mv copy A; chmod 400 C/*"));
+    assert_eq!(opened_by_rerun(), 130);
+}
+
+/// Whether a resume refuses an edit that keeps the size, the date, the middle and both ends of an input
+/// of so many `lines`.
+pub fn is_hidden_edit_refused(lines: u32, options: &str) -> bool {
+    let input: String = (100_000..100_000 + lines).map(|line| format!("{line}\n")).collect();
+    let map = "[ $LOGSTEP_TASK = 0 -o -e go ] && cat";
+    let job = Job::grouping(input.as_bytes()).args(["--map", map]);
+    job.run(&format!("--keep-going {options}")).assert_refused(&["task 1"]);
+    job.sh("sed s/102000/xxxxxx/ in0 >edited; touch -r in0 edited; mv edited in0; touch go");
+    let exit = job.run(options);
+    if !exit.status.success() {
+        exit.assert_refused(&["in0 was"]);
+    }
+    !exit.status.success()
+}
+
+#[test]
+fn so_is_any_edit_of_a_file_that_is_small_or_that_planning_reads() {
+    assert!(is_hidden_edit_refused(10_000, "--task-size 32KiB"));
+    assert!(is_hidden_edit_refused(300_000, "--task-lines 150000"));
+}
+
 #[test]
 fn so_is_a_lane_with_other_content() {
     let (job, _data) = two_runs();

@@ -10,13 +10,16 @@ use logstep_api::{Item, Job, Source};
 use logstep_protocol::saved::listing::{Expected, Listing, Totals};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::pages::{self, Numbered};
+use super::{
+    Known, list_closely,
+    pages::{self, Numbered},
+};
 use crate::{
     errors::{is_not_found, system_errors},
     state::refusal::{refusal, refuse},
 };
 
-/// Lists source number `place` as [`list`](super::list) does. If it differs from what is
+/// Lists source number `place` with the excerpts of its files. If it differs from what is
 /// `expected`, fails with an error that names the file.
 pub fn list_checked(
     job: &dyn Job,
@@ -26,7 +29,7 @@ pub fn list_checked(
     mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
 ) -> Result<Totals> {
     let Some(Expected { listing, tasks: settled }) = expected else {
-        return super::list(job, source, add);
+        return list_closely(job, source, &Known::default(), add);
     };
     let is_settled = |tasks: &Range<u64>| settled.meets(&tasks.clone().into());
     let mut old = pages::items(listing, state)
@@ -45,7 +48,7 @@ pub fn list_checked(
         }
     };
     let mut files = HashSet::new();
-    let totals = super::list(job, source, |tasks, item| {
+    let totals = list_closely(job, source, &Known::from(listing, state), |tasks, item| {
         files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
         let new = (tasks, item);
         if is_settled(&new.0) {

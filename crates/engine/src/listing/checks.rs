@@ -119,7 +119,11 @@ impl<'a> Check<'a> {
         let list = |&(place, source): &(u32, &Source)| {
             let expected = self.saved.and_then(|ledger| ledger.expected_of(place, &self.settled));
             let count = |_, item| Ok(self.count(&item)?);
-            list_checked(self.job, (place, source), expected.as_ref(), self.state, count).map(drop)
+            let listed = match &expected {
+                Some(it) => list_checked(self.job, (place, source), Some(it), self.state, count),
+                None => super::list(self.job, (place, source), count),
+            };
+            listed.map(drop)
         };
         parallel::map_on(threads, sources, list).into_iter().collect()
     }

@@ -13,7 +13,10 @@ use logstep_api::{Item, Job, Source};
 use logstep_protocol::{message::record::BadTasks, saved::ledger::Ledger, shape::reserved_for};
 use logstep_store::ranges::RangeSet;
 
-use super::pages::{self, Numbered};
+use super::{
+    Known,
+    pages::{self, Numbered},
+};
 
 /// What a resumed job must not go on from.
 pub struct Repairs {
@@ -47,7 +50,7 @@ pub fn find(
                 items.insert(old.0.start, (old, None));
             }
         }
-        super::list(job, (place, source), |tasks, item| {
+        super::list_closely(job, (place, source), &Known::from(listing, state), |tasks, item| {
             items.entry(tasks.start).and_modify(|(_, new)| *new = Some((tasks, item)));
             Ok(())
         })?;
@@ -82,9 +85,12 @@ mod tests {
     use super::*;
 
     fn item(modified_ns: i64, tasks: u64) -> Numbered {
-        let files = vec![("b".into(), FileStamp { bytes: 1, modified_ns })];
+        let files = vec![("b".into(), FileStamp { bytes: 1, modified_ns, identity: None })];
         let sequence = (tasks > 1).then_some(Width::Narrow);
-        (10..10 + tasks, Item { files, excerpts: None, tasks, sequence, data: Vec::new() })
+        (
+            10..10 + tasks,
+            Item { files, excerpts: None, identity: None, tasks, sequence, data: Vec::new() },
+        )
     }
 
     #[test]

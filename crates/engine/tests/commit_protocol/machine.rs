@@ -202,7 +202,14 @@ impl OpenFile for Handle {
     fn metadata(&self) -> io::Result<Metadata> {
         let kind = if self.is_folder { FileKind::Folder } else { FileKind::File };
         let bytes = self.bytes.lock().unwrap().0.len() as u64;
-        Ok(Metadata { kind, bytes, modified: SystemTime::UNIX_EPOCH, mode: 0o600, owner: (0, 0) })
+        Ok(Metadata {
+            kind,
+            bytes,
+            modified: SystemTime::UNIX_EPOCH,
+            mode: 0o600,
+            owner: (0, 0),
+            identity: (0, 0),
+        })
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -305,6 +305,10 @@ impl From<&fs::Metadata> for Metadata {
             kind,
             bytes: found.len(),
             modified: found.modified().unwrap_or(UNIX_EPOCH),
+            identity: (
+                found.ino(),
+                found.ctime().wrapping_mul(1_000_000_000).wrapping_add(found.ctime_nsec()),
+            ),
             mode: found.mode() & 0o7777,
             owner: (found.uid(), found.gid()),
         }

@@ -228,6 +228,9 @@ pub struct Metadata {
     pub bytes: u64,
     /// When it was last written.
     pub modified: SystemTime,
+    /// Its inode's number, and when that last changed. No user can set these, so while they are the same,
+    /// so is the content. A `chmod` or a copy changes them too, and two clients may number differently.
+    pub identity: (u64, i64),
     /// Its permission bits.
     pub mode: u32,
     /// Its owner's user and group.

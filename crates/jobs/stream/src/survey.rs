@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use logstep_api::{Checksum, FileStamp};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
 use memchr::memchr_iter;
+use xxhash_rust::xxh3::Xxh3;
 
 /// As much as it takes to recognise a format.
 const HEAD_BYTES: usize = 512;
@@ -17,7 +18,7 @@ const HEAD_BYTES: usize = 512;
 pub struct InputFile<'a> {
     pub path: &'a Path,
     pub stamp: FileStamp,
-    /// See [`Checksum::of_excerpts`].
+    /// See [`Checksum::of_excerpts`]. A small file is one excerpt.
     pub excerpts: u32,
     pub format: Format,
     /// Of the file, and so of its text if it is plain.
@@ -42,6 +43,8 @@ pub enum Cut {
 pub struct Survey {
     pub bytes: u64,
     pub last_byte: Option<u8>,
+    /// That of all the text, if planning has had to read it.
+    pub checksum: Option<u64>,
     /// Where each task starts, if they are cut by lines.
     pub starts: Vec<u64>,
     /// In a compressed file, the byte before the start of a task, now and then.
@@ -51,7 +54,8 @@ pub struct Survey {
 impl<'a> InputFile<'a> {
     /// A file whose content is none of our business.
     pub fn opaque(path: &'a Path) -> Result<Self> {
-        let (stamp, excerpts) = (FileStamp::of(path)?, Checksum::of_excerpts(path)?);
+        let stamp = FileStamp::of(path)?;
+        let excerpts = excerpts_of(path, stamp)?;
         Ok(Self { path, stamp, excerpts, format: Format::Plain, last_byte: None })
     }
 
@@ -62,7 +66,7 @@ impl<'a> InputFile<'a> {
         let glanced = glance(&file, path, stamp);
         stamp.check(&file, path)?;
         let (format, last_byte) = glanced.with_context(|| unreadable(path))?;
-        Ok(Self { path, stamp, excerpts: Checksum::of_excerpts(path)?, format, last_byte })
+        Ok(Self { path, stamp, excerpts: excerpts_of(path, stamp)?, format, last_byte })
     }
 
     /// Roughly how much text it holds.
@@ -99,7 +103,12 @@ impl<'a> InputFile<'a> {
                 lines.get()
             }
         };
-        while let text @ [.., last] = reader.fill()? {
+        let (mut sum, mut summed) = (Xxh3::new(), 0);
+        while let (offset, text @ [.., last]) = (reader.text_offset(), reader.fill()?) {
+            // What was not consumed comes again.
+            let news = text.get((summed - offset) as usize..).unwrap_or_default();
+            sum.update(news);
+            summed += news.len() as u64;
             survey.last_byte = Some(*last);
             let size = text.len();
             let Some(before_start) = cut.find(text, &mut left) else {
@@ -116,7 +125,7 @@ impl<'a> InputFile<'a> {
                 survey.starts.push(reader.text_offset());
             }
         }
-        survey.bytes = reader.text_offset();
+        (survey.bytes, survey.checksum) = (reader.text_offset(), Some(sum.digest()));
         survey.starts.pop_if(|start| *start == survey.bytes);
         Ok(survey)
     }
@@ -142,6 +151,12 @@ impl Cut {
         };
         found.inspect(|_| *left = step.get())
     }
+}
+
+fn excerpts_of(path: &Path, stamp: FileStamp) -> Result<u32> {
+    /// A file server takes about as long for so much as for a few excerpts.
+    const SMALL_BYTES: u64 = 1 << 20;
+    if stamp.bytes <= SMALL_BYTES { Checksum::crc32_of(path) } else { Checksum::of_excerpts(path) }
 }
 
 pub fn unreadable(path: &Path) -> String {

@@ -115,7 +115,7 @@ impl<'a> Table<'a> {
         Some(File {
             index,
             path: OsStr::from_bytes(self.heap.get(path as usize..path_end as usize)?).as_ref(),
-            stamp: FileStamp { bytes, modified_ns: modified_ns as i64 },
+            stamp: FileStamp { bytes, modified_ns: modified_ns as i64, identity: None },
             tasks: first..end,
             text_bytes,
             is_compressed: is_compressed != 0,

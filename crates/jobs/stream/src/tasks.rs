@@ -121,7 +121,10 @@ impl Planner {
         self.is_mid_line = survey.last_byte.map_or(opens_mid_line, |last| last != b'\n');
         // The next task skips the rest of a line that this file leaves open.
         let readers = self.first_reader.min(tasks.start)..tasks.end + u64::from(self.is_mid_line);
-        let mut version = format!("{stamp}, with excerpts {:08x}, {how}", file.excerpts);
+        let mut version = match survey.checksum {
+            Some(checksum) => format!("{stamp}, with checksum {checksum:016x}, {how}"),
+            None => format!("{stamp}, with excerpts {:08x}, {how}", file.excerpts),
+        };
         // If its readers begin in an earlier file, they do not show that its own tasks have moved.
         if readers.start < tasks.start {
             version += &format!(", from task {}", tasks.start);

@@ -1,7 +1,6 @@
 //! What a job cannot tell of its inputs.
 
 use rustix::io::Errno;
-use tempfile::TempDir;
 
 use crate::{
     harness::{
@@ -9,43 +8,13 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{start_without, two_folders},
+    views::{is_hidden_edit_refused, large_patterns, start_without, two_folders},
 };
 
 #[test]
 #[should_panic(expected = "the edit went unnoticed")]
-fn an_edit_that_keeps_a_files_size_date_and_excerpts_is_refused() {
-    let map = "[ $LOGSTEP_TASK = 0 -o -e go ] && cat";
-    let input: String = (10_000..20_000).map(|line| format!("{line}\n")).collect();
-    let job = Job::grouping(input.as_bytes()).args(["--task-lines", "5000", "--map", map]);
-    job.run("--keep-going").assert_refused(&["task 1"]);
-    job.sh("sed s/12000/xxxxx/ in0 >edited; touch -r in0 edited; mv edited in0; touch go");
-    assert!(!job.run("").status.success(), "the edit went unnoticed");
-}
-
-/// Two samples, `A` and `C`, with so many lanes that they are listed without being read.
-fn large_patterns() -> (Job, TempDir) {
-    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
-    job.sh("echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv
-        for name in A C; do
-            mkdir $name; echo \"$name,$name,1,$name/*.fq,\" >>sheet.csv
-            for lane in $(seq 65); do
-                printf '@r%s\\n%sCGT\\n+\\nFFFF\\n' $lane $name >$name/$lane.fq
-                touch -d @$((1600000000 + lane)) $name/$lane.fq
-            done
-        done");
-    job.set("--samples", "sheet.csv");
-    (job, data)
-}
-
-#[test]
-#[should_panic(expected = "the swap went unnoticed")]
-fn lanes_of_one_size_and_date_that_change_places_between_large_patterns_are_refused() {
-    let (job, _data) = large_patterns();
-    job.run("").assert_success();
-    job.sh("mv A/1.fq spare; mv C/1.fq A/1.fq; mv spare C/1.fq");
-    assert!(!job.run("").status.success(), "the swap went unnoticed");
+fn an_edit_that_keeps_a_large_files_size_date_and_excerpts_is_refused() {
+    assert!(is_hidden_edit_refused(300_000, "--task-size 1MiB"), "the edit went unnoticed");
 }
 
 #[test]

@@ -1,13 +1,9 @@
 //! What the map tasks read: a sample's lanes, or else its evidence in an earlier output.
 
-use std::{
-    collections::{HashMap, HashSet},
-    num::NonZeroU64,
-    path::Path,
-};
+use std::num::NonZeroU64;
 
 use anyhow::{Context as _, bail};
-use logstep_api::{Checksum, Context, FileStamp, Item, Result, Source, TaskId, parallel};
+use logstep_api::{Context, Item, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -74,35 +70,8 @@ impl Rows {
             item.data.push(LANE);
             Ok(item)
         };
-        let mut items = lanes.into_iter().map(item).collect::<Result<Vec<_>>>()?;
-        add_excerpts(&mut items, folders.root())?;
-        Ok(items)
+        lanes.into_iter().map(item).collect()
     }
-}
-
-/// Reads a little of the files that their stamps alone might confuse. In a source of few lanes those are
-/// all, since they may change places with another sample's. Otherwise it takes two with one stamp.
-fn add_excerpts(items: &mut [Item], root: &Path) -> Result<()> {
-    const FEW_LANES: usize = 64;
-    let key = |(_, stamp): &(_, FileStamp)| (stamp.bytes, stamp.modified_ns);
-    let mut counts = HashMap::<_, u32>::new();
-    for item in &*items {
-        // Mates often have one size and date.
-        for stamp in HashSet::<_>::from_iter(item.files.iter().map(key)) {
-            *counts.entry(stamp).or_default() += 1;
-        }
-    }
-    let excerpts = parallel::map_on(8, items, |item| {
-        let is_in_doubt = |file| items.len() <= FEW_LANES || counts[&key(file)] > 1;
-        if item.bytes() == 0 || !item.files.iter().any(is_in_doubt) {
-            return Ok(None);
-        }
-        let add = |sum: u32, (path, _): &(_, _)| {
-            Ok(sum.rotate_left(1) ^ Checksum::of_excerpts(&root.join(path))?)
-        };
-        item.files.iter().try_fold(0, add).map(Some)
-    });
-    items.iter_mut().zip(excerpts).try_for_each(|(item, sum)| sum.map(|sum| item.excerpts = sum))
 }
 
 impl Work {

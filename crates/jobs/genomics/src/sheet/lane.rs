@@ -6,6 +6,7 @@ use anyhow::Result;
 use logstep_api::{FileStamp, Item, Width};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{bam, slice::Slice};
 
@@ -51,9 +52,12 @@ impl Lane {
             Format::Fastq => Width::Wide,
             Format::Bam => Width::Narrow,
         };
+        let identities = Vec::from_iter(self.files.iter().map(|(_, stamp)| stamp.identity));
+        let identity = xxh3_64(&postcard::to_stdvec(&(&self.files, identities))?);
         Ok(Item {
             files: self.files,
             excerpts: None,
+            identity: Some(identity),
             tasks,
             sequence: (tasks > 1).then_some(width),
             data,

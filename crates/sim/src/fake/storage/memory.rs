@@ -92,7 +92,14 @@ impl OpenFile for MemoryFile {
 
     fn metadata(&self) -> io::Result<Metadata> {
         let (kind, bytes) = (FileKind::File, self.bytes.lock().len() as u64);
-        Ok(Metadata { kind, bytes, modified: UNIX_EPOCH, mode: 0o500, owner: (0, 0) })
+        Ok(Metadata {
+            kind,
+            bytes,
+            modified: UNIX_EPOCH,
+            mode: 0o500,
+            owner: (0, 0),
+            identity: (0, 0),
+        })
     }
 
     fn place(&self) -> io::Result<Place> {

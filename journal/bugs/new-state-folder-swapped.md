@@ -5,12 +5,13 @@ with a default ACL. The job wrote a part of its output there, which they read, t
 
 **Cause.** The folder's owner is checked at the start, and files are made by their paths.
 
-**Open.** Runs, packs, parts and manifests are now written only if the state folder that the process holds open has their name. That
-leaves the hidden folder beside the output, the commands' logs, jobs' own scratch files, and a node that starts after the swap. A whole
-fix makes every call go by open folders, which no longer lead anywhere once storage has been mounted afresh. To refuse such a parent
-would refuse the usual project folder.
+**Open.** Mended for all that holds patients' data. Runs, packs, parts, manifests, cursors and the commands' logs are written only once the state folder
+that the host found is seen to hold that very file, even by a node that starts later. The hidden folder beside the output must hold it too, and be the user's
+own (`Anchor::check_holds`). Strays and spools are made afresh with mode 0600. What remains are the plan, the log's records and the report, if the swap comes just
+before they are written, and what a job of your own writes in `scratch_dir`. A whole fix makes every call go by open folders, which no longer lead anywhere once
+storage has been mounted afresh. To refuse such a parent would refuse the usual project folder.
 
-**Test.** `state_folder::no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder`. Expected to fail:
-`known_issues::state::no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_hidden_one`.
+**Test.** `state_folder::no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder`, the test after it, and one in `store::anchor`.
+Expected to fail: `known_issues::state::no_plan_is_written_in_a_folder_that_has_taken_the_place_of_the_state_folder`.
 
-**Cost.** One look at a name for each file of work that is opened for writing.
+**Cost.** One look at a name for each such file that is opened for writing. A node that writes in the hidden folder holds it open.

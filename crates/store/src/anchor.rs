@@ -47,8 +47,19 @@ struct Inner {
     /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
     held: Mutex<Option<(Place, Arc<File>)>>,
     was_replaced: AtomicBool,
+    confinement: OnceLock<Confinement>,
     alarm: Alarm,
 }
+
+/// See [`Anchor::confine`].
+struct Confinement {
+    path: PathBuf,
+    open: OpenOwn,
+    /// What `open` has last given.
+    held: Mutex<Option<Arc<File>>>,
+}
+
+type OpenOwn = fn(&Path) -> io::Result<Option<File>>;
 
 /// What one look for a name has shown.
 pub(crate) enum Sight {
@@ -186,18 +197,31 @@ impl Anchor {
         self.0.was_replaced.store(is_replaced, Relaxed);
         match is_replaced {
             false => Ok(()),
-            true => Err(io::Error::other(format!("{} has been replaced", self.home().display()))),
+            true => Err(replaced(self.home())),
         }
     }
 
-    /// Fails if a file that has just been made at `path` is not in the shared folder itself. Whoever
-    /// can write beside that can rename it, and put a folder of their own in its place.
-    pub fn check_holds(&self, path: &Path) -> io::Result<()> {
-        let held = self.held().filter(|held| held.lasting_path().is_some());
-        let Some((held, below)) = held.zip(path.strip_prefix(self.home()).ok()) else {
+    /// Says that the job's files lie in a `folder` below the home, which is not itself the job's. `open`
+    /// gives that folder if it is there, and refuses one of another account's. Only the first call counts.
+    pub fn confine(&self, folder: PathBuf, open: OpenOwn) {
+        let _ = self.0.confinement.set(Confinement { path: folder, open, held: Mutex::default() });
+    }
+
+    /// Fails if a `file` that has just been opened at `path` is not in the job's own folder. Whoever can
+    /// write beside that can rename it, and put a folder of their own in its place.
+    pub fn check_holds(&self, path: &Path, file: &File) -> io::Result<()> {
+        if file.lasting_path().is_none() {
             return Ok(());
-        };
-        match patiently(|| held.holds(below.as_os_str()))? {
+        }
+        if let Some(confinement) = self.0.confinement.get() {
+            return confinement.check_holds(path, file);
+        }
+        let Some((place, held)) = self.0.held.lock().clone() else { return Ok(()) };
+        // This process may have started too late to find the folder that its host has.
+        if self.0.inherited.get().is_some_and(|it| it.mount == place.mount && *it != place) {
+            return Err(replaced(self.home()));
+        }
+        match lies_in((self.home(), &held), path, file)? {
             true => Ok(()),
             // Or else the file has been deleted since.
             false => self.check_is_not_replaced().and(Err(ErrorKind::NotFound.into())),
@@ -217,13 +241,14 @@ impl Anchor {
     }
 
     fn at(home: &Path, alarm: Alarm) -> Self {
-        let (witness, inherited, held, was_replaced) = Default::default();
+        let (witness, inherited, held, was_replaced, confinement) = Default::default();
         Self(Arc::new(Inner {
             home: home.to_owned(),
             witness,
             inherited,
             held,
             was_replaced,
+            confinement,
             alarm,
         }))
     }
@@ -258,6 +283,29 @@ impl Anchor {
     }
 }
 
+impl Confinement {
+    fn check_holds(&self, path: &Path, file: &File) -> io::Result<()> {
+        let last = self.held.lock().clone();
+        if last.is_some_and(|it| lies_in((&self.path, &it), path, file).unwrap_or(false)) {
+            return Ok(());
+        }
+        // The job may have made the folder again, or storage may have been mounted afresh.
+        let folder = Arc::new((self.open)(&self.path)?.ok_or(ErrorKind::NotFound)?);
+        let _released = self.held.lock().replace(Arc::clone(&folder));
+        lies_in((&self.path, &folder), path, file)?.then_some(()).ok_or(ErrorKind::NotFound.into())
+    }
+}
+
+/// Whether an open folder, which was found at `root`, has this very `file` under the name in `path`.
+fn lies_in((root, folder): (&Path, &File), path: &Path, file: &File) -> io::Result<bool> {
+    let Ok(below) = path.strip_prefix(root) else { return Ok(true) };
+    Ok(patiently(|| folder.inode_below(below))? == Some(file.place()?.inode))
+}
+
+fn replaced(folder: &Path) -> io::Error {
+    io::Error::other(format!("{} has been replaced", folder.display()))
+}
+
 impl fmt::Debug for Anchor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Anchor").field(&self.home()).finish()
@@ -282,6 +330,22 @@ mod tests {
         anchor.check_is_not_replaced().unwrap();
         std::fs::remove_dir(dir.path()).and_then(|()| std::fs::create_dir(dir.path())).unwrap();
         assert!(anchor.check_is_not_replaced().is_err());
+    }
+
+    #[test]
+    fn a_file_in_a_folder_that_has_taken_the_place_of_the_shared_one_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let (home, path) = (dir.path().join("state"), dir.path().join("state/pack"));
+        let make = || std::fs::create_dir(&home).and_then(|()| File::create(&path)).unwrap();
+        let (own, hosts, late) = (make(), Anchor::new(&home), Anchor::new(&home));
+        hosts.settle();
+        hosts.check_holds(&path, &own).unwrap();
+        std::fs::rename(&home, dir.path().join("moved")).unwrap();
+        // It has a name that the real folder has too.
+        let planted = make();
+        late.inherit(hosts.place().unwrap());
+        late.settle();
+        assert!([hosts, late].iter().all(|anchor| anchor.check_holds(&path, &planted).is_err()));
     }
 
     #[test]

@@ -18,7 +18,7 @@ fn with_umask(umask: &str) -> [&str; 4] {
     ["sh", "-c", r#"umask $0 && exec "$@""#, umask]
 }
 
-pub fn path_of(folder: &TempDir) -> &str {
+fn path_of(folder: &TempDir) -> &str {
     folder.path().to_str().unwrap()
 }
 
@@ -107,14 +107,19 @@ fn permissions_that_are_the_same_already_need_not_be_changed() {
     }
 }
 
-/// Puts a stranger's folder in the place of one of a running job's, and gives what is written there.
-pub fn written_after_swap(folder: &str, options: &str) -> String {
-    let job = job("old");
-    job.write("hold-old", "");
+/// Puts a stranger's folder in the place of one of a running job's, and gives the files in it that the
+/// job's lines are written to, as output or in its commands' log.
+fn written_after_swap(folder: &str, options: &str) -> String {
+    let mut job = job("old");
+    job.set(
+        "--map",
+        "touch ran; until [ -e go ]; do sleep 0.05; done; sed 's/$/ old/' | tee /dev/stderr",
+    );
     let mut host = job.start(&format!("{ONE} {options}"));
     wait_until("it maps", || job.path("ran").exists());
-    job.sh(&format!("it=$(echo {folder}); mv $it real; cp -r real $it; rm hold-old"));
-    let written = || job.sh(&format!("grep -rls '^1 old' {folder} out || true"));
+    let give_away = if machine::have_root() { "chown -R 65534 $it;" } else { "" };
+    job.sh(&format!("it=$(echo {folder}); mv $it real; cp -r real $it; {give_away} touch go"));
+    let written = || job.sh(&format!("grep -rls '1 old' {folder} out || true"));
     wait_until("it has tried to save", || host.has_exited() || !written().is_empty());
     written()
 }
@@ -123,6 +128,15 @@ pub fn written_after_swap(folder: &str, options: &str) -> String {
 fn no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder() {
     for options in ["", "--nodes 2"] {
         assert_eq!(written_after_swap("out.state", options), "");
+    }
+}
+
+#[test]
+fn nor_in_one_that_has_taken_the_place_of_the_hidden_folder() {
+    if machine::have_root() {
+        let elsewhere = TempDir::new_in("/dev/shm").unwrap();
+        let options = format!("--state {}", path_of(&elsewhere));
+        assert_eq!(written_after_swap(".out.logstep-*", &options), "");
     }
 }
 

@@ -121,7 +121,7 @@ impl EventLoop {
         let host_names = HostNames::new(placement.roster.into_iter().zip(placement.names));
         let (id, seat, patience) = (config.host.id, config.seat, config.suspect_after);
         let (sender, events) = unbounded_channel();
-        let recorder = Recorder::start(workload.state(), id, &node_config.host_name)?;
+        let recorder = Recorder::start(log_client.anchor.clone(), id, &node_config.host_name)?;
         let console = Console::start(workload.options().quiet, recorder.clone())?;
         let supervisor = Supervisor::start(sender.clone(), reap_lock.clone(), recorder.clone())?;
         let roster = Arc::clone(&config.roster);

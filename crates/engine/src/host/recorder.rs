@@ -1,11 +1,7 @@
 //! What a host leaves in the state folder for people: its log, and the report of a job that is not
 //! finished. A thread does the writing, and when storage is behind, entries are dropped.
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{io, path::PathBuf, sync::Arc};
 
 use logstep_collective::view::HostId;
 use logstep_io::{
@@ -14,6 +10,7 @@ use logstep_io::{
     thread,
     time::{self, Instant},
 };
+use logstep_store::anchor::Anchor;
 use logstep_timing::{FAREWELL, HEARTBEAT, PROGRESS};
 use tokio::sync::oneshot;
 
@@ -43,9 +40,9 @@ enum Request {
 }
 
 impl Recorder {
-    pub fn start(state: &Path, host: HostId, host_name: &str) -> io::Result<Self> {
+    pub fn start(state: Anchor, host: HostId, host_name: &str) -> io::Result<Self> {
         let (requests, queue) = mpsc::sync_channel(MOST_QUEUED);
-        let (state, writer) = (state.to_owned(), Writer::new(state, host));
+        let (state, writer) = (state.home().to_owned(), Writer::new(state, host));
         thread::spawn("recorder", move || serve(&queue, state, writer))?;
         Ok(Self { requests, host_name: host_name.into() })
     }

@@ -8,13 +8,14 @@ mod archive;
 mod broker;
 mod client;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use logstep_api::{Cursor, Handover, Handovers, SequenceId};
 use logstep_collective::view::Epoch;
 use logstep_io::task::{self, JoinSet};
 use logstep_net::{Channel, Endpoint, Label};
 use logstep_protocol::message::record::EpochRecord;
+use logstep_store::anchor::Anchor;
 use tokio::sync::{
     mpsc::{UnboundedSender, unbounded_channel},
     watch,
@@ -38,13 +39,13 @@ impl HandoverService {
     /// passed over.
     pub fn start(
         endpoint: Endpoint,
-        scratch: &Path,
+        state: Anchor,
         memory_bytes: usize,
         patience: Duration,
     ) -> Self {
         let (sessions, mut opened) = unbounded_channel::<Session>();
         let (epoch, mut epochs) = watch::channel(None);
-        let archive = Archive::new(scratch);
+        let archive = Archive::new(state);
         let (server, store) = Server::new(archive.clone(), memory_bytes, patience);
         task::spawn(async move {
             let (mut clients, mut served) = (JoinSet::new(), JoinSet::new());

@@ -18,7 +18,7 @@ use crate::{
     JobSpec,
     host::{HostLine, messages::NodeConfig},
     listing::ItemTable,
-    state::files::{SCRATCH, listings},
+    state::files::listings,
 };
 
 /// The parts of a node that outlive epochs, shared by all its threads.
@@ -59,7 +59,7 @@ impl NodeState {
             monitor: Monitor::new(node_config, to_host, spec.options.task_timeout),
             handovers: HandoverService::start(
                 endpoint.clone(),
-                &spec.state.join(SCRATCH),
+                files.anchor.clone(),
                 budget.plans / 2,
                 spec.options.suspect_after,
             ),

@@ -76,6 +76,7 @@ impl Folders {
             Some(home) if home != state.home() => {
                 let anchor = state.elsewhere(home);
                 anchor.expect(out.join(MARKER));
+                anchor.confine(out.to_owned(), ownership::open_closed);
                 Folder::marked(out, anchor, traffic.clone())
             }
             _ => Folder::marked(out, state.clone(), traffic.clone()),

@@ -66,6 +66,19 @@ pub fn check(path: &Path) -> Result<()> {
     }
 }
 
+/// Opens a folder if it is there, and refuses one that is not the user's alone to write in.
+pub(super) fn open_closed(path: &Path) -> io::Result<Option<File>> {
+    let open = || match open_own(path)? {
+        Some((folder, _)) => check_is_closed(path, &folder).map(|()| Some(folder)),
+        None => Ok(None),
+    };
+    // An error of storage stays one, so that it is retried or the host is left out.
+    open().map_err(|error| match error.downcast::<io::Error>() {
+        Ok(cause) => cause,
+        Err(refusal) => io::Error::other(format!("{refusal:#}")),
+    })
+}
+
 /// Refuses to make a state folder of one that holds anything but a job. The job deletes in it.
 pub fn check_is_free(state: &Path) -> Result<()> {
     let Some(entry) = contents(state)?.into_iter().min() else { return Ok(()) };

@@ -96,6 +96,11 @@ impl File {
         self.0.holds(name)
     }
 
+    /// See [`OpenFile::inode_below`].
+    pub fn inode_below(&self, path: &Path) -> io::Result<Option<u64>> {
+        self.0.inode_below(path)
+    }
+
     /// See [`OpenFile::lasting_path`].
     pub fn lasting_path(&self) -> Option<PathBuf> {
         self.0.lasting_path()

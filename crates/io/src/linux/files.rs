@@ -220,9 +220,13 @@ impl OpenFile for File {
     }
 
     fn holds(&self, name: &OsStr) -> io::Result<bool> {
-        match statat(self, name, AtFlags::SYMLINK_NOFOLLOW) {
-            Err(Errno::NOENT) => Ok(false),
-            found => Ok(found.map(|_| true)?),
+        Ok(self.inode_below(name.as_ref())?.is_some())
+    }
+
+    fn inode_below(&self, path: &Path) -> io::Result<Option<u64>> {
+        match statat(self, path, AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => Ok(None),
+            found => Ok(Some(found?.st_ino)),
         }
     }
 

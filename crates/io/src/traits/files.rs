@@ -157,6 +157,11 @@ pub trait OpenFile: Debug + Send + Sync {
     /// Whether this folder has a name in it, whatever has been mounted over the folder since.
     fn holds(&self, name: &OsStr) -> io::Result<bool>;
 
+    /// The inode that a relative path leads to from this folder, if any. A simulated machine cannot tell.
+    fn inode_below(&self, _path: &Path) -> io::Result<Option<u64>> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
     /// A path that leads this process to the file for as long as it is open, whatever becomes of its
     /// name. A simulated machine has none.
     fn lasting_path(&self) -> Option<PathBuf> {

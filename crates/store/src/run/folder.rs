@@ -277,7 +277,7 @@ impl Folder {
         self.anchor.check_was_not_replaced()?;
         let file = open_below(&path, subfolders).map_err(|error| self.explain(error))?;
         self.admit(name, file.place()?.mount)?;
-        self.anchor.check_holds(&path).map(|()| file).map_err(|error| self.explain(error))
+        self.anchor.check_holds(&path, &file).map(|()| file).map_err(|error| self.explain(error))
     }
 
     /// Gives the cause of a failure to write, if that is a wrong mount or a deleted folder, and

@@ -1,18 +1,23 @@
-use tempfile::TempDir;
-
 use crate::{
-    harness::{Signal, machine},
-    publishing::job,
-    publishing::{ON_ANOTHER_MACHINE, start_locking},
-    state_folder::{path_of, written_after_swap},
+    harness::{
+        Signal,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
+    publishing::{ON_ANOTHER_MACHINE, job, start_locking},
 };
 
 #[test]
-#[should_panic(expected = "work was saved in a stranger's folder")]
-fn no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_hidden_one() {
-    let elsewhere = TempDir::new_in("/dev/shm").unwrap();
-    let written = written_after_swap(".out.logstep-*", &format!("--state {}", path_of(&elsewhere)));
-    assert!(written.is_empty(), "work was saved in a stranger's folder");
+#[should_panic(expected = "the plan was written in a stranger's folder")]
+fn no_plan_is_written_in_a_folder_that_has_taken_the_place_of_the_state_folder() {
+    let job = job("old");
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::first("open64", "*.basis.*"), Fault::Hold, "");
+    wait_until("it is about to write its plan", || job.matching_calls() > 0);
+    job.sh("mv out.state real; cp -r real out.state; rm hold");
+    let _ = host.wait();
+    let written = job.sh("grep -rls hold-old out.state/plans || true");
+    assert!(written.is_empty(), "the plan was written in a stranger's folder");
 }
 
 #[test]

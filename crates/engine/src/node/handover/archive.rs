@@ -27,9 +27,10 @@ use std::{
 use logstep_api::{Cursor, SequenceId};
 use logstep_io::fs::{self, File};
 use logstep_protocol::broker::{shard_bits, shard_of};
+use logstep_store::anchor::Anchor;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::state::files::{CURSORS, list};
+use crate::state::files::{CURSORS, SCRATCH, list};
 
 /// How many entries of an index are read at once.
 const ENTRIES_A_READ: usize = 4096;
@@ -39,14 +40,19 @@ type Entry = [[u8; 8]; 5];
 
 #[derive(Clone)]
 pub struct Archive {
+    state: Anchor,
     folder: Arc<Path>,
     /// How many bits of an id choose the shard that is written.
     bits: Arc<AtomicU32>,
 }
 
 impl Archive {
-    pub fn new(scratch: &Path) -> Self {
-        Self { folder: scratch.join(CURSORS).into(), bits: Arc::default() }
+    pub fn new(state: Anchor) -> Self {
+        Self {
+            folder: state.home().join(SCRATCH).join(CURSORS).into(),
+            state,
+            bits: Arc::default(),
+        }
     }
 
     /// Sets the number of shards to write. Those of other cluster sizes are still read.
@@ -58,7 +64,8 @@ impl Archive {
         let folder = self.folder.join(self.bits.load(Relaxed).to_string());
         cursors.sort_by_key(|(sequence, cursor)| (shard_of(*sequence, u64::BITS), cursor.position));
         for of_one in cursors.chunk_by(|a, b| shard_in(&folder, a.0) == shard_in(&folder, b.0)) {
-            let written = shard_in(&folder, of_one[0].0).map(|shard| append(&shard, of_one));
+            let written =
+                shard_in(&folder, of_one[0].0).map(|shard| append(&self.state, &shard, of_one));
             if let Some(Err(error)) = written {
                 tracing::debug!(%error, "cursors were not archived");
             }
@@ -88,9 +95,12 @@ fn shard_in(folder: &Path, sequence: SequenceId) -> Option<PathBuf> {
     Some(folder.join(shard_of(sequence, bits)?.to_string()))
 }
 
-fn append(shard: &Path, cursors: &[(SequenceId, Cursor)]) -> io::Result<()> {
+fn append(anchor: &Anchor, shard: &Path, cursors: &[(SequenceId, Cursor)]) -> io::Result<()> {
     let mut entries: Vec<Entry> = Vec::new();
-    let mut states = open_to_append(&shard.with_extension("states"))?;
+    let path = shard.with_extension("states");
+    let mut states = open_to_append(&path)?;
+    // A cursor may hold some of the input.
+    anchor.check_holds(&path, &states)?;
     for (sequence, Cursor { position, state }) in cursors {
         let (key, before) = (key_of(*sequence), states.metadata()?.len());
         states.write_all(state)?;
@@ -162,10 +172,11 @@ mod tests {
     #[test]
     fn holes_and_damaged_cursors_are_passed_over() {
         let state = tempfile::TempDir::new().unwrap();
-        let (archive, sequence) = (Archive::new(state.path()), SequenceId(u128::MAX));
+        let (archive, sequence) = (Archive::new(Anchor::new(state.path())), SequenceId(u128::MAX));
         let cursor = |position| Cursor::new(position, vec![7; Cursor::MAX_STATE_BYTES]).unwrap();
         archive.write([2, 3].map(|position| (sequence, cursor(position))).into());
-        let open = |name| File::options().write(true).open(state.path().join(name)).unwrap();
+        let open =
+            |name| File::options().write(true).open(state.path().join(SCRATCH).join(name)).unwrap();
         open("cursors/0/0.index").write_all_at(b"torn", 2 * size_of::<Entry>() as u64).unwrap();
         archive.write(vec![(sequence, cursor(9))]);
         assert_eq!(archive.latest(sequence, 1..100), Some(cursor(9)));
@@ -178,11 +189,11 @@ mod tests {
     #[test]
     fn many_sequences_share_a_few_files_that_a_cluster_of_another_size_can_read() {
         let state = tempfile::TempDir::new().unwrap();
-        let archive = Archive::new(state.path());
+        let archive = Archive::new(Anchor::new(state.path()));
         let cursor = |id: u128| Cursor::new(1 + id as u64 % 5, id.to_le_bytes().into()).unwrap();
         archive.set_hosts(2);
         archive.write((0..10_000).map(|id| (SequenceId(id), cursor(id))).collect());
-        assert_eq!(list(&state.path().join("cursors/1"), |_| true).unwrap().len(), 4);
+        assert_eq!(list(&state.path().join("scratch/cursors/1"), |_| true).unwrap().len(), 4);
         archive.set_hosts(100);
         for id in (0..10_000).step_by(97) {
             assert_eq!(archive.latest(SequenceId(id), 1..9), Some(cursor(id)));

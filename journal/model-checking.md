@@ -1,6 +1,6 @@
 # Checking the commit protocol exhaustively
 
-Code: `crates/engine/tests/commit_protocol`. `make test` runs four scenarios, and `make simulate` all six.
+Code: `crates/engine/tests/commit_protocol`. `make test` runs all scenarios but two, which are left to `make simulate`.
 
 ## The problem
 The simulator draws schedules at random. A race between two particular file calls of two particular
@@ -54,7 +54,11 @@ the job and delete the evidence of that, and the host then exits with a failure 
 
 The third can no longer be planted in one place. Since b47792a no late writer makes `out` again, and the checker finds the bug only if that is undone too.
 
-One finding is left. A replaced leader that wakes during or after the final clean-up finds a folder without its marker, and
+In a further scenario, the rival has an edited mapper and `--overwrite`. It must use none of the old work, and the output must be the old one until
+the new one is sealed, and the new one for good once it is there. That holds. The first leader dies there once it has tried its rename, since it would
+otherwise have over 500,000 histories. A search that let it go on found [a false failure](bugs/new-state-late-clean-up-fails-overwrite.md).
+
+Another finding is left. A replaced leader that wakes during or after the final clean-up finds a folder without its marker, and
 tells its host that its mount is wrong. The checker allows that only once the output is in place.
 
 ## Planted bugs
@@ -73,7 +77,7 @@ tells its host that its mount is wrong. The checker allows that only once the ou
 ## What it does not show
 - A host's threads run one after another. So a leader's sweep never overlaps its own commits, and no report comes during one.
   We planted a coordinator that counts a phase as saved once it has asked for it, and the checker missed it.
-- The order in which a host looks at the log and opens an epoch is the test's own, and every launch is planned beforehand.
-  So `--overwrite` is not covered.
-- A folder is deleted with all below it in one step, and in four of the six scenarios so is all the work at the end.
+- The order in which a host looks at the log and opens an epoch is the test's own, and every launch's plan is written beforehand.
+  `--overwrite` decides what to give up as it runs, but only on one host, and only for an edit that discards all tasks.
+- A folder is deleted with all below it in one step, and in most scenarios so is all the work at the end.
 - Stale caches, power cuts and failing calls are left to the [simulator](simulator.md).

@@ -40,7 +40,7 @@ Only the files in the old output's own list are deleted. A folder that holds oth
 ## Tests
 A preloaded library kills or pauses a whole run just before its n-th change to a name, for every n (`crates/cli/tests/processes/overwrite.rs`).
 The paused run is itself replacing an output, and wakes during or after a third run. It fails if the clean-up passes the seal's epoch, or if the marker is left out.
-At first it missed the latter, because the signal stopped a thread only after its call. The simulator and the model checker do not use `--overwrite` yet.
+At first it missed the latter, because the signal stopped a thread only after its call. [The model checker](model-checking.md) has since been given `--overwrite` too.
 
 ## What is left
 - A finished job keeps no map output, so a new reducer costs it everything.

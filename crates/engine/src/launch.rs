@@ -196,6 +196,18 @@ pub fn prepare_alone(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
     prepare(spec, anchor, outset, &mut Panel::new(me, Vec::new(), &|_, _, _| {}, <_>::default()))
 }
 
+/// What `--overwrite` gives up after so many `records`: the tasks, and the output. It does all that
+/// [`prepare`] does on a lone host, but for writing the plan, which the model checker does beforehand.
+pub fn prepare_to_overwrite(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    records: u64,
+) -> Result<(RangeSet, Option<OldOutput>)> {
+    let (Survey { discard, replaces, out, .. }, _) = survey(spec, anchor, records, true)?;
+    Folders::new(anchor, &out, Arc::default()).create()?;
+    Ok((discard.map(|it| it.tasks).unwrap_or_default(), replaces))
+}
+
 /// Gives this host's answer to another that plans.
 pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Finding> {
     let sight = match question {

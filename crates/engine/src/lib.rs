@@ -38,7 +38,7 @@ pub mod internals {
             epoch_log::{EpochLog, LoggedEpoch, Next},
             messages,
         },
-        launch::{finish, prepare_alone},
+        launch::{finish, prepare_alone, prepare_to_overwrite},
         node::lone_leader::LoneLeader,
         output::{
             assembly, checksums, notes::merge_all as merge_all_notes,

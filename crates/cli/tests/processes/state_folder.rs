@@ -274,6 +274,28 @@ fn a_manifest_that_is_made_during_the_last_clean_up_is_deleted() {
     assert!(!job.state().join("manifests").exists());
 }
 
+/// Whether `--overwrite` succeeds, though the old job's clean-up goes on from one of these `calls` meanwhile.
+pub fn survives_a_clean_up_held_at(calls: Calls) -> bool {
+    let mut job = job("old");
+    job.write("hold", "");
+    let number = *calls.numbers.start();
+    let old = job.start_faulty(calls, Fault::Hold, ONE);
+    wait_until("it clears up", || job.matching_calls() >= number);
+    change(&mut job, "new");
+    job.write("hold-new", "");
+    let new = job.start(&format!("{ONE} --overwrite"));
+    wait_until("the new run maps", || job.path("ran").exists());
+    job.sh("rm hold");
+    let _ = old.wait();
+    job.sh("rm hold-new");
+    new.wait().status.success() && job.sh("cat out/part-*") == job.sh("cat expected")
+}
+
+#[test]
+fn a_slow_clean_up_leaves_the_folders_to_the_run_that_overwrites_its_job() {
+    assert!(survives_a_clean_up_held_at(Calls::first("rmdir", "*/listings")));
+}
+
 #[test]
 fn the_drafts_and_probes_that_kills_leave_are_deleted_at_the_end_and_by_a_rerun() {
     let job = job("old");

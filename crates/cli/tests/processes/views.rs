@@ -492,19 +492,19 @@ pub fn large_patterns() -> (Job, TempDir) {
 }
 
 #[test]
-fn so_are_lanes_of_large_patterns_which_are_opened_again_only_once_their_inodes_have_changed() {
+fn so_are_lanes_of_large_patterns_which_are_read_again_only_once_their_inodes_have_changed() {
     let (job, _data) = large_patterns();
     job.run("").assert_success();
-    let opened_by_rerun = || {
-        job.start_faulty(Calls::all("open64", "*.fq"), Fault::Hold, "").wait().assert_success();
+    let read_by_rerun = || {
+        job.start_faulty(Calls::all("pread64", "*.fq"), Fault::Hold, "").wait().assert_success();
         job.matching_calls()
     };
-    assert_eq!(opened_by_rerun(), 0);
+    assert_eq!(read_by_rerun(), 0);
     let swap = "mv A/1.fq spare; mv C/1.fq A/1.fq; mv spare C/1.fq";
     job.sh(swap);
     job.run("").assert_refused(&["A/1.fq", "other content"]);
     job.sh(&format!("{swap}; cp -a A copy; mv A old; mv copy A; chmod 400 C/*"));
-    assert_eq!(opened_by_rerun(), 130);
+    assert_eq!(read_by_rerun(), 130);
 }
 
 /// Whether a resume refuses an edit that keeps the size, the date, the middle and both ends of an input

@@ -138,7 +138,7 @@ pub fn remove_all(pinned @ Pinned { folders, .. }: &Pinned, last: Epoch) {
         .partition(|path| path.extension().is_some_and(|it| it == "probe"));
     delete_all(&probes);
     if kept.is_empty() {
-        let _ = remove_empty(pinned, listings);
+        let _ = remove_empty(pinned, listings, last);
     }
     for root in [&folders.manifests, &folders.out, &folders.runs].map(Folder::path) {
         // A process that wakes may make a file for as long as the folder is there, and die before it
@@ -169,17 +169,21 @@ fn clear(pinned: &Pinned, root: &Path, last: Epoch) -> bool {
         }
     }
     match &leftovers(root, |name| name != MARKER)[..] {
-        [] if pinned.owns_entries_of(root) => {
-            !remove_empty(pinned, root).is_err_and(|it| it.kind() == ErrorKind::DirectoryNotEmpty)
-        }
+        [] => !remove_empty(pinned, root, last)
+            .is_err_and(|it| it.kind() == ErrorKind::DirectoryNotEmpty),
         rest => {
             !rest.iter().filter_map(|it| it.file_name()?.to_str()).any(|it| is_made_by(it, last))
         }
     }
 }
 
-/// Removes a folder that holds only its marker.
-fn remove_empty(pinned: &Pinned, root: &Path) -> io::Result<()> {
+/// Removes a folder that holds only its marker, unless a launch with `--overwrite` is about to use it.
+fn remove_empty(pinned: &Pinned, root: &Path, last: Epoch) -> io::Result<()> {
+    if !pinned.owns_entries_of(root)
+        || pinned.last_seal().is_none_or(|it| epoch_of_seal(&it) != last)
+    {
+        return Ok(());
+    }
     let _ = fs::remove_file(root.join(MARKER));
     pinned.remove_root(root)
 }

@@ -21,14 +21,15 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use logstep_collective::view::Epoch;
 use rustc_hash::FxBuildHasher;
 
 use crate::{
     CleanUp, Scenario,
     host::Setting,
-    invariants::{Claim, Logged},
+    invariants::Logged,
     machine,
-    storage::{Bytes, Call, OUTPUT, Reply, Storage},
+    storage::{Bytes, Call, Reply, Storage},
 };
 
 /// Storage with the first epoch opened.
@@ -157,12 +158,17 @@ impl Explorer {
     /// One call of a host, with the independent calls that follow it.
     fn step(&mut self, from: StorageId, start: HistoryId) -> Result<(StorageId, HistoryId)> {
         let (mut storage, mut at) = (from, start);
-        let runs_to_its_end = self.scenario.clean_up == CleanUp::AtOnce
+        let mut is_clearing_up = self.scenario.clean_up == CleanUp::AtOnce
             && matches!(self.next_call(start), Call::CleanUp(_));
         while at != ENDED {
             let History { host, next, .. } = self.histories[at as usize];
+            // Once it has tried its rename, the first leader has too many ways to find its output gone.
+            if host == 0 && self.scenario.overwrites() && self.calls[next].looks_for_receipt() {
+                return Ok((storage, ENDED));
+            }
             let effect = self.effect(storage, next)?;
-            if at != start && !effect.is_independent && !runs_to_its_end {
+            is_clearing_up &= !matches!(self.calls[next], Call::Checkpoint(_));
+            if at != start && !effect.is_independent && !is_clearing_up {
                 break;
             }
             storage = effect.storage;
@@ -182,17 +188,16 @@ impl Explorer {
         let (before, call) = (&self.storages[from], &self.calls[id]);
         match *call {
             Call::Claim(claim) => self.logged[from as usize].check_claim(claim, before)?,
-            Call::CleanUp(_) => self.logged[from as usize].check_claim(Claim::Complete, before)?,
+            Call::CleanUp(_) => self.logged[from as usize].check_was_published(Epoch(1), before)?,
             _ => {}
         }
-        let is_independent = before.is_independent(call);
+        let is_independent = before.is_independent(call, self.scenario.overwrites());
         let (reply, storage) = match before.reply(call, self.scenario.links) {
             Some(reply) => (reply, from),
             None => {
                 let mut after = before.clone();
                 let reply = after.apply(call, self.scenario.links);
-                let output = OUTPUT.as_ref();
-                ensure!(after.has(output) || !before.has(output), "the output is lost");
+                self.logged[from as usize].check_change(before, &after)?;
                 ensure!(after.records().starts_with(&before.records()), "a record has changed");
                 (reply, self.admit(after)?)
             }

@@ -8,9 +8,9 @@ use logstep_collective::view::{Epoch, Host, HostId, Node, NodeId, View};
 use logstep_engine::{
     JobSpec,
     internals::{
-        EpochLog, LoggedEpoch, LoneLeader, Next, finish,
+        CommitLog, EpochLog, LoggedEpoch, LoneLeader, Next, finish,
         messages::{Ending, NodeConfig, ToHost},
-        prepare_alone,
+        prepare_alone, prepare_to_overwrite,
     },
 };
 use logstep_io::fs;
@@ -45,13 +45,15 @@ pub enum Rival {
     Member = 1,
     /// The user has started the command again.
     Relaunch = 2,
+    /// The user has edited the command, and started it with `--overwrite`.
+    Overwrite = 3,
 }
 
 /// What the hosts know when the exploration starts.
 pub struct Setting {
     scenario: Scenario,
-    spec: JobSpec,
-    /// What each host would launch, by its number.
+    /// Each host's command, and what it would launch, by its number.
+    specs: Vec<JobSpec>,
     launches: Vec<Launch>,
     first_epoch: LoggedEpoch,
 }
@@ -59,10 +61,11 @@ pub struct Setting {
 impl Setting {
     /// Plans the job, and has host 0 open the first epoch.
     pub fn prepare(scenario: Scenario) -> Result<Self> {
-        let (spec, mut launches) = (job::spec(scenario.stages), Vec::new());
-        for host in 0..3 {
+        let spec_of = |host| job::spec(scenario.stages, host == Rival::Overwrite as u8);
+        let (specs, mut launches) = (Vec::from_iter((0..4).map(spec_of)), Vec::new());
+        for (host, spec) in (0..).zip(&specs) {
             fastrand::seed(host);
-            let launch = prepare_alone(&spec, &Anchor::new(&spec.state))?;
+            let launch = prepare_alone(spec, &Anchor::new(&spec.state))?;
             fs::create_dir(shared_folder(&launch))?;
             for file in &launch.shared {
                 fs::hard_link(&file.path, shared_folder(&launch).join(&file.name))?;
@@ -71,7 +74,7 @@ impl Setting {
         }
         let mut epochs = epoch_log(0);
         block_on(epochs.open(opening(view(Epoch(1), 0), &launches[0]), &Next::Launch))?;
-        Ok(Self { scenario, spec, launches, first_epoch: epochs.opened().unwrap().clone() })
+        Ok(Self { scenario, specs, launches, first_epoch: epochs.opened().unwrap().clone() })
     }
 
     /// The hosts' numbers.
@@ -82,7 +85,34 @@ impl Setting {
     /// One host's try at finishing the job.
     pub fn run(&self, me: u64) -> Result<()> {
         fastrand::seed(me);
-        if me == 0 { self.lead(self.first_epoch.clone()) } else { self.take_over(me) }
+        match me {
+            0 => self.lead(me, self.first_epoch.clone()),
+            _ if me == Rival::Overwrite as u64 => self.overwrite(me),
+            _ => self.take_over(me),
+        }
+    }
+
+    fn overwrite(&self, me: u64) -> Result<()> {
+        let (spec, mut epochs) = (&self.specs[me as usize], epoch_log(me));
+        block_on(epochs.look(None))?;
+        machine::checkpoint(format!("{me} has looked: {epochs:?}"));
+        if epochs.sealed().is_some() {
+            epochs.outdate_seal();
+        }
+        let view = view(epochs.opened().unwrap().opening.view.epoch.next(), me);
+        let Next::Launch = block_on(epochs.consider(&view, None))? else { return Ok(()) };
+        // It may clear up for the old job, and goes on from there. No leader's clock shows this date.
+        machine::set_date(Duration::from_secs(epochs.records()));
+        let mut launch = self.launches[me as usize].clone();
+        match prepare_to_overwrite(spec, &Anchor::new(&spec.state), epochs.records()) {
+            Ok(given_up) => (launch.discards, launch.replaces) = given_up,
+            // It need not succeed if the old job has shown that it is alive.
+            Err(_) if CommitLog::open(&spec.state, "checker").count()? > epochs.records() => {
+                return Ok(());
+            }
+            Err(refusal) => return Err(refusal),
+        }
+        self.propose(me, epochs, (view, &launch), &Next::Launch)
     }
 
     fn take_over(&self, me: u64) -> Result<()> {
@@ -92,8 +122,8 @@ impl Setting {
         let last = epochs.opened().unwrap().opening.clone();
         if let Some(sealed) = epochs.sealed() {
             machine::set_date(Duration::from_millis(sealed.unix_ms));
-            if finish(&self.spec, &last.launch, sealed, false, Default::default())? {
-                machine::claim(Claim::Complete);
+            if finish(&self.specs[0], &last.launch, sealed, false, Default::default())? {
+                machine::claim(Claim::Complete(last.view.epoch));
                 return Ok(());
             }
             epochs.void_seal();
@@ -107,17 +137,29 @@ impl Setting {
             Next::Launch => &self.launches[me as usize],
             Next::Continue(launch) => launch,
         };
-        machine::checkpoint(format!("{me} proposes {view:?} as {next:?}: {epochs:?}"));
-        block_on(epochs.open(opening(view.clone(), launch), &next))?;
+        self.propose(me, epochs, (view, launch), &next)
+    }
+
+    fn propose(
+        &self,
+        me: u64,
+        mut epochs: EpochLog<Folder>,
+        (view, launch): (View, &Launch),
+        next: &Next,
+    ) -> Result<()> {
+        machine::checkpoint(format!(
+            "{me} proposes {view:?} of {launch:?} as {next:?}: {epochs:?}"
+        ));
+        block_on(epochs.open(opening(view.clone(), launch), next))?;
         match epochs.opened() {
-            Some(opened) if opened.opening.view == view => self.lead(opened.clone()),
+            Some(opened) if opened.opening.view == view => self.lead(me, opened.clone()),
             _ => Ok(()),
         }
     }
 
-    fn lead(&self, opened: LoggedEpoch) -> Result<()> {
+    fn lead(&self, me: u64, opened: LoggedEpoch) -> Result<()> {
         machine::checkpoint(format!("it leads {opened:?}"));
-        let launch = opened.opening.launch.id;
+        let (spec, launch) = (&self.specs[me as usize], opened.opening.launch.id);
         let (view, shared) = (opened.opening.view.clone(), shared_folder(&opened.opening.launch));
         // So every record tells which epoch's leader wrote it.
         machine::set_date(Duration::from_millis(view.epoch.0.into()));
@@ -132,9 +174,9 @@ impl Setting {
             threads: 1,
             memory_bytes: MEMORY_BYTES,
         };
-        let mut leader = LoneLeader::start(self.spec.clone(), &config, shared, opened)?;
+        let mut leader = LoneLeader::start(spec.clone(), &config, shared, opened)?;
         let trouble = if view.epoch == Epoch(1) { self.scenario.trouble } else { Trouble::None };
-        let mut members = Members::new(&view, launch, &self.spec, self.scenario.stages, trouble);
+        let mut members = Members::new(&view, launch, spec, self.scenario.stages, trouble);
         for _ in 0..MOST_TICKS {
             let orders = leader.decide(members.report());
             let mut has_ended = false;
@@ -144,7 +186,7 @@ impl Setting {
                         machine::claim(Claim::Saved(progress.saved_phases, progress.saved_tasks));
                         continue;
                     }
-                    ToHost::Ended(Ending::Complete) => Claim::Complete,
+                    ToHost::Ended(Ending::Complete) => Claim::Complete(view.epoch),
                     ToHost::Ended(Ending::Halted(_)) if trouble == Trouble::Failure => {
                         Claim::Halted
                     }

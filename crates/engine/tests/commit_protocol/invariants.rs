@@ -5,7 +5,7 @@ use std::{
     rc::Rc,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::view::Epoch;
 use logstep_engine::internals::{CommitLog, checksums::LIST};
 use logstep_protocol::{
@@ -15,7 +15,9 @@ use logstep_protocol::{
 use logstep_store::sum::Sum;
 
 use crate::{
-    Scenario, Trouble, machine,
+    Scenario, Trouble,
+    host::Rival,
+    machine,
     members::{PART, folders, pairs_name, part_name},
     storage::{OUTPUT, STATE, Storage},
 };
@@ -31,8 +33,8 @@ pub enum Claim {
     WrongMount(Epoch),
     /// The launch has failed, and the log says so.
     Halted,
-    /// It would exit with status 0.
-    Complete,
+    /// It would exit with status 0, for the job as this epoch had it.
+    Complete(Epoch),
 }
 
 /// What a sound log says.
@@ -42,14 +44,31 @@ pub struct Logged {
     /// What may be [claimed](Claim::Saved) after each phase.
     saved: Vec<(u64, u64)>,
     has_halted: bool,
-    /// Each with whether it is the last record.
-    seals: Vec<(Sealed, bool)>,
+    seals: Vec<Seal>,
+    /// The first epoch of the edited job.
+    edited_from: Option<Epoch>,
     /// The files that a new leader would rely on.
     needed: Vec<PathBuf>,
-    /// What the output is to hold.
-    part: Option<String>,
-    /// Whether that has been in a sealed folder, whose publisher deletes its saved name.
+    /// Whether the saved part has been in a sealed folder, whose publisher deletes its saved name.
     is_part_sealed: bool,
+}
+
+struct Seal {
+    sealed: Sealed,
+    epoch: Epoch,
+    /// What its output is to hold.
+    part: Option<String>,
+    sequel: Sequel,
+}
+
+/// What follows a seal in the log.
+#[derive(Clone, Copy, PartialEq)]
+enum Sequel {
+    Nothing,
+    /// The same job goes on, so its folder must have been withdrawn.
+    Repair,
+    /// The edited job, which is to replace its output.
+    Overwrite,
 }
 
 impl Logged {
@@ -63,7 +82,12 @@ impl Logged {
                 ensure!(is_open || matches!(record, Record::Epoch(_)), "a record follows a halt");
                 is_open = !matches!(record, Record::Halt(_));
                 let before = std::mem::replace(&mut ledger, log.ledger(position + 1)?);
-                logged.add(record, before.as_ref(), position + 1 == count, scenario)?;
+                logged.add(record, before.as_ref(), scenario)?;
+                let mut manifests = ledger.iter().flat_map(Ledger::all_manifests);
+                ensure!(
+                    manifests.all(|it| logged.edited_from.is_none_or(|from| it.id.epoch >= from)),
+                    "the edited job goes on from the old one's work"
+                );
                 let counts = |it: &Ledger| (it.phases(), it.saved_tasks().len());
                 logged.saved.push(ledger.as_ref().map(counts).unwrap_or_default());
             }
@@ -75,27 +99,62 @@ impl Logged {
 
     /// Checks all that must hold of the other files at every moment.
     pub fn check(&self, storage: &Storage) -> Result<()> {
-        if storage.has(OUTPUT.as_ref()) {
-            let Some((sealed, true)) = self.seals.last() else {
-                bail!("the output is not the last record's");
-            };
-            let file = |name| storage.file(&Path::new(OUTPUT).join(name)).map(|it| &it[..]);
-            ensure!(
-                file(LIST).map(Sum::of) == Some(sealed.list)
-                    && file(PART) == self.part.as_ref().map(String::as_bytes),
-                "the output is not what was sealed"
-            );
+        let published = self.published(storage)?;
+        let is_done = |seal: &Seal| seal.sequel == Sequel::Nothing;
+        if published.is_some_and(is_done) {
             return Ok(());
         }
-        for (Sealed { staging, .. }, is_last) in &self.seals {
+        for Seal { sealed: Sealed { staging, .. }, sequel, .. } in &self.seals {
             let is_withdrawn = storage.has(&staging.with_extension("withdrawn"));
-            ensure!(*is_last || is_withdrawn, "a record follows a seal that stands");
-            ensure!(is_withdrawn || storage.has(staging), "a sealed folder is lost");
+            match sequel {
+                Sequel::Nothing => {
+                    ensure!(is_withdrawn || storage.has(staging), "a sealed folder is lost");
+                }
+                Sequel::Repair => ensure!(is_withdrawn, "a record follows a seal that stands"),
+                Sequel::Overwrite => {
+                    ensure!(!storage.has(staging), "an old folder may yet be published");
+                    ensure!(
+                        published.is_some() || self.seals.last().is_some_and(is_done),
+                        "the old output is gone before the new one is sealed"
+                    );
+                }
+            }
         }
         match self.needed.iter().find(|file| !storage.has(file)) {
             Some(file) => bail!("saved work is lost: {}", file.display()),
             None => Ok(()),
         }
+    }
+
+    /// Checks what one call has done to the output.
+    pub fn check_change(&self, before: &Storage, after: &Storage) -> Result<()> {
+        let is_final = self.published(before)?.is_some_and(|it| it.sequel == Sequel::Nothing);
+        ensure!(!is_final || after.has(OUTPUT.as_ref()), "the output is lost");
+        Ok(())
+    }
+
+    /// Checks that the output of the job, as an `epoch` had it, or as edited since, is in place.
+    pub fn check_was_published(&self, epoch: Epoch, storage: &Storage) -> Result<()> {
+        let is_edited = |epoch| self.edited_from.is_some_and(|from| epoch >= from);
+        let is_there =
+            self.published(storage)?.is_some_and(|it| is_edited(it.epoch) >= is_edited(epoch));
+        ensure!(is_there, "a host has succeeded without its output");
+        Ok(())
+    }
+
+    /// The seal of the output, if there is one.
+    fn published(&self, storage: &Storage) -> Result<Option<&Seal>> {
+        if !storage.has(OUTPUT.as_ref()) {
+            return Ok(None);
+        }
+        let file = |name| storage.file(&Path::new(OUTPUT).join(name)).map(|it| &it[..]);
+        let mut standing = self.seals.iter().filter(|it| it.sequel != Sequel::Repair).peekable();
+        ensure!(standing.peek().is_some(), "the output is not the last record's");
+        let seal = standing.find(|Seal { sealed, part, .. }| {
+            file(LIST).map(Sum::of) == Some(sealed.list)
+                && file(PART) == part.as_ref().map(String::as_bytes)
+        });
+        seal.context("the output is not what was sealed").map(Some)
     }
 
     /// Checks that a host tells the truth.
@@ -112,27 +171,24 @@ impl Logged {
                 "a sound mount is called wrong while the job goes on"
             ),
             Claim::Halted => ensure!(self.has_halted, "a halt is announced that is not in the log"),
-            Claim::Complete => {
-                ensure!(storage.has(OUTPUT.as_ref()), "a host has succeeded without an output");
-            }
+            Claim::Complete(epoch) => self.check_was_published(epoch, storage)?,
         }
         Ok(())
     }
 
     /// Takes the next record, with the ledger that a leader would have recovered `before` it.
-    fn add(
-        &mut self,
-        record: Record,
-        before: Option<&Ledger>,
-        is_last: bool,
-        scenario: Scenario,
-    ) -> Result<()> {
+    fn add(&mut self, record: Record, before: Option<&Ledger>, scenario: Scenario) -> Result<()> {
         // A leader's clock shows its epoch.
         let date = u64::from(self.epoch.0);
+        let is_edited = matches!(&record, Record::Epoch(it) if it.view.hosts[0].id.0 == Rival::Overwrite as u64);
+        if let Some(seal) = self.seals.last_mut().filter(|it| it.sequel == Sequel::Nothing) {
+            seal.sequel = if is_edited { Sequel::Overwrite } else { Sequel::Repair };
+        }
         match record {
             Record::Epoch(opening) => {
                 self.epoch = self.epoch.next();
                 ensure!(opening.view.epoch == self.epoch, "an epoch was opened twice");
+                self.edited_from = self.edited_from.or(is_edited.then_some(self.epoch));
             }
             Record::Phase(phase) => {
                 ensure!(phase.unix_ms == date, "a fenced leader has saved a phase");
@@ -155,7 +211,8 @@ impl Logged {
             Record::Sealed(sealed) => {
                 ensure!(sealed.unix_ms == date, "a fenced leader has sealed its folder");
                 ensure!(before.is_some_and(Ledger::is_finished), "an unfinished job was sealed");
-                self.seals.push((sealed, is_last));
+                let part = before.and_then(part_of);
+                self.seals.push(Seal { sealed, epoch: self.epoch, part, sequel: Sequel::Nothing });
                 self.is_part_sealed = true;
             }
             Record::Halt(halt) => {
@@ -172,12 +229,15 @@ impl Logged {
         for manifest in ledger.all_manifests() {
             names.push(manifest.file());
             let (epoch, write_id) = (manifest.id.epoch, manifest.id.write_id);
-            match manifest.pieces {
-                0 => self.part = Some(part_name(epoch, write_id)),
-                _ => names.push(pairs_name(epoch, write_id)),
-            }
+            names.extend((manifest.pieces > 0).then(|| pairs_name(epoch, write_id)));
         }
-        names.extend(self.part.clone().filter(|_| !self.is_part_sealed));
+        names.extend(part_of(ledger).filter(|_| !self.is_part_sealed));
         self.needed = names.iter().map(|name| folders().path_of(name)).collect();
     }
+}
+
+/// The name of the saved part, which is also what it holds.
+fn part_of(ledger: &Ledger) -> Option<String> {
+    let manifest = ledger.all_manifests().filter(|it| it.pieces == 0).last()?;
+    Some(part_name(manifest.id.epoch, manifest.id.write_id))
 }

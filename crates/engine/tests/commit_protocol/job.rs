@@ -1,6 +1,6 @@
 //! The job. Only its plan matters, since no member of the model calls it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use logstep_api::{Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId};
@@ -13,16 +13,23 @@ const TASKS: u64 = 2;
 
 struct Planned {
     stages: u8,
+    is_edited: bool,
 }
 
-pub fn spec(stages: u8) -> JobSpec {
-    let (job, options) = (Arc::new(Planned { stages }), ClusterOptions::default());
+/// A job that `is_edited` has another mapper, and is run with `--overwrite`.
+pub fn spec(stages: u8, is_edited: bool) -> JobSpec {
+    let mut options = ClusterOptions::default();
+    if is_edited {
+        // It watches the old job for twice this time, and every look is a step.
+        (options.overwrite, options.suspect_after) = (true, Duration::from_secs(1));
+    }
+    let job = Arc::new(Planned { stages, is_edited });
     JobSpec { job, output: OUTPUT.into(), state: STATE.into(), options }
 }
 
 impl Job for Planned {
     fn settings(&self) -> Vec<Setting> {
-        Vec::new()
+        vec![Setting::new("--map", if self.is_edited { "new" } else { "old" })]
     }
 
     fn plan(&self) -> Result<Plan> {

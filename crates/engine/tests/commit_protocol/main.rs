@@ -20,7 +20,7 @@ mod members;
 mod storage;
 
 use explorer::explore;
-use host::Rival::{self, Member, Relaunch};
+use host::Rival::{self, Member, Overwrite, Relaunch};
 use storage::Links;
 
 /// What is explored.
@@ -33,6 +33,12 @@ struct Scenario {
     trouble: Trouble,
     clean_up: CleanUp,
     links: Links,
+}
+
+impl Scenario {
+    fn overwrites(self) -> bool {
+        self.rivals.iter().any(|rival| matches!(rival, Overwrite))
+    }
 }
 
 /// What befalls the first leader, besides its rivals.
@@ -80,6 +86,11 @@ fn a_halt_breaks_no_promise() {
 #[test]
 fn a_damaged_folder_breaks_no_promise() {
     check(&[Member], 1, Trouble::Damage, CleanUp::AtOnce);
+}
+
+#[test]
+fn an_edited_job_with_overwrite_breaks_no_promise() {
+    check(&[Overwrite], 1, Trouble::None, CleanUp::AtOnce);
 }
 
 #[test]

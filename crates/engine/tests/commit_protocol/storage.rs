@@ -83,6 +83,12 @@ pub enum Reply {
     Failed(ErrorKind),
 }
 
+impl Call {
+    pub fn looks_for_receipt(&self) -> bool {
+        matches!(self, Self::Read(path) if path.extension().is_some_and(|it| it == "published"))
+    }
+}
+
 impl Storage {
     pub fn new() -> Self {
         let folders = ["/", STATE, LISTINGS].map(|folder| (Path::new(folder).into(), None));
@@ -105,18 +111,18 @@ impl Storage {
     }
 
     /// Whether no other host's call can change this one's reply, or be changed by it. Such a call
-    /// need not be interleaved with anything.
-    pub fn is_independent(&self, call: &Call) -> bool {
+    /// need not be interleaved with anything. Fewer are if a host `overwrites`.
+    pub fn is_independent(&self, call: &Call, overwrites: bool) -> bool {
         let is_work = |path: &Path| WORK.iter().any(|folder| path.starts_with(folder));
         match call {
             // Any host may leave the receipt for the output.
-            Call::Read(path) if path.extension().is_some_and(|it| it == "published") => {
-                self.has(path)
-            }
-            // Records never change, and nor does the output, or the log once there is an output. If
-            // one did, an invariant would fail at once.
+            Call::Read(path) if call.looks_for_receipt() => self.has(path),
+            // Records never change. Without `--overwrite` nor does the output, or the log once there
+            // is an output. If one did, an invariant would fail at once.
             Call::Read(path) if path.starts_with(LOG) && self.has(path) => true,
-            Call::Read(path) | Call::List(path) if self.has(OUTPUT.as_ref()) => !is_work(path),
+            Call::Read(path) | Call::List(path) if self.has(OUTPUT.as_ref()) && !overwrites => {
+                !is_work(path)
+            }
             Call::Read(path) | Call::List(path) => {
                 !(is_work(path) || path.starts_with(LOG) || path.starts_with(OUTPUT))
                     && *call != Call::List("/".into())

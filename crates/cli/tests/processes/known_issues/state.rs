@@ -5,6 +5,7 @@ use crate::{
         machine, wait_until,
     },
     publishing::{ON_ANOTHER_MACHINE, job, start_locking},
+    state_folder::survives_a_clean_up_held_at,
 };
 
 #[test]
@@ -33,4 +34,12 @@ fn a_job_that_is_paused_on_a_mount_without_locks_is_not_overwritten() {
     job.set("--map", "sed s/^/new/");
     let _ = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
     assert!(!job.output().exists(), "a job that was only paused has been overwritten");
+}
+
+#[test]
+#[should_panic(expected = "the new run has lost a folder")]
+fn a_clean_up_that_is_paused_at_a_marker_does_not_fail_the_run_that_overwrites_its_job() {
+    // The first is that of the listings, which this job does not use.
+    let calls = Calls { numbers: 2..=2, ..Calls::all("unlink", "*/.logstep") };
+    assert!(survives_a_clean_up_held_at(calls), "the new run has lost a folder");
 }

@@ -10,6 +10,7 @@
 is compressed. What remains is an edit elsewhere in a lane, a shared file or a large plain file. The inode shows that it may have happened, but so it
 does after `cp -p`, which must cost no saved work. Only a checksum of all the old bytes tells the two apart. Planning cannot read a petabyte for that. Tasks
 could record one as they read, and the nodes would then read all saved input again after each `chmod -R`. That has not been built.
+`--reuse` [compares no excerpts](new-call-reuse-takes-a-twin-for-a-lost-file.md), since it would open every old lane at each launch, and those may be on tape.
 
 **Test.** `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` and the three tests after it, in
 `crates/cli/tests/processes/views.rs`. Expected to fail: `known_issues::inputs::an_edit_that_keeps_a_large_files_size_date_and_excerpts_is_refused`.

@@ -197,7 +197,7 @@ pub fn prepare_alone(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
 }
 
 /// What `--overwrite` gives up after so many `records`: the tasks, and the output. It does all that
-/// [`prepare`] does on a lone host, but for writing the plan, which the model checker does beforehand.
+/// `prepare` does on a lone host, but for writing the plan, which the model checker does beforehand.
 pub fn prepare_to_overwrite(
     spec: &JobSpec,
     anchor: &Anchor,

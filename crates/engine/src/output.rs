@@ -1,7 +1,7 @@
 //! From saved parts to an output folder that appears all at once.
 //!
 //! The leader makes a staging folder and divides the work ([`stage`]), the nodes fill it
-//! ([`assembly`]), the leader adds up their [`checksums`], a record seals it, and after a last check
+//! ([`joining`], [`assembly`]), the leader adds up their [`checksums`], a record seals it, and after a last check
 //! one rename puts it in place ([`publish()`]).
 //! The record comes before the rename so that only one staging folder at a time
 //! can become the output, and so that any host can finish if the leader dies.
@@ -10,6 +10,7 @@ pub mod assembly;
 pub mod checksums;
 pub mod delegation;
 mod inspection;
+mod joining;
 pub mod named;
 pub mod notes;
 pub mod packs;
@@ -21,22 +22,23 @@ mod tests;
 mod whereabouts;
 pub mod writer;
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{mem, path::PathBuf};
 
 use anyhow::{Context as _, Result};
+use assembly::Making;
 use checksums::{LIST, List};
 pub use inspection::{Dates, Verification, check_sizes, verify};
+use joining::{Joins, Recipe, Workshop};
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
-use logstep_protocol::{
-    appended::STRIPE_BYTES, message::orders::AssemblyOp, saved::files::Content,
-};
+use logstep_protocol::{message::orders::AssemblyOp, saved::files::Content};
 use logstep_store::{
     run::{Appender, Folder},
     storage::sync_dir,
     sum::Sum,
 };
 pub use publish::{Fate, finish_for_leader, publish, remove_work};
+use read_back::Bookmarks;
 pub use replacement::{
     check_has_only_its_own, check_output_is_free, empty_grave, is_output, take_over_access,
 };
@@ -59,8 +61,17 @@ pub struct Staged {
     subfolders: Vec<PathBuf>,
     /// The job's own files.
     files: Vec<Content>,
-    /// The names of the files that are joined from parts. All others are links.
-    joined: BTreeSet<String>,
+    joins: Joins,
+    /// The operations of the last round.
+    links: Vec<AssemblyOp>,
+}
+
+/// What the nodes are to do next in a staging folder.
+pub enum Round {
+    /// Join some files, or read them back. Their answers go to [`Staged::advance`].
+    Joins(Vec<AssemblyOp>),
+    /// Link all others. Their answers go to [`Staged::complete`].
+    Links(Vec<AssemblyOp>),
 }
 
 /// A staging folder that is complete and durable.
@@ -69,8 +80,6 @@ pub struct Filled {
     pub list: Sum,
     /// The size of the files in that list.
     pub bytes: u64,
-    /// The stretches that were joined in it, and that nobody has read back yet.
-    pub unread: Vec<Content>,
     /// How much will be read before it is published.
     pub bytes_to_read: u64,
 }
@@ -84,42 +93,50 @@ pub struct Staging<'a> {
     /// The name of the staging folder.
     pub name: &'a str,
     pub nodes: usize,
+    /// The id of the launch.
+    pub launch: u64,
 }
 
 impl Staged {
-    /// Adds the list of checksums, given what the nodes have `assembled`, and makes the names of all
+    /// Takes the nodes' answers to the last round, if there was one, and gives the next.
+    pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Round> {
+        Ok(match self.joins.advance(stretches)? {
+            Some(ops) => Round::Joins(ops),
+            None => Round::Links(mem::take(&mut self.links)),
+        })
+    }
+
+    /// Adds the list of checksums, given what the nodes have `linked`, and makes the names of all
     /// files durable.
-    pub fn complete(&self, mut assembled: Vec<Content>) -> Result<Filled> {
+    pub fn complete(&self, linked: Vec<Content>) -> Result<Filled> {
         // Ignore a file that cannot be opened. The last check will report it.
-        let own = self.files.iter().map(|it| (&it.file, self.dates.written));
-        let dated: Vec<_> =
-            self.joined.iter().map(|it| (it, self.dates.joined)).chain(own).collect();
-        parallel::map(&dated, |(name, date)| self.folder.open(name).map(|it| it.set_date(*date)));
-        let unread: Vec<_> =
-            assembled.iter().filter(|it| self.joined.contains(&it.file)).cloned().collect();
-        assembled.extend_from_slice(&self.files);
-        let list = List::of(assembled)?;
+        let date =
+            |it: &Content| self.folder.open(&it.file).map(|it| it.set_date(self.dates.written));
+        parallel::map(&self.files, date);
+        let list = List::of([&linked[..], &self.joins.contents, &self.files].concat())?;
         let bytes = list.bytes();
-        let bytes_to_read = match inspection::is_small(&list) {
+        let bytes_to_read = match inspection::is_small(list.0.len(), bytes) {
             true => bytes,
-            false => unread.iter().chain(&self.files).map(|it| it.sum.bytes).sum(),
+            false => {
+                self.joins.unchecked_bytes + self.files.iter().map(|it| it.sum.bytes).sum::<u64>()
+            }
         };
         let list = write_file(&self.folder, LIST.to_owned(), &list.encode())?.sum;
         for folder in self.subfolders.iter().map(PathBuf::as_path).chain([self.folder.path()]) {
             sync_dir(folder).with_context(|| format!("cannot sync {}", folder.display()))?;
         }
-        Ok(Filled { list, bytes, unread, bytes_to_read })
+        Ok(Filled { list, bytes, bytes_to_read })
     }
 }
 
-/// Lets the job finish its output, and gives the operations that remain. A joined file's header and
-/// trailer go to the file that `pack` opens.
+/// Lets the job finish its output, and plans the rest. A joined file's header and trailer go to the
+/// file that `pack` opens.
 pub fn stage(
     staging: Staging,
     SavedOutput { parts, appended }: SavedOutput,
     pack: impl FnOnce() -> Appender,
-) -> Result<(Staged, Vec<AssemblyOp>)> {
-    let Staging { job, cx, layout, folders, name, nodes } = staging;
+) -> Result<Staged> {
+    let Staging { job, cx, layout, folders, name, nodes, launch } = staging;
     let header = match layout {
         Layout::Parts => Vec::new(),
         Layout::Joined(_) => panics::catch("header", || job.header(cx))?,
@@ -150,8 +167,8 @@ pub fn stage(
     let files = finish.files.into_iter().map(|(name, bytes)| write_file(&folder, name, &bytes));
     let files: Vec<_> = files.collect::<Result<_>>()?;
 
-    let mut assembly = match layout {
-        Layout::Parts => assembly::part_files(&bodies, dates.linked, assembly::MOST_PART_FILES),
+    let mut makings = match layout {
+        Layout::Parts => assembly::part_files(&bodies, assembly::MOST_PART_FILES),
         Layout::Joined(name) => {
             let pack = pack();
             let write = |bytes: &[u8]| {
@@ -159,28 +176,37 @@ pub fn stage(
                 writer.push(bytes)?;
                 packs::append_table(&pack, &writer.finish()?)
             };
-            bodies.insert(0, write(&header)?);
-            bodies.push(write(&finish.trailer)?);
+            let (header, trailer) = (&header[..], &finish.trailer[..]);
+            let recipe = Recipe::new(name.clone(), bodies)
+                .between((header, write(header)?), (trailer, write(trailer)?));
             pack.sync()?;
-            assembly::copies(name, &bodies, nodes, STRIPE_BYTES)
+            vec![Making::Join(recipe)]
         }
     };
-    let link = |(name, part)| AssemblyOp::Link { part, name, date: dates.linked };
-    assembly.extend(named.into_iter().map(link));
-    assembly.extend(assembly::appended_files(appended, dates.linked, nodes));
-    let (mut linked, mut joined) = (Vec::new(), Vec::new());
-    for op in &assembly {
-        match op {
-            AssemblyOp::Link { name, .. } => linked.push(name.as_str()),
-            AssemblyOp::Copy { name, offset: 0, .. } => joined.push(name.as_str()),
-            AssemblyOp::Copy { .. } => {}
+    makings.extend(named.into_iter().map(|(name, part)| Making::Link(name, part)));
+    makings.extend(assembly::appended_files(appended));
+    let sizes = makings.iter().map(|making| match making {
+        Making::Link(name, part) => (name.as_str(), part.sum.bytes),
+        Making::Join(recipe) => (recipe.name.as_str(), recipe.bytes()),
+    });
+    let sizes: Vec<_> =
+        sizes.chain(files.iter().map(|it| (it.file.as_str(), it.sum.bytes))).collect();
+    named::check_distinct(sizes.iter().map(|it| it.0).chain([LIST]))?;
+    let is_output_small = inspection::is_small(sizes.len(), sizes.iter().map(|it| it.1).sum());
+
+    let (mut links, mut recipes) = (Vec::new(), Vec::new());
+    for making in makings {
+        match making {
+            Making::Link(name, part) => {
+                links.push(AssemblyOp::Link { part, name, date: dates.linked })
+            }
+            Making::Join(recipe) => recipes.push(recipe),
         }
     }
-    let own = files.iter().map(|content| content.file.as_str()).chain([LIST]);
-    named::check_distinct(linked.into_iter().chain(joined.iter().copied()).chain(own))?;
-    let joined = joined.into_iter().map(str::to_owned).collect();
-    let (tables, warnings) = (finish.tables, finish.warnings);
-    Ok((Staged { tables, warnings, dates, folder, subfolders, files, joined }, assembly))
+    let (staging, bookmarks) = (folder.clone(), Bookmarks::new(folders.runs.anchor().home()));
+    let shop = Workshop { staging, bookmarks, launch, date: dates.joined, nodes, is_output_small };
+    let (joins, tables, warnings) = (Joins::new(shop, recipes)?, finish.tables, finish.warnings);
+    Ok(Staged { tables, warnings, dates, folder, subfolders, files, joins, links })
 }
 
 fn write_file(folder: &Folder, name: String, bytes: &[u8]) -> Result<Content> {

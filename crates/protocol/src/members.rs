@@ -215,7 +215,7 @@ impl Members {
         for op in assembly {
             let writer = match &op {
                 AssemblyOp::Link { part, .. } => file_names::writer_of(&part.file),
-                AssemblyOp::Copy { .. } => None,
+                AssemblyOp::Copy { .. } | AssemblyOp::Read { .. } => None,
             };
             match writer.and_then(|writer| ranks.get(writer)) {
                 Some(&rank) => assigned.push((rank, op)),

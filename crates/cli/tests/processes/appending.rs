@@ -1,6 +1,12 @@
 //! Files of the output that many reducers write together.
 
-use crate::harness::{Job, machine, wait_until};
+use rustix::io::Errno;
+
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
+    machine, wait_until,
+};
 
 fn job() -> Job {
     let job = Job::new().args(["appending"]).answered_by("cat part-*; cksum files/*");
@@ -54,4 +60,38 @@ fn saved_files_outlive_their_hosts() {
     job.sh("rm hold mapped");
     job.check("--nodes 3 --threads 1");
     assert!(!job.path("mapped").exists());
+}
+
+/// In so little memory, [`joining_job`] joins over 128 MiB.
+const TIGHT: &str = "--nodes 2 --threads 1 --memory 16MiB";
+
+fn joining_job() -> Job {
+    // Faults are met only by a program of that name.
+    let job = Job::new().args(["./logstep", "--values", "60"]);
+    job.sh("cp $(command -v appending) logstep");
+    job
+}
+
+#[test]
+fn a_later_launch_does_not_join_a_file_again() {
+    let (_turn, job) = (machine::take_turn(2), joining_job());
+    let last = Calls::first("pwrite64", "*.staging/checksums.tsv");
+    let _killed = job.start_faulty(last, Fault::Kill, TIGHT).wait();
+    job.assert_no_output();
+    let joins = Calls::all("pwrite64", "*.staging/files/*");
+    job.start_faulty(joins, Fault::Error(Errno::IO), TIGHT).wait().assert_success();
+    job.sh("logstep verify out; test ! -e out.state/out");
+}
+
+#[test]
+fn after_a_failure_past_the_seal_no_joined_file_is_left_to_read() {
+    let (_turn, job) = (machine::take_turn(2), joining_job());
+    let _killed = job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, TIGHT).wait();
+    job.assert_no_output();
+    job.write("hold", "");
+    let mut host = job.start_faulty(Calls::all("pread64", "*.staging/files/0"), Fault::Hold, TIGHT);
+    wait_until("it ends, or reads the file", || host.has_exited() || job.matching_calls() > 0);
+    assert_eq!(job.matching_calls(), 0, "the host reads them alone");
+    host.wait().assert_success();
+    job.sh("logstep verify out");
 }

@@ -37,10 +37,9 @@ use crate::errors::is_storage_error;
 use crate::{
     output::{
         assembly::{self, Site},
-        delegation,
         read_back::Bookmarks,
     },
-    state::{commit_log::CommitLog, files},
+    state::{cleanup, commit_log::CommitLog, files},
 };
 
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
@@ -183,13 +182,16 @@ impl Steps {
                     move || assemble((launch, epoch), write_id, &assembly, &cx, &runtime);
                 (blocking(assemble).await?, WaveState::Idle)
             }
-            (Step::Publish(ops), _) => {
+            (Step::Publish(work), _) => {
                 let log = CommitLog::anchored(runtime.folders.runs.anchor(), "node");
                 let log = log.expecting(self.log);
-                let publish = move || {
-                    ops.iter().try_for_each(|(_, op)| delegation::run(op, &runtime.folders, &log))
+                let remove = move || {
+                    for (_, folder) in &work {
+                        cleanup::remove_writers_folder(folder, &runtime.folders, &log);
+                    }
                 };
-                (Answer::Published { is_done: blocking(publish).await.is_ok() }, WaveState::Idle)
+                blocking(remove).await;
+                (Answer::Published, WaveState::Idle)
             }
             (Step::Verify(reported), _) => {
                 (blocking(move || verify(&reported, &runtime)).await?, WaveState::Idle)

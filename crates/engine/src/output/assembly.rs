@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{io::ErrorKind, ops::Range, time::SystemTime};
+use std::{io::ErrorKind, ops::Range};
 
 use logstep_api::parallel;
 use logstep_io::fs;
@@ -20,6 +20,7 @@ use logstep_store::{
 };
 
 use super::{
+    joining::Recipe,
     packs::{self, PackReader},
     read_back::{Bookmarks, Reading},
     writer::Writer,
@@ -46,44 +47,58 @@ const BATCH_BYTES: u64 = 4 << 20;
 /// The most part files in an output. File systems and `cat part-*` both cope badly with more.
 pub const MOST_PART_FILES: usize = 10_000;
 
+/// How a file of the output comes to be.
+pub enum Making {
+    /// A saved file is given this name.
+    Link(String, Content),
+    /// It is joined from parts.
+    Join(Recipe),
+}
+
 /// A file in the output for each part. If that would be over `most` files, some are joined from
 /// consecutive parts instead.
-pub fn part_files(parts: &[Body], date: SystemTime, most: usize) -> Vec<AssemblyOp> {
+pub fn part_files(parts: &[Body], most: usize) -> Vec<Making> {
     let count = parts.len().min(most);
     let file = |at: usize| {
         let name = format!("part-{at:05}");
         match &parts[at * parts.len() / count..(at + 1) * parts.len() / count] {
-            [Body::File(part)] => vec![AssemblyOp::Link { part: part.clone(), name, date }],
-            several => copies(&name, several, 1, STRIPE_BYTES),
+            [Body::File(part)] => Making::Link(name, part.clone()),
+            several => Making::Join(Recipe::new(name, several.to_vec())),
         }
     };
-    (0..count).flat_map(file).collect()
+    (0..count).map(file).collect()
 }
 
 /// Links each file that one wave has written, and joins each that several have.
-pub fn appended_files(
-    mut files: Vec<AppendedFile>,
-    date: SystemTime,
-    nodes: usize,
-) -> Vec<AssemblyOp> {
+pub fn appended_files(mut files: Vec<AppendedFile>) -> Vec<Making> {
     files.sort_by_key(|file| (file.group, file.name.clone()));
     let assemble = |sections: &[AppendedFile]| match sections {
         [AppendedFile { name, content, .. }] if is_part(&content.file) => {
-            vec![AssemblyOp::Link { part: content.clone(), name: name.clone(), date }]
+            Making::Link(name.clone(), content.clone())
         }
         _ => {
-            let bodies: Vec<_> = sections.iter().map(|it| Body::File(it.content.clone())).collect();
-            // Each stretch reads the whole of every section that it meets, to check it.
-            let longest = bodies.iter().map(Body::bytes).max().unwrap_or(0).max(1);
-            let stripe = (8 * longest).next_multiple_of(STRIPE_BYTES);
-            copies(&sections[0].name, &bodies, nodes, stripe)
+            let bodies = sections.iter().map(|it| Body::File(it.content.clone())).collect();
+            Making::Join(Recipe::new(sections[0].name.clone(), bodies))
         }
     };
-    files.chunk_by(|a, b| (a.group, &a.name) == (b.group, &b.name)).flat_map(assemble).collect()
+    files.chunk_by(|a, b| (a.group, &a.name) == (b.group, &b.name)).map(assemble).collect()
+}
+
+/// The reading of a joined file, in at most one stretch for each node.
+pub fn reads(name: &str, bytes: u64, nodes: usize) -> Vec<AssemblyOp> {
+    let stretch = bytes.div_ceil(nodes as u64).max(1).next_multiple_of(STRIPE_BYTES);
+    let read = |at| AssemblyOp::Read { name: name.to_owned(), range: at..bytes.min(at + stretch) };
+    (0..bytes).step_by(stretch as usize).map(read).collect()
 }
 
 /// At most one stretch of the joined file for each node.
-pub fn copies(name: &str, parts: &[Body], nodes: usize, stripe: u64) -> Vec<AssemblyOp> {
+pub fn copies(
+    name: &str,
+    parts: &[Body],
+    nodes: usize,
+    stripe: u64,
+    is_thorough: bool,
+) -> Vec<AssemblyOp> {
     let total: u64 = parts.iter().map(Body::bytes).sum();
     let stretch = total.div_ceil(nodes as u64).next_multiple_of(stripe).max(stripe);
     let mut stretches = vec![Vec::new(); total.div_ceil(stretch).max(1) as usize];
@@ -100,11 +115,12 @@ pub fn copies(name: &str, parts: &[Body], nodes: usize, stripe: u64) -> Vec<Asse
         name: name.to_owned(),
         offset: at * stretch,
         sources,
+        is_thorough,
     };
     stretches.into_iter().zip(0..).map(copy).collect()
 }
 
-/// Does an operation, and gives what it has put in the staging folder.
+/// Does an operation, and gives what it has put in the staging folder, or found there.
 pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
     let Site { folders, staging, bookmarks, launch } = site;
     match op {
@@ -123,7 +139,7 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
             link(&part.file, &name, site)?;
             Ok(Content { file: name, ..part })
         }
-        AssemblyOp::Copy { name, offset, sources } => {
+        AssemblyOp::Copy { name, offset, sources, is_thorough } => {
             let file = staging.write_from(name.clone(), offset)?;
             let (mut writer, mut packed) = (Writer::new(&file, 1 << 20), Vec::new());
             for (body, wanted) in sources {
@@ -131,7 +147,7 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
                     Body::Packed { table, .. } => packed.push((table, wanted)),
                     Body::File(part) => {
                         copy_packed(&std::mem::take(&mut packed), folders, &mut writer)?;
-                        copy_file(&part, &wanted, folders, &mut writer, progress)?;
+                        copy_file(&part, &wanted, is_thorough, folders, &mut writer, progress)?;
                     }
                 }
             }
@@ -139,6 +155,14 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
             let sum = writer.finish()?.sum();
             file.sync()?;
             Ok(Content { file: name, offset, sum })
+        }
+        AssemblyOp::Read { name, range } => {
+            let read = staging.open(&name).and_then(|file| {
+                file.distrust_cache();
+                file.stream(range.clone(), |_| progress())
+            });
+            // The last check reads a file that the nodes could not, and judges any error.
+            Ok(Content { file: name, offset: range.start, sum: read.unwrap_or_default() })
         }
     }
 }
@@ -186,12 +210,18 @@ fn recover(saved: &str, name: &str, folders: &Folders) -> Result<bool, Error> {
 fn copy_file(
     part: &Content,
     wanted: &Range<u64>,
+    is_thorough: bool,
     folders: &Folders,
     out: &mut Writer<&Appender, Summer>,
     progress: Progress,
 ) -> Result<(), Error> {
+    let file = folders.of(&part.file).open(&part.file)?;
+    if !is_thorough && *wanted != (0..part.sum.bytes) {
+        let copy = |bytes: &[u8]| progress().and_then(|()| out.push(bytes));
+        return file.stream(wanted.clone(), copy).map(drop);
+    }
     let mut start = 0;
-    folders.of(&part.file).open(&part.file)?.verify(0, part.sum, |bytes| {
+    file.verify(0, part.sum, |bytes| {
         progress()?;
         let within = packs::overlap(wanted, start, bytes.len() as u64);
         start += bytes.len() as u64;

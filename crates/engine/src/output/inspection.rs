@@ -35,7 +35,7 @@ const LOOKS: usize = 4;
 
 /// Reading no more files and bytes than these is about as quick as waiting for their dates.
 const FEW_FILES: usize = 1000;
-pub const FEW_BYTES: u64 = 128 << 20;
+const FEW_BYTES: u64 = 128 << 20;
 
 /// A large file is read by many threads, in stretches of at least this size.
 const STRETCH_BYTES: u64 = 64 << 20;
@@ -131,7 +131,7 @@ pub fn inspect(
     bookmarks: &Bookmarks,
     quiet_since: Instant,
 ) -> Result<()> {
-    let trusted = if is_small(list) { &[] } else { trusted };
+    let trusted = if is_small(list.0.len(), list.bytes()) { &[] } else { trusted };
     if !trusted.is_empty() && !is_local(folder.path()) {
         thread::sleep(DATE_LAG.saturating_sub(quiet_since.elapsed()));
     }
@@ -184,9 +184,9 @@ pub fn inspect(
     Err(folder.damaged(name, Flaw::Missing).into())
 }
 
-/// Whether the last check reads every file, whatever its date.
-pub fn is_small(list: &List) -> bool {
-    list.0.len() <= FEW_FILES && list.bytes() <= FEW_BYTES
+/// Whether the last check reads every file of an output of this size, whatever its date.
+pub fn is_small(files: usize, bytes: u64) -> bool {
+    files <= FEW_FILES && bytes <= FEW_BYTES
 }
 
 /// The date of each file, if it is there and has the right size. A file is opened, since that gets

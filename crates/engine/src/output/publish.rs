@@ -8,7 +8,6 @@ use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -59,17 +58,12 @@ enum Finding {
 }
 
 /// Writes the report, checks a sealed folder, and puts it in place, or withdraws it if the check
-/// finds damage. `read_back` is the date of any files that the nodes have read since the seal.
-pub fn publish(
-    commit_log: &CommitLog,
-    sealed: &Sealed,
-    read_back: Option<SystemTime>,
-    traffic: Arc<Traffic>,
-) -> Result<Fate> {
+/// finds damage.
+pub fn publish(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Result<Fate> {
     let folders = Folders::new(commit_log.anchor(), parent(&sealed.staging), traffic);
     let mut has_restaged = false;
     loop {
-        let error = put_in_place(commit_log, sealed, &folders, read_back).err();
+        let error = put_in_place(commit_log, sealed, &folders).err();
         let error = error.map(|error| withdraw_if_damaged(sealed, error));
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         match (find(commit_log, sealed)?, error) {
@@ -113,7 +107,7 @@ pub fn finish_for_leader(
 ) -> Result<Fate> {
     let fate = match locate(commit_log.anchor(), sealed)? {
         Whereabouts::InPlace => sync_name(&sealed.output).map(|()| Fate::Published)?,
-        _ => publish(commit_log, sealed, None, traffic)?,
+        _ => publish(commit_log, sealed, traffic)?,
     };
     // Even if the leader did clear up, a node that woke later may have written there since.
     if fate == Fate::Published {
@@ -123,12 +117,7 @@ pub fn finish_for_leader(
 }
 
 /// Makes the last check of a sealed folder, and renames it.
-fn put_in_place(
-    commit_log: &CommitLog,
-    sealed: &Sealed,
-    folders: &Folders,
-    read_back: Option<SystemTime>,
-) -> Result<()> {
+fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result<()> {
     let Sealed { staging, output, list, checked, .. } = sealed;
     let state = commit_log.anchor().home();
     let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
@@ -147,9 +136,8 @@ fn put_in_place(
     if sealed.replaces.is_none() {
         check_output_is_free(output)?;
     }
-    let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
     let list = List::read_sealed(&folder, *list)?;
-    inspection::inspect(&list, &folder, &trusted, &Bookmarks::new(state), quiet_since)?;
+    inspection::inspect(&list, &folder, checked.as_slice(), &Bookmarks::new(state), quiet_since)?;
     tracing::info!("the last check is passed");
     replacement::take_over_access(output, staging)?;
     replacement::make_room(sealed)?;

@@ -8,11 +8,15 @@
 //! sum". Any write changes the date, so the bookmark holds for as long as the file bears it. Whoever
 //! goes on from a bookmark therefore leaves the date alone, and whoever sets a date starts from the
 //! first byte. A bookmark that is lost, torn or late costs only time.
+//!
+//! A new launch may come weeks later, and a bit that flips on a disk changes no date. So it reads the
+//! file again. But launches may all be too short for the reading, so that second reading counts in
+//! later ones, for [a while](PATIENCE) that grows each time that it has proved too short.
 
 use std::{
     ops::Range,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use logstep_io::{fs, time::Instant};
@@ -33,6 +37,9 @@ const STEP_BYTES: u64 = 256 << 20;
 /// The fewest. A file of no more is about as quick to read as a bookmark is to write, and has none.
 const LEAST_BYTES: u64 = 1 << 20;
 
+/// If a launch finds a reading too old, its own counts until it is so many times as old.
+const PATIENCE: u32 = 10;
+
 /// The bookmarks of a job, by the names that their files have in the output.
 pub struct Bookmarks {
     folder: PathBuf,
@@ -49,16 +56,24 @@ pub struct Reading<'a> {
     pub sum: Sum,
     /// The date that it is given, unless it has a bookmark.
     pub date: SystemTime,
-    /// A new launch may come weeks later, and a bit that flips on a disk changes no date. So it does
-    /// not use the bookmarks of an earlier one.
+    /// The id of the launch.
     pub launch: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Bookmark {
+pub struct Bookmark {
     launch: u64,
     date: SystemTime,
+    /// For how long after that date other launches go on from it.
+    life: Duration,
     read: Sum,
+}
+
+impl Bookmark {
+    /// Whether it is at the end of a file that has this sum.
+    pub fn has_read(&self, sum: Sum) -> bool {
+        self.read == sum
+    }
 }
 
 impl Bookmarks {
@@ -69,18 +84,10 @@ impl Bookmarks {
 
     /// Fails unless the file has its sum.
     pub fn read_back(&self, reading: &Reading, progress: Progress) -> Result<(), Error> {
-        let &Reading { folder, file: saved, name, sum, date, launch } = reading;
+        let &Reading { folder, file: saved, name, sum, .. } = reading;
         let file = folder.open(saved)?;
         file.distrust_cache();
-        let holds = |it: &Bookmark| {
-            it.launch == launch && file.size_and_date().is_ok_and(|(_, date)| date == it.date)
-        };
-        let mark = self.find(name, sum).filter(holds).unwrap_or_else(|| {
-            self.remove(name, sum);
-            // Date it first, so that any write after the reading shows.
-            file.set_date(date);
-            Bookmark { launch, date, read: Sum::default() }
-        });
+        let mark = self.resume(reading, &file);
         let put = |mark| self.put(name, sum, mark, &folder.path_of(saved));
         let read = self.read_on(&file, 0..sum.bytes, mark, put, progress)?;
         if read != sum {
@@ -94,6 +101,39 @@ impl Bookmarks {
         }
     }
 
+    /// Where the reading of `file` goes on. If that is at its first byte, this dates the file.
+    pub fn resume(
+        &self,
+        &Reading { name, sum, date, launch, .. }: &Reading,
+        file: &Reader,
+    ) -> Bookmark {
+        let is_unchanged =
+            |it: &Bookmark| file.size_and_date().is_ok_and(|(_, date)| date == it.date);
+        let life = match self.find(name, sum).filter(is_unchanged) {
+            Some(mark) if mark.launch == launch => return mark,
+            Some(mark) => match date.duration_since(mark.date) {
+                Ok(age) if age < mark.life => return mark,
+                // Dates are whole seconds.
+                age => (age.unwrap_or_default() + Duration::from_secs(1)).saturating_mul(PATIENCE),
+            },
+            None => Duration::ZERO,
+        };
+        self.remove(name, sum);
+        // Date it first, so that any write after the reading shows.
+        file.set_date(date);
+        Bookmark { launch, date, life, read: Sum::default() }
+    }
+
+    /// Notes that others have read all of a file since [`Self::resume`] gave `mark`, and found its sum.
+    pub fn finish(&self, &Reading { folder, file, name, sum, .. }: &Reading, mark: Bookmark) {
+        self.put(name, sum, Bookmark { read: sum, ..mark }, &folder.path_of(file));
+    }
+
+    /// Whether a file of this size gets a bookmark.
+    pub fn are_kept_for(&self, sum: Sum) -> bool {
+        sum.bytes > self.least()
+    }
+
     /// The sum of a stretch of a sealed file, which should have `sum` as a whole. The file bore `date`
     /// before this call, and the job had given it that date.
     pub fn read_sealed(
@@ -105,7 +145,7 @@ impl Bookmarks {
     ) -> Result<Sum, Error> {
         // No other seal has this path, and a seal outlives its launch.
         let name = format!("{}@{stretch:?}", path.display());
-        let fresh = Bookmark { launch: 0, date, read: Sum::default() };
+        let fresh = Bookmark { launch: 0, date, life: Duration::ZERO, read: Sum::default() };
         let mark = self.find(&name, sum).filter(|it| it.date == date).unwrap_or(fresh);
         self.read_on(file, stretch, mark, |mark| self.put(&name, sum, mark, path), &|| Ok(()))
     }
@@ -172,7 +212,7 @@ impl Bookmarks {
 
     fn path_of(&self, name: &str, sum: Sum) -> Option<PathBuf> {
         let key = || format!("{:016x}-{:016x}", xxh3_64(name.as_bytes()), sum.crc);
-        (sum.bytes > self.least()).then(|| self.folder.join(key()))
+        self.are_kept_for(sum).then(|| self.folder.join(key()))
     }
 }
 
@@ -181,7 +221,7 @@ mod tests {
     use std::{
         cell::Cell,
         sync::{Arc, atomic::Ordering::Relaxed},
-        time::{Duration, UNIX_EPOCH},
+        time::UNIX_EPOCH,
     };
 
     use logstep_store::run::Traffic;
@@ -264,9 +304,16 @@ mod tests {
         assert_eq!(traffic.read.load(Relaxed), 5 << 20);
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "each launch reads from the first byte")]
+    fn a_launch_reads_again_what_was_read_only_once_or_long_ago() {
+        let bench = Bench::new();
+        let read = |launch| bench.read(launch, u32::MAX).1;
+        assert_eq!([read(1), read(2), read(3)], [10, 10, 0]);
+        bench.epoch.update(|seconds| seconds + 100);
+        assert_eq!([read(4), read(5)], [10, 0]);
+    }
+
+    #[test]
     fn launches_too_short_for_a_file_read_it_between_them() {
         let bench = Bench::new();
         let is_read = (1..10).any(|launch| bench.read(launch, 3).0.is_ok());

@@ -109,20 +109,28 @@ fn measure(nodes: u64, samples: u64, joined_bytes: u64, file_bytes: u64) -> Resu
         folders: &folders,
         name: "1-2.staging",
         nodes: nodes as usize,
+        launch: 1,
     };
-    let (staged, ops) =
+    let mut staged =
         stage(staging, SavedOutput { parts, appended: Vec::new() }, || open_pack(nodes).unwrap())?;
     assert_eq!(staged.warnings, [format!("{} {bytes}", 200 * nodes)]);
-    let orders = postcard::to_stdvec(&ops)?.len();
     let done = |op| match op {
         AssemblyOp::Link { part, name, .. } => Content { file: name, ..part },
-        AssemblyOp::Copy { name, offset, sources } => {
+        AssemblyOp::Copy { name, offset, sources, .. } => {
             let bytes = sources.iter().map(|(_, wanted)| wanted.end - wanted.start).sum();
             Content { file: name, offset, sum: Sum { bytes, crc: offset } }
         }
+        AssemblyOp::Read { name, .. } => Content { file: name, ..Content::default() },
     };
-    let stretches: Vec<_> = ops.into_iter().map(done).collect();
-    let assembled = postcard::to_stdvec(&stretches)?.len();
+    let (mut orders, mut assembled, mut stretches, mut is_last) = (0, 0, Vec::new(), false);
+    while !is_last {
+        let round = staged.advance(stretches)?;
+        is_last = matches!(round, Round::Links(_));
+        let (Round::Joins(ops) | Round::Links(ops)) = round;
+        orders += postcard::to_stdvec(&ops)?.len();
+        stretches = ops.into_iter().map(done).collect();
+        assembled += postcard::to_stdvec(&stretches)?.len();
+    }
     let list = staged.complete(stretches)?.list.bytes;
     Ok(Sizes { answers, orders, assembled, list, most_merged: job.most_merged_bytes.into_inner() })
 }

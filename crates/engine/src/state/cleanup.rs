@@ -22,8 +22,8 @@ use logstep_store::run::{Folder, MARKER};
 use super::{
     commit_log::CommitLog,
     files::{
-        CURSORS, Folders, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of, is_host,
-        leftovers,
+        CURSORS, Folders, JOINED, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of,
+        is_host, leftovers,
     },
     manifests::loose_files,
     ownership::DRAFT,
@@ -68,7 +68,10 @@ pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders, commit_log: &Commi
     let (mut phases, mut hosts) = (Vec::new(), Vec::new());
     for root in folders.roots() {
         let loose = leftovers(root, |name| {
-            is_old(name) && name.contains('.') && !name.ends_with(WITHDRAWN)
+            is_old(name)
+                && name.contains('.')
+                && !name.ends_with(WITHDRAWN)
+                && !name.ends_with(JOINED)
         });
         for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
             hosts.extend(leftovers(&epoch, is_host));
@@ -112,10 +115,11 @@ pub fn writers_folders(root: &Path, last: Epoch) -> Vec<PathBuf> {
 }
 
 /// Every other name in the folder `out` that a file of the output may have: the one that it was
-/// written under, and any in a withdrawn folder.
+/// written or kept under, and any in a withdrawn folder.
 pub fn parts_in(out: &Path, last: Epoch) -> Vec<PathBuf> {
     let hosts = writers_folders(out, last);
     let mut names = parallel::map(&hosts, |host| leftovers(host, |name| name.ends_with(".part")));
+    names.push(leftovers(out, |name| name.ends_with(JOINED) && is_made_by(name, last)));
     let withdrawn = leftovers(out, |name| name.ends_with(WITHDRAWN));
     names.extend(withdrawn.iter().map(|folder| leftovers(folder, |_| true)));
     names.concat()

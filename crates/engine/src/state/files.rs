@@ -13,6 +13,7 @@
 //! runs/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.spill
 //! out/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.part
 //! out/EPOCH-PHASE-LAUNCH.staging/
+//! out/EPOCH-KEY-CRC.joined
 //! ```
 
 use std::{
@@ -37,6 +38,9 @@ use super::ownership;
 
 /// The extension of a staging folder that was found damaged after its seal.
 pub(crate) const WITHDRAWN: &str = "withdrawn";
+
+/// The extension of a file that has been joined for the output, and that later epochs may link.
+pub(crate) const JOINED: &str = "joined";
 
 /// The extension of an empty file that says that a staging folder is about to become the output.
 pub(crate) const LEAVING: &str = "leaving";
@@ -268,9 +272,22 @@ pub fn staging_name(epoch: Epoch, write_id: WriteId, launch: u64) -> String {
     format!("{epoch}-{write_id}-{launch:016x}.staging")
 }
 
+/// The second name of a file that has been joined in `staging`. The key stands for its parts.
+pub(crate) fn joined_path(staging: &Path, key: u128, crc: u64) -> PathBuf {
+    let epoch = staging.file_name().and_then(|name| epoch_of(name.to_str()?)).unwrap_or_default();
+    staging.with_file_name(format!("{epoch}-{key:032x}-{crc:016x}.{JOINED}"))
+}
+
+/// The key and the CRC in such a name.
+pub(crate) fn parse_joined(name: &str) -> Option<(u128, u64)> {
+    let (_epoch, rest) = name.strip_suffix(JOINED)?.strip_suffix('.')?.split_once('-')?;
+    let (key, crc) = rest.split_once('-')?;
+    Some((u128::from_str_radix(key, 16).ok()?, u64::from_str_radix(crc, 16).ok()?))
+}
+
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
 pub(super) fn epoch_of(name: &str) -> Option<Epoch> {
-    const EXTENSIONS: [&str; 4] = ["probe", "staging", LEAVING, WITHDRAWN];
+    const EXTENSIONS: [&str; 5] = ["probe", "staging", JOINED, LEAVING, WITHDRAWN];
     let is_ours =
         name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));
     name.split(['-', '+']).next()?.parse().ok().filter(|_| is_ours).map(Epoch)

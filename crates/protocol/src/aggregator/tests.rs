@@ -149,8 +149,12 @@ fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered
 
 #[test]
 fn everyone_gets_a_step_but_only_the_assembly_of_its_own_ranks() {
-    let op =
-        |rank| (Rank(rank), AssemblyOp::Copy { name: String::new(), offset: 0, sources: vec![] });
+    let op = |rank| {
+        (
+            Rank(rank),
+            AssemblyOp::Copy { name: String::new(), offset: 0, sources: vec![], is_thorough: true },
+        )
+    };
     let step = Step::Assemble { write_id: WriteId(1), assembly: [1, 4, 5].map(op).into() };
     let shares =
         command(&mut Aggregator::new(Rank(0), &[1..5, 5..9], SUSPECT_AFTER), Command::Step(step));

@@ -3,7 +3,9 @@
 //! ```text
 //!          +--> Wave --(part of a group)--> AwaitingSave --+
 //!   Idle --+      \--------------------> commit <----------+--> Idle
-//!          +--> Staging --> Assembling --> Sealing --> Publishing <--> Concluding
+//!          +--> Staging --> Assembling --> Sealing --> Publishing --> Concluding
+//!                  ^ v
+//!                Joining
 //! ```
 //!
 //! A step that finds damage leads to `Verifying`, and one that fails to `AwaitingEpoch`.
@@ -38,9 +40,11 @@ pub enum Activity {
     Verifying(Option<Answers>),
     /// A step has failed, and the next epoch will do it again.
     AwaitingEpoch,
-    /// The committer makes the folder that will become the output.
+    /// The committer makes the folder that will become the output, or plans the next round in it.
     Staging(WriteId),
-    /// The nodes fill it.
+    /// The nodes join a few of its files, or read them back.
+    Joining(WriteId, Option<Answers>),
+    /// The nodes link its other files.
     Assembling(Option<Answers>),
     /// The committer appends the seal, and starts to publish.
     Sealing,
@@ -93,9 +97,10 @@ impl Activity {
     fn answers(&mut self) -> Option<&mut Option<Answers>> {
         match self {
             Self::Wave(wave) => Some(&mut wave.answers),
-            Self::Verifying(answers) | Self::Assembling(answers) | Self::Publishing(answers) => {
-                Some(answers)
-            }
+            Self::Verifying(answers)
+            | Self::Joining(_, answers)
+            | Self::Assembling(answers)
+            | Self::Publishing(answers) => Some(answers),
             _ => None,
         }
     }
@@ -133,9 +138,8 @@ impl Coordinator {
             return;
         };
         match (mem::replace(&mut self.activity, Activity::Idle), sum) {
-            (Activity::Publishing(_), answer) => {
-                let is_done = matches!(answer, Answer::Published { is_done: true });
-                self.commits.request(Effect::Publish { is_done });
+            (Activity::Publishing(_), _) => {
+                self.commits.request(Effect::Conclude);
                 self.activity = Activity::Concluding;
             }
             (_, Answer::Damaged(damage)) => self.handle_damage(&damage),
@@ -145,6 +149,10 @@ impl Coordinator {
                 faults.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
                 let confirmed = BTreeSet::from_iter(confirmed);
                 self.repair(opinions.damaged.iter().filter(|it| confirmed.contains(&it.file)));
+            }
+            (Activity::Joining(write_id, _), Answer::Assembled(stretches)) => {
+                self.commits.request(Effect::Joined(stretches));
+                self.activity = Activity::Staging(write_id);
             }
             (Activity::Assembling(_), Answer::Assembled(files)) => {
                 self.commits.request(Effect::Seal { files, progress: Progress::default() });
@@ -160,22 +168,26 @@ impl Coordinator {
                 self.activity = Activity::Idle;
                 self.handle_damage(&damage);
             }
+            (OutputOutcome::Joining(assembly), &Activity::Staging(write_id)) => {
+                let step = Step::Assemble { write_id, assembly: self.members.assign(assembly) };
+                self.start_step(step, Activity::Joining(write_id, None));
+            }
             (OutputOutcome::Staged(assembly), &Activity::Staging(write_id)) => {
                 let assembly = self.members.assign(assembly);
                 self.start_step(Step::Assemble { write_id, assembly }, Activity::Assembling(None));
             }
             // The launch has halted or failed meanwhile.
-            (OutputOutcome::Staged(_) | OutputOutcome::Damaged(_), _) => {}
-            (OutputOutcome::Delegated(ops), Activity::Sealing | Activity::Concluding) => {
+            (
+                OutputOutcome::Joining(_) | OutputOutcome::Staged(_) | OutputOutcome::Damaged(_),
+                _,
+            ) => {}
+            (OutputOutcome::Delegated(ops), Activity::Sealing) => {
                 self.start_step(
                     Step::Publish(self.members.spread(ops)),
                     Activity::Publishing(None),
                 );
             }
-            (
-                OutputOutcome::Withdrawn(folder, problem),
-                Activity::Sealing | Activity::Concluding,
-            ) => {
+            (OutputOutcome::Withdrawn(folder, problem), Activity::Sealing) => {
                 self.activity = Activity::Idle;
                 match self.repairs.count(&problem) {
                     Ok(()) => self.discard(vec![folder]),

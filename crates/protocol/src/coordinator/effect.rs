@@ -1,9 +1,11 @@
 //! What the coordinator asks of shared storage, and what it hears back.
 
+use std::path::PathBuf;
+
 use crate::{
     message::{
         answer::Damage,
-        orders::{AssemblyOp, PublishOp, WriteId},
+        orders::{AssemblyOp, WriteId},
         record::Halt,
     },
     saved::{
@@ -28,19 +30,18 @@ pub enum Effect {
         /// Names the folder.
         write_id: WriteId,
     },
+    /// Keep what the nodes have done in a round of [`OutputOutcome::Joining`], and plan the next.
+    Joined(Vec<Content>),
     /// Append the seal, and publish the output. This ends the job, unless the final check of the
     /// files finds damage.
     Seal {
-        /// What the nodes put in the folder.
+        /// What the nodes have linked into the folder.
         files: Vec<Content>,
         /// Where the job stands.
         progress: Progress,
     },
-    /// Go on publishing the output, now that the nodes have answered for their share of that work.
-    Publish {
-        /// Whether they did all of it, and found nothing amiss.
-        is_done: bool,
-    },
+    /// Delete what the nodes have left of the work behind the output.
+    Conclude,
     /// Append the record that ends the launch.
     Halt(Halt),
 }
@@ -59,10 +60,12 @@ pub enum Outcome {
 pub enum OutputOutcome {
     /// The output cannot be prepared, since a manifest of its parts seems damaged.
     Damaged(Vec<Damage>),
-    /// The folder is ready for these operations.
+    /// The nodes are to join a few files in the folder, or to read them back.
+    Joining(Vec<AssemblyOp>),
+    /// The folder lacks only these operations.
     Staged(Vec<AssemblyOp>),
-    /// The output is sealed, and the nodes are to help publish it.
-    Delegated(Vec<PublishOp>),
+    /// The output is in place, and the nodes are to delete these folders of work.
+    Delegated(Vec<PathBuf>),
     /// The sealed folder was found damaged, and will not become the output. Holds its name and the
     /// problem.
     Withdrawn(String, String),

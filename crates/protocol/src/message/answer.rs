@@ -44,11 +44,8 @@ pub enum Answer {
     },
     /// These are in the output folder.
     Assembled(Vec<Content>),
-    /// The nodes have tried their share in publishing.
-    Published {
-        /// Whether they did all of it, and found nothing amiss.
-        is_done: bool,
-    },
+    /// The nodes have tried their share in deleting the work.
+    Published,
     /// The nodes have looked for damage.
     Verified(Opinions),
     /// These files seem damaged.
@@ -200,7 +197,7 @@ impl Answer {
                 }
             }
             (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),
-            (Published { is_done: a }, Published { is_done: b }) => Published { is_done: a && b },
+            (Published, Published) => Published,
             (Verified(a), Verified(b)) => Verified(Opinions {
                 damaged: joined(a.damaged, b.damaged),
                 sound: joined(a.sound, b.sound),

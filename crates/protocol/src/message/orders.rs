@@ -176,8 +176,8 @@ pub enum Step {
         /// As in a shuffle.
         bytes_per_pair: u64,
     },
-    /// Help to publish a sealed output. The answer says only whether all went well.
-    Publish(Vec<(Rank, PublishOp)>),
+    /// Delete folders of work, now that the output is in place.
+    Publish(Vec<(Rank, PathBuf)>),
     /// Fill the folder that will become the output.
     Assemble {
         /// Names the folder.
@@ -222,21 +222,17 @@ pub enum AssemblyOp {
         offset: u64,
         /// What goes there: parts, each with the bytes wanted from it.
         sources: Vec<(Body, Range<u64>)>,
+        /// Whether to read and check all of a part's file, though only some of it is wanted. If not,
+        /// the leader checks the sum of the whole joined file.
+        is_thorough: bool,
     },
-}
-
-/// One node's share in publishing a large output, once it is sealed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PublishOp {
-    /// Read back a stretch of a file, and check its sum.
+    /// Read back a stretch of a joined file. Its sum is that of no bytes, if that fails.
     Read {
-        /// The name of the folder that it lies in.
-        staging: String,
+        /// The file's name in the output.
+        name: String,
         /// The stretch.
-        stretch: Content,
+        range: Range<u64>,
     },
-    /// Delete a folder of work, now that the output is in place.
-    Remove(PathBuf),
 }
 
 impl Pace {

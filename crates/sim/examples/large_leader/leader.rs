@@ -156,13 +156,16 @@ fn tick(
 fn stage(ledger: &Ledger, folders: &Folders, nodes: usize) -> Result<Vec<AssemblyOp>> {
     let (mut bodies, mut links) = (Vec::new(), Vec::new());
     let output = manifests::saved_output(ledger, folders)?;
+    let link = |(name, part)| AssemblyOp::Link { part, name, date: SystemTime::now() };
     for part in output.parts {
-        let link = |(name, part)| AssemblyOp::Link { part, name, date: SystemTime::now() };
         bodies.extend(part.bodies);
         links.extend(part.named.into_iter().map(link));
     }
-    links.extend(assembly::copies("cohort.vcf.gz", &bodies, nodes, STRIPE_BYTES));
-    links.extend(assembly::appended_files(output.appended, SystemTime::now(), nodes));
+    links.extend(assembly::copies("cohort.vcf.gz", &bodies, nodes, STRIPE_BYTES, true));
+    links.extend(assembly::appended_files(output.appended).into_iter().flat_map(|it| match it {
+        assembly::Making::Link(name, part) => vec![link((name, part))],
+        assembly::Making::Join(recipe) => recipe.copies(nodes),
+    }));
     Ok(links)
 }
 

@@ -220,7 +220,9 @@ impl Worker {
             },
             Step::Assemble { assembly, .. } => {
                 let done = assembly.into_iter().map(|(_, operation)| match operation {
-                    AssemblyOp::Link { name, .. } | AssemblyOp::Copy { name, .. } => content(name),
+                    AssemblyOp::Link { name, .. }
+                    | AssemblyOp::Copy { name, .. }
+                    | AssemblyOp::Read { name, .. } => content(name),
                 });
                 Answer::Assembled(done.collect())
             }

@@ -76,18 +76,3 @@ fn a_part_whose_read_hangs_is_made_again() {
     });
     assert!(is_made_again(), "the part is only read again");
 }
-
-#[test]
-#[should_panic(expected = "the host reads them alone")]
-fn after_a_failure_past_the_seal_the_nodes_share_the_reading_of_joined_files() {
-    const OPTIONS: &str = "--nodes 2 --threads 1 --memory 16MiB";
-    // In so little memory, this job joins over 128 MiB. Faults are met only by a program of that name.
-    let job = Job::new().args(["./logstep", "--values", "60"]);
-    job.sh("cp $(command -v appending) logstep");
-    let _killed =
-        job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, OPTIONS).wait();
-    job.write("hold", "");
-    let host = job.start_faulty(Calls::all("pread64", "*.staging/files/0"), Fault::Hold, OPTIONS);
-    wait_until("the joined file is read", || job.matching_calls() > 0);
-    assert!(!host.nodes().is_empty(), "the host reads them alone");
-}

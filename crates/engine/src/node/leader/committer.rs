@@ -22,7 +22,7 @@ use logstep_store::anchor::WrongMount;
 
 use super::{
     epoch_writer::{EpochWriter, Stop},
-    publication::{Asked, Next, Publication},
+    publication::{Next, Publication},
 };
 use crate::{
     date::unix_ms,
@@ -30,7 +30,7 @@ use crate::{
     host::messages::{Ending, ToHost},
     launch::resume,
     node::{blocking::blocking, runtime::JobRuntime, steps::damage_in},
-    output::{self, Fate, Filled, Staged, Staging},
+    output::{self, Fate, Filled, Round, Staged, Staging},
     shared,
     state::{cleanup, files, manifests, plans},
 };
@@ -94,11 +94,18 @@ impl Committer {
             (Effect::PrepareOutput { write_id }, Output::Unstaged | Output::Staged(..)) => {
                 self.stage(write_id)
             }
-            (Effect::Seal { files, progress }, Output::Staged(name, staged)) => self
-                .seal(name, *staged, files, progress)
-                .and_then(|sealed| self.publish(sealed, false)),
-            (Effect::Publish { is_done }, Output::Sealed(publication)) => {
-                self.publish(publication, is_done)
+            (Effect::Joined(stretches), Output::Staged(name, staged)) => {
+                self.next_round(name, staged, stretches).map_err(Stop::from)
+            }
+            (Effect::Seal { files, progress }, Output::Staged(name, staged)) => {
+                self.seal(name, *staged, files, progress).and_then(|publication| {
+                    let next = publication.start(&self.writer.log(), &self.runtime.folders);
+                    self.publish(publication, next.map_err(|error| Stop::Sealed(Err(error)))?)
+                })
+            }
+            (Effect::Conclude, Output::Sealed(publication)) => {
+                let next = publication.conclude(&self.writer.log());
+                self.publish(publication, next)
             }
             (effect, _) => unreachable!("{effect:?} is out of order"),
         };
@@ -141,19 +148,32 @@ impl Committer {
             folders: &runtime.folders,
             name: &name,
             nodes: view.node_count(),
+            launch: self.writer.opening.launch.id,
         };
         let parts =
             manifests::saved_output(self.phases.ledger(), &runtime.folders).map_err(Error::from);
         let staged =
             parts.and_then(|it| output::stage(staging, it, || runtime.pack(view.epoch, write_id)));
-        Ok(Outcome::Output(match staged {
-            Ok((staged, assembly)) => {
-                self.output = Output::Staged(name, Box::new(staged));
-                OutputOutcome::Staged(assembly)
-            }
+        match staged {
+            Ok(staged) => Ok(self.next_round(name, Box::new(staged), Vec::new())?),
             Err(error) => {
-                OutputOutcome::Damaged(vec![damage_in(error, runtime.node_state.uplink.id.host)?])
+                let damage = damage_in(error, runtime.node_state.uplink.id.host)?;
+                Ok(Outcome::Output(OutputOutcome::Damaged(vec![damage])))
             }
+        }
+    }
+
+    fn next_round(
+        &mut self,
+        name: String,
+        mut staged: Box<Staged>,
+        stretches: Vec<Content>,
+    ) -> Result<Outcome> {
+        let round = staged.advance(stretches)?;
+        self.output = Output::Staged(name, staged);
+        Ok(Outcome::Output(match round {
+            Round::Joins(ops) => OutputOutcome::Joining(ops),
+            Round::Links(ops) => OutputOutcome::Staged(ops),
         }))
     }
 
@@ -164,7 +184,7 @@ impl Committer {
         files: Vec<Content>,
         progress: Progress,
     ) -> Result<Box<Publication>, Stop> {
-        let Filled { list, bytes, unread, bytes_to_read } = staged.complete(files)?;
+        let Filled { list, bytes, bytes_to_read } = staged.complete(files)?;
         self.runtime.folders.sync_staging()?;
         // Count the last check's reads in advance, since no record follows the seal.
         self.usage.storage_read_bytes += bytes_to_read;
@@ -183,25 +203,12 @@ impl Committer {
         };
         self.writer.append(&Record::Sealed(sealed.clone()))?;
         let work_files = self.phases.ledger().all_manifests().map(|manifest| manifest.pieces).sum();
-        let (nodes, date) = (self.writer.opening.view.node_count(), staged.dates.joined);
-        Ok(Box::new(Publication {
-            name,
-            sealed,
-            unread,
-            date,
-            nodes,
-            work_files,
-            asked: Asked::Nothing,
-        }))
+        let nodes = self.writer.opening.view.node_count();
+        Ok(Box::new(Publication { name, sealed, nodes, work_files }))
     }
 
-    fn publish(
-        &mut self,
-        mut publication: Box<Publication>,
-        is_done: bool,
-    ) -> Result<Outcome, Stop> {
-        let next = publication.advance(is_done, &self.writer.log(), &self.runtime.folders);
-        Ok(Outcome::Output(match next.map_err(|error| Stop::Sealed(Err(error)))? {
+    fn publish(&mut self, publication: Box<Publication>, next: Next) -> Result<Outcome, Stop> {
+        Ok(Outcome::Output(match next {
             Next::Delegate(ops) => {
                 self.output = Output::Sealed(publication);
                 OutputOutcome::Delegated(ops)

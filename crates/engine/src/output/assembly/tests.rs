@@ -49,6 +49,15 @@ fn mixed(folders: &Folders, parts: &[Vec<u8>]) -> Vec<Body> {
     parts.iter().enumerate().map(write).collect()
 }
 
+/// The operations of a lone node.
+fn ops(makings: Vec<Making>) -> Vec<AssemblyOp> {
+    let ops = |making| match making {
+        Making::Link(name, part) => vec![AssemblyOp::Link { part, name, date: UNIX_EPOCH }],
+        Making::Join(recipe) => recipe.copies(1),
+    };
+    makings.into_iter().flat_map(ops).collect()
+}
+
 fn is_damage(result: Result<Content, Error>) -> bool {
     matches!(result, Err(Error::Damaged { .. }))
 }
@@ -58,7 +67,7 @@ fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
     let bench = Bench::new();
     let mut parts = [3, 0, 5 << 20, 1, 6 << 20].map(|bytes| vec![0; bytes]);
     parts.iter_mut().for_each(|part| fastrand::fill(part));
-    let assembly = copies("joined", &mixed(&bench.folders, &parts), 64, 4 << 20);
+    let assembly = copies("joined", &mixed(&bench.folders, &parts), 64, 4 << 20, true);
     assert_eq!(assembly.len(), 3);
     let stretches = assembly.into_iter().rev().map(|op| bench.run(op).unwrap()).collect();
     assert_eq!(List::of(stretches).unwrap().0["joined"], Sum::of(&parts.concat()));
@@ -68,7 +77,9 @@ fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
 #[test]
 fn an_empty_joined_file_is_still_made() {
     let bench = Bench::new();
-    copies("joined", &[], 4, STRIPE_BYTES).into_iter().for_each(|op| drop(bench.run(op).unwrap()));
+    copies("joined", &[], 4, STRIPE_BYTES, true)
+        .into_iter()
+        .for_each(|op| drop(bench.run(op).unwrap()));
     assert!(fs::read(bench.staging.path().join("joined")).unwrap().is_empty());
 }
 
@@ -82,19 +93,19 @@ fn a_damaged_part_gets_into_no_output() {
         folder.write_from(name.into(), 1).unwrap().append(b"0").unwrap();
     }
     for parts in [&packed, &own] {
-        assert!(is_damage(bench.run(copies("joined", parts, 1, STRIPE_BYTES).remove(0))));
-        assert!(is_damage(bench.run(part_files(parts, UNIX_EPOCH, 1).remove(0))));
+        assert!(is_damage(bench.run(copies("joined", parts, 1, STRIPE_BYTES, true).remove(0))));
+        assert!(is_damage(bench.run(ops(part_files(parts, 1)).remove(0))));
     }
     fs::write(out.path_of("0.part"), b"sound and more").unwrap();
-    assert!(is_damage(bench.run(part_files(&own, UNIX_EPOCH, 1).remove(0))));
+    assert!(is_damage(bench.run(ops(part_files(&own, 1)).remove(0))));
 }
 
 #[test]
 fn part_names_sort_in_key_order_however_many_there_are() {
     let parts = vec![Body::File(Content::default()); 100_001];
-    let names = part_files(&parts, UNIX_EPOCH, MOST_PART_FILES)
+    let names = part_files(&parts, MOST_PART_FILES)
         .into_iter()
-        .map(|(AssemblyOp::Link { name, .. } | AssemblyOp::Copy { name, .. })| name);
+        .map(|(Making::Link(name, _) | Making::Join(Recipe { name, .. }))| name);
     assert!(names.is_sorted());
 }
 
@@ -102,7 +113,7 @@ fn part_names_sort_in_key_order_however_many_there_are() {
 fn too_many_parts_are_joined_into_fewer_files_in_order() {
     let bench = Bench::new();
     let parts: Vec<_> = (0..7).map(|at| vec![at]).collect();
-    let ops = part_files(&mixed(&bench.folders, &parts), UNIX_EPOCH, 4);
+    let ops = ops(part_files(&mixed(&bench.folders, &parts), 4));
     let read = |op| fs::read(bench.staging.path().join(bench.run(op).unwrap().file)).unwrap();
     let files: Vec<_> = ops.into_iter().map(read).collect();
     assert_eq!(files, [vec![0], vec![1, 2], vec![3, 4], vec![5, 6]]);
@@ -119,26 +130,4 @@ fn a_part_is_read_again_for_a_second_folder_even_if_its_date_shows_no_write() {
     fs::write(bench.folders.out.path_of("part"), vec![2; 2 << 20]).unwrap();
     bench.folders.out.open("part").unwrap().set_date(UNIX_EPOCH);
     assert!(matches!(link("second"), Err(Error::Damaged { .. })));
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "each epoch joins from the first byte")]
-fn epochs_too_short_for_a_join_do_it_between_them() {
-    let bench = Bench::new();
-    let part = |at| Body::File(own_file(&bench.folders, &format!("{at}.part"), b"text"));
-    let op = copies("joined", &Vec::from_iter((0..4).map(part)), 1, STRIPE_BYTES).remove(0);
-    let is_joined = (0..10).any(|epoch| {
-        let (staging, reads) =
-            (bench.folders.out.child(&format!("{epoch}.staging")), std::cell::Cell::new(0));
-        fs::create_dir(staging.path()).unwrap();
-        let progress = || {
-            reads.update(|it| it + 1);
-            if reads.get() > 3 { Err(Error::Cancelled) } else { Ok(()) }
-        };
-        let bookmarks = Bookmarks::new(bench.dir.path());
-        let site = Site { folders: &bench.folders, staging, bookmarks, launch: 1 };
-        run(op.clone(), &site, &progress).is_ok()
-    });
-    assert!(is_joined, "each epoch joins from the first byte");
 }

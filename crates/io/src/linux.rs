@@ -10,6 +10,7 @@ mod mounts;
 mod orphans;
 mod processes;
 pub mod procfs;
+pub mod starter;
 mod stderr_relay;
 mod tcp_info;
 mod threads;

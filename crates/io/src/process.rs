@@ -3,7 +3,10 @@
 use std::{any::Any, ffi::OsString, future::poll_fn, io};
 
 pub use crate::{
-    linux::procfs::{kill_tree, leaving_none},
+    linux::{
+        procfs::{kill_tree, leaving_none},
+        starter::spawn,
+    },
     traits::{Channel, ChannelWriter, Children, Exit, Signal, Vitals},
 };
 use crate::{machine, traits};

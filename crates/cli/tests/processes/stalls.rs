@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Job, wait_until};
+use crate::harness::{Job, MIB, data, wait_until};
 
 #[test]
 fn a_reducer_that_stalls_once_is_named_and_then_replaced() {
@@ -94,4 +94,19 @@ fn a_job_that_is_stopped_as_its_leader_dies_saves_what_the_other_hosts_hold() {
     leader.signal(Signal::KILL);
     hosts.into_iter().for_each(|host| host.wait().assert_code(75));
     assert_eq!(job.count("saved_tasks"), 1);
+}
+
+/// To start a command closes a copy of each file that it inherits, and a close waits for the lock.
+#[test]
+fn a_locked_file_of_runs_cannot_hold_up_the_start_of_a_command() {
+    const MAP: &str = "mkdir first 2>/dev/null || until [ -e locked ]; do sleep 0.1; done; cat";
+    let job = Job::grouping(&data::skewed(4 * MIB)).args(["--task-size", "512KiB", "--map", MAP]);
+    let options = "--nodes 1 --threads 1 --save-every 1ms";
+    let host = job.start_under(&["env", &job.preload("locked_runs")], options);
+    let is_inherited = || job.path("inherited").exists();
+    wait_until("a command starts beside the locked file", || {
+        is_inherited() || job.path("free").exists()
+    });
+    host.kill();
+    assert!(!is_inherited(), "a command has inherited a locked file");
 }

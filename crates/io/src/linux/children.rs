@@ -10,11 +10,11 @@ use std::{
     fs::File,
     io, iter,
     os::{
-        fd::{AsFd, OwnedFd},
+        fd::AsFd,
         unix::{ffi::OsStrExt, net::UnixStream, process::CommandExt},
     },
     path::Path,
-    process::{Command, Stdio},
+    process::Command,
     thread,
     time::{Duration, Instant},
 };
@@ -22,7 +22,7 @@ use std::{
 use logstep_timing::OVERDUE;
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, wait, waitpid};
 
-use super::{procfs, stderr_relay::StderrRelay};
+use super::{procfs, starter, stderr_relay::StderrRelay};
 use crate::traits::{Channel, Children, Exit, LineSink};
 
 /// An environment variable with the inode number of a child's channel. Checking it against stdin
@@ -72,13 +72,12 @@ impl Children for Family {
         let mut arguments = env::args_os();
         let stderr = self.stderr.as_ref().map(StderrRelay::pipe).transpose()?;
         // This is the same program even if its file has been replaced since.
-        let child = Command::new("/proc/self/exe")
+        let mut command = Command::new("/proc/self/exe");
+        command
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
-            .env(NODE_VARIABLE, &mark)
-            .stdin(Stdio::from(OwnedFd::from(theirs)))
-            .stderr(stderr.map_or_else(Stdio::inherit, Stdio::from))
-            .spawn()?;
+            .env(NODE_VARIABLE, &mark);
+        let child = starter::spawn(command, [Some(theirs.into()), None, stderr.map(Into::into)])?;
         self.marks.insert(Pid::from_child(&child), mark);
         Ok((child.id(), channel(ours)))
     }
@@ -143,6 +142,7 @@ pub fn channel_to_parent() -> io::Result<Option<Channel>> {
     let socket = UnixStream::from(stdin.as_fd().try_clone_to_owned()?);
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
     take_the_parents_name();
+    starter::prepare();
     Ok(Some(channel(socket)))
 }
 

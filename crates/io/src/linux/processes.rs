@@ -38,7 +38,10 @@ impl Processes for Linux {
     }
 
     fn guard_descendants(&self) -> io::Result<Box<dyn Any>> {
-        Ok(Box::new(OrphanKiller::start()?))
+        let killer = OrphanKiller::start();
+        // That had to come before any thread, and this must before any file of the job's is opened.
+        super::starter::prepare();
+        Ok(Box::new(killer?))
     }
 
     fn die_with_family(&self) -> ! {

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, CpuWatch, TaskId};
-use logstep_io::process::kill_tree;
+use logstep_io::process::{kill_tree, spawn};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -100,7 +100,8 @@ impl<'a> Shell<'a> {
             Some(path) => command.env("LOGSTEP_INPUT", path),
             None => command.env_remove("LOGSTEP_INPUT"),
         };
-        let child = command.stdin(their_stdin).stdout(their_stdout).stderr(their_stderr).spawn()?;
+        let streams = [their_stdin.into(), their_stdout.into(), their_stderr.into()];
+        let child = spawn(command, streams.map(Some))?;
         Ok(Running {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),

@@ -22,22 +22,6 @@ fn damage_between_the_last_check_and_the_rename_is_not_published() {
     assert_eq!(verdict.trim(), "sound", "a damaged output was published");
 }
 
-/// To start a command closes a copy of each of its parent's files, and a close waits for the lock.
-#[test]
-#[should_panic(expected = "a command's parent has a locked file open")]
-fn a_locked_file_of_runs_cannot_hold_up_the_start_of_a_command() {
-    const MAP: &str = "sleep 0.2
-        if [ -e locked ]; then ls -l /proc/$PPID/fd/ >seen.$$ || true; mv seen.$$ parent
-        elif ! mkdir first 2>/dev/null; then until [ -e locked ]; do sleep 0.1; done; fi; cat";
-    let job = Job::grouping(&data::skewed(4 * MIB)).args(["--task-size", "512KiB", "--map", MAP]);
-    let options = "--nodes 1 --threads 1 --save-every 1ms";
-    let host = job.start_under(&["env", &job.preload("locked_runs")], options);
-    wait_until("a command runs beside the locked file", || job.path("parent").exists());
-    host.kill();
-    let has_it_open = job.sh("cat parent").contains(".state/runs/");
-    assert!(!has_it_open, "a command's parent has a locked file open");
-}
-
 /// A job that was killed at its first call of this kind in the staging folder.
 fn killed_at(name: &str, path: &str, input: &[u8]) -> Job {
     let job = Job::paced(input, 4);

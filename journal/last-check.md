@@ -78,7 +78,7 @@ which writes them a second time.
 
 That gain of 0.7 s cost a second way to make the check, which the model checker never ran, so we gave it up. Now whoever
 publishes calls `inspect`, and `logstep verify` and a rerun use its pieces. The nodes only read back a large joined
-file beforehand (`output/delegation.rs`). If one finds anything amiss, `inspect` reads that file itself, so no one host's word
+file beforehand (`output/joining.rs`). If one finds anything amiss, `inspect` reads that file itself, so no one host's word
 withdraws a seal.
 
 ## What is left of the window
@@ -119,7 +119,7 @@ Since then, [every file of over 1 MiB has one](bugs/large-outputs-02-assembly-re
 | 40ce9da | Never, in 80 s | | 3.7 to 3.8 |
 | Now | Each time, with the right output | 31, 42, 25 | 1.12, 1.42, 1.04 |
 
-A file that is joined at the end, such as the VCF, is still joined again in each epoch.
+Joined files are now [kept across epochs too](bugs/large-outputs-02-assembly-restarts-from-zero.md), and read back before the seal.
 
 ## A third: that a deleted folder can be told from a removed output
 A sealed folder that is deleted loses the job. In 0fd6824 we took it for withdrawn if the saved work was

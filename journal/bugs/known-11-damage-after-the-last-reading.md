@@ -2,8 +2,9 @@
 
 **Showed.** A bit of a large output was flipped after the seal, with the date kept. The job exited with 0, and only `logstep verify` found it.
 
-**Cause.** The window begins when logstep last reads the byte. For up to 1,000 files and 128 MiB, that is in the last check, just before the rename. In a larger output it is when a node reads the file back:
-before the seal for a linked file, and after it for a joined one. That may be in an earlier epoch or, once there is a seal, in an earlier launch. From then to the last check's look at the file's size and date,
+**Cause.** The window begins when logstep last reads the byte. For up to 1,000 files and 128 MiB, that is in the last check, just before the rename. In a larger output it is when a node reads the file back, before the seal.
+That is in some epoch of the launch that seals the output, with one exception. If two earlier launches have both read the byte without reaching the seal, the later reading counts, until it is ten times as old as the first was then.
+A later launch that finds a seal reads nothing again. From then to the last check's look at the file's size and date,
 only damage that changes neither passes. After that look, any does.
 
 **Open.** No fix is possible. Reading a byte and renaming the folder are two calls, and no file system makes them one. Whatever call reads the byte last, a job whose byte goes bad just after it

@@ -1,13 +1,18 @@
-# Assembling the output starts from nothing after each failure
+# Assembling the output started from nothing after each failure
 
 **Showed.** With a node dying every 8 s, neither the reading back of 24 parts nor the joining of 16 CRAMs ever ended, though each takes about 20 s.
 
-**Cause.** Only a file of over 256 MiB had a bookmark. A join keeps no progress at all, since each epoch fills a new staging folder. A new launch ignores bookmarks.
+**Cause.** Only a file of over 256 MiB had a bookmark. A join kept no progress at all, since each epoch fills a new staging folder. A new launch ignored bookmarks.
 
-**Open.** The reading is mended within a launch: every file of over 1 MiB has a bookmark, which is also written when an epoch ends, and each time that a slow reading has lasted twice as long.
-Two things are left. A join starts afresh. Letting the next epoch fill the same file was rejected, since a paused node could then write into a published output: joined files must become saved work, with records of their own.
-And a new launch reads linked files afresh, since it may come weeks later and a flipped bit moves no date. So one epoch must outlast the join, and one launch the reading. No saved work is lost meanwhile.
+**Fix.** Files are joined, and then read back, in rounds in which all nodes share a few files (`output/joining.rs`). Once every writer of a file has answered, the leader gives it a second name, from which
+later epochs and launches link it. The name has a digest of the file's parts, so nothing was added to the log. A file whose round did not end is never used, so no paused node can write to the output.
+Every file of over 1 MiB has a bookmark. The next launch still reads the file again, since a flipped bit moves no date. But that second reading counts in later launches, until it is ten times as old as the one that it replaced.
 
-**Test.** `a_file_of_a_few_megabytes_is_read_only_once_in_a_launch`. Expected to fail: `epochs_too_short_for_a_join_do_it_between_them` and `launches_too_short_for_a_file_read_it_between_them`.
+**Open.** One epoch must outlast the join of the largest single file by all nodes, and one its reading: seconds for a CRAM, and about a minute for a VCF of terabytes. To go on within a file, an epoch would have to
+use one that a lost node had open. A run in which that node is dead, and one in which it is paused before a write, look the same, and in the second it writes to the published output.
 
-**Cost.** A small write for each file of over 1 MiB, and a few more while storage is slow.
+**Test.** `output/joining/tests.rs`, `a_later_launch_does_not_join_a_file_again`, `a_file_of_a_few_megabytes_is_read_only_once_in_a_launch`, `launches_too_short_for_a_file_read_it_between_them`
+and `a_launch_reads_again_what_was_read_only_once_or_long_ago`. Expected to fail: `epochs_too_short_for_one_file_join_it_between_them`.
+
+**Cost.** A tick for each round: one more for a small output, and by estimate a few hundred for 200 TB. A link and a small write for each file, and 2 s on a file server before the reading. A damaged section costs a second join of its file.
+A withdrawn seal has all files joined again. Launches that are too short read most files twice, and [the window for silent damage](known-11-damage-after-the-last-reading.md) is wider for them. Messages between nodes have changed.

@@ -36,6 +36,10 @@ const STDERR_KEPT_BYTES: usize = 16 << 10;
 /// How late a cancellation or an exit may be noticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
+/// Has bash wait for an empty line before its input. Starting it may hang on storage for minutes, and
+/// another host may have done the task by then.
+const GATE: &str = "TMOUT= builtin read -r _ || builtin exit 1; ";
+
 /// A command that is yet to start.
 pub struct Shell<'a> {
     option: &'static str,
@@ -67,6 +71,8 @@ impl<'a> Shell<'a> {
         let option = self.option;
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
+        ensure!(!running.shell.cx.is_cancelled(), "cancelled");
+        running.feed(b"\n")?;
         let fed = source(&mut |bytes| {
             running.feed(bytes)?;
             ensure!(running.stdin.is_some() || running.shell.input.is_none(), Unwanted);
@@ -90,7 +96,7 @@ impl<'a> Shell<'a> {
         let mut command = Command::new("bash");
         command
             .arg("-c")
-            .arg(stages::PROLOGUE.clone() + &self.script.rewritten)
+            .arg([GATE, &stages::PROLOGUE, &self.script.rewritten].concat())
             .env("LOGSTEP_SHARED", self.cx.shared_dir());
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),

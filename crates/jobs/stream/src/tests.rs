@@ -237,6 +237,14 @@ fn cancelling_kills_a_silent_command_and_its_children() {
 }
 
 #[test]
+fn a_command_that_was_called_off_before_it_had_started_never_runs() {
+    let fixture = Fixture::one_task(b"", Some("touch ran"));
+    fixture.cx.cancel();
+    assert_eq!(fixture.error(), "cancelled");
+    assert!(!fixture.dir.path().join("ran").exists());
+}
+
+#[test]
 fn a_line_may_take_a_quarter_of_the_memory_and_no_more() {
     let quarter = vec![b'x'; MEMORY_BYTES as usize / 4];
     let two = [&quarter[..], b"\n", &quarter[..]].concat();

@@ -8,9 +8,12 @@
 Witnesses confirm it like any other, and a sealed folder is withdrawn for it. If other files fail too, it stays an error and nothing is discarded. So does the ninth unreadable
 file of an epoch, since a part of the storage may be down. An outage of many files may also end when only the first few have been tried. So even a lone host looks again, and nothing unreadable
 is discarded if another reported file has come back. The last check, which has no witnesses, reads a few unreadable files again, and takes more than eight for a failure of storage.
+One host's word withdraws the folder, but the next takes over its linked files, whose damage then needs witnesses, and its sound joined ones.
 
-**Open.** A read that hangs is a stall, and no damage: a client that retries for minutes must be told to give up sooner, or the file deleted.
-An outage that hides at most eight files through both looks gives the same answers as bad blocks, so their work is done again. For a part, that may be every map task. In the last check, one host's word is enough.
+**Open.** No fix can both make all damage good and discard nothing in an outage. Take a run in which one file fails, or hangs, for good, and one in which it comes back just after the job has given it up.
+Up to then every call has the same answer, however long the job has waited. The first run must do the work again, and the second must not. So errors and hangs each err to one side.
+An outage that hides at most eight files through both looks has their work done again, which for a part may be every map task. So have the first eight of a larger one, if they are met one by one.
+A read that hangs is a stall, and no damage, since a file server keeps sound files locked for minutes: a client that retries for ever must be told to give up, or the file deleted.
 
 **Test.** `unreadable.rs` among the process tests, `many_unreadable_files_are_an_outage_and_many_missing_ones_are_not`, `an_unreadable_file_is_kept_if_it_or_another_can_be_read_again`
 and `many_unreadable_files_are_no_damage_to_the_last_check`. Expected to fail: `an_outage_of_one_file_discards_nothing` and `a_part_whose_read_hangs_is_made_again`.

@@ -15,4 +15,4 @@ use one that a lost node had open. A run in which that node is dead, and one in 
 and `a_launch_reads_again_what_was_read_only_once_or_long_ago`. Expected to fail: `epochs_too_short_for_one_file_join_it_between_them`.
 
 **Cost.** A tick for each round: one more for a small output, and by estimate a few hundred for 200 TB. A link and a small write for each file, and 2 s on a file server before the reading. A damaged section costs a second join of its file.
-A withdrawn seal has all files joined again. Launches that are too short read most files twice, and [the window for silent damage](known-11-damage-after-the-last-reading.md) is wider for them. Messages between nodes have changed.
+After a withdrawn seal, the VCF is joined again. Launches that are too short read most files twice, and [the window for silent damage](known-11-damage-after-the-last-reading.md) is wider for them. Messages between nodes have changed.

@@ -63,11 +63,13 @@ fn an_outage_of_all_parts_discards_nothing() {
 /// A joined file's parts are gone by then, so a withdrawal may cost saved work.
 #[test]
 fn an_outage_that_ends_during_the_last_check_withdraws_nothing() {
-    let job = killed_at("rename", "*.staging");
-    let file = one_of(&job, "out/*.staging/part-*");
-    // A read is tried five times before its file counts as unreadable.
-    let one_reading = Calls { numbers: 1..=5, ..Calls::all("pread64", &file) };
-    let folder = job.sh("stat -c %i out.state/out/*.staging");
-    job.finish([job.start_faulty(one_reading, Fault::Error(Errno::IO), OPTIONS)]);
-    assert_eq!(job.sh("stat -c %i out"), folder);
+    for name in ["part-*", "checksums.tsv"] {
+        let job = killed_at("rename", "*.staging");
+        let file = one_of(&job, &format!("out/*.staging/{name}"));
+        // A read is tried five times before its file counts as unreadable.
+        let one_reading = Calls { numbers: 1..=5, ..Calls::all("pread64", &file) };
+        let folder = job.sh("stat -c %i out.state/out/*.staging");
+        job.finish([job.start_faulty(one_reading, Fault::Error(Errno::IO), OPTIONS)]);
+        assert_eq!(job.sh("stat -c %i out"), folder, "{name}");
+    }
 }

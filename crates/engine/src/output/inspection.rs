@@ -162,7 +162,11 @@ pub fn inspect(
                 ),
                 _ => plainly(file, stretch),
             }
-        })?;
+        });
+        let errors = errors.context(
+            "many files of the finished output cannot be read: have the storage checked, delete any \
+             that are lost for good, then run the same command again",
+        )?;
         // Or the next assembly would link the same bytes unread.
         errors.iter().for_each(|(name, _)| bookmarks.remove(name, list.0[*name]));
         errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;

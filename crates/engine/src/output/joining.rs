@@ -101,6 +101,9 @@ struct Joined {
     kept: PathBuf,
 }
 
+/// Where such a file of an earlier staging folder lies, and its CRC.
+type Earlier = (PathBuf, u64);
+
 /// What the nodes are doing.
 #[derive(Default)]
 enum Round {
@@ -154,12 +157,13 @@ impl Joins {
     /// Links into the staging folder the files that earlier epochs have joined, and deletes those that
     /// are of no more use.
     pub fn new(shop: Workshop, recipes: Vec<Recipe>) -> Result<Self> {
-        let mut kept = if recipes.is_empty() { BTreeMap::new() } else { shop.find_kept()? };
+        let (mut kept, withdrawn) =
+            if recipes.is_empty() { Default::default() } else { shop.find_earlier()? };
         let found: Vec<_> = recipes.iter().map(|it| (it, kept.remove(&it.key))).collect();
         parallel::map(&Vec::from_iter(kept.into_values()), |(path, _)| fs::remove_file(path));
-        let adopted = parallel::map(&found, |(recipe, kept)| match kept {
-            Some((path, crc)) => shop.adopt(recipe, path.clone(), *crc),
-            None => Ok(None),
+        let adopted = parallel::map(&found, |(recipe, kept)| {
+            let earlier = kept.clone().or_else(|| shop.find_withdrawn(recipe, &withdrawn));
+            earlier.map_or(Ok(None), |(path, crc)| shop.adopt(recipe, path, crc))
         });
         let (mut unjoined, mut undated) = (VecDeque::new(), Vec::new());
         for (recipe, adopted) in recipes.into_iter().zip(adopted) {
@@ -286,16 +290,32 @@ impl Joins {
 }
 
 impl Workshop {
-    /// The path and the CRC of each file that was joined earlier, by its key.
-    fn find_kept(&self) -> Result<BTreeMap<u128, (PathBuf, u64)>> {
+    /// The files that were joined earlier, by their keys, and the folders that have been withdrawn.
+    fn find_earlier(&self) -> Result<(BTreeMap<u128, Earlier>, Vec<PathBuf>)> {
         let out = self.staging.path().parent().context("a staging folder has no parent")?;
-        let paths = files::list(out, |name| files::parse_joined(name).is_some())
+        let paths = files::list(out, |name| name.contains('.'))
             .with_context(|| format!("cannot read {}", out.display()))?;
-        let parse = |path: PathBuf| {
+        let parse = |path: &PathBuf| {
             let (key, crc) = files::parse_joined(path.file_name()?.to_str()?)?;
-            Some((key, (path, crc)))
+            Some((key, (path.clone(), crc)))
         };
-        Ok(paths.into_iter().filter_map(parse).collect())
+        let is_withdrawn =
+            |path: &PathBuf| path.extension().is_some_and(|it| it == files::WITHDRAWN);
+        Ok((
+            paths.iter().filter_map(parse).collect(),
+            paths.into_iter().filter(is_withdrawn).collect(),
+        ))
+    }
+
+    /// Publishing deletes the second names, and one damaged file must not cost the joining of all the
+    /// others. The last check has removed that one's bookmark.
+    fn find_withdrawn(&self, recipe: &Recipe, withdrawn: &[PathBuf]) -> Option<Earlier> {
+        let sum = recipe.expected()?;
+        let is_sound = |path: &PathBuf| {
+            fs::metadata(path)
+                .is_ok_and(|it| self.bookmarks.vouch_for(&recipe.name, sum, it.modified))
+        };
+        Some((withdrawn.iter().map(|folder| folder.join(&recipe.name)).find(is_sound)?, sum.crc))
     }
 
     /// Gives nothing only if no link has been made, so that nodes may write under that name.

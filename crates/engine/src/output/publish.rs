@@ -136,7 +136,11 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     if sealed.replaces.is_none() {
         check_output_is_free(output)?;
     }
-    let list = List::read_sealed(&folder, *list)?;
+    // As for any other file, an outage may end before a second reading.
+    let list = List::read_sealed(&folder, *list).or_else(|error| match error {
+        Error::Damaged { flaw, .. } if flaw.may_pass() => List::read_sealed(&folder, *list),
+        error => Err(error),
+    })?;
     inspection::inspect(&list, &folder, checked.as_slice(), &Bookmarks::new(state), quiet_since)?;
     tracing::info!("the last check is passed");
     replacement::take_over_access(output, staging)?;

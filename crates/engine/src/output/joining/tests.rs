@@ -187,6 +187,18 @@ fn nobody_vouches_for_a_kept_file_that_is_damaged_and_the_next_epoch_joins_it_ag
 }
 
 #[test]
+fn after_a_withdrawal_only_the_file_that_was_found_damaged_is_joined_again() {
+    let bench = Bench::new(3, [MIB; 2]);
+    let Epoch { site, joins, .. } = bench.epoch(1, 1).finish();
+    files::delete_all(&bench.kept());
+    site.bookmarks.remove("1", joins.contents[1].sum);
+    fs::rename(site.staging.path(), site.staging.path().with_extension(files::WITHDRAWN)).unwrap();
+    bench.traffic();
+    assert!(bench.epoch(1, 1).finish().is_vouched_for());
+    assert_eq!(bench.traffic(), [4, 2]);
+}
+
+#[test]
 fn nodes_share_a_section_and_yet_damage_in_it_is_found() {
     let bench = Bench::new(1, [STRIPE_BYTES + MIB, MIB]);
     let Body::File(section) = &bench.files[0][0] else { unreachable!() };

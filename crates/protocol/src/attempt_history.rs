@@ -129,6 +129,15 @@ impl AttemptHistory {
         crashes
     }
 
+    /// This host is the only member. If its failed reducers succeed now, that was on no other host.
+    pub fn handle_solitude(&mut self) {
+        for (failure, _) in &mut self.failures {
+            if matches!(failure.attempt.work, Work::Reduce(_)) && failure.cause != Cause::Stall {
+                failure.origin = Origin::Crowd;
+            }
+        }
+    }
+
     /// The failures to repeat to a new leader.
     pub fn replay(&mut self, now: Duration) -> Vec<Failure> {
         self.failures.retain(|(it, then)| {

@@ -285,6 +285,9 @@ impl Nodes {
         // A trial may have begun since this host applied. Its nodes hold what may be an earlier
         // launch's plan, so they must never work as members.
         self.end_trial(None);
+        if hosts == 1 {
+            self.history.handle_solitude();
+        }
         // Send past failures before the epoch, so that they go in the epoch's first report.
         let failures = self.history.replay(self.now);
         let is_alive =

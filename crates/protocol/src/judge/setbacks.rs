@@ -62,13 +62,14 @@ impl Setbacks {
         // A host that has left and rejoined has new nodes, and may have been mended meanwhile.
         let is_present = || members.rank_of(failure.node).is_some();
         let is_telling = match (&failure.attempt.work, failure.cause) {
+            _ if failure.origin == Origin::Crowd => false,
             (Work::Shuffle, _) => false,
             (work, Cause::Error) => work.is_call() && is_present(),
             (Work::Commit, Cause::Crash { .. }) => true,
             (work, Cause::Crash { .. }) => {
                 !self.crashed_mapping.contains(&failure.node) && !self.is_still_ahead(work)
             }
-            (_, Cause::Stall) => is_present() && failure.origin != Origin::Crowd,
+            (_, Cause::Stall) => is_present(),
             (_, Cause::Timeout) => true,
             (_, Cause::Pause) => false,
         };

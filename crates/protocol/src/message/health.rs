@@ -140,7 +140,7 @@ pub enum Origin {
     FullDisk,
     /// Its whole host was lost. Only the leader can tell of that.
     LostHost,
-    /// It stalled while most hosts were held up too.
+    /// It stalled while most hosts were held up too, or its host had no other to be compared with.
     Crowd,
     /// It is a task that stalled while its node computed nothing.
     Idle,

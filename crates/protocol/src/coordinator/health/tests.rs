@@ -2,6 +2,7 @@ use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
 use logstep_store::run::KeyRange;
 
 use super::*;
+use crate::attempt_history::AttemptHistory;
 use crate::members::MemberHost;
 use crate::message::{
     health::{Attempt, Cause, Delays, Mode, Origin, Retry, Work},
@@ -590,6 +591,22 @@ fn a_failed_reducer_does_not_count_against_a_host_that_has_rejoined_since() {
         (failure.epoch, failure.node.serial) = (Epoch(8), serial);
         failure.attempt.milestone.waves = 1;
         let failures = vec![failure];
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+        assert_eq!(bench.excluded(), excluded);
+    }
+}
+
+#[test]
+fn nor_against_one_that_has_made_it_good_alone() {
+    for (was_alone, excluded) in [(false, 1), (true, 0)] {
+        let (mut bench, mut history) = (Bench::new(), AttemptHistory::default());
+        let mut failure = bench.failure(1, Work::Reduce(KeyRange::ALL), Cause::Error);
+        (failure.epoch, failure.attempt.milestone.waves) = (Epoch(7), 1);
+        history.handle_failure(failure, Duration::ZERO);
+        if was_alone {
+            history.handle_solitude();
+        }
+        let failures = history.replay(Duration::ZERO);
         bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
         assert_eq!(bench.excluded(), excluded);
     }

@@ -9,4 +9,4 @@ the usual time, the leader replaces the oldest task's node if that has computed 
 
 **Test.** `health::tests::a_task_that_computes_nothing_gives_up_its_thread_if_no_other_is_free`, `monitor::tests::a_task_that_computes_is_not_silent`, and the simulator.
 
-**Cost.** If a job's first tasks all only wait, for over a minute, those of one node start again after a minute, and again after ten more. `--task-timeout` prevents that.
+**Cost.** If a Rust job's first tasks all only wait, for over a minute, those of one node start again after a minute, and again after ten more. `--task-timeout` prevents that.

@@ -14,4 +14,5 @@ use the same files share one. Where there are more than 32, one host merges them
 repeated on MooseFS, or on many hosts.
 
 **Cost.** A small file for each call that uses a file for the first time, and for each file that is written in a task's
-folder. Every script still lists them, and looks at each file that they name, as it does at those that tasks name.
+folder. On a busy machine, 8,000 tiny tasks with a file each took 3.1 s instead of 1.3 s, in one run. Every
+script still lists them, and looks at each file that they name, as it does at those that tasks name.

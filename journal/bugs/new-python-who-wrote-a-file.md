@@ -18,5 +18,5 @@ no process, and sees one host.
 `test_a_log_that_all_tasks_name_is_no_input` in `python/tests/test_resumes.py`, which are expected to fail. The mended
 cases are in `test_a_script_resumes_after_a_step_has_rewritten_what_an_earlier_one_read` and the test after it.
 
-**Cost.** A small file for each older file that a step after the first writes. If someone else changes such a file too
+**Cost.** A small file for each older file that a step writes. If someone else changes such a file too
 while the script runs, or removes it, the earlier step is kept.

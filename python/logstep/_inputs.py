@@ -111,7 +111,7 @@ def patterns_in(command: str | bytes) -> list[str]:
     return patterns
 
 
-def _own_logs() -> set[tuple[int, int]]:
+def own_logs() -> set[tuple[int, int]]:
     """The device and inode of the files that this process prints or appends to."""
     logs = set()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
@@ -265,7 +265,7 @@ class Inputs:
 
     def _note_logs(self, found: dict[str, dict[str, _File]]) -> None:
         """No worker is seen to open a log that it has from the script."""
-        inodes = _own_logs()
+        inodes = own_logs()
         logs = [path for files in found.values() for path in files if files[path].inode in inodes]
         self._note([path for path in logs if not self._is_written(path)], WRITTEN)
 

@@ -80,9 +80,12 @@ class Lives:
         return date < self._of([self._step], []).date - spread
 
     def note_rewrite(self, path: str) -> None:
-        """This step writes or removes a file that an earlier one may have read."""
-        if self._step > 1:
-            self._rewrites.add([(path, str(self._step))])
+        """This step writes or removes a file that the script or an earlier step may have read."""
+        self._rewrites.add([(path, str(self._step))])
+
+    def is_rewritten(self, path: str) -> bool:
+        """By any step."""
+        return path in self._rewriters
 
     def is_rewritten_later(self, path: str, date: int | None) -> bool:
         """Whether a change comes of a later step, and so leaves this one's result as it is.

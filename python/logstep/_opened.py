@@ -25,7 +25,7 @@ from typing import Any, Callable, Container, Iterator
 
 from . import _environment, _inherited, _result, _script_reads
 from ._errors import JobFailed, warn
-from ._inputs import READ, UPDATED, WRITTEN, accesses, is_shell, patterns_in
+from ._inputs import READ, UPDATED, WRITTEN, accesses, is_shell, own_logs, patterns_in
 from ._life import SCRIPT_BEGAN, Lives
 from ._notes import Notes
 from ._outline import read_sources
@@ -152,18 +152,23 @@ class Opened:
             "mentioned",
             mentioned,
             self._version,
-            lambda date: self._was_stopped(date, is_lenient=True),
+            lambda _, date: self._was_stopped(date, is_lenient=True),
         )
 
     def _edits_for_script(self, options: dict[str, Any]) -> dict[str, str]:
         """Of the files that it has read. It may write one itself, but not while it is in this step."""
+        logs = own_logs()
 
         def version(path: str, status: os.stat_result) -> str | None:
+            if (status.st_dev, status.st_ino) in logs:
+                return None
             if status.st_size > _CONTENT_BYTES or self._is_local(path, status):
                 return self._version(path, status)
             return _script_reads.version(path, options)
 
-        def is_edit(date: int) -> bool:
+        def is_edit(path: str, date: int) -> bool:
+            if self._lives.is_rewritten(path):
+                return self._was_stopped(date, is_lenient=True)
             # One that differs and is older than the job is this host's own.
             return date >= self._lives.job_began() and (
                 self._lives.was_in_step(date) or self._was_stopped(date, is_lenient=False)
@@ -187,7 +192,7 @@ class Opened:
         record: str,
         paths: list[str],
         version_of: Callable[[str, os.stat_result], str | None],
-        is_edit: Callable[[int], bool],
+        is_edit: Callable[[str, int], bool],
     ) -> dict[str, str]:
         """For files that no worker has noted, and of which only a change's date tells who made it."""
         sources = {os.path.abspath(it) for it in read_sources().values()}
@@ -207,7 +212,7 @@ class Opened:
                 # The verdict is kept, since the date will come to fall within the job's life.
                 verdict = self._record(digest([record, name, now[name]]))
                 if not exists(verdict) and dates[name] < SCRIPT_BEGAN:
-                    is_edited = is_edit(dates[name])
+                    is_edited = is_edit(os.path.abspath(name), dates[name])
                     # The state folder of a finished job may be read-only.
                     if is_edited or not self._lives.is_step_saved():
                         remember(verdict, is_edited)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import shutil
 import signal
 import time
@@ -308,12 +309,32 @@ try:
         HALF.replace("threads=1", "threads=options['threads'], hosts=hosts, host_index=0"), " "
     )
     script += "finally: open('launches', 'a').write('x')"
-    write("options", '{"k": 1, "threads": 1}'), write("hosts", "127.0.0.1\n"), write("launches", "")
+    subnet = f"127.8.{random.randrange(255)}"
+    (
+        write("options", '{"k": 1, "threads": 1}'),
+        write("hosts", f"{subnet}.1\n"),
+        write("launches", ""),
+    )
     run(script, status=1)
-    write("options", '{"k": 1, "threads": 2}'), write("hosts", "127.0.0.2\n"), write("go", "")
+    write("options", '{"k": 1, "threads": 2}'), write("hosts", f"{subnet}.2\n"), write("go", "")
     assert run(script).startswith("[(0, 0), (1, 1)]")
     write("options", '{"k": 2, "threads": 2}')
     assert "its `map` changed (options)" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "setup, work",
+    [
+        ("logging.basicConfig(filename='done')", "logging.error('x')"),
+        ("", "os.system('echo x >>done')"),
+        ("", "os.system('echo x | tee -a done')"),
+    ],
+)
+def test_tasks_may_add_to_a_file_that_the_script_has_read(run, setup, work):
+    script = f"import logging\nopen('done').read()\n{setup}\nf = lambda n: {work}"
+    write("done", "")
+    stop_edit_and_resume(run, script, lambda: None, 0)
+    assert "is reused" in run(script + HALF)
 
 
 NOTES = """

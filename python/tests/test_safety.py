@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 STRANGER = 65534
+SUBNET = random.randrange(255)
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it acts as another user")
 
 
@@ -176,7 +177,7 @@ def all_but_one_die(run, outputs, status):
     """Each host has its own path for the output, as if it had other mounts. The last survives."""
     script = f"""
         logstep._output._VOTE_SECONDS = 0.1
-        hosts = [f"127.7.{os.getpid() % 255}.{{n + 1}}" for n in range({len(outputs)})]
+        hosts = [f"127.7.{SUBNET}.{{n + 1}}" for n in range({len(outputs)})]
         cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2], start_wait="1s")
         with logstep.Job(sys.argv[1], state="state", **cluster) as job:
             job.run([(0, 0)])

@@ -251,3 +251,13 @@ fn what_eval_is_given_is_run_though_the_shell_is_held_up_as_it_asks_for_the_chec
     let job = Job::stream(&[b"line\n"], Pipeline { map: "eval 'echo first'; cat", reduce: "" });
     job.finish([job.start_under(&["env", &job.preload("slow_redirections")], "--nodes 1")]);
 }
+
+#[test]
+fn a_slow_command_has_its_files_to_itself() {
+    // A task is overdue after half a second.
+    let slow = "[ $LOGSTEP_TASK != 0 ] || ! mkdir first 2>/dev/null ||
+        for _ in $(seq 80); do [ $(grep -c '^0' ran) = 1 ] || break; sleep 0.1; done";
+    let job = Job::numbered(10, slow, "");
+    job.run("--threads 2").assert_success();
+    assert!(job.sh("grep -c ^0 ran") == "1\n", "a second attempt was started beside the first");
+}

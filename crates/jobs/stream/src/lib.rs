@@ -145,8 +145,7 @@ impl Job for Stream {
     }
 
     fn has_side_effects(&self) -> bool {
-        let Some(map) = &self.options.map else { return false };
-        scripts::writes_for_task(&(watchers::inherited_functions(map).unwrap_or_default() + map))
+        self.options.map.is_some() || self.options.combine.is_some()
     }
 
     fn input_options(&self) -> Vec<Setting> {

@@ -110,11 +110,6 @@ pub fn variables(option: &str, command: &str) -> impl Iterator<Item = Setting> {
     })
 }
 
-/// Whether a command is seen to write a file that is named after its task.
-pub fn writes_for_task(command: &str) -> bool {
-    words::Commands::of(command).write_for_task()
-}
-
 fn version_of(mut file: File) -> io::Result<String> {
     let mut hash = Xxh3::new();
     let bytes = io::copy(&mut file, &mut hash)?;

@@ -1,7 +1,4 @@
-use crate::{
-    harness::Job,
-    streaming::{partly_saved, with_a_program_that_is_killed_once},
-};
+use crate::streaming::{partly_saved, with_a_program_that_is_killed_once};
 
 #[test]
 #[should_panic(expected = "the output mixes two versions of a data file")]
@@ -12,16 +9,6 @@ fn a_resume_never_mixes_two_versions_of_a_data_file() {
         let words = job.sh("cat out/part-* | uniq");
         assert!(words == "new\n", "the output mixes two versions of a data file");
     }
-}
-
-#[test]
-#[should_panic(expected = "a second attempt was started beside the first")]
-fn a_slow_command_has_its_files_to_itself() {
-    let slow = "[ $LOGSTEP_TASK != 0 ] || ! mkdir first 2>/dev/null ||
-        for _ in $(seq 500); do [ $(grep -c '^0' ran) = 1 ] || break; sleep 0.1; done";
-    let job = Job::numbered(10, slow, "");
-    job.run("--threads 2").assert_success();
-    assert!(job.sh("grep -c ^0 ran") == "1\n", "a second attempt was started beside the first");
 }
 
 #[test]

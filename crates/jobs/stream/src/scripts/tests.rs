@@ -119,20 +119,3 @@ fn variables_count_in_arithmetic_and_if_their_names_may_be_those_of_parameters()
         "$HOST $HOSTNAME $LOCAL_RANK $JOB_ID $TEMP_DIR $LOCAL_SCRATCH $NUM_THREADS $PMIX_RANK $TMP";
     assert!(mentions::variables(text).is_empty());
 }
-
-#[test]
-fn a_mapper_that_writes_a_file_named_after_its_task_has_side_effects() {
-    use logstep_api::Job;
-    for (map, expected) in [
-        ("tool >out/$LOGSTEP_TASK.txt", true),
-        (r#"f="out/${LOGSTEP_TASK}"; tool >"$f"; echo $f"#, true),
-        (r#"gzip >"out/$(basename "$LOGSTEP_INPUT").gz""#, true),
-        (r#"samtools sort -o "${LOGSTEP_INPUT%.sam}.bam""#, true),
-        ("tool --output=out/$LOGSTEP_TASK", true),
-        ("tee copy-$LOGSTEP_TASK | wc", true),
-        (r#"echo $LOGSTEP_TASK >>log; t=$(mktemp); tool "$LOGSTEP_INPUT" >$t; cat $t"#, false),
-    ] {
-        let options = crate::Options { map: Some(map.to_owned()), ..Default::default() };
-        assert_eq!(crate::Stream::new(options).has_side_effects(), expected, "{map}");
-    }
-}

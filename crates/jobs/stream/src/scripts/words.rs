@@ -19,21 +19,6 @@ impl Commands {
         splitter.split(&mut text.chars().peekable(), None);
         splitter.found
     }
-
-    /// Whether they are seen to write a file that is named after the task.
-    pub fn write_for_task(&self) -> bool {
-        let leads_to_output =
-            |word: &str| ["tee", "cp", "-o", "-O"].contains(&word) || word.starts_with("--out");
-        let outputs = self
-            .words
-            .iter()
-            .flat_map(|words| words.iter().skip_while(|word| !leads_to_output(word)));
-        self.written.iter().chain(outputs).any(|word| names_task(word))
-    }
-}
-
-fn names_task(word: &str) -> bool {
-    word.contains("$LOGSTEP_TASK") || word.contains("$LOGSTEP_INPUT")
 }
 
 #[derive(Default)]
@@ -80,14 +65,9 @@ impl Splitter {
     /// Takes in nested commands, and then goes on with the outer one.
     fn substitute(&mut self, text: &mut Text, closer: char) {
         let outer = (mem::take(&mut self.command), mem::take(&mut self.word));
-        let (was_written, known) = (mem::take(&mut self.word_is_written), self.found.words.len());
+        self.word_is_written = false;
         self.split(text, Some(closer));
         (self.command, self.word) = outer;
-        // As in `>out/$(basename "$LOGSTEP_INPUT")`.
-        if self.found.words[known..].iter().flatten().any(|word| names_task(word)) {
-            self.word += "$LOGSTEP_TASK";
-            self.word_is_written = was_written;
-        }
     }
 
     fn expand(&mut self, text: &mut Text) {

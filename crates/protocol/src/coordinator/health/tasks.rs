@@ -202,11 +202,16 @@ impl FailedTasks {
             if case.offered_to.len() >= members.nodes() as usize {
                 case.offered_to.clear();
             }
+            let failed = case.failures.iter().filter_map(|failure| members.rank_of(failure.node));
+            let failed: BTreeSet<_> = failed.collect();
             let untried = in_turn.filter_map(|host| {
                 let ranks = host.ranks.clone().map(Rank);
                 let first = self.turn / hosts.len() % ranks.len();
-                let mut in_turn = ranks.clone().cycle().skip(first).take(ranks.len());
-                Some((host, in_turn.find(|rank| !case.offered_to.contains(rank))?))
+                let in_turn = ranks.clone().cycle().skip(first).take(ranks.len());
+                let mut untried = in_turn.filter(|rank| !case.offered_to.contains(rank));
+                // Every task may hang on one node, and a retry that hangs is given far longer.
+                let fresh = untried.clone().find(|rank| !failed.contains(rank));
+                Some((host, fresh.or_else(|| untried.next())?))
             });
             // Only the leader remembers where an orphan was sent, so it is the last to try one.
             let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);

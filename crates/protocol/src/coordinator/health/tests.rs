@@ -26,6 +26,10 @@ impl Bench {
     }
 
     fn of(hosts: u64) -> Self {
+        Self::with_nodes(hosts, 1)
+    }
+
+    fn with_nodes(hosts: u64, nodes_each: u32) -> Self {
         let host = |id: u64| Host {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
@@ -33,7 +37,7 @@ impl Bench {
             mounts: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
-            nodes: vec![Node { serial: 0, port: 2 }],
+            nodes: (0..nodes_each).map(|serial| Node { serial, port: 2 }).collect(),
         };
         let members = Members::of(&View::new(Epoch(9), (0..hosts).map(host).collect()));
         let health = Health::new(Speeds::default(), Orphans::default(), &members);
@@ -138,6 +142,14 @@ fn delay(host: u64, work: Work, seconds: u64) -> Delays {
 
 fn shared(task: u64) -> Retry {
     Retry { task, mode: Mode::Shared }
+}
+
+#[test]
+fn a_retry_avoids_the_node_on_which_its_task_has_failed() {
+    let mut bench = Bench::with_nodes(1, 2);
+    for task in 0..2 {
+        assert_eq!(bench.fail(0, shared(task)), [(Rank(1), shared(task))]);
+    }
 }
 
 #[test]

@@ -175,7 +175,7 @@ fn a_resume_refuses_another_helper_variable_or_exported_function() {
 }
 
 /// Its mapper may run `./once`, which prints its input, but is killed instead the first time.
-pub fn with_a_program_that_is_killed_once(map: &str) -> Job {
+fn with_a_program_that_is_killed_once(map: &str) -> Job {
     let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
     job.sh(r#"seq 4 | tee in >expected
         printf '#!/bin/sh\n! mkdir killed 2>/dev/null || kill -9 $$; cat' >once; chmod +x once"#);
@@ -189,6 +189,16 @@ fn a_function_is_checked_also_if_only_the_environment_names_or_defines_it() {
         let job = with_a_program_that_is_killed_once(map);
         job.write("start", "work() { ./once | cat; test $BASH_SOURCE = ./start; }\n");
         job.finish([job.start_under(wrapper, "--threads 1")]);
+    }
+}
+
+#[test]
+fn a_killed_program_is_seen_however_its_text_is_run() {
+    let wrapper = ["env", "BASH_ENV=./start", "BASH_FUNC_step1%%=() { ./once | cat; }"];
+    for map in ["e=eval; command $e './once | cat'", "step$((0 + 1))", "work"] {
+        let job = with_a_program_that_is_killed_once(map);
+        job.write("start", "shopt -s expand_aliases; alias work='./once | cat'\n");
+        job.finish([job.start_under(&wrapper, "--threads 1")]);
     }
 }
 

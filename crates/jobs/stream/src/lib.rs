@@ -12,6 +12,7 @@ mod lines;
 mod look;
 mod memory;
 mod read;
+mod reaper;
 mod scripts;
 mod shell;
 mod stages;

@@ -23,6 +23,7 @@ use rustix::{
 use crate::{
     Sink, buffer_bytes,
     memory::Sampler,
+    reaper,
     stages::{self, FailedStage},
     watchers::{Request, Watched},
 };
@@ -98,6 +99,7 @@ impl<'a> Shell<'a> {
             .arg("-c")
             .arg([GATE, &stages::PROLOGUE, &self.script.rewritten].concat())
             .env("LOGSTEP_SHARED", self.cx.shared_dir());
+        reaper::load_into(&mut command)?;
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
             None => command.env_remove("LOGSTEP_TASK"),

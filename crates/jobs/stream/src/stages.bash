@@ -28,6 +28,7 @@ _ls_after() {
     (($1 == 0)) || _ls_fail "$1" "$_ls_stage" "$_ls_stages";
   done;
   if [[ $_ls_tested != tested ]] && _ls_was_killed "$2"; then _ls_fail "$2"; fi;
+  [[ ! ${_ls_reaper-} ]] || builtin _ls_seen "$2";
   builtin return "$_ls_status";
 };
 
@@ -40,9 +41,12 @@ _ls_watch() { _ls_found=$? _ls_options=$- _ls_watched=("$@"); builtin set +e; };
 # Starts that subshell, and gives it back what its watcher found.
 _ls_restore() { [[ $_ls_options != *e* ]] || builtin set -e; builtin return "$_ls_found"; };
 
+_ls_return() { builtin return "$1"; };
+
 # Ends the watcher. An early stage whose reader has had enough counts as a success.
 _ls_judge() {
   builtin set -- "$?" "${_ls_watched[@]}";
+  [[ ! ${_ls_reaper-} ]] || builtin _ls_seen "$1" last;
   if _ls_had_enough "$1"; then (($4 == $5)) || builtin exit 0;
   elif [[ $2 == tested || "$1 $2 $3" == "1 asked question" ]]; then :;
   elif [[ $3 != signals ]]; then (($1 == 0)) || _ls_fail "$1" "$4" "$5";
@@ -75,10 +79,11 @@ _ls_read() {
       [[ ! -f ${_ls_folder:-.}/$1 || ! -r ${_ls_folder:-.}/$1 ]] || builtin set -- "${_ls_folder:-.}/$1";
     done;
     [[ -r $1 && ! -d $1 ]] || { _ls_text=(""); builtin return "$_ls_status"; };
-    _ls_text=("$(command -p cat -- "$1")") || _ls_fail $?;
-    _ls_text=("$1"$'\n'"$_ls_text") _ls_file[0]=/dev/fd/196;
+    _ls_text=("$(command -p cat -- "$1" && builtin echo .)") || _ls_fail $?;
+    _ls_text=("$1"$'\n'"${_ls_text%.}") _ls_file[0]=/dev/fd/196;
   fi;
   _ls_text=("$(_ls_ask "$_ls_kind" "$_ls_tested" <<<"$_ls_text" 194>&1 195<> <(:))") || _ls_fail $?;
+  if [[ $_ls_kind == *source && ${_ls_reaper-} ]] && builtin _ls_source "$1"; then _ls_file[0]=$1; fi;
   builtin return "$_ls_status";
 };
 
@@ -95,4 +100,10 @@ _ls_read() {
 # The command may redirect its stderr, so keep the original.
 _ls_found=$_;
 exec 197>&2;
+
+# See reaper.c. Other shells and programs are not to load it. A bash that is linked statically cannot.
+LD_PRELOAD=${LD_PRELOAD+${LD_PRELOAD/":$_ls_reaper"}};
+[[ $LD_PRELOAD ]] || builtin unset LD_PRELOAD;
+builtin export -n _ls_reaper;
+{ builtin enable -f "$_ls_reaper" _ls_seen _ls_source && builtin _ls_seen; } || builtin unset _ls_reaper;
 : "$_ls_found";

@@ -18,6 +18,8 @@ pub struct FailedStage {
     pub status: i32,
     /// In a pipeline, its number from 1 and the number of stages.
     place: Option<(i32, i32)>,
+    /// It ran in text that has no checks: see `reaper.c`.
+    is_unseen: bool,
 }
 
 impl FailedStage {
@@ -27,7 +29,7 @@ impl FailedStage {
         let mut numbers = text.split(' ').flat_map(str::parse);
         let status = numbers.next().unwrap_or(1);
         let place = numbers.next().zip(numbers.next()).filter(|&(_, stages)| stages > 1);
-        Some(Self { status, place })
+        Some(Self { status, place, is_unseen: text.ends_with("unseen") })
     }
 }
 
@@ -46,6 +48,11 @@ impl fmt::Display for FailedStage {
         }
         write!(f, "exit status: {}", self.status)?;
         match self.status {
+            _ if self.is_unseen => write!(
+                f,
+                ", of a program in text that bash has run in a roundabout way. If that failure is \
+                 harmless, write out the `eval` or the function's name, or move it to a script"
+            ),
             SIGPIPE_STATUS => {
                 write!(f, ", as after SIGPIPE, though its output was still being read")
             }

@@ -8,6 +8,7 @@
 //!   substitution or a background job. `a` becomes `( _ls_watch ...; ( a ); _ls_judge )`.
 //!
 //! What could see either is refused. What `eval` and `source` run is rewritten when they run it.
+//! Bash has endless other ways to run text. A failure in those is caught by `reaper.c`.
 
 mod inherited;
 mod late;
@@ -47,7 +48,7 @@ const SUBSHELL: &str = r#"( _ls_restore "${_ls_watched[4]}" && : "$_"; "#;
 
 /// A function that is exported takes its checks along to another shell.
 const EXPORTS: &str = "export -f _ls_fail _ls_had_enough _ls_was_killed _ls_after _ls_watch \
-                       _ls_judge _ls_restore _ls_read _ls_ask; : \"$_ls_found\"; ";
+                       _ls_judge _ls_restore _ls_return _ls_read _ls_ask; : \"$_ls_found\"; ";
 
 /// A user's command.
 #[derive(Default, Serialize, Deserialize)]
@@ -63,7 +64,7 @@ impl Watched {
     pub fn new(given: &str) -> Result<Self> {
         check_syntax(given)?;
         let inherited = inherited_functions(given)?;
-        let text = inherited.clone() + given;
+        let text = inherited.clone() + &with_plain_end(given);
         let script = Script::parse(&text)?;
         let surroundings = Surroundings::of(&script);
         let has_functions = surroundings.has_late_text || !script.functions.is_empty();
@@ -72,6 +73,12 @@ impl Watched {
         check_syntax(&rewritten).context("logstep cannot follow it. Move it to a script")?;
         Ok(Self { given: given.to_owned(), inherited, rewritten })
     }
+}
+
+/// A backslash that ends a text stands for itself, but would not if a check followed.
+fn with_plain_end(text: &str) -> String {
+    let backslashes = text.len() - text.trim_end_matches('\\').len();
+    text.to_owned() + if backslashes % 2 == 1 { "\\" } else { "" }
 }
 
 fn quoted(text: &str) -> String {
@@ -248,7 +255,7 @@ impl Rewriter<'_> {
     fn pipeline(&mut self, pipeline: &Pipeline, place: Place) -> Result<()> {
         let Pipeline { span, stages, .. } = pipeline;
         if let [lone] = &stages[..]
-            && (place.status == Status::Tested || !self.may_be_killed(lone))
+            && !self.may_be_killed(lone)
             && self.late_words(lone).is_none()
         {
             return self.command(lone, place);
@@ -356,7 +363,7 @@ impl Rewriter<'_> {
             let place = if is_passed_on { place } else { place.with(Status::Unchecked) };
             self.substitution(substitution, place)?;
         }
-        self.ask_for_late_text(command, place.status, first_edit)
+        self.ask_for_late_text(command, place, first_edit)
     }
 
     fn function(&mut self, body: &Command) -> Result<()> {

@@ -1,4 +1,4 @@
-use crate::streaming::{partly_saved, with_a_program_that_is_killed_once};
+use crate::streaming::partly_saved;
 
 #[test]
 #[should_panic(expected = "the output mixes two versions of a data file")]
@@ -18,15 +18,6 @@ fn a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads() {
     if job.start_under(&["env", "WORD=new"], "--threads 1").wait().status.success() {
         let words = job.sh("cat out/part-* | uniq");
         assert!(words == "new\n", "the output mixes two values of a variable");
-    }
-}
-
-#[test]
-#[should_panic(expected = "a killed program has cost lines")]
-fn an_eval_is_checked_however_it_is_called() {
-    let job = with_a_program_that_is_killed_once("e=eval; command $e './once | cat'");
-    if job.run("--threads 1").status.success() {
-        assert!(job.sh("cat out/part-*") == job.sh("cat in"), "a killed program has cost lines");
     }
 }
 

@@ -57,7 +57,8 @@ impl Trial {
 
 /// In a form, `L` stands for a list and `C` for one command. `l` and `c` are the same where the
 /// form deals with a failure, and `Z` is a list that has the form's own status. `N` is a new number.
-const FORMS: [&str; 47] = [
+/// `R` is the tool alone, in text that gets no checks.
+const FORMS: [&str; 49] = [
     "{ Z; }",
     "( Z )",
     "{ C && { Z; }; }",
@@ -105,6 +106,8 @@ const FORMS: [&str; 47] = [
     "{ cat >sN <<'EN'\nL\n#\nEN\n. ./sN; }",
     "{ cat >sN <<'EN'\nmN() { Z; }\nEN\nsource sN && mN; }",
     "{ tN() { l; }; if tN; then echo yes; else echo \"no $?\"; fi; }",
+    "for i in 1 2; do L; eval break; done",
+    "{ IFS= read -rd '' uN <<'EN' || :\n{ R; } | cat\nEN\nr=eval; command $r \"$uN\"; }",
 ];
 
 const LEAVES: [&str; 9] = [
@@ -133,24 +136,29 @@ impl Generator {
         first.unwrap_or_default() + &self.command(depth, is_tested)
     }
 
+    fn tool(&mut self, is_tested: bool) -> String {
+        self.is_tested.push(is_tested);
+        format!("./tool {}", self.is_tested.len() - 1)
+    }
+
     fn command(&mut self, depth: u32, is_tested: bool) -> String {
         if depth == 0 || self.rng.u8(..5) == 0 {
             if self.rng.u8(..3) == 0 {
                 return self.rng.choice(LEAVES).unwrap().to_owned();
             }
-            self.is_tested.push(is_tested);
-            return format!("./tool {}", self.is_tested.len() - 1);
+            return self.tool(is_tested);
         }
         self.numbers += 1;
         let (form, number) = (self.rng.choice(FORMS).unwrap(), self.numbers.to_string());
         // These end with an `L` whose status is the form's own, so that a test of the form covers it.
         let is_ambiguous = is_tested && form.contains(['L', 'C']) && !form.contains('Z');
         let words = form.split_inclusive(|c: char| !c.is_alphanumeric() && c != '-');
-        let made: String = words
+        let mut made: String = words
             .map(|piece| {
                 let word = piece.trim_end_matches(|c: char| !c.is_alphanumeric());
                 let made = match word {
                     "L" | "l" => self.list(depth - 1, word == "l"),
+                    "R" => self.tool(false),
                     "Z" => self.list(depth - 1, is_tested),
                     "C" => self.command(depth - 1, is_tested && !is_ambiguous),
                     "c" => self.command(depth - 1, true),
@@ -161,6 +169,14 @@ impl Generator {
                 made + &piece[word.len()..]
             })
             .collect();
+        // Bash 5.2 takes a sum that holds a `case` for a command, which it then cannot find.
+        if form.contains("$((") {
+            made = made.replace("case $(echo x) in y | z) ;; (x)", "{").replace(";; esac", "; }");
+        }
+        // Another shell has only the checks that are in the function's text.
+        if form.contains("export -f") {
+            made = made.replace("command $r", "eval");
+        }
         if is_ambiguous { format!("{{ {made}; true; }}") } else { made }
     }
 }
@@ -212,6 +228,17 @@ fn a_program_that_is_killed_to_the_left_of_an_and_fails_the_attempt() {
         "e=eval; $e './tool 0 | cat'",
         "s=.; echo './tool 0 <&0 & wait' >lib; $s lib",
         "echo 'f() { ./tool 0; echo; }' >lib; source lib; f && echo",
+        "e=eval; command $e './tool 0 | cat'",
+        "e=eval; builtin $e './tool 0; exit 0'",
+        "c=command; $c eval './tool 0; exec echo'",
+        "set -o posix; unset -f eval; e=eval; $e './tool 0 & wait'",
+        "v='$(./tool 0)'; echo \"${v@P}\"",
+        "declare -a v='($(./tool 0))'; echo ${v[1]}",
+        "v='w[$(./tool 0 | wc -l)]'; echo $((v))",
+        "t=trap; $t './tool 0 | cat' EXIT",
+        "mapfile -c 1 -C './tool 0 | cat #' <0",
+        "e=eval; command $e 'command_not_found_handle() { ./tool 0 | cat; }'; absent",
+        "e=eval; command $e 'cat <(./tool 0)' || echo",
     ] {
         let trial = Trial::new(script);
         trial.assert_as_in_bash();
@@ -250,6 +277,16 @@ fn odd_commands_give_bashs_answer() {
         "v=$(tr a b <<E\na $(echo c)\nE\n); echo $v; cat <(cat <<E\nd\nE\n)",
         "true | true\necho $LINENO",
         "# nothing",
+        r"env echo a\",
+        "env echo a\\\n",
+        r"eval 'env echo a\'; eval 'echo b\'; eval $'echo c\\\n'; eval $'env echo d\\\n'; eval echo e\",
+        r"printf 'env echo a\\' >e; . ./e; printf 'env echo b\\\n' >e; . ./e",
+        "for i in 1 2; do for j in a b; do echo $i$j; eval continue 2; done; done; echo break >e
+         while :; do . ./e; done; until eval 'eval break'; do :; done; echo end",
+        "echo 'f() { caller | cut -d\" \" -f2; }; f; echo $BASH_ARGV; eval echo \\$BASH_SOURCE' >e; . ./e",
+        "echo 'env false; sh -c \"exit 2\" | cat; echo on' >e; chmod +x e; ./e",
+        "env | grep -c '^LD_PRELOAD\\|_ls_' || echo ${LD_PRELOAD-none}",
+        "{ set -e; yes; } | head -n 1; head -n 1 <(yes); env false & wait; e=eval; command $e cat",
         "while read -r l; do echo $l | grep -q b && echo $l; done; echo",
         "has() { echo $1 | grep a >/dev/null; }; has b && echo b; has a && cat | cmp -s - tool && :; :",
         "cut -c1 | grep z && echo found; n=$(echo a | grep -c z) && echo found; echo $n",
@@ -326,6 +363,9 @@ fn what_would_have_been_refused_fails_the_attempt_if_it_shows_only_later() {
             "cannot reach",
         ),
         ("eval $'echo $PIPE\\x53TATUS'", "|| true"),
+        ("e=eval; command $e 'false | cat'", "write out the `eval`"),
+        ("e=eval; command $e 'cat | false; echo'", "write out the `eval`"),
+        ("for i in 1; do echo $(eval break; echo x); done", "`exit`"),
         ("sleep 1 & eval 'kill $!'", "`timeout`"),
         ("e=eval; set -- a; $e 'echo $1'", "Write it out"),
     ] {

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 
-use super::{Surroundings, late::with_own_name, rewrite, syntax::Script};
+use super::{Surroundings, late::with_own_name, rewrite, syntax::Script, with_plain_end};
 use crate::scripts::mentions;
 
 /// Defines those that a command may call.
@@ -19,7 +19,7 @@ pub fn inherited_functions(command: &str) -> Result<String> {
 /// The name and definition of each that a text may call, but for the `defined`.
 pub(super) fn called_by(text: &str, defined: &[String]) -> Result<Vec<(String, String)>> {
     let (mut names, mut found) = (defined.to_vec(), Vec::new());
-    let mut words = callable(text, Script::parse(text)?);
+    let mut words = callable(text, Script::parse(&with_plain_end(text))?);
     while let Some(word) = words.pop() {
         if names.contains(&word) {
             continue;

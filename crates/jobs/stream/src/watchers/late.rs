@@ -19,6 +19,7 @@ use super::{
     Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, inherited, quoted,
     refusals, rewrite,
     syntax::{Command, Kind, Script, Span, unquoted},
+    with_plain_end,
 };
 use crate::stages::take_report;
 
@@ -39,7 +40,7 @@ impl Rewriter<'_> {
     pub(super) fn ask_for_late_text(
         &mut self,
         command: &Command,
-        status: Status,
+        Place { status, loops, .. }: Place,
         first_edit: usize,
     ) -> Result<()> {
         let (Kind::Simple(words), Some([name, arguments @ ..])) =
@@ -64,7 +65,7 @@ impl Rewriter<'_> {
                 && assignments.any(|word| word.starts_with("PATH="))),
             "logstep cannot tell which file `PATH=... source` will find. Give its path"
         );
-        let mut call = format!(" _ls_read {kind} {}", status.argument());
+        let mut call = format!(" _ls_read {loops}-{kind} {}", status.argument());
         for argument in arguments {
             call = format!("{call} {}", self.cut(argument.clone(), first_edit));
         }
@@ -85,7 +86,7 @@ pub struct Request {
     is_sourced: bool,
     /// The command's text does not show the call, so a function of ours runs it.
     is_hidden: bool,
-    status: Status,
+    place: Place,
 }
 
 impl Request {
@@ -99,11 +100,12 @@ impl Request {
             Some("asked") => Status::Asked,
             _ => Status::Unchecked,
         };
+        let loops = kind.split('-').next()?.parse().unwrap_or(0);
         Some(Self {
             process: format!("/proc/{process}"),
             is_sourced: kind.ends_with("source"),
             is_hidden: kind.starts_with("hidden"),
-            status,
+            place: Place { loops, ..Place::watched(status) },
         })
     }
 
@@ -127,6 +129,8 @@ impl Request {
             fs::File::options().write(true).open(path(descriptor))?.write_all(&bytes)
         };
         let sent = bytewise(&fs::read(path(0)).context(unreached)?);
+        // The here-string has added a newline.
+        let sent = with_plain_end(sent.strip_suffix('\n').unwrap_or(&sent));
         let rewritten = match sent.split_once('\n') {
             Some((file, text)) if self.is_sourced => self
                 .rewrite(text, Some(file), command, defined)
@@ -152,7 +156,7 @@ impl Request {
         if self.is_hidden {
             refusals::hidden_text(text, &script.plain_words)?;
         }
-        let outer_text = command.inherited.clone() + &command.given;
+        let outer_text = command.inherited.clone() + &with_plain_end(&command.given);
         let outer = Script::parse(&outer_text)?;
         defined.extend(outer.functions.iter().cloned());
         defined.sort_unstable();
@@ -173,10 +177,11 @@ impl Request {
         rewrite(&outer_text, &outer, Surroundings { is_late: false, ..surroundings })?;
 
         let rewriter = Rewriter { text, surroundings, edits: Vec::new(), barred: Vec::new() };
-        let rewritten = rewriter.script(&script, Place::watched(self.status))?;
+        let rewritten = rewriter.script(&script, self.place)?;
         check_syntax(&rewritten)?;
-        // In a subshell, bash 5.2 may `exec` a program that ends a file, and never come back.
-        Ok(rewritten + if file.is_some() { "\n\n#" } else { "" })
+        // In a subshell, bash 5.2 may `exec` a program that ends a file, and never come back. And a
+        // substitution would drop the newline after a last backslash.
+        Ok(rewritten + if file.is_some() || text.trim_end().ends_with('\\') { "\n\n#" } else { "" })
     }
 }
 
@@ -197,7 +202,7 @@ fn redefinitions(exported: &[(String, String)]) -> String {
 fn keeping_status(commands: &str) -> String {
     match commands {
         "" => String::new(),
-        _ => format!("_ls_before=$?; {commands}(exit $_ls_before) && :; "),
+        _ => format!("_ls_before=$?; {commands}_ls_return $_ls_before && :; "),
     }
 }
 

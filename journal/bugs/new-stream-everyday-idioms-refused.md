@@ -16,4 +16,3 @@ a `grep`, `cmp` or `diff` that is not redirected to a file is an answer. Any oth
 
 **Cost.** Each `eval` or `source` starts a few processes, and needs `/proc`. What logstep cannot follow in such a text fails the attempts (in a function, only if that is called),
 where a command is refused before any work. A sourced text gets a last line of comment, since bash 5.2 may otherwise end a subshell with the file's last program.
-Bash's messages call a sourced file `/dev/fd/196`.

@@ -1,18 +1,18 @@
-# A resume of `stream` mixes two versions of a data file that is not shared
+# A resume of `stream` mixed two versions of a data file that is not shared
 
-**Showed.** A mapper reads a table that is neither an input nor given with `--share`. It is edited between a stop and
-the resume, and the output has lines of both versions. An installed program that is upgraded does the same.
+**Showed.** A mapper read a table that was neither an input nor given with `--share`. It was edited between a stop and
+the resume, and the output had lines of both versions. An installed program that was upgraded did the same.
 
-**Cause.** Only inputs, shared files, scripts and named variables are compared.
+**Cause.** Only inputs, shared files, scripts and named variables were compared, since no text tells a table from a log.
 
-**Open.** Finding the files is the lesser part. We traced a small mapper with `strace`: it touched 372 paths, most of
-them each host's own. Its table looked just like a log that it appended to and read back, and like a file that only
-paced it. Those change in every launch, so counting all that is read refuses every resume of such a job, and
-`--overwrite` would discard its work each time. Counting the files that the text names has the same fault. Running saved
-tasks again to compare breaks promise 4, and repeats their side effects. Only the user can tell a table from a log,
-which is what `--share` is for. Not built: a tracer that leaves out what the job itself writes. It would need ptrace or
-seccomp, which disable setuid programs and which some sites forbid, and a record of each task's files in the saved work.
+**Fix.** A table stands still while the job runs. So the plan has a version of each file that a command or its scripts name, and of each program that they find
+on the `PATH` (`Setting::while_still`). Each attempt looks at them as it ends, and marks in the scratch folder those that have changed. A resume compares the rest.
+Left out are what the text writes, what a loop that only sleeps waits for, and what is new or gone.
+**Open:** a file whose name is put together, or that only a program knows, would need a tracer, which some sites forbid. A table that is edited while the job runs looks like a
+log that a program appends to, and only one of those runs may be refused.
 
-**Test.** `known_issues::stream::a_resume_never_mixes_two_versions_of_a_data_file`, expected to fail.
+**Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_data_file_or_a_program`, `a_changed_data_file_costs_the_saved_work_only_if_the_user_says_so` and
+`a_log_that_a_program_writes_by_itself_does_not_keep_a_job_from_resuming`. Expected to fail: `known_issues::stream::a_resume_never_mixes_two_versions_of_a_data_file_that_nothing_names`.
 
-**Cost.** None.
+**Cost.** One `stat` of each such file for each attempt, and planning reads those of up to 16 MiB. Settings have a new field in the saved state. A resume is refused for a named file
+that does not matter, if it changed between the launches, or only in attempts whose nodes were killed. The refusal gives a `mkdir` that keeps all saved work.

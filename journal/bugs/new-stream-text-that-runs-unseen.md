@@ -1,17 +1,17 @@
 # A program that was killed in text that logstep had not seen cost lines
 
-**Showed.** `--map work`, where `work() { ./tool | cat; }` came from the file `$BASH_ENV`, ended with status 0 and without the lines of a tool that was killed.
-So did `--map '$WORK'`, where the environment named an exported function. `PATH=d:$PATH source e` ran `./e` and not `d/e`.
+**Showed.** `e=eval; command $e './tool | cat'` ended with status 0 and without the lines of a tool that was killed. So did `${v@P}`, an alias or a function
+from `$BASH_ENV`, a function whose name is put together, `command_not_found_handle`, and more.
 
-**Cause.** Only exported functions that the text spelt out were rewritten. The file to source is looked for before an assignment in front takes effect.
+**Cause.** Checks are put into the text, and bash has endless ways to run text that no rewriting sees.
 
-**Fix.** Bash is asked which functions `$BASH_ENV` defines, and the values of the command's variables count as names. That `source` is refused.
-**Open:** bash has more ways to run text, and these get no checks: `command $e`, `builtin $e` or `$c eval`; `$e` in POSIX mode; `${v@P}`; `declare -a v='($(...))'`;
-a function whose name is read from a file or put together; an alias from `$BASH_ENV`; `command_not_found_handle`; and `eval` in an exported function, under a program that closes descriptor 197. A function cannot stand in for a
-builtin that `command` calls, and to refuse every `command $x` would refuse sound commands, and files of a site's that cannot be edited.
-Also, a sourced file is `/dev/fd/196` to `caller`, to `$BASH_ARGV` and within an `eval`.
+**Fix.** The shell loads `reaper.c`, which stands in for `waitpid`, and so sees every child end. Each check tells it the status that it has judged. A failure that no
+check judges fails the attempt. It needs no privilege, and no other program inherits it. The rewriting stays, since only the text shows whether an `||` deals with a
+status, and site files such as `conda.sh` are full of those. Traps and bash's "Killed" would not do: the command can replace or redirect them, and neither tells of an early stage.
+**Open:** the same text in an exported function that another bash runs, where the library would take every `grep` of an unchecked script for a failure. A bash that is
+linked statically loads no library, and has only the checks.
 
-**Test.** `streaming::a_function_is_checked_also_if_only_the_environment_names_or_defines_it`, and a row in `against_bash.rs`.
-Expected to fail: `known_issues::stream::an_eval_is_checked_however_it_is_called`.
+**Test.** `streaming::a_killed_program_is_seen_however_its_text_is_run`, `a_function_is_checked_also_if_only_the_environment_names_or_defines_it`, and rows and a generated form in
+`against_bash.rs`. Expected to fail: `known_issues::stream::an_eval_in_another_shell_is_checked_however_it_is_called`.
 
-**Cost.** If `$BASH_ENV` is set, each process runs it once more. A function of that file's that the command names, and that cannot be checked, is refused.
+**Cost.** In such text a harmless failure fails the attempt too, with what to write instead. The library needs `/proc`. If `$BASH_ENV` is set, each process runs it once more.

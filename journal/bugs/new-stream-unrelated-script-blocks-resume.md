@@ -1,12 +1,13 @@
-# A script that is never run keeps a job from resuming
+# A script that is never run kept a job from resuming
 
 **Showed.** `--map 'for x in m; do sh $x.sh; done'` had saved some work. Once `plot.sh` was written in the same folder, the resume was refused.
 
 **Cause.** Scripts are found by reading the command, so `$x.sh` stands for every `*.sh` there.
 
-**Open.** Nothing short of running the command tells which of them it takes. To pass over a new one would let a loop over `*.sh` mix two answers,
-which is worse. The refusal names the file: move it away, and the job resumes with all its work.
+**Fix.** A script that is found only in that way is no change if it is new, since no saved task can have run it (`Binding::UnlessNew`). One that a pattern such as `*.sh` takes still is.
+**Open:** an edit to one that was there at the last launch refuses the resume, since nothing short of running the command tells which it takes. Undo the edit, and the job resumes with all its work.
 
-**Test.** `known_issues::stream::a_new_script_that_is_never_run_does_not_keep_a_job_from_resuming`, which is expected to fail.
+**Test.** `streaming::a_new_script_keeps_a_job_from_resuming_only_if_a_pattern_takes_it`. Expected to fail:
+`known_issues::stream::an_edit_to_a_script_that_is_never_run_does_not_keep_a_job_from_resuming`.
 
-**Cost.** None.
+**Cost.** Such a command is searched twice. A loop over names that it gets from `ls`, and to which it adds `.sh` itself, no longer notices a new script.

@@ -47,7 +47,7 @@ pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
-pub use plan::{FileStamp, Input, Plan, Proportions, Setting};
+pub use plan::{Binding, FileStamp, Input, Plan, Proportions, Setting};
 use serde::{Deserialize, Serialize};
 
 /// A MapReduce job. Every process builds its own from the same command line, so building one must

@@ -102,6 +102,28 @@ pub struct Setting {
     pub last_reduce_only: bool,
     /// See [`Setting::build`].
     pub is_build: bool,
+    /// Which differences count as a change.
+    pub binding: Binding,
+}
+
+/// How sure a job is that its answer depends on a [`Setting`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Binding {
+    /// Any difference counts.
+    Strict,
+    /// It is the version of something that the job may or may not use. One that the earlier launch
+    /// lacked is no change, since no saved work can have used it.
+    UnlessNew,
+    /// See [`Setting::while_still`]. The number tells it from others.
+    WhileStill(u64),
+}
+
+impl Binding {
+    /// The folder, in the scratch folder, whose presence says that the setting does not stand still.
+    pub fn mark(self) -> Option<String> {
+        let Self::WhileStill(number) = self else { return None };
+        Some(format!("varies-{number:016x}"))
+    }
 }
 
 /// Tells one version of a file from another without reading it.
@@ -159,7 +181,7 @@ impl Setting {
     /// A setting that all saved work depends on. The job refuses to resume with another value.
     pub fn new(name: &str, value: impl ToString) -> Self {
         let (name, value) = (name.to_owned(), value.to_string());
-        Self { name, value, last_reduce_only: false, is_build: false }
+        Self { name, value, last_reduce_only: false, is_build: false, binding: Binding::Strict }
     }
 
     /// An option that names files. How they are spelt makes no difference, and a long list is cut short.
@@ -182,6 +204,19 @@ impl Setting {
     /// keeps a build that would answer otherwise from going on with this one's work.
     pub fn build(code: &str, digest: &str) -> Self {
         Self { is_build: true, ..Self::new(&format!("the build's {code} digest"), digest) }
+    }
+
+    /// The version of something that may be a table, or may be a log. A table stands still while the
+    /// job runs, so a call that finds another version tells [`Context::note_varying`], and the setting
+    /// no longer counts. It counts only between launches of an unfinished job that both have it.
+    ///
+    /// [`Context::note_varying`]: super::Context::note_varying
+    pub fn while_still(name: &str, value: impl ToString) -> Self {
+        let binding = Binding::WhileStill(xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
+        let mark = binding.mark().unwrap_or_default();
+        let way_out =
+            format!("if it may differ, run `mkdir -p scratch/{mark}` in the state folder");
+        Self { binding, ..Self::new(&format!("{name} ({way_out})"), value) }
     }
 
     /// Declares that only `reduce`, `header` and `finish` depend on the setting. An unfinished job

@@ -175,7 +175,7 @@ fn a_resume_refuses_another_helper_variable_or_exported_function() {
 }
 
 /// Its mapper may run `./once`, which prints its input, but is killed instead the first time.
-fn with_a_program_that_is_killed_once(map: &str) -> Job {
+pub fn with_a_program_that_is_killed_once(map: &str) -> Job {
     let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
     job.sh(r#"seq 4 | tee in >expected
         printf '#!/bin/sh\n! mkdir killed 2>/dev/null || kill -9 $$; cat' >once; chmod +x once"#);
@@ -270,4 +270,70 @@ fn a_slow_command_has_its_files_to_itself() {
     let job = Job::numbered(10, slow, "");
     job.run("--threads 2").assert_success();
     assert!(job.sh("grep -c ^0 ran") == "1\n", "a second attempt was started beside the first");
+}
+
+#[test]
+fn a_resume_never_mixes_two_versions_of_a_data_file_or_a_program() {
+    let with_path = ["sh", "-c", r#"PATH=$PWD/bin:$PATH exec "$@""#, "sh"];
+    let set_up = "echo 'tool s/^/$(cat word)/' >m.sh; : >word; mkdir bin; cp $(which sed) bin/tool";
+    let job = partly_saved("sh m.sh", set_up, &with_path);
+    let run = |options| job.start_under(&with_path, options);
+    job.sh("echo new >word; echo >>bin/tool");
+    run("--threads 1").wait().assert_refused(&["word of --map", "the program tool"]);
+    job.sh(": >word; cp $(which sed) bin/tool");
+    job.finish([run("--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_changed_data_file_costs_the_saved_work_only_if_the_user_says_so() {
+    let changed = || {
+        let job = partly_saved(r#"sed "s/^/$(cat word)/""#, ": >word", &[]);
+        job.write("word", "new\n");
+        job
+    };
+    let job = changed();
+    job.sh("sed -i s/^/new/ expected");
+    job.finish([job.start("--threads 1 --overwrite")]);
+
+    let job = changed();
+    job.run("--threads 1").assert_refused(&["the file word"]);
+    job.sh("sed -i s/4/new4/ expected; way=$(grep -oh 'mkdir -p [^`]*' host-*.log); cd out.state; $way");
+    job.finish([job.start("--threads 1")]);
+    job.sh("test ! -e out.state/scratch");
+}
+
+#[test]
+fn a_log_that_a_program_writes_by_itself_does_not_keep_a_job_from_resuming() {
+    let job = partly_saved(
+        "dd status=none of=notes oflag=append conv=notrunc if=in && cat",
+        ": >notes",
+        &[],
+    );
+    job.finish([job.start("--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+    job.finish([job.start("--threads 1")]);
+}
+
+#[test]
+fn a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads() {
+    let old = ["env", "WORD="];
+    let job = partly_saved("sh m.sh", "echo 'sed s/^/$WORD/' >m.sh", &old);
+    job.start_under(&["env", "WORD=new"], "--threads 1").wait().assert_refused(&["$WORD"]);
+    job.finish([job.start_under(&old, "--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_new_script_keeps_a_job_from_resuming_only_if_a_pattern_takes_it() {
+    let job = partly_saved("for x in *.sh; do sh $x; done", "echo cat >m.sh", &[]);
+    job.write("plot.sh", "true\n");
+    job.run("--threads 1").assert_refused(&["plot.sh"]);
+
+    let job = partly_saved("for x in m; do sh $x.sh; done", "echo cat >m.sh", &[]);
+    job.sh("echo true >plot.sh; echo tac >m.sh");
+    job.run("--threads 1").assert_refused(&["m.sh"]);
+    job.write("m.sh", "cat\n");
+    job.finish([job.start("--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
 }

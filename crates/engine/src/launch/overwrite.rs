@@ -150,7 +150,8 @@ fn assess_unfinished(
 /// `module load`. The job could not run without it, and would have changed again once it was back.
 fn check_nothing_is_hidden(spec: &JobSpec, old: &[Setting], new: &[Setting]) -> Result<()> {
     let lacking = |all: &[Setting], others: &[Setting]| -> Vec<Setting> {
-        all.iter().filter(|it| !it.last_reduce_only && !others.contains(it)).cloned().collect()
+        let sure = all.iter().filter(|it| !it.last_reduce_only && it.binding.mark().is_none());
+        sure.filter(|it| !others.contains(it)).cloned().collect()
     };
     let gone = lacking(old, new);
     let is_hidden =

@@ -8,12 +8,14 @@ use std::{
     path::Path,
 };
 
-use anyhow::Result;
-use logstep_api::{Input, Setting, Stage};
+use anyhow::{Context, Result};
+use logstep_api::{Binding, Input, Setting, Stage};
+use logstep_io::fs;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
 use crate::state::{
+    files::SCRATCH,
     plans::{self, Dependencies},
     refusal::{refusal, refuse},
 };
@@ -38,7 +40,21 @@ pub fn check_against(
     old: &Dependencies,
     new: &Dependencies,
 ) -> Result<Ledger> {
-    compare(ledger, old, new).map_err(|differences| refusal(state, differences))
+    let varying = varying(state, &old.settings, &new.settings)?;
+    compare(ledger, old, new, &varying).map_err(|differences| refusal(state, differences))
+}
+
+/// The settings that have changed, and that did so also while the job ran.
+fn varying(state: &Path, old: &[Setting], new: &[Setting]) -> Result<Vec<Binding>> {
+    let mut varying = Vec::new();
+    for setting in new.iter().filter(|it| it.binding != Binding::Strict && !old.contains(it)) {
+        let Some(mark) = setting.binding.mark() else { continue };
+        let path = state.join(SCRATCH).join(mark);
+        if fs::try_exists(&path).with_context(|| format!("cannot read {}", path.display()))? {
+            varying.push(setting.binding);
+        }
+    }
+    Ok(varying)
 }
 
 /// The tasks of every input that is not in both plans alike.
@@ -56,7 +72,9 @@ pub fn tasks_of_changed_inputs(old: &Dependencies, new: &Dependencies) -> RangeS
 /// Refuses any change to a job that `launch` has finished.
 pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
     let old = plans::read_dependencies(state, launch)?;
-    let mut differences = changed_settings(&old.settings, &new.settings, |_| true);
+    // What varied as it ran is no longer known.
+    let is_sure = |it: &Setting| it.binding.mark().is_none();
+    let mut differences = changed_settings(&old.settings, &new.settings, is_sure);
     differences.extend(changed_inputs(&old.inputs, &new.inputs, &(0..u64::MAX).into()));
     if differences.is_empty() && old.shape != new.shape {
         differences.push(RENUMBERED.to_owned());
@@ -94,6 +112,15 @@ pub fn changed_settings(
     new: &[Setting],
     relevant: impl Fn(&Setting) -> bool,
 ) -> Vec<String> {
+    let [in_old, in_new] = [old, new].map(|all| BTreeSet::from_iter(all.iter().map(|it| &it.name)));
+    let relevant = |it: &Setting| {
+        relevant(it)
+            && match it.binding {
+                Binding::Strict => true,
+                Binding::UnlessNew => in_old.contains(&it.name),
+                Binding::WhileStill(_) => in_old.contains(&it.name) && in_new.contains(&it.name),
+            }
+    };
     let [was, is] = [old, new].map(|settings| {
         let mut named = BTreeMap::<&str, Vec<&str>>::new();
         for setting in settings.iter().filter(|setting| relevant(setting)) {
@@ -121,9 +148,12 @@ fn compare(
     mut ledger: Ledger,
     old: &Dependencies,
     new: &Dependencies,
+    varying: &[Binding],
 ) -> Result<Ledger, Vec<String>> {
     let changed = |last_reduce_only| {
-        changed_settings(&old.settings, &new.settings, |it| it.last_reduce_only == last_reduce_only)
+        changed_settings(&old.settings, &new.settings, |it| {
+            it.last_reduce_only == last_reduce_only && !varying.contains(&it.binding)
+        })
     };
     if !changed(true).is_empty() {
         ledger.restart_last_stage();

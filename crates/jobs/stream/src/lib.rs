@@ -26,7 +26,7 @@ mod watchers;
 
 use std::{
     io::Write,
-    path::{self, PathBuf},
+    path::{self, Path, PathBuf},
 };
 
 use anyhow::Context as _;
@@ -87,10 +87,13 @@ struct Command {
 }
 
 impl Command {
-    fn plan(option: &str, given: Option<&str>) -> Result<Self> {
+    fn plan(option: &str, given: Option<&str>, is_known: &dyn Fn(&Path) -> bool) -> Result<Self> {
         let Some(given) = given else { return Ok(Self::default()) };
         let text = Watched::new(given).with_context(|| format!("cannot run {option}"))?;
-        Ok(Self { scripts: Scripts::of(&(text.inherited.clone() + given))?, text })
+        Ok(Self {
+            scripts: Scripts::of(option, &(text.inherited.clone() + given), is_known)?,
+            text,
+        })
     }
 
     /// What it depends on beside its own text.
@@ -157,16 +160,30 @@ impl Job for Stream {
     fn plan(&self) -> Result<Plan> {
         let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
             &self.options;
+        let inputs = inputs::expand(inputs, own_folders);
+        // A mended input costs only its own tasks, also if a command names it.
+        let is_known = |path: &Path| {
+            let Ok(real) = path.canonicalize() else { return false };
+            let namesakes = inputs
+                .iter()
+                .flatten()
+                .chain(shared)
+                .filter(|it| it.file_name() == path.file_name());
+            namesakes
+                .chain(own_folders)
+                .flat_map(|it| it.canonicalize())
+                .any(|it| real.starts_with(it))
+        };
         let commands = Commands {
-            map: Command::plan("--map", map.as_deref())?,
-            combine: Command::plan("--combine", combine.as_deref())?,
-            reduce: Command::plan("--reduce", reduce.as_deref())?,
+            map: Command::plan("--map", map.as_deref(), &is_known)?,
+            combine: Command::plan("--combine", combine.as_deref(), &is_known)?,
+            reduce: Command::plan("--reduce", reduce.as_deref(), &is_known)?,
         };
         let of_reduce = commands.reduce.settings("--reduce").into_iter();
         let settings = (commands.map.settings("--map").into_iter())
             .chain(commands.combine.settings("--combine"))
             .chain(of_reduce.map(Setting::for_last_reduce));
-        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
+        let plan = tasks::plan(&inputs?, *task_size)?;
         let all = [&commands.map, &commands.combine, &commands.reduce];
         Ok(Plan {
             combine: combine.is_some(),
@@ -193,7 +210,7 @@ impl Job for Stream {
                 let shell = Shell::new("--map", &map.text, cx)
                     .task(task)
                     .input(whole.as_ref().map(|(file, _)| file.path));
-                map.scripts.guard(|| shell.filter(source, sink))?;
+                map.scripts.guard(cx, || shell.filter(source, sink))?;
                 // The command may have read the file for itself.
                 whole.map_or(Ok(()), |(file, _)| {
                     file.stamp.check_same(FileStamp::of(file.path)?, file.path)
@@ -212,7 +229,7 @@ impl Job for Stream {
         let source = |sink: Sink| lines::join(pairs, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        scripts.guard(|| Shell::new("--combine", &text, cx).filter(source, sink))?;
+        scripts.guard(cx, || Shell::new("--combine", &text, cx).filter(source, sink))?;
         splitter.finish()
     }
 
@@ -223,7 +240,7 @@ impl Job for Stream {
             return source(sink);
         }
         let Command { text, scripts } = self.planned(cx)?.0.reduce;
-        scripts.guard(|| Shell::new("--reduce", &text, cx).filter(source, sink))
+        scripts.guard(cx, || Shell::new("--reduce", &text, cx).filter(source, sink))
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {

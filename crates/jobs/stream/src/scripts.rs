@@ -1,20 +1,30 @@
 //! Makes sure that all of a job's work is done by one version of each script.
 //!
 //! The plan holds a version of each script that a command names. The engine compares those between
-//! launches, and each attempt compares them with the files, before and after it runs.
+//! launches, and each attempt compares them with the files, before and after it runs. What else
+//! they name is in [`bystanders`].
 
+mod bystanders;
 pub mod mentions;
 mod search;
 #[cfg(test)]
 mod tests;
 mod words;
 
-use std::{env, fs::File, io, path::PathBuf};
+use std::{
+    env,
+    ffi::OsStr,
+    fs::File,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{FileStamp, Setting};
+use logstep_api::{Binding, FileStamp, Setting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use self::bystanders::Bystander;
 
 /// How the names of settings start.
 const SCRIPT: &str = "the script ";
@@ -24,6 +34,7 @@ const VARIABLE: &str = "the variable $";
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Scripts {
     scripts: Vec<Script>,
+    bystanders: Vec<Bystander>,
 }
 
 /// A script as it was planned.
@@ -33,38 +44,63 @@ struct Script {
     /// Saves reading it again.
     stamp: FileStamp,
     version: String,
+    binding: Binding,
 }
 
 impl Scripts {
-    pub fn of(command: &str) -> Result<Self> {
-        let plan = |path: PathBuf| {
-            let mut script = Script { stamp: FileStamp::of(&path)?, path, version: String::new() };
+    /// Those of the command that was given to `option`. A file that `is_known` is compared elsewhere.
+    pub fn of(option: &str, command: &str, is_known: &dyn Fn(&Path) -> bool) -> Result<Self> {
+        let found = search::search(command)?;
+        let mut all = Self::default();
+        for (path, binding) in found.scripts {
+            let stamp = FileStamp::of(&path)?;
+            let mut script = Script { stamp, path, version: String::new(), binding };
             script.version = script.read(version_of)?;
-            Ok(script)
-        };
-        Ok(Self { scripts: search::search(command)?.into_iter().map(plan).collect::<Result<_>>()? })
+            all.scripts.push(script);
+        }
+        for (name, path) in found.files.iter().filter(|(_, path)| !is_known(path)) {
+            let kind = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind);
+            match Bystander::file(&format!("{name} of {option}"), path) {
+                // It may be another's, or one that the running job makes and deletes.
+                Err(error)
+                    if matches!(
+                        kind(&error),
+                        Some(ErrorKind::PermissionDenied | ErrorKind::NotFound)
+                    ) => {}
+                file => all.bystanders.push(file?),
+            }
+        }
+        for variable in found.variables.difference(&mentions::variables(command)) {
+            let name = format!("{VARIABLE}{variable} that {option} reads");
+            all.bystanders.push(Bystander::variable(&name, variable.clone()));
+        }
+        Ok(all)
     }
 
     pub fn paths(&self) -> impl Iterator<Item = PathBuf> {
         self.scripts.iter().map(|script| script.path.clone())
     }
 
-    /// A setting for each script of the command that was given to `option`.
+    /// A setting for each script and bystander of the command that was given to `option`.
     pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
-        self.scripts.iter().map(move |Script { path, version, .. }| {
-            Setting::new(&format!("{SCRIPT}{} of {option}", path.display()), version)
-        })
+        let scripts = self.scripts.iter().map(move |Script { path, version, binding, .. }| {
+            let name = format!("{SCRIPT}{} of {option}", path.display());
+            Setting { binding: *binding, ..Setting::new(&name, version) }
+        });
+        scripts.chain(self.bystanders.iter().map(|it| it.setting.clone()))
     }
 
     /// Whether a setting is one of those, or of the [`variables`].
     pub fn have_made(setting: &Setting) -> bool {
-        [SCRIPT, VARIABLE].iter().any(|start| setting.name.starts_with(start))
+        setting.binding != Binding::Strict
+            || [SCRIPT, VARIABLE].iter().any(|start| setting.name.starts_with(start))
     }
 
     /// Runs a command, and fails unless its scripts were the planned ones all along.
-    pub fn guard(&self, run: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn guard(&self, cx: &logstep_api::Context, run: impl FnOnce() -> Result<()>) -> Result<()> {
         let before = self.scripts.iter().map(Script::check).collect::<Result<Vec<_>>>()?;
         let ran = run();
+        self.bystanders.iter().for_each(|it| it.look(cx));
         // An edit explains a failure better than the command's own error does.
         for (script, before) in self.scripts.iter().zip(before) {
             let path = script.path.display();
@@ -101,13 +137,16 @@ impl Script {
 /// as its text, so hosts that have other values do not work together.
 pub fn variables(option: &str, command: &str) -> impl Iterator<Item = Setting> {
     mentions::variables(command).into_iter().filter_map(move |name| {
-        // A value may be a secret, so it is not kept.
-        let checksum = xxh3_64(env::var_os(&name)?.as_encoded_bytes());
         Some(Setting::new(
             &format!("{VARIABLE}{name} of {option} (if it may differ, write `$(printenv {name})`)"),
-            format!("a value with checksum {checksum:016x}"),
+            value_of(&env::var_os(&name)?),
         ))
     })
+}
+
+/// A variable's value may be a secret, so it is not kept.
+fn value_of(value: &OsStr) -> String {
+    format!("a value with checksum {:016x}", xxh3_64(value.as_encoded_bytes()))
 }
 
 fn version_of(mut file: File) -> io::Result<String> {

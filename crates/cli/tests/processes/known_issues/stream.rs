@@ -1,9 +1,12 @@
-use crate::streaming::partly_saved;
+use crate::{
+    harness::{Job, wait_until},
+    streaming::{partly_saved, with_a_program_that_is_killed_once},
+};
 
 #[test]
 #[should_panic(expected = "the output mixes two versions of a data file")]
-fn a_resume_never_mixes_two_versions_of_a_data_file() {
-    let job = partly_saved(r#"sed "s/.*/$(cat word)/""#, "echo old >word", &[]);
+fn a_resume_never_mixes_two_versions_of_a_data_file_that_nothing_names() {
+    let job = partly_saved(r#"sed "s/.*/$(cat w?rd)/""#, "echo old >word", &[]);
     job.write("word", "new\n");
     if job.run("--threads 1").status.success() {
         let words = job.sh("cat out/part-* | uniq");
@@ -13,20 +16,38 @@ fn a_resume_never_mixes_two_versions_of_a_data_file() {
 
 #[test]
 #[should_panic(expected = "the output mixes two values of a variable")]
-fn a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads() {
-    let job = partly_saved("sh m.sh", "echo 'echo $WORD' >m.sh", &["env", "WORD=old"]);
-    if job.start_under(&["env", "WORD=new"], "--threads 1").wait().status.success() {
-        let words = job.sh("cat out/part-* | uniq");
-        assert!(words == "new\n", "the output mixes two values of a variable");
-    }
+fn hosts_never_mix_two_values_of_a_variable_that_a_script_reads() {
+    let job = Job::numbered(40, "sh m.sh; until [ -e go ]; do sleep 0.1; done; exit", "");
+    job.write("m.sh", "echo $WORD; touch at-$WORD\n");
+    let hosts = Job::loopback_hosts(2);
+    let hosts = [0, 1].map(|index| {
+        let options = format!("{hosts} --host-index {index} --threads 1");
+        job.start_under(&["env", &format!("WORD={index}")], &options)
+    });
+    let is_refused = || job.sh("cat host-*.log").contains("$WORD");
+    let have_run = || job.path("at-0").exists() && job.path("at-1").exists();
+    wait_until("both are at work, or one is refused", || have_run() || is_refused());
+    job.write("go", "");
+    hosts.into_iter().for_each(|host| drop(host.wait()));
+    assert!(!have_run(), "the output mixes two values of a variable");
 }
 
 #[test]
 #[should_panic(expected = "a script that is never run has blocked the resume")]
-fn a_new_script_that_is_never_run_does_not_keep_a_job_from_resuming() {
-    let job = partly_saved("for x in m; do sh $x.sh; done", "echo cat >m.sh", &[]);
+fn an_edit_to_a_script_that_is_never_run_does_not_keep_a_job_from_resuming() {
+    let job = partly_saved("for x in m; do sh $x.sh; done", "echo cat | tee plot.sh >m.sh", &[]);
     job.write("plot.sh", "true\n");
     let has_resumed = job.run("--threads 1").status.success();
     let is_blamed = job.sh("cat host-*.log").contains("plot.sh");
     assert!(has_resumed || !is_blamed, "a script that is never run has blocked the resume");
+}
+
+#[test]
+#[should_panic(expected = "a killed program has cost lines")]
+fn an_eval_in_another_shell_is_checked_however_it_is_called() {
+    let map = "f() { e=eval; command $e './once | cat'; }; export -f f; bash -c f";
+    let job = with_a_program_that_is_killed_once(map);
+    if job.run("--threads 1").status.success() {
+        assert!(job.sh("cat out/part-*") == job.sh("cat in"), "a killed program has cost lines");
+    }
 }

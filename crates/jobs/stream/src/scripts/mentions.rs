@@ -31,6 +31,12 @@ const DOUBTFUL_ENDS: [&str; 4] = ["HOST", "RANK", "NODE", "TEMP"];
 const PASSING_NAMES: [&str; 8] =
     ["_", "HOST", "PWD", "OLDPWD", "SHLVL", "PATH", "LD_LIBRARY_PATH", "TERM"];
 
+/// A script may name these, though they are new in each login, and no answer depends on them.
+const LOGIN_ENDS: [&str; 8] =
+    ["DISPLAY", "KRB5CCNAME", "PASSWORD", "PORT", "PS1", "SECRET", "SHLVL", "TOKEN"];
+/// A variable's name follows these in Python, Perl, Ruby, R and awk.
+const LOOKUPS: [&str; 6] = ["environ[", "environ.get(", "getenv(", "ENV{", "ENV[", "ENVIRON["];
+
 /// The lines of a text that are not just comments.
 pub fn code_lines(text: &str) -> impl Iterator<Item = &str> {
     text.lines().map(str::trim).filter(|line| !line.starts_with('#'))
@@ -107,6 +113,50 @@ pub fn variables(text: &str) -> BTreeSet<String> {
     let in_sums = sums.flat_map(|it| it.split(|c| !is_in_name(&c)));
     let is_name = |word: &str| word.starts_with(|c: char| !c.is_ascii_digit());
     names.chain(in_sums).filter(|it| is_name(it) && !is_passing(it)).map(str::to_owned).collect()
+}
+
+/// The variables that a script reads, other than to log them.
+pub fn variables_of_script(text: &str, is_shell: bool) -> BTreeSet<String> {
+    let only_logs = |statement: &&str| {
+        let target = statement.rsplit_once('>').map_or("", |(_, target)| target.trim());
+        let prints = ["echo ", "printf "].iter().any(|it| statement.trim_start().starts_with(it));
+        prints
+            && (target == "&2" || target.to_lowercase().trim_matches(['"', '}']).ends_with("log"))
+    };
+    let statements = code_lines(text).flat_map(|line| line.split(';'));
+    let text = Vec::from_iter(statements.filter(|it| !only_logs(it))).join("\n");
+    let looked_up =
+        LOOKUPS.iter().flat_map(|lookup| text.split(lookup).skip(1)).filter_map(|rest| {
+            rest.trim_start_matches(['"', '\'', '\\', ' ']).split(|c| !is_in_name(&c)).next()
+        });
+    let mut names = if is_shell { variables(&text) } else { BTreeSet::new() };
+    names.extend(looked_up.filter(|it| !it.is_empty() && !is_passing(it)).map(str::to_owned));
+    names.retain(|name| !name.rsplit('_').next().is_some_and(|end| LOGIN_ENDS.contains(&end)));
+    names
+}
+
+/// What stands in quotes in a text, if it could be a path.
+pub fn quoted(text: &str) -> impl Iterator<Item = &str> {
+    let within =
+        |quote| code_lines(text).flat_map(move |line| line.split(quote).skip(1).step_by(2));
+    within('"').chain(within('\'')).filter(|it| !it.contains(char::is_whitespace))
+}
+
+/// A shell text without its loops that only sleep. What those read decides when it ends, not how.
+pub fn without_waits(text: &str) -> String {
+    let (mut kept, mut rest) = (String::new(), text);
+    while let Some((before, after)) = rest.split_once("sleep ") {
+        let ends = after
+            .split_once([';', '\n'])
+            .is_some_and(|(_, it)| it.trim_start().starts_with("done"));
+        let head = before.trim_end().strip_suffix("do").filter(|_| ends).unwrap_or_default();
+        let is_own =
+            |start: &usize| head[*start..].split([' ', '\t', '\n', ';']).all(|it| it != "do");
+        let start = head.rfind("until ").max(head.rfind("while ")).filter(is_own);
+        kept.extend([&before[..start.unwrap_or(before.len())], "sleep "]);
+        rest = after;
+    }
+    kept + rest
 }
 
 /// What stands in each `((...))` of a line, where a variable needs no `$`.

@@ -3,7 +3,8 @@
 //! A shell command does not say which files it reads, and one that it only writes, such as a log,
 //! must not count. So a file counts if it is run or is given to an interpreter. So does any file that
 //! looks like a script, if the command or another script mentions it in any way: a path that is put
-//! together as the command runs is tried in every folder that is known.
+//! together as the command runs is tried in every folder that is known. Any other file that they
+//! name is a [bystander](super::bystanders).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_api::Binding;
 
 use super::{
     mentions::{self, WILDCARD},
@@ -37,6 +39,8 @@ const PREFIXES: [&str; 19] = [
 ];
 /// They run none of their operands.
 const WRITERS: [&str; 6] = ["tee", "touch", "rm", "echo", "printf", "chmod"];
+/// They read none of their operands either.
+const LOOKERS: [&str; 5] = ["[", "[[", "test", "flock", "mv"];
 const EXTENSIONS: [&str; 17] = [
     "pm", "so", "sh", "bash", "py", "pl", "rb", "R", "r", "js", "jl", "lua", "php", "awk", "sed",
     "jq", "jar",
@@ -58,23 +62,44 @@ const SYSTEM_FOLDERS: [&str; 10] = [
 const LOADERS: [&str; 4] = ["import_module", "__import__", "runpy", "spec_from_file_location"];
 const SEARCHED_BYTES: u64 = 4 << 20;
 
-/// The scripts that a command depends on, as far as can be told without running it.
-pub fn search(command: &str) -> Result<BTreeSet<PathBuf>> {
-    let mut search = Search { folders: vec![PathBuf::new()], ..Search::default() };
-    search.shell_text(command)?;
-    // A script that the command writes for itself is not the user's.
-    for path in &search.written {
-        if let Some(real) = unless_forbidden(look::canonical(path))?.flatten() {
-            search.found.remove(&real);
-        }
-    }
-    Ok(search.found.into_values().collect())
+/// What a command depends on, as far as can be told without running it.
+pub struct Found {
+    pub scripts: BTreeMap<PathBuf, Binding>,
+    /// Other files and installed programs, by what the user would call them.
+    pub files: BTreeMap<String, PathBuf>,
+    /// The variables that it or its scripts read.
+    pub variables: BTreeSet<String>,
+}
+
+pub fn search(command: &str) -> Result<Found> {
+    let all = Search::of(command, Guesses::Wanted)?;
+    let sure = (all.guesses == Guesses::Made).then(|| Search::of(command, Guesses::Barred));
+    let sure = sure.transpose()?;
+    let scripts = all.found.into_iter().map(|(real, path)| {
+        let is_sure = sure.as_ref().is_none_or(|sure| sure.found.contains_key(&real));
+        (path, if is_sure { Binding::Strict } else { Binding::UnlessNew })
+    });
+    let files = all.bystanders.into_values().collect();
+    Ok(Found { scripts: scripts.collect(), files, variables: all.variables })
+}
+
+/// Whether `$name.sh` stands for every `*.sh`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Guesses {
+    #[default]
+    Wanted,
+    Made,
+    Barred,
 }
 
 #[derive(Default)]
 struct Search {
     /// Each script's canonical path, and the first path by which it was found.
     found: BTreeMap<PathBuf, PathBuf>,
+    /// Each other file's canonical path, with its name for the user and its first path.
+    bystanders: BTreeMap<PathBuf, (String, PathBuf)>,
+    variables: BTreeSet<String>,
+    guesses: Guesses,
     written: Vec<PathBuf>,
     /// Where relative paths may start: the working folder, each that `cd` leads to or that is put on
     /// a search path, and each that holds a script.
@@ -82,24 +107,73 @@ struct Search {
 }
 
 impl Search {
+    fn of(command: &str, guesses: Guesses) -> Result<Self> {
+        let mut search = Self { folders: vec![PathBuf::new()], guesses, ..Self::default() };
+        search.shell_text(command)?;
+        // A file that the command writes for itself is not the user's.
+        for path in &search.written {
+            if let Some(real) = unless_forbidden(look::canonical(path))?.flatten() {
+                search.found.remove(&real);
+                search.bystanders.remove(&real);
+            }
+        }
+        search.bystanders.retain(|real, _| !search.found.contains_key(real));
+        Ok(search)
+    }
+
     fn shell_text(&mut self, text: &str) -> Result<()> {
-        let Commands { words, written } = Commands::of(text);
+        let Commands { words, written, .. } = Commands::of(text);
         self.search_paths(text)?;
         words.iter().try_for_each(|words| self.command(words))?;
         for target in written {
             self.written.extend(self.places(&target));
         }
-        self.any_text(text)
+        self.any_text(text)?;
+        self.bystanders_of_shell(&mentions::without_waits(text))
+    }
+
+    fn bystanders_of_shell(&mut self, text: &str) -> Result<()> {
+        let Commands { words, assigned: mut named, .. } = Commands::of(text);
+        for words in words.iter().map(|words| from_name(words)) {
+            let Some(name) = words.first().map(String::as_str) else { continue };
+            if let Some(path) = on_path(name)? {
+                self.add_bystander(format!("the program {name}"), path)?;
+            }
+            if !WRITERS.contains(&name) && !LOOKERS.contains(&name) {
+                for word in words {
+                    let value = word.rsplit_once('=').map(|(_, value)| value);
+                    named.extend(
+                        mentions::quoted(word).chain(value).chain([&**word]).map(String::from),
+                    );
+                }
+            }
+        }
+        self.add_bystanders(named, mentions::variables_of_script(text, true))
+    }
+
+    /// Adds variables, and the files that those or the `words` name.
+    fn add_bystanders(&mut self, words: Vec<String>, variables: BTreeSet<String>) -> Result<()> {
+        for word in
+            BTreeSet::from_iter(words.into_iter().chain(variables.iter().flat_map(env::var)))
+        {
+            for path in self.files(&word)? {
+                self.add_bystander(format!("the file {}", path.display()), path)?;
+            }
+        }
+        self.variables.extend(variables);
+        Ok(())
+    }
+
+    fn add_bystander(&mut self, name: String, path: PathBuf) -> Result<()> {
+        let real = unless_forbidden(look::canonical(&path))?.flatten();
+        if let Some(real) = real.filter(|real| !is_of_system(real) && !is_of_system(&path)) {
+            self.bystanders.entry(real).or_insert((name, path));
+        }
+        Ok(())
     }
 
     fn command(&mut self, words: &[String]) -> Result<()> {
-        let leads_up = |word: &&String| {
-            let is_option_or_number = word.starts_with(|c: char| c == '-' || c.is_ascii_digit());
-            PREFIXES.contains(&word.as_str())
-                || is_option_or_number && !word.contains('/')
-                || word.split('/').next().is_some_and(|start| start.contains('='))
-        };
-        let words = &words[words.iter().take_while(leads_up).count()..];
+        let words = from_name(words);
         let Some((name, operands)) = words.split_first() else { return Ok(()) };
         if name == "tee" {
             let files: Vec<_> = operands.iter().flat_map(|word| self.places(word)).collect();
@@ -132,11 +206,8 @@ impl Search {
         if word.contains('/') {
             return self.add_named(word, false);
         }
-        let folders = env::var_os("PATH").unwrap_or_default();
-        for path in env::split_paths(&folders).map(|folder| folder.join(word)) {
-            if is_file(&path)? {
-                return if looks_like_script(&path)? { self.add(path, false) } else { Ok(()) };
-            }
+        if let Some(path) = on_path(word)? {
+            return if looks_like_script(&path)? { self.add(path, false) } else { Ok(()) };
         }
         // The command may have a `PATH` of its own.
         self.add_if_script(word)
@@ -227,7 +298,9 @@ impl Search {
         if LOADERS.iter().any(|loader| text.contains(loader)) {
             self.add_mentioned("*.py")?;
         }
-        self.any_text(text)
+        self.any_text(text)?;
+        let quoted = mentions::quoted(text).map(str::to_owned).collect();
+        self.add_bystanders(quoted, mentions::variables_of_script(text, false))
     }
 
     fn add_package(&mut self, folder: &Path) -> Result<()> {
@@ -252,7 +325,19 @@ impl Search {
 
     /// Adds the scripts that a text mentions by a path, or by a name such as `*.py`.
     fn any_text(&mut self, text: &str) -> Result<()> {
-        let paths: BTreeSet<_> = mentions::code_lines(text).flat_map(mentions::paths).collect();
+        let mut paths = BTreeSet::new();
+        for line in mentions::code_lines(text) {
+            for path in mentions::paths(line) {
+                let has_wild_name = path.rsplit('/').next().is_some_and(|it| it.contains(WILDCARD));
+                if has_wild_name && has_script_ending(path.as_ref()) && !line.contains(['*', '?']) {
+                    match self.guesses {
+                        Guesses::Barred => continue,
+                        _ => self.guesses = Guesses::Made,
+                    }
+                }
+                paths.insert(path);
+            }
+        }
         for path in paths.iter().filter(|it| it.contains('/') || has_script_ending(it.as_ref())) {
             // Its start may be what is left of an expression, as in `$(dirname "$0")/helper`.
             let starts = path.match_indices('/').map(|(at, _)| at + 1);
@@ -314,6 +399,28 @@ impl Search {
         }
         Ok(files)
     }
+}
+
+/// The words of a command, from its name on.
+fn from_name(words: &[String]) -> &[String] {
+    let leads_up = |word: &&String| {
+        let is_option_or_number = word.starts_with(|c: char| c == '-' || c.is_ascii_digit());
+        PREFIXES.contains(&word.as_str())
+            || is_option_or_number && !word.contains('/')
+            || word.split('/').next().is_some_and(|start| start.contains('='))
+    };
+    &words[words.iter().take_while(leads_up).count()..]
+}
+
+/// Where the `PATH` has a program.
+fn on_path(name: &str) -> Result<Option<PathBuf>> {
+    let folders = env::var_os("PATH").filter(|_| !name.contains('/'));
+    for path in folders.iter().flat_map(env::split_paths).map(|folder| folder.join(name)) {
+        if is_file(&path)? {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
 }
 
 /// `python` for `/opt/bin/python3.11`.

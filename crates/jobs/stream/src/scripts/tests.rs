@@ -17,6 +17,39 @@ const FILES: [(&str, &str); 10] = [
     ("made.sh", ""),
 ];
 
+fn of(command: &str) -> Scripts {
+    Scripts::of("--map", command, &|_| false).unwrap()
+}
+
+#[test]
+fn files_and_variables_that_may_be_read_are_bystanders() {
+    let dir = TempDir::new().unwrap();
+    for (name, text) in [
+        ("table", ""),
+        ("m.sh", "echo $A >&2; echo $B >>$MY_TMP/run.log\ntool ${K:-3} $API_TOKEN <table"),
+        ("m.py", "open('table'); table = os.environ.get('K')"),
+    ] {
+        fs::write(dir.path().join(name), text).unwrap();
+    }
+    for (command, expected) in [
+        ("join - table", "table"),
+        ("tool --with=table", "table"),
+        ("T=table tool", "table"),
+        (r#"awk 'BEGIN { getline <"table"; print ENVIRON["K"] }'"#, "table,$K"),
+        ("sh m.sh", "table,$K"),
+        ("/usr/bin/python3 m.py", "table,$K"),
+        ("while read x; do cat table; for i in 1; do sleep 1; done; done", "table"),
+        ("until grep -q go table; do sleep 1; done; [ -s table ]; echo $K table", ""),
+        ("echo >>table; wc table; printenv K", ""),
+    ] {
+        let found = of(&format!("cd {}; {command}", dir.path().display())).bystanders;
+        // Which programs are the system's depends on the machine.
+        let found = found.iter().filter(|it| !it.setting.name.starts_with("the program"));
+        let names = found.flat_map(|it| it.setting.name.split(' ').nth(2)?.rsplit('/').next());
+        assert_eq!(Vec::from_iter(names).join(","), expected, "{command}");
+    }
+}
+
 #[test]
 fn scripts_are_found_and_files_that_are_only_written_are_not() {
     let dir = TempDir::new().unwrap();
@@ -38,8 +71,7 @@ fn scripts_are_found_and_files_that_are_only_written_are_not() {
         ("echo cat >made.sh; sh made.sh", ""),
         ("perl -ne print log; sort -o log; cut -f 1 log; sh \"$LOGSTEP_SHARED/plain\"", ""),
     ] {
-        let Scripts { scripts: found } =
-            Scripts::of(&format!("cd {}; {command}", dir.path().display())).unwrap();
+        let Scripts { scripts: found, .. } = of(&format!("cd {}; {command}", dir.path().display()));
         let names = found.iter().map(|script| script.path.strip_prefix(dir.path()).unwrap());
         let names: Vec<_> = names.map(|name| name.to_str().unwrap()).collect();
         assert_eq!(names.join(","), expected, "{command}");
@@ -52,15 +84,18 @@ fn an_attempt_fails_if_its_script_is_edited_before_or_meanwhile_even_if_that_is_
     let path = dir.path().join("m.sh");
     let write = |text| Ok(fs::write(&path, text)?);
     write("cat").unwrap();
-    let scripts = Scripts::of(&format!("sh {}", path.display())).unwrap();
-    scripts.guard(|| Ok(())).unwrap();
-    assert!(scripts.guard(|| write("tac -b")).unwrap_err().to_string().contains("m.sh changed"));
-    assert!(scripts.guard(|| panic!("the edited script ran")).is_err());
+    let cx = logstep_api::Context::new(logstep_api::NodeContext::new([], dir.path().into(), 1, 1));
+    let scripts = of(&format!("sh {}", path.display()));
+    scripts.guard(&cx, || Ok(())).unwrap();
+    assert!(
+        scripts.guard(&cx, || write("tac -b")).unwrap_err().to_string().contains("m.sh changed")
+    );
+    assert!(scripts.guard(&cx, || panic!("the edited script ran")).is_err());
 
     write("cat").unwrap();
-    scripts.guard(|| Ok(())).unwrap();
+    scripts.guard(&cx, || Ok(())).unwrap();
     let touch = || Ok(File::open(&path)?.set_modified(std::time::UNIX_EPOCH)?);
-    assert!(scripts.guard(touch).is_err());
+    assert!(scripts.guard(&cx, touch).is_err());
 }
 
 #[test]
@@ -94,7 +129,7 @@ fn a_script_is_found_however_its_path_is_put_together() {
             fs::write(path, text).unwrap();
         }
         std::os::unix::fs::symlink("bin/m", dir.path().join("link")).unwrap();
-        let found = Scripts::of(&format!("cd {}; {command}", dir.path().display())).unwrap();
+        let found = of(&format!("cd {}; {command}", dir.path().display()));
         let mut paths = found.scripts.iter().map(|script| &script.path);
         assert!(paths.any(|path| path.ends_with(helper)), "{main}, {command}: {found:?}");
     }

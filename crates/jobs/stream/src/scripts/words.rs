@@ -11,6 +11,8 @@ pub struct Commands {
     pub words: Vec<Vec<String>>,
     /// The targets of `>` and `>>`, which are not among the words.
     pub written: Vec<String>,
+    /// The values of assignments, which are not among them either.
+    pub assigned: Vec<String>,
 }
 
 impl Commands {
@@ -96,6 +98,7 @@ impl Splitter {
             Some((name, value))
                 if !name.contains('/') && self.command.iter().all(|word| word == "export") =>
             {
+                self.found.assigned.push(value.to_owned());
                 self.variables.push((name.to_owned(), value.to_owned()));
             }
             _ => self.command.push(word),

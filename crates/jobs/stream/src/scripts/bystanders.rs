@@ -1,0 +1,72 @@
+//! The files, installed programs and variables that a command's answer may or may not depend on.
+//!
+//! Nothing in a text tells a table from a log. But a table stands still while the job runs, and each
+//! attempt looks whether it has. What has, and differs at a resume, keeps the job from resuming.
+
+use std::{
+    env,
+    fs::File,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result};
+use logstep_api::{Checksum, Context, FileStamp, Setting};
+use serde::{Deserialize, Serialize};
+
+use super::{value_of, version_of};
+use crate::{look, survey::unreadable};
+
+/// A larger file is known as an input is, by its size, its date and some excerpts.
+const READ_BYTES: u64 = 16 << 20;
+
+/// One of them, as it was planned.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bystander {
+    pub setting: Setting,
+    kind: Kind,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Kind {
+    File(PathBuf, FileStamp),
+    Variable(String),
+}
+
+impl Bystander {
+    /// The file at `path`, which the user knows as `name`.
+    pub fn file(name: &str, path: &Path) -> Result<Self> {
+        let stamp = FileStamp::of(path)?;
+        let version = match stamp.bytes {
+            ..=READ_BYTES => {
+                File::open(path).and_then(version_of).with_context(|| unreadable(path))?
+            }
+            _ => format!("{stamp}, with excerpts {:08x}", Checksum::of_excerpts(path)?),
+        };
+        let kind = Kind::File(path.to_owned(), stamp);
+        Ok(Self { setting: Setting::while_still(name, version), kind })
+    }
+
+    /// The environment's `variable`, which the user knows as `name`.
+    pub fn variable(name: &str, variable: String) -> Self {
+        Self {
+            setting: Setting::while_still(name, state_of(&variable)),
+            kind: Kind::Variable(variable),
+        }
+    }
+
+    /// Tells the engine if it is not as it was planned. A look that fails tells nothing.
+    pub fn look(&self, cx: &Context) {
+        let varies = match &self.kind {
+            Kind::File(path, stamp) => look::metadata(path)
+                .is_ok_and(|found| found.is_some_and(|it| FileStamp::from(&it) != *stamp)),
+            Kind::Variable(name) => state_of(name) != self.setting.value,
+        };
+        if varies {
+            cx.note_varying(&self.setting);
+        }
+    }
+}
+
+fn state_of(variable: &str) -> String {
+    env::var_os(variable).map_or("not set".to_owned(), |value| value_of(&value))
+}

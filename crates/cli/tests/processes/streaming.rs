@@ -337,3 +337,13 @@ fn a_new_script_keeps_a_job_from_resuming_only_if_a_pattern_takes_it() {
     job.finish([job.start("--threads 1")]);
     assert_eq!(job.attempts(), [3]);
 }
+
+#[test]
+fn a_function_from_bash_env_is_the_one_that_bash_would_run() {
+    let job = Job::grouping(b"a\nb\n").args(["--map", "work; trap - EXIT"]);
+    let start = || job.start_under(&["env", "BASH_ENV=./start"], "--threads 1");
+    job.write("start", "work() { cat; }; [ -z \"$LOGSTEP_TASK\" ] || work() { echo other; }\n");
+    start().wait().assert_refused(&["defines `work` otherwise"]);
+    job.write("start", "work() { cat; }; [[ $0 != bash ]] || trap 'echo exit 9' EXIT\n");
+    job.finish([start()]);
+}

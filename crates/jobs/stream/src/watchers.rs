@@ -69,7 +69,8 @@ impl Watched {
         let surroundings = Surroundings::of(&script);
         let has_functions = surroundings.has_late_text || !script.functions.is_empty();
         let exports = if has_functions { EXPORTS } else { "" };
-        let rewritten = exports.to_owned() + &rewrite(&text, &script, surroundings)?;
+        let rewritten =
+            inherited::guards(given)? + exports + &rewrite(&text, &script, surroundings)?;
         check_syntax(&rewritten).context("logstep cannot follow it. Move it to a script")?;
         Ok(Self { given: given.to_owned(), inherited, rewritten })
     }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 
-use super::{Surroundings, late::with_own_name, rewrite, syntax::Script, with_plain_end};
+use super::{Surroundings, late::with_own_name, quoted, rewrite, syntax::Script, with_plain_end};
 use crate::scripts::mentions;
 
 /// Defines those that a command may call.
@@ -44,11 +44,33 @@ fn callable(text: &str, script: Script) -> Vec<String> {
     script.plain_words.into_iter().chain(firsts).collect()
 }
 
-fn definition(name: &str) -> Result<Option<String>> {
+/// Fails an attempt in which `$BASH_ENV` has defined one of a command's functions otherwise than at
+/// planning, since the planned definition is about to replace it.
+pub(super) fn guards(command: &str) -> Result<String> {
+    let mut guards = String::new();
+    for (name, _) in called_by(command, &[])? {
+        let Some(Function { definition, .. }) = at_start(&name)? else { continue };
+        let why = quoted(&format!(
+            "$BASH_ENV defines `{name}` otherwise on this host or for this task. Unset BASH_ENV, \
+             and `source` that file in the command"
+        ));
+        let (name, planned) = (quoted(&name), quoted(definition.trim_end()));
+        guards += &format!(
+            "[[ $(declare -f {name}) == {planned} ]] || {{ echo {why} >&197; _ls_fail 1; }}; "
+        );
+    }
+    Ok(guards)
+}
+
+fn at_start(name: &str) -> Result<Option<&'static Function>> {
     static AT_START: LazyLock<Result<Vec<Function>>> = LazyLock::new(defined_at_start);
-    let at_start = AT_START.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+    let all = AT_START.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+    Ok(all.iter().find(|function| function.name == name))
+}
+
+fn definition(name: &str) -> Result<Option<String>> {
     // Bash reads that file after the exported functions, so it has the last word.
-    match at_start.iter().find(|function| function.name == name) {
+    match at_start(name)? {
         Some(Function { definition, file, .. }) => with_own_name(definition, file).map(Some),
         None => Ok(env::var_os(format!("BASH_FUNC_{name}%%"))
             .map(|body| format!("{name} {}\n", body.display()))),
@@ -63,9 +85,10 @@ struct Function {
 
 /// The functions that the file `$BASH_ENV` defines, which bash reads before any command.
 fn defined_at_start() -> Result<Vec<Function>> {
-    // After whatever that file prints: `NAME LINE FILE` and the definition, for each function.
+    // Amid whatever that file and its traps print: `NAME LINE FILE` and the definition, for each function.
     const LIST: &str = r#"set +e; IFS=$'\n'; shopt -s extdebug; set -f
-        for f in $(compgen -A function); do printf '\0'; declare -F "$f"; declare -f "$f"; done"#;
+        for f in $(compgen -A function); do printf '\0'; declare -F "$f"; declare -f "$f"; done
+        printf '\0'"#;
     if env::var_os("BASH_ENV").is_none() {
         return Ok(Vec::new());
     }
@@ -80,5 +103,7 @@ fn defined_at_start() -> Result<Vec<Function>> {
         let [name, file, definition] = [name, file, definition].map(str::to_owned);
         (line != "0").then_some(Function { name, file, definition })
     };
-    Ok(String::from_utf8_lossy(&said.stdout).split('\0').skip(1).filter_map(function).collect())
+    let said = String::from_utf8_lossy(&said.stdout);
+    let listed = said.rsplit_once('\0').map_or("", |(listed, _)| listed);
+    Ok(listed.split('\0').skip(1).filter_map(function).collect())
 }

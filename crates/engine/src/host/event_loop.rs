@@ -175,6 +175,8 @@ impl EventLoop {
     /// host.
     pub async fn run(mut self, mut signals: StopSignals) -> Result<Ending> {
         let mut ending = self.turn(&mut signals).await;
+        // Left to the exit, giving up the lock would wait for storage that has stalled.
+        self.storage_threads.hold(None);
         self.peers.close().await;
         self.supervisor.kill_all().await;
         if let Ok(Ending::Complete) = ending {

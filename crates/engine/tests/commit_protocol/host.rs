@@ -190,7 +190,8 @@ impl Setting {
                     ToHost::Ended(Ending::Halted(_)) if trouble == Trouble::Failure => {
                         Claim::Halted
                     }
-                    ToHost::Fenced => Claim::Fenced(view.epoch),
+                    // A call fails only if a later leader has deleted its folder.
+                    ToHost::Fenced | ToHost::CannotCommit(_) => Claim::Fenced(view.epoch),
                     ToHost::CallStarted(_) | ToHost::CallEnded { .. } => continue,
                     ToHost::WrongMount(_) => Claim::WrongMount(view.epoch),
                     other => bail!("its leader said {other:?}"),

@@ -27,7 +27,7 @@ and Qadeer's thread-modular checking. It covers every interleaving, and some tha
 a name that two hosts make and delete once seemed to come and go for ever. Storage now remembers who has made it.
 
 The cost is then in the histories, so they are merged wherever the past cannot matter: after a look at the log, when an epoch
-starts, after a sweep, after a repair, and at the final clean-up. Those places are chosen by hand. A wrong one would hide states.
+starts, after a sweep, after a repair, and at each folder of the final clean-up. Those places are chosen by hand. A wrong one would hide states.
 
 ## Results
 One host leads a job of two tasks. A member of its epoch, a new launch, or both try once to take it over, at any moment.

@@ -234,7 +234,7 @@ impl Explorer {
         let key = match self.calls[call] {
             // Any number of hosts would delete the same files in the same order, so one is enough.
             Call::CleanUp(_) if self.replies[edge.1] != Reply::Done => return Ok(ENDED),
-            Call::Checkpoint(_) | Call::CleanUp(_) => call,
+            Call::Checkpoint(_) | Call::CleanUp(_) | Call::Clearing(_) => call,
             Call::Forget => {
                 let is_start = |&(at, _): &_| *self.next_call(at) == Call::Detach;
                 let (start, _) = self.ancestry(Some(edge)).find(is_start).unwrap();
@@ -266,8 +266,10 @@ impl Explorer {
         let noted = future.clone();
         let server = move |call| {
             past.pop().or_else(|| {
-                let may_meet =
-                    matches!(call, Call::Checkpoint(_) | Call::Forget | Call::CleanUp(_));
+                let may_meet = matches!(
+                    call,
+                    Call::Checkpoint(_) | Call::Forget | Call::CleanUp(_) | Call::Clearing(_)
+                );
                 let reply = (!may_meet).then(|| storage.apply(&call, links));
                 noted.borrow_mut().push((call, reply.clone()));
                 reply

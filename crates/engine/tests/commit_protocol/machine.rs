@@ -19,7 +19,7 @@ use logstep_io::{Machine, traits::*};
 use crate::{
     invariants::Claim,
     isolation::Isolation,
-    storage::{Bytes, Call, LISTINGS, Links, Reply, Storage, is_draft, is_modelled},
+    storage::{Bytes, Call, LISTINGS, Links, Reply, STATE, Storage, WORK, is_draft, is_modelled},
 };
 
 /// Answers a call, or gives nothing to stop the host just before it.
@@ -38,6 +38,23 @@ struct Host {
     /// The draft of a record. No other host knows its name, so it need not be on storage.
     draft: Bytes,
     thread: Thread,
+    /// While it clears up, the folder that it is at, and how often it has listed that.
+    cleared: Option<(PathBuf, u32)>,
+}
+
+impl Host {
+    /// Says how far the final clean-up has come, if it is about to list one of the job's folders. It
+    /// then keeps nothing of what it has seen.
+    fn point_of_clean_up(&mut self, folder: &Path) -> Option<String> {
+        let is_last = folder == Path::new(STATE);
+        if !is_last && !WORK.iter().any(|root| folder == Path::new(root)) {
+            return None;
+        }
+        let (before, listings) = self.cleared.take()?;
+        let listings = if before == folder { listings + 1 } else { 1 };
+        self.cleared = (!is_last).then(|| (folder.into(), listings));
+        Some(format!("{:?} {folder:?} {listings}", self.date))
+    }
 }
 
 /// Which of a host's threads is running.
@@ -138,6 +155,10 @@ impl FileSystem for Model {
         // `cleanup::remove_all` begins so. Only a sweep, on a thread of its own, lists the same.
         if path == Path::new(LISTINGS) && HOST.with_borrow(|host| host.thread != Thread::Deleter) {
             call(Call::CleanUp(HOST.with_borrow(|host| host.date)))?;
+            HOST.with_borrow_mut(|host| host.cleared = Some((path.into(), 0)));
+        }
+        if let Some(point) = HOST.with_borrow_mut(|host| host.point_of_clean_up(path)) {
+            call(Call::Clearing(point))?;
         }
         match call(Call::List(path.into()))? {
             Reply::Folder(names) => Ok(Box::new(names.into_iter().map(Ok))),

@@ -23,7 +23,7 @@ pub const STAGING_AREA: &str = "/state/out";
 pub const OUTPUT: &str = "/output";
 
 /// The folders that a job deletes its work from.
-const WORK: [&str; 3] = ["/state/manifests", STAGING_AREA, "/state/runs"];
+pub const WORK: [&str; 3] = ["/state/manifests", STAGING_AREA, "/state/runs"];
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Storage {
@@ -73,6 +73,8 @@ pub enum Call {
     /// The host has succeeded, and has only the work left to delete. Its date is that of its seal.
     /// Fails if another host is at that.
     CleanUp(Duration),
+    /// As a checkpoint, within that clean-up.
+    Clearing(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -128,7 +130,11 @@ impl Storage {
                     && *call != Call::List("/".into())
             }
             Call::CreateFolder(path) => !is_work(path) && self.has(path),
-            Call::Claim(_) | Call::Checkpoint(_) | Call::Detach | Call::Forget => true,
+            Call::Claim(_)
+            | Call::Checkpoint(_)
+            | Call::Clearing(_)
+            | Call::Detach
+            | Call::Forget => true,
             _ => false,
         }
     }
@@ -172,7 +178,11 @@ impl Storage {
             Call::CleanUp(date) if self.clean_ups.contains(date) => {
                 Reply::Failed(ErrorKind::AlreadyExists)
             }
-            Call::Claim(_) | Call::Checkpoint(_) | Call::Detach | Call::Forget => Reply::Done,
+            Call::Claim(_)
+            | Call::Checkpoint(_)
+            | Call::Clearing(_)
+            | Call::Detach
+            | Call::Forget => Reply::Done,
             _ => return None,
         })
     }

@@ -47,7 +47,8 @@ class Output:
         if self._is_apart():
             self._graves = self._path.with_name(f".{self._path.name}.logstep-{runs.id}")
         self._drafts = f".{self._path.name}.logstep-{runs.id}-"
-        self._sign = self._path.with_name(f"{self._drafts}sign")
+        # Not named for the state folder: a host with a wrong mount over that may leave it too.
+        self._sign = self._path.with_name(f".{self._path.name}.logstep-sign")
         self._view: View | None = None
         self._found = self._list()
         if self._found and not runs.recognise(_digest(self._found)) or self._is_other_folder():

@@ -6,7 +6,7 @@ in the state folder as it starts, where that still counts once the host has died
     views-RUN/LAUNCH.VIEW/HOST
 
 A *view* is `beside` for a folder on the state folder's file system. Any other folder gets a *sign*, a
-link to a random word, and that word is the view.
+link to a random word, and that word's digest is the view.
 """
 
 from __future__ import annotations
@@ -19,7 +19,7 @@ from typing import Callable
 
 from ._engine import Place
 from ._errors import JobFailed
-from ._storage import make_folder, names_in, sync, wait_for
+from ._storage import digest, make_folder, names_in, sync, wait_for
 
 _BESIDE = "beside"
 
@@ -80,4 +80,4 @@ def _read(sign: Path) -> str:
             sync(sign.parent)
         # Unless another host has just published, and removed it.
         with suppress(FileNotFoundError):
-            return os.readlink(sign)
+            return digest(os.readlink(sign))

@@ -205,6 +205,19 @@ def test_a_lone_survivor_publishes_where_most_of_the_dead_would_have(run, elsewh
     assert os.listdir(sound.parent) == ["out"]
 
 
+def test_a_host_that_sees_another_state_folder_leaves_nothing_beside_the_output(run, elsewhere):
+    script = f"""
+        hosts = [f"127.9.{SUBNET}.{{n}}" for n in (1, 2)]
+        cluster = dict(threads=1, hosts=hosts, host_index=0, start_wait="1s")
+        with logstep.Job("out", state=sys.argv[1], **cluster) as job:
+            if sys.argv[1] != "state": os.kill(os.getpid(), 9)
+            job.run([(0, 0)])
+    """
+    run(script, elsewhere / "state", status=-9)
+    run(script, "state")
+    assert sorted(os.listdir()) == ["job.py", "out", "state"]
+
+
 def test_hosts_publish_together_on_another_file_system(start, elsewhere):
     script = f"""
         hosts = [f"127.6.{random.randrange(255)}.{{n}}" for n in (1, 2, 3)]

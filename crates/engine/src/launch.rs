@@ -139,6 +139,7 @@ pub fn prepare(
     let (survey, votes) =
         panel.settle(&question, None, || survey(spec, anchor, records, overwrites.is_some()))?;
     let Survey { planned, discard, replaces, out, preview } = survey;
+    let mounts = std::mem::take(&mut panel.heard);
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
         ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
@@ -148,10 +149,7 @@ pub fn prepare(
         // A copy of the state folder has the same secret and the same log.
         && is_shared(&spec.state.join("plans"), anchor, panel)?
         && (out.starts_with(&spec.state) || is_shared(&out, anchor, panel)?);
-    let unseconded = match is_seconded {
-        true => None,
-        false => Some((panel.me, planned.sight(spec, &out, None)?)),
-    };
+    let sight = planned.sight(spec, &out, None)?;
     if let Some(discard) = &discard {
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
     }
@@ -181,7 +179,9 @@ pub fn prepare(
         unix_ms,
         settings: settings(spec),
         input_options: spec.job.input_options(),
-        unseconded,
+        sight,
+        lone_planner: (!is_seconded).then_some(panel.me),
+        mounts,
         tasks,
         shared,
         discards: discard.map(|it| it.tasks).unwrap_or_default(),
@@ -221,23 +221,37 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Fi
     Finding::of(sight.as_ref().cloned())
 }
 
-/// Gives a running launch the second opinion that it has lacked. The error is that of [`Panel::settle`].
+/// Gives a running launch an opinion that it has lacked: a second one, or one from a host with these
+/// mounts. The error is that of [`Panel::settle`].
 pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
-    let Some((planner, planned)) = &launch.unseconded else { return Ok(()) };
-    let own = plan_again(spec, anchor, launch.id);
-    if own.as_ref().is_ok_and(|own| own.digest == planned.digest) {
+    let (planned, own) = (&launch.sight, plan_again(spec, anchor, launch.id));
+    let is_content = |own: &Sight| match launch.lone_planner {
+        Some(_) => own.digest == planned.digest,
+        None => own.inputs <= planned.inputs,
+    };
+    if own.as_ref().is_ok_and(is_content) {
         return Ok(());
     }
     // The end of the job takes the output's folder away.
     ensure!(CommitLog::anchored(anchor, "checker").last_seal()?.is_none(), "the job has ended");
-    let vote = (*planner, Finding::Sight(planned.clone()));
-    let (own, _) =
-        panel.settle(&Question::Plan(launch.id), Some(vote), || own.map(|it| (it.clone(), it)))?;
+    let (question, planned) = (Question::Plan(launch.id), Finding::Sight(planned.clone()));
+    let (own, planners) = match launch.lone_planner {
+        Some(planner) => {
+            let vote = Some((planner, planned.clone()));
+            let (own, _) = panel.settle(&question, vote, || own.map(|it| (it.clone(), it)))?;
+            (own, format!("host {} has planned the job alone", planner.ip()))
+        }
+        None => {
+            let own = own?;
+            panel.settle(&question, None, || Ok(((), own.clone())))?;
+            // If all find the same now, an input has been added since.
+            let Some((host, _)) = panel.dissenters.first() else { return Ok(()) };
+            (own, format!("hosts such as {} have planned the job", host.ip()))
+        }
+    };
     bail!(panel::Objection::Final(format!(
-        "host {} has planned the job alone, and found {}. Other hosts find {}. Check its mounts, \
-         then run the same command again",
-        planner.ip(),
-        Finding::Sight(planned.clone()),
+        "{planners}, and found {planned}. Other hosts find {}. Check their mounts, then run the same \
+         command again",
         Finding::Sight(own)
     )))
 }

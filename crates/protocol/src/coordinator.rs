@@ -128,6 +128,8 @@ struct Levels {
     fullest: u8,
     /// The sequence number of the last orders that all have obeyed, apart from the silent.
     seen: u64,
+    /// Whether a host is checking the plan. No output is made meanwhile.
+    is_checking_plan: bool,
 }
 
 /// The orders that will answer the current report.
@@ -195,7 +197,9 @@ impl Coordinator {
     pub fn handle_report(&mut self, report: Report, now: Duration) {
         let Report { claims, seen, silent, save, saving, step, listed, fullest, .. } = report;
         let (loading, outstanding) = (report.evidence.loading.len(), claims.outstanding);
-        self.levels = Levels { silent: silent.len(), loading, outstanding, fullest, seen };
+        let is_checking_plan = report.is_checking_plan;
+        self.levels =
+            Levels { silent: silent.len(), loading, outstanding, fullest, seen, is_checking_plan };
         self.repairs.handle_levels(self.levels);
 
         // Deal nothing until a discard is committed. The tasks that nodes lost may be part of a save
@@ -318,6 +322,9 @@ impl Coordinator {
             _ if loading > 0 => format!("{loading} nodes wait for the shared files"),
             Some(activity) => activity,
             None if self.saves.is_under_way() || !self.commits.is_settled() => "saving".to_owned(),
+            None if self.awaits_check_of_plan() => {
+                "waiting for a host to check the plan".to_owned()
+            }
             None => self.map.describe(&self.members),
         };
         let done_tasks = self.announced.saved_tasks + self.map.scheduler.held().len();
@@ -339,6 +346,10 @@ impl Coordinator {
     /// Whether a new epoch now would throw away costly work, such as a shuffle.
     fn is_busy(&self) -> bool {
         !matches!(self.activity, Activity::Idle) || !self.commits.is_settled()
+    }
+
+    fn awaits_check_of_plan(&self) -> bool {
+        self.levels.is_checking_plan && self.ledger.is_finished()
     }
 
     fn is_stopping(&self) -> bool {

@@ -287,6 +287,57 @@ fn a_host_whose_check_of_a_lone_plan_outlasts_the_job_still_finishes_it() {
 }
 
 #[test]
+fn but_the_output_waits_a_while_for_that_check() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let list =
+        format!("{} --threads 1 --start-wait 100ms --suspect-after 5m", Job::loopback_hosts(2));
+    let mut first = start_without(&job, "in/b", &format!("{list} --host-index 0"));
+    wait_until("it maps", || job.path("mapping").exists());
+    job.write("hold", "");
+    let calls = Calls::all("opendir", "in/b");
+    let second = job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index 1"));
+    wait_until("it checks the plan", || job.matching_calls() > 0);
+    job.write("go", "");
+    wait_until("the work is done", || {
+        first.has_exited() || job.status().to_string().contains("to check the plan")
+    });
+    job.sh("rm hold");
+    for host in [first, second] {
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+    }
+    job.assert_no_output();
+}
+
+#[test]
+fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_inputs() {
+    if !machine::have_root() {
+        return;
+    }
+    for hidden in ["in/b", "empty"] {
+        let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+        job.sh("mkdir empty");
+        let list =
+            format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+        let [first, second, third] =
+            [0, 1, 2].map(|at| start_without(&job, hidden, &format!("{list} --host-index {at}")));
+        wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 3);
+        third.kill();
+        wait_until("two hosts are left", || job.count("live_nodes") == 2);
+        job.sh("seq 50 59 >in/a/new");
+        let mut late = job.start(&format!("{list} --host-index 2"));
+        wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") == 3);
+        job.write("go", "");
+        match hidden {
+            "empty" => job.finish([first, second]),
+            _ => first.wait().assert_refused(&["2 inputs of 90 bytes", "3 inputs of 150 bytes"]),
+        }
+    }
+}
+
+#[test]
 fn a_host_whose_writes_hang_as_it_plans_leaves_the_launch_to_the_next() {
     let job = two_folders("cat");
     job.write("hold", "");

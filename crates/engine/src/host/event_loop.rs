@@ -19,6 +19,7 @@ use logstep_io::{
 use logstep_launcher::Placement;
 use logstep_net::Endpoint;
 use logstep_protocol::{
+    ballot::Electorate,
     coordinator::HostStatus,
     message::{
         health::{Cause, Failure},
@@ -29,7 +30,7 @@ use logstep_store::{
     anchor::{Anchor, WrongMount},
     storage::refresh,
 };
-use logstep_timing::{FAREWELL, SECOND_OPINION};
+use logstep_timing::{FAREWELL, OVERDUE, SECOND_OPINION};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -84,6 +85,8 @@ pub(super) struct EventLoop {
     launched_before: Option<u64>,
     /// The launch whose plan this host has checked, or is checking, since it was last let in.
     seconded: Option<u64>,
+    /// Set while it checks. The output waits for that, but not for a host whose look hangs.
+    holds_output_until: Option<Instant>,
     /// The launch whose plan it has found right.
     confirmed: Option<u64>,
     witness: Arc<Witness>,
@@ -143,6 +146,7 @@ impl EventLoop {
             entered: None,
             launched_before,
             seconded: None,
+            holds_output_until: None,
             confirmed: None,
             witness: Arc::clone(&witness),
             sender: sender.clone(),
@@ -265,7 +269,7 @@ impl EventLoop {
     }
 
     fn is_anothers_lone_plan(&self, epoch: &EpochRecord) -> bool {
-        epoch.launch.unseconded.as_ref().is_some_and(|(planner, _)| *planner != self.address)
+        epoch.launch.lone_planner.is_some_and(|planner| planner != self.address)
     }
 
     async fn turn(&mut self, signals: &mut StopSignals) -> Result<Ending> {
@@ -374,7 +378,10 @@ impl EventLoop {
                 self.tell(Local::StepDown(failure(&error)));
                 self.membership.handle_reply(now, Reply::Looked(None));
             }
-            Event::Seconded(launch) => self.confirmed = Some(launch),
+            Event::Seconded(launch) => {
+                (self.confirmed, self.holds_output_until) = (Some(launch), None);
+                self.tell_status();
+            }
             Event::NotSeconded(launch, error)
                 if self.latest_epoch().is_some_and(|it| it.launch.id == launch) =>
             {
@@ -384,7 +391,7 @@ impl EventLoop {
                         self.resign_until(Trial::Plan, error)?
                     }
                     // It checks again in its next epoch.
-                    _ => self.seconded = None,
+                    _ => (self.seconded, self.holds_output_until) = (None, None),
                 }
             }
             Event::NotSeconded(..) => {}
@@ -399,6 +406,7 @@ impl EventLoop {
         self.nodes.tell_status(HostStatus {
             is_epoch_due: self.membership.is_epoch_due(),
             is_storage_stalled: self.membership.is_storage_stalled(),
+            is_checking_plan: self.holds_output_until.is_some_and(|until| Instant::now() < until),
             loaded_percent: self.files.loaded_percent(),
         });
     }
@@ -619,15 +627,15 @@ impl EventLoop {
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
             let epoch = ToNode::Epoch { opening: Arc::clone(&opening), position };
             self.nodes.enter(&host.nodes, opening.view.hosts.len(), &epoch);
+            if self.owes_an_opinion(&opening, index) {
+                self.second(&opening);
+            }
             self.tell_status();
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
             }
             let presence = || Presence::of(self.workload.state(), &opening);
             self.storage_threads.hold((index < presence::HOLDERS).then(presence));
-            if index < SECONDERS {
-                self.second(&opening);
-            }
         }
         // It may have resigned for want of the shared files, and be needed all the same.
         if self.files.has_failed() {
@@ -645,12 +653,26 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Checks the launch's plan beside the work, if another host has made it alone.
+    /// Whether this host, at `index` in the view, is to check the plan: another has made it alone, or
+    /// none with this one's mounts was heard on it.
+    fn owes_an_opinion(&self, epoch: &EpochRecord, index: usize) -> bool {
+        let EpochRecord { launch, view, .. } = epoch;
+        let is_envoy = || {
+            let electorate = Electorate::new(view.hosts.iter().map(|host| host.mounts));
+            electorate.envoys(0, |_| true).contains(&index)
+        };
+        index < SECONDERS && self.is_anothers_lone_plan(epoch)
+            || !launch.mounts.contains(&view.hosts[index].mounts) && is_envoy()
+    }
+
+    /// Checks the launch's plan beside the work.
     fn second(&mut self, epoch: &Arc<EpochRecord>) {
         let (id, me) = (epoch.launch.id, self.address);
-        if !self.is_anothers_lone_plan(epoch) || self.seconded.replace(id) == Some(id) {
+        if self.seconded.replace(id) == Some(id) {
             return;
         }
+        let patience = self.workload.options().suspect_after.max(2 * OVERDUE);
+        self.holds_output_until = Some(Instant::now() + patience);
         let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
         detached(move || {
             let hosts = epoch.view.hosts.iter().map(|host| (host.address, host.mounts)).collect();

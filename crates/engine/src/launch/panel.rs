@@ -72,6 +72,8 @@ pub struct Panel<'a> {
     pub is_overtaken: Box<dyn Fn() -> bool>,
     /// The hosts that have been outvoted, each with the reason.
     pub dissenters: Vec<(SocketAddr, String)>,
+    /// The mounts of the hosts that have answered the last question.
+    pub heard: Vec<Mounts>,
 }
 
 /// Why a host does not go ahead with what it has found.
@@ -93,7 +95,7 @@ impl<'a> Panel<'a> {
         ask: &'a dyn Fn(SocketAddr, Question, Answers),
         patience: Duration,
     ) -> Self {
-        let (looking_since, dissenters) = Default::default();
+        let (looking_since, dissenters, heard) = Default::default();
         Self {
             me,
             hosts,
@@ -102,6 +104,7 @@ impl<'a> Panel<'a> {
             looking_since,
             is_overtaken: Box::new(|| false),
             dissenters,
+            heard,
         }
     }
 
@@ -176,6 +179,7 @@ impl<'a> Panel<'a> {
                 findings.extend(listen(&mut awaited)?);
             }
         }
+        self.heard = findings.iter().filter_map(|(host, _)| self.mounts_of(*host)).collect();
         if findings.len() > 1 {
             self.weigh(&ballot, &findings, &finding)?;
         }

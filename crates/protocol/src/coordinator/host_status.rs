@@ -11,6 +11,8 @@ pub struct HostStatus {
     /// Whether storage has stopped answering it. If storage answers no host, then what it holds up
     /// is nobody's fault. And if it answers others, membership goes on without this one.
     pub is_storage_stalled: bool,
+    /// Whether it is checking the plan, so that the output is to wait.
+    pub is_checking_plan: bool,
     /// How much of the shared files it has, until they are loaded.
     pub loaded_percent: Option<u8>,
 }

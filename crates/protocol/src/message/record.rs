@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf, time::SystemTime};
 
 use logstep_api::{Checksum, FileStamp, Setting, Table};
-use logstep_collective::view::{Epoch, View};
+use logstep_collective::view::{Epoch, Mounts, View};
 use logstep_store::{log::LogId, ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
@@ -62,8 +62,12 @@ pub struct Launch {
     pub settings: Vec<Setting>,
     /// The same goes for these, which name the inputs. They may change from one launch to the next.
     pub input_options: Vec<Setting>,
-    /// The host that planned it and what it found, unless another host has found the same.
-    pub unseconded: Option<(SocketAddr, Sight)>,
+    /// What its planner found.
+    pub sight: Sight,
+    /// That host, unless another has found the same.
+    pub lone_planner: Option<SocketAddr>,
+    /// The mounts of the hosts that were heard on the plan.
+    pub mounts: Vec<Mounts>,
     /// The number of map tasks, or 0 if that is unknown until the nodes have listed them.
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.
@@ -75,7 +79,7 @@ pub struct Launch {
 }
 
 /// What one host has found on storage.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sight {
     /// Equal for hosts that have found the same.
     pub digest: u64,

@@ -36,6 +36,8 @@ pub struct Report {
     pub listed: Vec<BatchResult>,
     /// How full of unsaved pairs the fullest node is, in percent.
     pub fullest: u8,
+    /// Whether a host is checking the plan.
+    pub is_checking_plan: bool,
     /// Whether the user wants the job to stop.
     pub stop: bool,
     /// Why the job cannot go on.
@@ -90,13 +92,23 @@ impl Report {
     /// the next report is late.
     #[must_use]
     pub fn levels(&self) -> Self {
-        let Self { seen, saving, fullest, .. } = *self;
+        let Self { seen, saving, fullest, is_checking_plan, .. } = *self;
         let Claims { outstanding, stuck, reserve, .. } = self.claims;
         let claims = Claims { outstanding, stuck, reserve, ..Claims::default() };
         let silent = self.silent.clone();
         let health = HealthReport { delays: self.health.delays.clone(), ..HealthReport::default() };
         let evidence = self.evidence.levels();
-        Self { claims, health, evidence, seen, silent, saving, fullest, ..Self::default() }
+        Self {
+            claims,
+            health,
+            evidence,
+            seen,
+            silent,
+            saving,
+            fullest,
+            is_checking_plan,
+            ..Self::default()
+        }
     }
 
     /// Takes in the report of other nodes.
@@ -109,6 +121,7 @@ impl Report {
         Answers::add(&mut self.step, other.step, seed);
         self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);
+        self.is_checking_plan |= other.is_checking_plan;
         self.stop |= other.stop;
         self.failure = self.failure.take().or(other.failure);
         self.health.add(other.health);

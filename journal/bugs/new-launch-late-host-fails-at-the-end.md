@@ -1,14 +1,15 @@
-# A late host exits 1 from a complete job, if it cannot read the plans just then
+# A late host exited 1 from a complete job, if it could not read the plans just then
 
 **Showed.** A host joined late, lost its view of the state's `plans`, worked to the end, and exited 1 beside a good output. Under
-`srun` that fails the step. If the leader's host is struck so, there is no `report.json`, with a warning.
+`srun` that fails the step. If the leader's host was struck so, there was no `report.json`, with a warning.
 
 **Cause.** It came with the fix of [storage 7](storage-07-joiner-ignores-its-inputs.md), whose bug was worse. A late host compares its
-inputs with the launch's only at the end, and takes any error for a verdict.
+inputs with the launch's at the end, and needed a file for that. So did the report, for the inputs' size.
 
-**Open.** No fix has been tried. Comparing as the host joins would let an error exclude it instead. The same command exits 0.
+**Fix.** The launch's record, which every host has in memory, holds the digest of its inputs and their size. The file is
+read only to name what differs, and for `provenance.json`, which alone is then missing, with a warning.
 
-**Test.** Expected to fail: `known_issues::launching::a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_others_do`.
-The missing report has none yet.
+**Test.** `a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_others_do` and the one after it in
+`crates/cli/tests/processes/views.rs`.
 
-**Cost.** None.
+**Cost.** Two numbers in the launch's record.

@@ -182,6 +182,8 @@ pub fn prepare(
         sight,
         lone_planner: (!is_seconded).then_some(panel.me),
         mounts,
+        basis: dependencies.digest()?,
+        input_bytes: dependencies.input_bytes(&shared),
         tasks,
         shared,
         discards: discard.map(|it| it.tasks).unwrap_or_default(),
@@ -400,7 +402,7 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     {
         return Ok(());
     }
-    let check = || check_is_unchanged(spec, launch.id, &CommitLog::open(&spec.state, "checker"));
+    let check = || check_is_unchanged(spec, launch, &CommitLog::open(&spec.state, "checker"));
     match logstep_launcher::host_number(&spec.options) {
         Some(host) => rerun::check_once(&spec.state, Errand::CheckInputs, host, check),
         None => check(),
@@ -503,7 +505,7 @@ pub fn finish(
     let mut fate = None;
     let mut check_and_publish = || {
         if !has_taken_part {
-            check_is_unchanged(spec, launch.id, &commit_log)?;
+            check_is_unchanged(spec, launch, &commit_log)?;
         }
         output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.
@@ -583,13 +585,16 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
 }
 
 /// As [`check_finished`], with a new plan. If the inputs are gone, the job may go by its output.
-fn check_is_unchanged(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> Result<()> {
+fn check_is_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
     match plan(spec) {
-        Ok(planned) => check_finished(spec, launch, commit_log, &planned),
+        Ok(planned) if planned.dependencies.digest()? == launch.basis => {
+            check_sources(spec, commit_log, &planned.plan)
+        }
+        Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
         Err(error) => {
             let by_output = panics::catch("plan", || spec.job.plan_by_output(&spec.output))?;
             let planned = complete(spec, by_output.ok_or(error)?)?;
-            resume::check_finished_but_for_tasks(&spec.state, launch, &planned.dependencies)
+            resume::check_finished_but_for_tasks(&spec.state, launch.id, &planned.dependencies)
         }
     }
 }
@@ -602,6 +607,11 @@ fn check_finished(
     Planned { plan, dependencies, .. }: &Planned,
 ) -> Result<()> {
     resume::check_finished(&spec.state, launch, dependencies)?;
+    check_sources(spec, commit_log, plan)
+}
+
+/// Refuses any change to the files of a finished job's sources.
+fn check_sources(spec: &JobSpec, commit_log: &CommitLog, plan: &Plan) -> Result<()> {
     if !plan.sources.is_empty() {
         let ledger = commit_log.ledger(commit_log.count()?)?;
         checks::all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;

@@ -7,7 +7,7 @@ mod provenance;
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use logstep_api::{Counters, Input, Setting, Table};
+use logstep_api::{Counters, Setting, Table};
 use logstep_io::process;
 use logstep_protocol::{
     message::{
@@ -66,9 +66,9 @@ pub struct JobReport {
     pub tables: Vec<Table>,
     /// The job's warnings about its output.
     pub warnings: Vec<String>,
-    /// What the job read. Too many for `report.json`.
+    /// The last launch's id.
     #[serde(skip)]
-    pub inputs: Vec<Input>,
+    pub(crate) launch: u64,
     /// The last launch's listing of each source.
     #[serde(skip)]
     pub(crate) listings: BTreeMap<u32, Listing>,
@@ -169,18 +169,17 @@ pub(crate) const FILES: [&str; 4] = [provenance::NAME, multiqc::NAME, "report.ht
 /// whatever cannot be written gets a warning and no more.
 pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
     let complain = |error| warn(&[format!("the report is incomplete: {error:#}")]);
-    let Ok(report) = Reader::default().report(state, commit_log, Some(sealed)).map_err(complain)
-    else {
+    let Ok(report) = Reader::default().report(commit_log, Some(sealed)).map_err(complain) else {
         return;
     };
     let files = [
-        serde_json::to_vec_pretty(&provenance::Provenance::of(&report, state)),
-        serde_json::to_vec_pretty(&multiqc::content(&report)),
+        provenance::Provenance::of(&report, state).and_then(|it| json(&it)),
+        json(&multiqc::content(&report)),
         Ok(html::page(&report).into_bytes()),
-        serde_json::to_vec_pretty(&report),
+        json(&report),
     ];
     for (name, bytes) in FILES.into_iter().zip(files) {
-        let written = bytes.map_err(Into::into).and_then(|bytes| replace(&state.join(name), bytes));
+        let written = bytes.and_then(|bytes| replace(&state.join(name), bytes));
         written.unwrap_or_else(complain);
     }
 }
@@ -190,7 +189,7 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
 pub(crate) fn write_so_far(state: &Path, reader: &mut Reader) {
     let mut attempt = || {
         let commit_log = CommitLog::open(state, "reporter");
-        let page = html::page(&reader.report(state, &commit_log, None)?);
+        let page = html::page(&reader.report(&commit_log, None)?);
         replace(&state.join("report.html"), page.into_bytes())?;
         // The job may have ended meanwhile, and this page may have replaced its final one.
         if let Some(sealed) = commit_log.last_seal()? {
@@ -204,6 +203,10 @@ pub(crate) fn write_so_far(state: &Path, reader: &mut Reader) {
 /// Prints the job's warnings.
 pub(crate) fn warn(warnings: &[String]) {
     warnings.iter().for_each(|it| process::print_line(&format!("logstep: warning: {it}")));
+}
+
+fn json(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok(serde_json::to_vec_pretty(value)?)
 }
 
 /// Puts a whole file in place.
@@ -229,7 +232,7 @@ pub(crate) struct Reader {
 }
 
 impl JobReport {
-    fn of(mut reader: Reader, state: &Path, sealed: Option<&Sealed>) -> Result<Self> {
+    fn of(mut reader: Reader, sealed: Option<&Sealed>) -> Result<Self> {
         if let Some(sealed) = sealed {
             reader.event(sealed.unix_ms, EventKind::Sealed);
             reader.progress = sealed.progress.clone();
@@ -244,7 +247,6 @@ impl JobReport {
         let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
         least(&mut report.last_launch, saved_tasks.saturating_sub(saved_before_launch));
         least(&mut report.all_launches, saved_tasks);
-        let dependencies = plans::read_dependencies(state, launch.id)?;
         let shared = launch.shared.iter().filter(|file| file.name != plans::SHARED_NAME);
         let shared_bytes = shared.map(|file| file.stamp.bytes).sum();
         Ok(Self {
@@ -257,7 +259,7 @@ impl JobReport {
             nodes: view.node_count(),
             threads: view.nodes().map(|(host, _)| u64::from(host.threads)).sum(),
             node_memory_bytes: view.hosts.iter().map(|host| host.memory_bytes).min().unwrap_or(0),
-            input_bytes: dependencies.input_bytes(&launch.shared)
+            input_bytes: launch.input_bytes
                 + report.listings.values().map(|it| it.totals.bytes).sum::<u64>(),
             shared_bytes,
             output_bytes: sealed.map_or(0, |sealed| sealed.bytes),
@@ -265,21 +267,16 @@ impl JobReport {
             settings: launch.settings,
             tables: sealed.map(|it| it.tables.clone()).unwrap_or_default(),
             warnings: sealed.map(|it| it.warnings.clone()).unwrap_or_default(),
-            inputs: dependencies.inputs,
+            launch: launch.id,
             ..report
         })
     }
 }
 
 impl Reader {
-    fn report(
-        &mut self,
-        state: &Path,
-        log: &CommitLog,
-        sealed: Option<&Sealed>,
-    ) -> Result<JobReport> {
+    fn report(&mut self, log: &CommitLog, sealed: Option<&Sealed>) -> Result<JobReport> {
         log.replay(self.records..log.count()?, |record| self.take(record))?;
-        JobReport::of(self.clone(), state, sealed)
+        JobReport::of(self.clone(), sealed)
     }
 
     fn take(&mut self, record: Record) {

@@ -459,6 +459,32 @@ fn a_host_that_started_after_an_input_was_edited_does_not_take_the_output_for_it
 }
 
 #[test]
+fn a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_others_do() {
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let list = format!("{} --threads 1", Job::loopback_hosts(3));
+    let early = [0, 1].map(|at| job.start(&format!("{list} --host-index {at} --start-wait 5s")));
+    wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 2);
+    let (calls, fault) = (Calls::all("open*", "*.basis"), Fault::Error(Errno::NOENT));
+    let mut late = job.start_faulty(calls, fault, &format!("{list} --host-index 2"));
+    wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") == 3);
+    assert!(!late.stderr().contains("excluded"), "it would be spared the check");
+    job.write("go", "");
+    let exit = late.wait();
+    assert!(exit.status.success(), "the late host has failed: {}", exit.stderr);
+    job.finish(early);
+}
+
+#[test]
+fn a_leader_that_cannot_read_them_at_the_end_still_writes_the_report() {
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let host = job.start("");
+    wait_until("it maps", || job.path("mapping").exists());
+    job.sh("rm results/out.state/plans/*.basis; touch go");
+    job.finish([host]);
+    assert_eq!(job.reported("input_bytes"), 120.0);
+}
+
+#[test]
 fn a_late_host_that_is_excluded_for_not_seeing_the_inputs_ends_as_the_others_do() {
     if !machine::have_root() {
         return;

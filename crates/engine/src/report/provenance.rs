@@ -12,7 +12,10 @@ use logstep_store::anchor::Anchor;
 use serde::Serialize;
 
 use super::JobReport;
-use crate::{listing::pages, state::files};
+use crate::{
+    listing::pages,
+    state::{files, plans},
+};
 
 pub const NAME: &str = "provenance.json";
 
@@ -39,11 +42,12 @@ struct Source {
 }
 
 impl<'a> Provenance<'a> {
-    pub fn of(report: &'a JobReport, state: &Path) -> Self {
-        let inputs = report.inputs.iter().cloned().chain(files_of_sources(report, state));
+    pub fn of(report: &'a JobReport, state: &Path) -> anyhow::Result<Self> {
+        let planned = plans::read_dependencies(state, report.launch)?.inputs;
+        let inputs = planned.into_iter().chain(files_of_sources(report, state));
         let inputs =
             inputs.map(|Input { name, version, bytes, .. }| Source { name, version, bytes });
-        Self {
+        Ok(Self {
             version: report.version,
             command: process::command_line()
                 .iter()
@@ -52,7 +56,7 @@ impl<'a> Provenance<'a> {
                 .collect(),
             settings: &report.settings,
             inputs: inputs.collect(),
-        }
+        })
     }
 }
 

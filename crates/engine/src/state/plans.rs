@@ -125,6 +125,11 @@ fn open_patiently(link: &Path) -> io::Result<File> {
 }
 
 impl Dependencies {
+    /// Equal for plans that give the same output.
+    pub fn digest(&self) -> Result<u64> {
+        Ok(xxh3_64(&postcard::to_stdvec(&(&self.shape, &self.settings, &self.inputs))?))
+    }
+
     /// The size of the inputs, apart from the shared files among them.
     pub fn input_bytes(&self, shared: &[SharedFile]) -> u64 {
         let is_shared =

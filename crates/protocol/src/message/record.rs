@@ -68,6 +68,10 @@ pub struct Launch {
     pub lone_planner: Option<SocketAddr>,
     /// The mounts of the hosts that were heard on the plan.
     pub mounts: Vec<Mounts>,
+    /// The digest of what its work depends on. A host that finds the same need not read the plan's files.
+    pub basis: u64,
+    /// The size of the plan's inputs, apart from shared files and what sources hold.
+    pub input_bytes: u64,
     /// The number of map tasks, or 0 if that is unknown until the nodes have listed them.
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.

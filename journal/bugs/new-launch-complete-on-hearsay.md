@@ -7,7 +7,7 @@ checking a lone plan, which lacked a folder, when the job ended, and exited 0 to
 counted as passed.
 
 **Fix.** A host that has not confirmed a lone plan checks the inputs and the output before it exits. An excluded host
-goes by the plan's inputs that it can find, since no missing mount adds or edits one. It [does not list
+goes by the plan's inputs that it can find, since no missing mount adds or edits one. So it does [by the
 lanes](new-launch-excluded-host-skips-the-lanes.md).
 
 **Test.** `but_not_if_it_sees_that_an_input_was_edited` and

@@ -1,15 +1,15 @@
-# An excluded host that came late exits 0 though a lane has changed
+# An excluded host that came late exited 0 though a lane had changed
 
 **Showed.** A lane was added while `call` ran. A host started afterwards, was excluded, and exited 0 with the others. The
-output is right for the lanes that the job listed, and lacks the new one. A rerun is refused, and names it.
+output was right for the lanes that the job listed, and lacked the new one.
 
 **Cause.** An excluded host may lack a mount, so it is [spared the check of a rerun](new-launch-complete-on-hearsay.md).
-It compares the plan's inputs, and lanes are not among them.
+It compared the plan's inputs, and lanes are not among them.
 
-**Open.** No fix has been tried. The check of the lanes refuses one that has vanished, so as it is it would fail every
-host that lacks a mount. It needs a form that reports only new and edited lanes, and one host to make it for all.
+**Fix.** It also lists the sources, and is refused for a lane that is new or edited. What it cannot find or list says
+nothing. Hosts with the same mounts share one such check. A host still ends as the others do once its own check has
+not advanced for 30 s, which includes waiting that long for another's.
 
-**Test.** `an_excluded_host_that_started_after_a_lane_was_added_does_not_take_the_output_for_its_own` in
-`crates/cli/tests/processes/known_issues/inputs.rs`.
+**Test.** `nor_if_it_sees_that_a_lane_was_added` and the one after it in `crates/cli/tests/processes/views.rs`.
 
-**Cost.** None.
+**Cost.** An excluded host that came late exits later, by the time that it takes to list every lane.

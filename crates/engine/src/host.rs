@@ -112,8 +112,8 @@ pub trait Workload: Send + Sync + 'static {
         Ok(())
     }
 
-    /// The same, going only by the inputs that this host can find.
-    fn check_visible_inputs(&self, _launch: &Launch) -> Result<()> {
+    /// The same, going only by the inputs that this host can find. It calls `tick` as it gets on.
+    fn check_visible_inputs(&self, _launch: &Launch, _tick: &(dyn Fn() + Sync)) -> Result<()> {
         Ok(())
     }
 

@@ -411,12 +411,29 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
 
 /// As [`check_inputs`], for a host that has been excluded. What it cannot find or read says nothing,
 /// since it may lack a mount. But no missing mount adds an input, or changes one.
-pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
-    let (Ok(old), Ok(new)) = (plans::read_dependencies(&spec.state, launch.id), plan(spec)) else {
-        return Ok(());
+///
+/// `tick` is called as it gets on.
+pub fn check_visible_inputs(
+    spec: &JobSpec,
+    launch: &Launch,
+    tick: &(dyn Fn() + Sync),
+) -> Result<()> {
+    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(()) };
+    if let Ok(old) = plans::read_dependencies(state, launch.id) {
+        refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
+    }
+    let (sources, commit_log) = (&new.plan.sources, CommitLog::open(state, "checker"));
+    let check = || match (|| commit_log.ledger(commit_log.count()?))() {
+        Ok(Some(saved)) => {
+            refuse(state, checks::new_or_edited(&*spec.job, sources, (&saved, state), tick))
+        }
+        _ => Ok(()),
     };
-    let changed = resume::new_or_edited(&old.inputs, &new.dependencies.inputs);
-    refuse(&spec.state, changed)
+    match logstep_launcher::host_number(&spec.options) {
+        _ if sources.is_empty() => Ok(()),
+        Some(host) => rerun::check_once(state, Errand::CheckVisibleInputs, host, check),
+        None => check(),
+    }
 }
 
 /// Refuses the word of other hosts that the job is complete, if this one finds no output. It takes

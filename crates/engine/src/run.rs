@@ -87,8 +87,8 @@ impl Workload for JobSpec {
         launch::check_inputs(self, launch)
     }
 
-    fn check_visible_inputs(&self, launch: &Launch) -> Result<()> {
-        launch::check_visible_inputs(self, launch)
+    fn check_visible_inputs(&self, launch: &Launch, tick: &(dyn Fn() + Sync)) -> Result<()> {
+        launch::check_visible_inputs(self, launch, tick)
     }
 
     fn check_output_shows(&self, state: &Anchor, launch: &Launch) -> Result<()> {

@@ -521,6 +521,39 @@ fn but_not_if_it_sees_that_an_input_was_edited() {
     job.finish([first]);
 }
 
+/// Makes a `change` as `call` runs, and then starts a host that is excluded. Gives it once the job is over.
+fn excluded_after(job: &Job, change: &str) -> Host {
+    let list = format!("{} --threads 1 --suspect-after 5m", Job::loopback_hosts(2));
+    let options = |index| format!("{list} --host-index {index} --start-wait 5m");
+    job.write("hold", "");
+    let lane = Calls::all("pread64", "*C/33.fq");
+    let hosts = [0, 1].map(|index| job.start_faulty(lane.clone(), Fault::Hold, &options(index)));
+    wait_until("a lane is being mapped", || job.matching_calls() > 0);
+    let [first, other] = hosts;
+    other.kill();
+    wait_until("one host is left", || job.count("live_nodes") == 1);
+    job.sh(change);
+    let (calls, fault) = (Calls::all("open64", "*/.logstep-plan"), Fault::Error(Errno::NOENT));
+    let late = job.start_faulty(calls, fault, &options(1));
+    wait_until("it is excluded", || late.stderr().contains("this host is excluded"));
+    job.sh("rm hold");
+    first.wait().assert_success();
+    late
+}
+
+#[test]
+fn nor_if_it_sees_that_a_lane_was_added() {
+    let (job, _data) = large_patterns();
+    let late = excluded_after(&job, "sed s/@r/@new/ A/1.fq >A/new.fq");
+    late.wait().assert_refused(&["new.fq is a new input"]);
+}
+
+#[test]
+fn lanes_that_it_finds_unchanged_do_not_fail_it() {
+    let (job, _data) = large_patterns();
+    excluded_after(&job, "true").wait().assert_success();
+}
+
 #[test]
 fn a_host_with_a_state_folder_of_its_own_runs_no_job_there() {
     if !machine::have_root() {

@@ -4,7 +4,10 @@ use std::{
     net::SocketAddr,
     ops::ControlFlow,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Error, Result, anyhow};
@@ -251,20 +254,29 @@ impl EventLoop {
         let is_unfit = self.fitness.is_on_probation() && (self.entered.is_some() || !is_late);
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
         let state = self.state.clone();
-        let check = detached(move || {
+        let has_advanced = Arc::new(AtomicBool::new(false));
+        let advances = Arc::clone(&has_advanced);
+        let tick = move || advances.store(true, Relaxed);
+        let mut check = detached(move || {
             if doubts_output {
                 workload.check_output_shows(&state, &epoch.launch)?;
             }
             reap_lock.hold(|| match (doubts_inputs, is_unfit) {
                 (false, _) => Ok(()),
                 (true, false) => workload.check_inputs(&epoch.launch),
-                (true, true) => workload.check_visible_inputs(&epoch.launch),
+                (true, true) => workload.check_visible_inputs(&epoch.launch, &tick),
             })
         });
-        match is_unfit || !doubts_inputs {
-            // A host whose storage hangs ends as the others do.
-            true => timeout(SECOND_OPINION, check).await.unwrap_or(Ok(Ok(())))?,
-            false => check.await?,
+        if doubts_inputs && !is_unfit {
+            return check.await?;
+        }
+        loop {
+            match timeout(SECOND_OPINION, &mut check).await {
+                Ok(checked) => return checked?,
+                Err(_) if has_advanced.swap(false, Relaxed) => {}
+                // A host whose storage hangs ends as the others do.
+                Err(_) => return Ok(()),
+            }
         }
     }
 

@@ -45,11 +45,13 @@ enum Verdict {
     },
 }
 
-/// What one host does for all. A verdict on one errand says nothing of the other.
+/// What one host does for all. A verdict on one errand says nothing of another.
 #[derive(Clone, Copy)]
 pub enum Errand {
     /// It checks the inputs of this command line, and publishes.
     CheckInputs,
+    /// It looks for new and edited inputs, for the excluded hosts that have its mounts.
+    CheckVisibleInputs,
     /// It only publishes, for the hosts that have taken part in this launch.
     Publish(u64),
 }
@@ -81,6 +83,9 @@ pub fn check_once(
 ) -> Result<()> {
     let name = match errand {
         Errand::CheckInputs => command_digest(),
+        Errand::CheckVisibleInputs => {
+            xxh3_64_with_seed(fs::mounts().join("\n").as_bytes(), command_digest())
+        }
         Errand::Publish(launch) => launch,
     };
     let folder = state.join(RERUNS).join(format!("{name:016x}"));

@@ -3,7 +3,11 @@
 //! What saved work has read must be as it was. Any other file may change or appear, but not vanish:
 //! that is how a folder looks when no host has its mount.
 
-use std::{collections::HashSet, ops::Range, path::Path};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+    path::Path,
+};
 
 use anyhow::{Error, Result};
 use logstep_api::{Item, Job, Source};
@@ -18,6 +22,9 @@ use crate::{
     errors::{is_not_found, system_errors},
     state::refusal::{refusal, refuse},
 };
+
+/// So many files of a source are named.
+const NAMED: usize = 100;
 
 /// Lists source number `place` with the excerpts of its files. If it differs from what is
 /// `expected`, fails with an error that names the file.
@@ -77,6 +84,39 @@ pub fn list_checked(
     }
 }
 
+/// Names the files that this host finds in a source, and that are not in its `old` listing as they are
+/// now. No missing mount makes that happen. `tick` is called as it gets on.
+pub fn new_or_edited(
+    job: &dyn Job,
+    source: &Source,
+    (old, state): (&Listing, &Path),
+    tick: &(dyn Fn() + Sync),
+) -> Result<Vec<String>> {
+    if digest_of(source)? != old.source_digest {
+        return Ok(Vec::new());
+    }
+    let mut stamps = HashMap::new();
+    for item in pages::items(old, state) {
+        stamps.extend(item?.1.files.iter().map(|(path, stamp)| (hash_of(path), *stamp)));
+    }
+    let (mut changed, mut has_an_old_file) = (Vec::new(), false);
+    super::list(job, (old.source, source), |_, item| {
+        tick();
+        for (path, is) in item.files {
+            let (was, path) = (stamps.get(&hash_of(&path)), path.display());
+            has_an_old_file |= was.is_some();
+            changed.extend(match was {
+                _ if changed.len() >= NAMED => None,
+                None => Some(format!("{path} is a new input")),
+                Some(was) => (*was != is).then(|| format!("{path} was {was}, and is now {is}")),
+            });
+        }
+        Ok(())
+    })?;
+    // A job may list other files in the place of those that it cannot find.
+    Ok(if has_an_old_file { changed } else { Vec::new() })
+}
+
 /// See [`Listing::source_digest`].
 pub fn digest_of(source: &Source) -> Result<u64> {
     Ok(xxh3_64(&postcard::to_stdvec(&(&source.name, &source.data))?))
@@ -84,7 +124,6 @@ pub fn digest_of(source: &Source) -> Result<u64> {
 
 /// Names the first few files of the `old` listing that are not among `files`.
 fn vanished(old: &Listing, files: &HashSet<u64>, state: &Path) -> Result<Vec<String>> {
-    const NAMED: usize = 100;
     let mut gone = Vec::new();
     for item in pages::items(old, state) {
         let item = match item {

@@ -8,10 +8,13 @@ use std::{
 
 use anyhow::Result;
 use logstep_api::{Item, Job, Source, parallel};
-use logstep_protocol::{saved::ledger::Ledger, shape::reserved_for};
+use logstep_protocol::{
+    saved::{ledger::Ledger, listing::Listing},
+    shape::reserved_for,
+};
 use logstep_store::ranges::RangeSet;
 
-use super::changes::list_checked;
+use super::changes::{self, list_checked};
 use crate::state::refusal::differences_in;
 
 /// The most files that the planning host looks at before a launch.
@@ -81,6 +84,21 @@ pub fn changed(
     };
     let found = parallel::map_on(THREADS, &(0..).zip(sources).collect::<Vec<_>>(), check);
     found.into_iter().filter_map(Result::transpose).collect()
+}
+
+/// [`changes::new_or_edited`] for every source. One that this host cannot list says nothing.
+pub fn new_or_edited(
+    job: &dyn Job,
+    sources: &[Source],
+    (saved, state): (&Ledger, &Path),
+    tick: &(dyn Fn() + Sync),
+) -> Vec<String> {
+    let check = |old: &&Listing| {
+        tick();
+        changes::new_or_edited(job, sources.get(old.source as usize)?, (old, state), tick).ok()
+    };
+    let found = parallel::map_on(THREADS, &Vec::from_iter(saved.listings()), check);
+    found.into_iter().flatten().flatten().collect()
 }
 
 /// As [`all`], for about the first [`PREVIEW_FILES`]. A job may hold all files of a source in memory

@@ -121,6 +121,8 @@ struct Survey {
     planned: Planned,
     discard: Option<Discard>,
     replaces: Option<OldOutput>,
+    /// The state folder that the last launch ran in.
+    last_inode: Option<u64>,
     /// See [`out_folder`].
     out: PathBuf,
     preview: Preview,
@@ -138,7 +140,7 @@ pub fn prepare(
     let question = Question::Launch { command: command_of(spec)?, records, overwrites };
     let (survey, votes) =
         panel.settle(&question, None, || survey(spec, anchor, records, overwrites.is_some()))?;
-    let Survey { planned, discard, replaces, out, preview } = survey;
+    let Survey { planned, discard, replaces, last_inode, out, preview } = survey;
     let mounts = std::mem::take(&mut panel.heard);
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
@@ -149,6 +151,17 @@ pub fn prepare(
         // A copy of the state folder has the same secret and the same log.
         && is_shared(&spec.state.join("plans"), anchor, panel)?
         && (out.starts_with(&spec.state) || is_shared(&out, anchor, panel)?);
+    let state_inode = anchor.place().map(|place| place.inode);
+    let is_copy = last_inode.zip(state_inode).is_some_and(|(was, is)| was != is);
+    if is_copy && !is_seconded && logstep_launcher::host_number(&spec.options).is_some() {
+        return Err(anchor.refuse(&spec.state)).with_context(|| {
+            format!(
+                "{} is a copy of the folder that the job last ran in, and no other host has been seen \
+                 to share it. If you have moved it, start a second host too, or run on one host only",
+                spec.state.display()
+            )
+        });
+    }
     let sight = planned.sight(spec, &out, None)?;
     if let Some(discard) = &discard {
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
@@ -182,6 +195,7 @@ pub fn prepare(
         sight,
         lone_planner: (!is_seconded).then_some(panel.me),
         mounts,
+        state_inode,
         basis: dependencies.digest()?,
         input_bytes: dependencies.input_bytes(&shared),
         tasks,
@@ -378,7 +392,8 @@ fn survey(
         sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
     };
     let sight = planned.sight(spec, &out, discard.as_ref())?;
-    Ok((Survey { planned, discard, replaces: history.old_output, out, preview }, sight))
+    let (replaces, last_inode) = (history.old_output, history.state_inode);
+    Ok((Survey { planned, discard, replaces, last_inode, out, preview }, sight))
 }
 
 /// Refuses to take part in a running launch that was given other inputs.

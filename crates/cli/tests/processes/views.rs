@@ -207,11 +207,36 @@ fn nor_does_it_open_a_later_epoch_there() {
 }
 
 #[test]
+fn nor_does_it_launch_there_alone() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = copied();
+    job.write("go", "");
+    let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(3));
+    let exit = job.start_under(&ON_THE_COPY, &options).wait();
+    exit.assert_refused(&["is a copy of the folder that the job last ran in"]);
+    assert!(!exit.stderr.contains("saved phase") && !job.path("copy/out").exists());
+    job.finish([job.start(&options)]);
+}
+
+#[test]
+fn a_job_goes_on_in_a_copy_that_two_hosts_share_or_that_its_only_host_has() {
+    for count in [1, 2] {
+        let job = copied();
+        job.sh("mv results old; cp -a old results; touch go");
+        job.finish(job.start_numbered(count, "--threads 1 --start-wait 5m"));
+    }
+}
+
+#[test]
 fn hosts_that_join_a_launch_on_a_copy_of_the_state_folder_stop_it() {
     if !machine::have_root() {
         return;
     }
     let job = copied();
+    // The first host has the folder that the job last ran in, so it cannot know.
+    job.sh("mv results old; mv copy results; mv old copy");
     let list = format!("{} --threads 1 --start-wait 100ms", Job::loopback_hosts(2));
     let first = job.start_under(&ON_THE_COPY, &format!("{list} --host-index 0"));
     wait_until("it maps", || job.path("mapping").exists());
@@ -586,7 +611,7 @@ fn files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_
 }
 
 /// Two samples, `A` and `C`, with many lanes, no two of a sample with one date.
-pub fn large_patterns() -> (Job, TempDir) {
+fn large_patterns() -> (Job, TempDir) {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
     job.sh("echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv

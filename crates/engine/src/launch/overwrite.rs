@@ -49,12 +49,15 @@ pub struct History<'a> {
     pub finished: Option<(u64, Sealed)>,
     /// The output that the job has made before, if it has made one.
     pub old_output: Option<OldOutput>,
+    /// See [`Launch::state_inode`](logstep_protocol::message::record::Launch::state_inode).
+    pub state_inode: Option<u64>,
 }
 
 impl<'a> History<'a> {
     /// As of the first `records`.
     pub fn read(commit_log: &'a CommitLog, records: u64) -> Result<Self> {
-        let mut history = Self { commit_log, records, finished: None, old_output: None };
+        let mut history =
+            Self { commit_log, records, finished: None, old_output: None, state_inode: None };
         let mut sealed = None;
         for (later, record) in commit_log.backwards(records).enumerate() {
             match record? {
@@ -65,6 +68,7 @@ impl<'a> History<'a> {
                     let (log, epoch) = (launch.log, view.epoch);
                     let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
                     history.old_output = own.or(launch.replaces);
+                    history.state_inode = launch.state_inode;
                     history.finished = sealed.map(|it| (launch.id, it));
                     break;
                 }

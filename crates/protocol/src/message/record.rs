@@ -68,6 +68,8 @@ pub struct Launch {
     pub lone_planner: Option<SocketAddr>,
     /// The mounts of the hosts that were heard on the plan.
     pub mounts: Vec<Mounts>,
+    /// The state folder's number in its file system. A copy has another.
+    pub state_inode: Option<u64>,
     /// The digest of what its work depends on. A host that finds the same need not read the plan's files.
     pub basis: u64,
     /// The size of the plan's inputs, apart from shared files and what sources hold.

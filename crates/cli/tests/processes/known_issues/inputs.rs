@@ -1,6 +1,9 @@
 //! What a job cannot tell of its inputs.
 
-use crate::{harness::{Job, machine}, views::{is_hidden_edit_refused, start_without, two_folders}};
+use crate::{
+    harness::{Job, machine},
+    views::{is_hidden_edit_refused, start_without, two_folders},
+};
 
 #[test]
 #[should_panic(expected = "the edit went unnoticed")]

@@ -142,26 +142,19 @@ pub fn prepare(
         panel.settle(&question, None, || survey(spec, anchor, records, overwrites.is_some()))?;
     let Survey { planned, discard, replaces, last_inode, out, preview } = survey;
     let mounts = std::mem::take(&mut panel.heard);
+    panel.asks_envoys = false;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
         ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
     }
     Folders::new(anchor, &out, Arc::default()).create()?;
-    let is_seconded = votes > 1
-        // A copy of the state folder has the same secret and the same log.
-        && is_shared(&spec.state.join("plans"), anchor, panel)?
-        && (out.starts_with(&spec.state) || is_shared(&out, anchor, panel)?);
     let state_inode = anchor.place().map(|place| place.inode);
     let is_copy = last_inode.zip(state_inode).is_some_and(|(was, is)| was != is);
-    if is_copy && !is_seconded && logstep_launcher::host_number(&spec.options).is_some() {
-        return Err(anchor.refuse(&spec.state)).with_context(|| {
-            format!(
-                "{} is a copy of the folder that the job last ran in, and no other host has been seen \
-                 to share it. If you have moved it, start a second host too, or run on one host only",
-                spec.state.display()
-            )
-        });
-    }
+    // A copy of the state folder has the same secret and the same log.
+    let is_seconded = match is_copy && logstep_launcher::host_number(&spec.options).is_some() {
+        true => check_all_have_moved(anchor, panel).map(|()| votes > 1)?,
+        false => votes > 1 && is_shared(&spec.state.join("plans"), anchor, panel)?,
+    } && (out.starts_with(&spec.state) || is_shared(&out, anchor, panel)?);
     let sight = planned.sight(spec, &out, None)?;
     if let Some(discard) = &discard {
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
@@ -296,6 +289,27 @@ pub fn plans_alike(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<bool>
     }
     let (ours, theirs) = (plan(spec)?.dependencies, plans::read_dependencies(&spec.state, launch)?);
     Ok((ours.shape, ours.inputs) == (theirs.shape, theirs.inputs))
+}
+
+/// For a state folder that is a copy of the one that the job last ran in. That is right only if the user
+/// has moved it, so another host must share it, and no host that is asked may have another.
+fn check_all_have_moved(anchor: &Anchor, panel: &mut Panel) -> Result<()> {
+    let (state, outvoted) = (anchor.home(), panel.dissenters.len());
+    let copy = format!("{} is a copy of the folder that the job last ran in", state.display());
+    panel.asks_envoys = true;
+    if !is_shared(&state.join("plans"), anchor, panel)? {
+        return Err(anchor.refuse(state)).context(format!(
+            "{copy}, and no other host has been seen to share it. If you have moved it, start a \
+             second host too, or run on one host only"
+        ));
+    }
+    let Some((other, _)) = panel.dissenters.get(outvoted) else { return Ok(()) };
+    bail!(panel::Objection::Final(format!(
+        "on host {}, {copy}, and host {} sees another. Check their mounts, then run the same command \
+         again",
+        panel.me.ip(),
+        other.ip()
+    )))
 }
 
 /// Whether another host sees a file that this one makes in `folder`.

@@ -221,6 +221,21 @@ fn nor_does_it_launch_there_alone() {
 }
 
 #[test]
+fn nor_do_most_hosts_while_one_has_the_original() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = copied();
+    job.write("go", "");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let options = |index| format!("{list} --host-index {index}");
+    let on_the_copy = [0, 1].map(|index| job.start_under(&ON_THE_COPY, &options(index)));
+    for host in [job.start(&options(2))].into_iter().chain(on_the_copy) {
+        host.wait().assert_refused(&["is a copy of the folder", "sees another"]);
+    }
+}
+
+#[test]
 fn a_job_goes_on_in_a_copy_that_two_hosts_share_or_that_its_only_host_has() {
     for count in [1, 2] {
         let job = copied();

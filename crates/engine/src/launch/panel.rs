@@ -72,6 +72,8 @@ pub struct Panel<'a> {
     pub is_overtaken: Box<dyn Fn() -> bool>,
     /// The hosts that have been outvoted, each with the reason.
     pub dissenters: Vec<(SocketAddr, String)>,
+    /// Whether a host is asked for each set of mounts, or only the voters.
+    pub asks_envoys: bool,
     /// The mounts of the hosts that have answered the last question.
     pub heard: Vec<Mounts>,
 }
@@ -104,6 +106,7 @@ impl<'a> Panel<'a> {
             looking_since,
             is_overtaken: Box::new(|| false),
             dissenters,
+            asks_envoys: true,
             heard,
         }
     }
@@ -168,7 +171,7 @@ impl<'a> Panel<'a> {
             listen(&mut awaited)?.into_iter().for_each(|(host, answer)| ballot.cast(host, answer));
         }
         let mut findings = ballot.votes().to_vec();
-        if matches!(finding, Finding::Sight(_)) && !matches!(question, Question::File(_)) {
+        if self.asks_envoys && matches!(finding, Finding::Sight(_)) {
             let heard = Vec::from_iter(findings.iter().map(|(host, _)| self.mounts_of(*host)));
             let envoys = electorate.envoys(first, |place| {
                 let (host, mounts) = self.hosts[place];

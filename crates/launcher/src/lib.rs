@@ -106,14 +106,19 @@ pub fn was_absent(options: &ClusterOptions, state: &Path, missing: &str) -> Resu
         "" => HashSet::new(),
         list => hostlist::expand(list)?.into_iter().collect(),
     };
+    // Some host has finished the job. So if all seem to be missing, they only share a name.
+    let is_missing = |name: &String, all: &[String]| {
+        missing.contains(name) && !all.iter().all(|name| missing.contains(name))
+    };
     let Some(hosts) = &options.hosts else {
         let Some(task) = launched(options) else { return Ok(false) };
-        let was_listed = rendezvous::was_listed(state, &task)?;
-        return Ok(was_listed.is_some_and(|it| !it || missing.contains(&task.host_name())));
+        let Some(met) = rendezvous::last_met(state, &task)? else { return Ok(false) };
+        let (ranks, names): (Vec<_>, Vec<_>) = met.into_iter().unzip();
+        return Ok(!ranks.contains(&task.rank) || is_missing(&task.host_name(), &names));
     };
     let HostEntry { names, index, .. } =
         roster::from_list(hosts, options.host_index, options.port)?;
-    Ok(missing.contains(&names[index]) && !names.iter().all(|name| missing.contains(name)))
+    Ok(is_missing(&names[index], &names))
 }
 
 /// What all processes that were started with this one have in common, and its number among them.

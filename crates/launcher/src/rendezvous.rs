@@ -58,12 +58,15 @@ pub(super) fn meet(
     })
 }
 
-/// Whether this task's rank has met the others of its launch. `None` if none of them have met yet.
-pub(super) fn was_listed(state: &Path, task: &LauncherRank) -> Result<Option<bool>> {
+/// The rank and the name of each host that has met in this task's launch. `None` if none have met yet.
+pub(super) fn last_met(state: &Path, task: &LauncherRank) -> Result<Option<Vec<(u32, String)>>> {
     let board = Board { dir: state.join("rendezvous"), job: task.job, writer: 0 };
     let file = board.last_list();
     let post = board.read_from(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    Ok(post.map(|it| matches!(it, Post::List(all) if all.iter().any(|it| it.rank == task.rank))))
+    Ok(post.map(|post| match post {
+        Post::List(all) => all.into_iter().map(|host| (host.rank, host.name)).collect(),
+        _ => Vec::new(),
+    }))
 }
 
 /// One host's part.

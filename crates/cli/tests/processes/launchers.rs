@@ -227,6 +227,27 @@ fn a_late_host_does_not_make_the_others_seem_absent_to_the_next_command() {
 }
 
 #[test]
+fn nor_does_a_lost_host_whose_name_they_share() {
+    let job = Job::paced(&data::skewed(MIB), 10);
+    let start = |rank: u32, options: &str| {
+        let rank = format!("PMI_RANK={rank}");
+        let mpich = ["env", &rank, "PMI_SIZE=3", "MPI_LOCALRANKID=0", "MPI_LOCALNRANKS=1"];
+        job.start_under(&mpich, &format!("--threads 1 {options}"))
+    };
+    job.allow(0);
+    let [first, second, lost] = [0, 1, 2].map(|rank| start(rank, ""));
+    wait_until("the job runs", || job.count("live_nodes") == 3);
+    lost.kill();
+    wait_until("two hosts are left", || job.count("live_nodes") == 2);
+    job.allow_all();
+    job.finish([first, second]);
+
+    job.sh("rm ran");
+    job.finish([0, 1, 2].map(|rank| start(rank, "--overwrite")));
+    assert!(job.path("ran").exists(), "it has given the earlier output");
+}
+
+#[test]
 fn another_user_who_takes_the_socket_of_a_host_s_tasks_keeps_nobody_out() {
     const SQUAT: &str = "import socket, sys, time
 taken = socket.socket(socket.AF_UNIX)

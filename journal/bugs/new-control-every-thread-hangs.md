@@ -5,7 +5,8 @@
 **Cause.** The only remedy for a hung task was a second attempt on a free thread. A long task looks the same from outside, so none was ended.
 
 **Fix.** A node now reports whether its tasks compute. If no thread is free, all finished tasks are saved, and nothing has ended for a minute and ten times
-the usual time, the leader replaces the oldest task's node if that has computed nothing. The next wait is ten times as long. A task that spins for ever still needs `--task-timeout`.
+the usual time, the leader replaces the oldest task's node if that has computed nothing. So it does if that task has crashed before, since its further attempts are then minutes apart.
+The next wait is ten times as long. A task that spins for ever still needs `--task-timeout`.
 
 **Test.** `health::tests::a_task_that_computes_nothing_gives_up_its_thread_if_no_other_is_free`, `monitor::tests::a_task_that_computes_is_not_silent`, and the simulator.
 

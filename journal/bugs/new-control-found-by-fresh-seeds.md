@@ -1,18 +1,20 @@
-# Rare hangs and failures in fresh seeds of the simulator
+# Rare false failures, exclusions and long waits in fresh seeds of the simulator
 
-**Showed.** Of 20,000 seeds from 9100000, at bd89e54, eight failed. None gave a wrong answer or lost saved work. Besides
-[a wrong mount that fails both hosts](new-control-wrong-mount-recorded-for-all.md) and [a sound host's exclusion](new-control-successor-waits-for-a-slow-sync.md):
+**Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With the fixes below, about one in 5,000 still does, so `make simulate` does not pass. None gave a wrong answer.
 
-- 9105135 hangs: on two hosts of one thread, both attempts at the last task are in reads that never return.
-- 9113071 hangs: so is the only attempt at a job's only task, after other faults.
-- 9109567 hangs: two reads of the log's first record never return on one host, which has been told to stop.
-- 9105127 exits 1 with "finished, but could not be checked", after a wrong mount of the inputs that had passed.
-- 9117079 exits 1 with "the hosts see different files".
+**Cause.** Mended: [every thread hangs](new-control-every-thread-hangs.md), [a stop's save fails](new-control-failed-save-spoils-a-stop.md),
+[a power cut under `--overwrite`](new-control-power-cut-leaves-a-marker.md), and [a lone host's old failure](new-control-lone-host-blamed-later.md). So are five small ones. A cached listing hid a withdrawn
+folder, whose sound part was then made again. A few errors of storage failed the loading of the shared files. Stalls of storage added up against a host that was loading.
+A probe's file and folder had one name. A host waited out each round of a check that had no verdict. And the simulator itself damaged an old output by another name.
 
-**Cause.** Not traced.
+**Open.** These are traced, and no fix has been tried. The same command mends each failure, and each excluded host returns by its trial.
 
-**Open.** No fix has been tried. `--task-timeout` should end the first two.
+- `--overwrite` exits 1 on a finished job ("could not be checked"), if an input is hidden at its first look and is back when it plans.
+- A mount that is wrong for a moment can end the launch on a sound host too: if one of two hosts sees a copy of `plans`, or if most hosts of a few each have a wrong one.
+- Errors of storage that last over four seconds can get a host excluded that was loading or planning just then.
+- After one stall, an unrelated one in the same wave is waited for ten times as long.
+- The simulator does not expect a lone host's commit to stall while its mount is gone, nor an exclusion that slow commits delay by over a minute.
 
-**Test.** None yet. `logstep-sim replay SEED` shows each at that commit.
+**Test.** `known_issues::seeds` has the first. Only the simulator shows the others, in `logstep-sim seeds 50000`.
 
-**Cost.** None.
+**Cost.** `make test` runs 800 seeds, so about one commit in eight meets one of these.

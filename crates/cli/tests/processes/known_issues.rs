@@ -11,6 +11,7 @@ mod links;
 mod output;
 mod pauses;
 mod reuse;
+mod seeds;
 mod state;
 mod storage;
 mod stream;

@@ -445,7 +445,7 @@ impl Health {
         }
         // The node's finished tasks would be lost with it.
         let is_worthwhile = scheduler.has_overdue() && scheduler.held().is_empty();
-        let jammed_for = if is_worthwhile { now - self.jammed_since } else { Duration::ZERO };
+        let jammed_for = is_worthwhile.then(|| now - self.jammed_since);
         if let Some(longest) = &self.longest
             && self.orders.standing.stuck.is_none()
             && !self.host_status.is_storage_stalled

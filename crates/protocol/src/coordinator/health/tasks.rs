@@ -239,21 +239,25 @@ impl FailedTasks {
     ///
     /// A task that keeps failing must be tried on other hosts, and their threads may all be hung. So
     /// once nothing else succeeds either, the oldest task makes room. So it does if it computes nothing,
-    /// and no thread has been free for another attempt. It may just be long, and so gets ten times as
-    /// long the next time.
+    /// and either no thread has been free for another attempt, or it has crashed before, so that those are rare.
+    /// It may just be long, and so gets ten times as long the next time. `jammed_for` is for how long no
+    /// thread has been free, and is `None` unless an idle task may be given up.
     pub fn has_stalled(
         &self,
         longest: &Running,
         usual: Option<Duration>,
-        jammed_for: Duration,
+        jammed_for: Option<Duration>,
         now: Duration,
     ) -> bool {
         let first = UNTIMED_STRAGGLING.max(usual.unwrap_or_default().saturating_mul(10));
         let patience = Backoff { first, ..STALL }.after(self.stalled.len() as u32);
+        let case = longest.work.task().and_then(|task| self.unsettled.get(&task));
+        let has_crashed = case.is_some_and(|case| case.crashes().next().is_some());
+        let is_in_the_way = jammed_for.is_some_and(|time| time > patience || has_crashed);
         longest.work.is_map()
             && longest.age > patience
             && self.last_success.is_none_or(|success| now - success > patience)
-            && (longest.silence.min(jammed_for) > patience
+            && (is_in_the_way && longest.silence > patience
                 || self.unsettled.values().any(|case| case.is_exhausted(ERRORS)))
     }
 

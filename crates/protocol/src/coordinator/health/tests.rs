@@ -713,11 +713,10 @@ fn so_it_is_if_those_two_have_finished_no_task() {
     assert!(is_named_beside_a_hung_host(false, 5), "the job still waits");
 }
 
-/// One of the README's known issues. The hung attempts hold the task, so it is seldom tried again.
 #[test]
-#[should_panic(expected = "it is still waited for")]
 fn a_hung_attempt_at_a_task_that_has_crashed_is_given_up_though_other_threads_are_free() {
     let mut bench = Bench::new();
+    bench.scheduler.handle_saved(&(0..1000).into(), &(900..1000).into());
     bench.replay(Work::Map(7.into()), Cause::Crash { alone: true }, &[(7, 0), (8, 1)]);
     let claims =
         Claims { overdue: 7.into(), demand: Demand { now: 1, ahead: 0 }, ..<_>::default() };

@@ -79,6 +79,9 @@ impl SavedWork {
 
     /// Takes all names of a file that has just been given one more.
     pub fn note_link(&mut self, names: Vec<PathBuf>) {
+        if names.iter().any(|name| self.damaged.contains(name)) {
+            self.damaged.extend(names.iter().cloned());
+        }
         self.links.push(names);
     }
 

@@ -6,11 +6,11 @@ A host whose `heartbeat` is locked cannot exit until the lock ends. ([Reading th
 **Cause.** A child inherits its parent's descriptors. Closing one, as `execve` and `exit` do, waits for a flush of the file.
 And Linux reports a process's exit only once all of its threads have gone, so a read or a write that the host has given up on still holds it.
 
-**Fix.** Each process starts a thread that takes a table of descriptors of its own, before any file of the job's is open (`io/src/linux/starter.rs`). That thread starts nodes and `stream`'s commands, and gets their
+**Fix.** Each process starts a thread that takes a table of descriptors of its own, before any file of the job's is open (`io/src/linux/starter.rs`). That thread starts nodes, bcftools and `stream`'s commands, and gets their
 three streams over a socket. So a child inherits no file of the job's. And bash runs nothing until it is sent a line, so a command whose attempt was called off during a slow start never runs.
 
 **Open.** A host still cannot exit until the lock ends. Only a second process could exit in its place, and that one would also have to stand for it in every signal and pause, while Slurm and any reader of its output
-would wait for the first all the same. That has not been built. The output is in place meanwhile. Commands are started the old way by `--caller bcftools` and by Python functions, and where a sandbox forbids `unshare`.
+would wait for the first all the same. That has not been built. The output is in place meanwhile. Where a sandbox forbids `unshare`, commands are started the old way.
 
 **Test.** `a_locked_file_of_runs_cannot_hold_up_the_start_of_a_command`, which shows the cause, since only a file server can make a close wait, and `a_command_that_was_called_off_before_it_had_started_never_runs`.
 Expected to fail: `known_issues::storage::a_call_that_never_returns_does_not_keep_the_command_from_exiting`, in which a tracer holds the heartbeat's thread.

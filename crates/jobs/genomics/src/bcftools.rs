@@ -11,7 +11,6 @@ mod slice;
 use std::{
     io::{self, BufWriter, Write},
     path::Path,
-    process::Stdio,
     thread,
 };
 
@@ -54,9 +53,10 @@ pub fn weigh(
     let mut command = reference.bcftools();
     // The sieve has limited the depth, without bcftools' bunching.
     command.args(["mpileup", "-a", "DP,ADF,ADR", "-d", "100000", "-L", "100000", "-f"]);
-    let (mut mpileup, output) =
-        Bcftools::start(command.arg(&reference.path).arg("-"), Stdio::piped())?;
-    let mut sam = BufWriter::with_capacity(64 << 10, mpileup.input()?);
+    command.arg(&reference.path).arg("-");
+    let (their_input, input) = io::pipe()?;
+    let (mpileup, output) = Bcftools::start(command, their_input.into())?;
+    let mut sam = BufWriter::with_capacity(64 << 10, input);
 
     let (fed, parsed) = thread::scope(|scope| {
         let parser = scope.spawn(|| likelihoods::parse(output, &slice, findings));

@@ -32,7 +32,7 @@ pub fn call(batch: &[Candidate], study: &Study) -> Result<Vec<Option<Genotypes>>
     let mut command = Command::new("bcftools");
     command.args(["call", "-m", "-v", "-A", "-f", "GQ", "-S", &process::path_of(&sexes)]);
     command.args(["--ploidy-file", &process::path_of(&ploidies), "-"]);
-    let (bcftools, output) = Bcftools::start(&mut command, write_vcf(&queries, study)?.into())?;
+    let (bcftools, output) = Bcftools::start(command, write_vcf(&queries, study)?.into())?;
 
     let mut settled: Vec<_> = batch.iter().map(|_| None).collect();
     for line in BufReader::new(output).lines() {

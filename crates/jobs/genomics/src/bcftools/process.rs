@@ -2,10 +2,13 @@
 
 use std::{
     fs::File,
-    io::{ErrorKind, Read, Seek, Write},
-    os::{fd::AsRawFd, unix::fs::symlink},
+    io::{self, ErrorKind, PipeReader, Read, Seek, Write},
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::symlink,
+    },
     path::{Path, PathBuf},
-    process::{self, Child, ChildStdin, ChildStdout, Command, Stdio},
+    process::{self, Child, Command},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -38,17 +41,12 @@ pub fn check_version(planned: &str) -> Result<()> {
 }
 
 impl Bcftools {
-    pub fn start(command: &mut Command, input: Stdio) -> Result<(Self, ChildStdout)> {
-        let stderr = in_memory(&[])?;
-        let command = command.stdin(input).stdout(Stdio::piped()).stderr(stderr.try_clone()?);
-        let mut started = Self { child: command.spawn().context(MISSING)?, stderr };
-        let output = started.child.stdout.take().context(NO_PIPE)?;
-        Ok((started, output))
-    }
-
-    /// Its input, if that is a pipe.
-    pub fn input(&mut self) -> Result<ChildStdin> {
-        self.child.stdin.take().context(NO_PIPE)
+    /// Gives it with its output.
+    pub fn start(command: Command, input: OwnedFd) -> Result<(Self, PipeReader)> {
+        let (stderr, (output, their_output)) = (in_memory(&[])?, io::pipe()?);
+        let streams = [input, their_output.into(), stderr.try_clone()?.into()];
+        let child = logstep_io::process::spawn(command, streams.map(Some)).context(MISSING)?;
+        Ok((Self { child, stderr }, output))
     }
 
     /// Waits for it to end, and fails with what it said if it did.
@@ -74,7 +72,6 @@ impl Drop for Bcftools {
 
 const FASTA: &str = ".bcftools-slice.fa";
 const MISSING: &str = "cannot run bcftools: install it on every node, or use `--caller builtin`";
-const NO_PIPE: &str = "bcftools has no pipe";
 
 /// A FASTA file and its index, in memory.
 ///

@@ -323,7 +323,7 @@ def test_a_script_outlasts_a_passing_error_of_storage_before_between_and_after_s
     said = run(f"""
         real, script, errors = os.{call}, os.getpid(), []
         def failing(path=".", *more, **options):
-            is_storage = type(path) is int or "out" in os.path.relpath(path)
+            is_storage = type(path) is int or os.path.relpath(path).startswith(("out", ".out"))
             if errors and is_storage and os.getpid() == script: raise errors.pop()
             return real(path, *more, **options)
         def fail_twice(): errors[:] = [OSError(5, "Input/output error"), OSError(116, "Stale")]

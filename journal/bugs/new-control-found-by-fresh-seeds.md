@@ -13,6 +13,7 @@ A probe's file and folder had one name. A host waited out each round of a check 
 - A mount that is wrong for a moment can end the launch on a sound host too: if one of two hosts sees a copy of `plans`, or if most hosts of a few each have a wrong one.
 - Errors of storage that last over four seconds can get a host excluded that was loading or planning just then.
 - After one stall, an unrelated one in the same wave is waited for ten times as long.
+- A leader that was held up after the seal can exit 1, for a file in the folders that another host has cleared away on finishing the job.
 - The simulator does not expect a lone host's commit to stall while its mount is gone, nor an exclusion that slow commits delay by over a minute.
 
 **Test.** `known_issues::seeds` has the first. Only the simulator shows the others, in `logstep-sim seeds 50000`.

@@ -39,24 +39,32 @@ fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles>
     boards.into_iter().map(load).collect::<Result<_>>().unwrap()
 }
 
+/// Storage serves each byte once. But hosts rightly read a straggler's chunks for themselves, and on
+/// a crowded machine any may straggle.
+#[track_caller]
+fn assert_served_once(loads: &[Loaded], bytes: usize) {
+    let read: u64 = loads.iter().map(|it| it.tally.read_bytes).sum();
+    let may_have_straggled = loads.iter().any(|it| it.took >= logstep_timing::STRAGGLING);
+    assert!(read == bytes as u64 || read > bytes as u64 && may_have_straggled, "{loads:?}");
+}
+
 #[tokio::test]
 async fn other_processes_open_the_copies_by_name_and_cannot_change_them() {
     let dir = TempDir::new().unwrap();
     let index: Vec<u8> = (0..3_000_000u32).flat_map(u32::to_le_bytes).collect();
     let mut hosts = start(&dir, 3, vec![share(&dir, "empty", b""), share(&dir, "index", &index)]);
-    let (mut read_bytes, mut folders) = (0, Vec::new());
+    let mut loads = Vec::new();
     for host in &mut hosts {
         let loaded = host.loaded().await.unwrap();
-        read_bytes += loaded.tally.read_bytes;
         let cat = Command::new("cat").args(["empty", "index"]).current_dir(&loaded.dir).output();
         assert!(cat.unwrap().stdout == index);
         let copy = fs::File::options().write(true).open(loaded.dir.join("index"));
         assert!(copy.and_then(|mut copy| copy.write_all(b"x")).is_err());
-        folders.push(loaded.dir);
+        loads.push(loaded);
     }
-    assert_eq!(read_bytes, index.len() as u64);
+    assert_served_once(&loads, index.len());
     drop(hosts);
-    assert!(!folders.iter().any(|folder| folder.exists()));
+    assert!(!loads.iter().any(|loaded| loaded.dir.exists()));
 }
 
 #[tokio::test]
@@ -78,11 +86,11 @@ async fn every_host_checks_a_checksum_and_storage_serves_the_file_once() {
         let index = SharedFile { checksum, ..share(&dir, "index", bytes) };
         start(&dir, 3, vec![share(&dir, "other", b"1"), index])
     };
-    let mut read_bytes = 0;
+    let mut loads = Vec::new();
     for host in &mut load(&bytes) {
-        read_bytes += host.loaded().await.unwrap().tally.read_bytes;
+        loads.push(host.loaded().await.unwrap());
     }
-    assert_eq!(read_bytes, 1 + bytes.len() as u64);
+    assert_served_once(&loads, 1 + bytes.len());
     bytes[5_000_000] ^= 1;
     for host in &mut load(&bytes) {
         let error = host.loaded().await.unwrap_err().to_string();

@@ -5,8 +5,7 @@ review held the job up for seven minutes, and was then skipped.
 
 **Cause.** A review wrote its pages like any listing, though only its totals are compared, and the first listing stays.
 
-**Fix.** A review writes nothing. A first listing on such a host still holds up a job of two hosts, for 105 s or 84 times
-as long as the longest listing has taken. A shorter wait would let a host that lacks a mount, and so is quick, decide alone.
+**Fix.** A review writes nothing. Nor does [the second lister of two](new-launch-second-lister-cannot-write.md), once it has been overdue.
 
 **Test.** `planner::tests::a_review_writes_nothing_and_so_the_first_listing_stays`, and the simulator's `ChokedWrites`.
 

@@ -1,12 +1,13 @@
-# One host of two whose writes hang holds up the listing
+# One host of two whose writes hang held up the listing
 
 **Showed.** In the simulator, a job resumed on two hosts, of which one could hardly write. After five minutes 9 of 13 sources were still to list.
 
-**Cause.** Two hosts list each batch, and each writes what it finds. With no third to ask, every batch waits out three ever longer attempts
-of the bad host, and those do not count against it.
+**Cause.** Two hosts list each batch, and each wrote what it found. With no third to ask, every batch waited out three ever longer attempts
+of the bad host, and those did not count against it.
 
-**Open.** No fix was tried. The second host could give only its totals, [as in a review](new-control-review-waits-for-a-write.md). Nothing is lost.
+**Fix.** Once one host of two has listed a batch, the other gives only its totals, [as in a review](new-control-review-waits-for-a-write.md). A host
+that has been overdue is from then on asked second. So each listing still has both votes.
 
 **Test.** `planner::tests::one_host_of_two_whose_writes_hang_does_not_hold_up_the_listing`.
 
-**Cost.** None.
+**Cost.** One wait of 5 to 20 s in each epoch. After that the two list a batch in turn, and not side by side.

@@ -6,8 +6,12 @@ what the first tells a caller that it turns away. The host exited 1, and blamed 
 **Cause.** That answer is how a host learns that it has [a state folder of its own](mounts-09-private-state-runs-its-own-job.md).
 The two ends then share no secret, so it cannot be signed.
 
-**Open.** No fix has been tried. Ignoring the answer would let a host without the state's mount run a job of its own
-again, which is worse. A majority is never stopped, and another `--port` gets round a stranger who stays put.
+**Open.** No fix is possible while the state folder holds the only secret. Take two runs of host 1 of two. In both it makes a new folder and a secret,
+and finds at host 0's address a logstep with the same command and another secret. In one that is the user's, and host 1 lacks the mount: it must
+not run, or it publishes where nobody will look. In the other it is another account's, run in a mount namespace of its own, and host 1 must run.
+Its storage and every byte on the network can be the same in both. Waiting does not part them, since either may go away or stay. It would take a second
+secret that all of the user's hosts share, and a host that lacks one mount may lack that too. So the safe outcome is chosen.
+A majority is never stopped, and another `--port` gets round a stranger who stays put.
 
 **Test.** `a_stranger_on_a_missing_hosts_port_does_not_stop_a_minority` in `crates/cli/tests/processes/known_issues/hosts.rs`.
 

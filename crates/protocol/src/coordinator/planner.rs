@@ -55,6 +55,9 @@ pub struct Planner {
     attempts: BTreeMap<u32, Attempt>,
     /// Hosts that have been overdue as envoys. Waiting for them again would hold up every batch.
     stalled_envoys: BTreeSet<SocketAddr>,
+    /// The one of only two hosts that was last overdue while the other had voted. Its writes may
+    /// hang, so it is asked second, and then needs to make none.
+    laggard: Option<SocketAddr>,
     /// Whether an inquiry has failed, so that the listing will never be complete.
     has_failed: bool,
     found: Vec<Listing>,
@@ -109,6 +112,7 @@ impl Planner {
             attempts: BTreeMap::new(),
             inquiries: BTreeMap::new(),
             stalled_envoys: BTreeSet::new(),
+            laggard: None,
             has_failed: false,
             found: Vec::new(),
             last_commit: None,
@@ -232,7 +236,8 @@ impl Planner {
                 let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
                 let expected = |it| ledger.expected_of(it, &settled).filter(|_| !inquiry.is_review);
                 let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
-                let (sources, is_review) = (sources.collect(), inquiry.is_review);
+                let (sources, is_review) =
+                    (sources.collect(), inquiry.is_review || inquiry.awaits_the_other(members));
                 batches.push((rank, Batch { id, sources, is_review }));
                 let (is_envoy, host) = (inquiry.handle_attempt(host, members), host.address);
                 // Nobody takes an envoy's place, so it is given longer.
@@ -266,6 +271,9 @@ impl Planner {
                 && let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry)
             {
                 inquiry.stalls = inquiry.stalls.max(attempt.stalls + 1);
+                if inquiry.awaits_the_other(members) {
+                    self.laggard = Some(attempt.host);
+                }
             }
         }
     }
@@ -298,10 +306,11 @@ impl Planner {
         a_node: usize,
     ) -> Option<(&'m MemberHost, Rank)> {
         let inquiry = self.inquiries.get(&key)?;
-        let busy = Vec::from_iter(self.live().filter(|it| it.inquiry == key).map(|it| it.host));
+        let mut busy = Vec::from_iter(self.live().filter(|it| it.inquiry == key).map(|it| it.host));
         if busy.len() >= inquiry.wanted(members) {
             return None;
         }
+        busy.extend(self.laggard.filter(|_| inquiry.is_fresh()));
         let host = inquiry.next_host(members, &busy)?;
         let load = |rank: &Rank| self.live().filter(|it| it.rank == *rank).count();
         let rank = host.ranks.clone().map(Rank).min_by_key(load)?;

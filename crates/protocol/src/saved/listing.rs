@@ -60,7 +60,7 @@ pub struct Batch {
     pub id: BatchId,
     /// The sources, each with what its last listing expects of it, if it has one.
     pub sources: Vec<(u32, Option<Expected>)>,
-    /// Whether their listings are committed already, so that only the totals are wanted.
+    /// Whether their listings have been made already, so that only the totals are wanted.
     pub is_review: bool,
 }
 

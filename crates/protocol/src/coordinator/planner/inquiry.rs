@@ -112,6 +112,17 @@ impl Inquiry {
         self.unheard.retain(|&at| members.hosts()[at].address != host);
     }
 
+    /// Whether no attempt has ended or stalled yet.
+    pub fn is_fresh(&self) -> bool {
+        self.ballot.votes().is_empty() && self.failures.is_empty() && self.stalls == 0
+    }
+
+    /// Whether one of only two hosts has voted. The other can then agree or tie, but never have its
+    /// own listing committed, so its totals will do.
+    pub fn awaits_the_other(&self, members: &Members) -> bool {
+        members.hosts().len() == 2 && self.ballot.votes().len() == 1
+    }
+
     /// How many attempts should be under way. With none, it is time to [`conclude`](Self::conclude).
     pub fn wanted(&self, members: &Members) -> usize {
         match self.votes_wanted(members) {

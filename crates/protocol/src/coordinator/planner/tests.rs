@@ -205,17 +205,21 @@ fn what_a_host_has_listed_alone_is_listed_again_once_another_is_there() {
 }
 
 #[test]
-#[should_panic(expected = "the listing is held up")]
 fn one_host_of_two_whose_writes_hang_does_not_hold_up_the_listing() {
-    let mut bench = Bench::on(2, Bench::new().ledger);
-    while bench.planner.sources_left() > 0 {
-        assert!(bench.now < Duration::from_secs(300), "the listing is held up");
-        for (rank, batch) in bench.batches() {
-            if rank == Rank(0) || batch.is_review {
-                bench.succeed(&batch);
+    for sound in [Rank(0), Rank(1)] {
+        let (mut bench, mut written) = (Bench::on(2, Bench::new().ledger), Vec::new());
+        while bench.planner.sources_left() > 0 {
+            assert!(bench.now < Duration::from_secs(60), "the listing is held up");
+            for (rank, batch) in bench.batches() {
+                if rank == sound || batch.is_review {
+                    written.extend((!batch.is_review).then_some(batch.id));
+                    bench.succeed(&batch);
+                }
             }
+            bench.now += Duration::from_secs(1);
         }
-        bench.now += Duration::from_secs(1);
+        let is_sound = |it: &Listing| written.contains(&it.batch) && it.lone_lister.is_none();
+        assert!(bench.ledger.listings().all(is_sound));
     }
 }
 

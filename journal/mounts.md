@@ -36,8 +36,8 @@ no request. It also tells a deleted `runs` from a hidden one, with no second hos
   end the launch for them too.
 - **The links to the shared files** lie on the host. If they cannot, they are held against the mount when they are made, and a host whose nodes cannot open the plan resigns and
   loads it again. A host once made its links on a wrong mount, was mended, rejoined without them, and so failed the job.
-- **A host that starts with a wrong mount over the log exits,** naming it. Otherwise, once that was mended, it took the end of an
-  earlier launch for the end of its own (seed 201017).
+- **A host that starts with a wrong mount over the log** hears of the job from the others. Once it is mended, any ending that it finds counts as an
+  earlier launch's. It once took that for the end of its own (seed 201017).
 
 The rule that a lone host waits 30 s for a witness is gone, and so is the flaw "its folder is missing".
 

@@ -1,15 +1,17 @@
-# A host that cannot use the log as it starts exits 1, though the others finish
+# A host that cannot use the state folder as it starts exits 1, though the others finish
 
-**Showed.** A host on which the log cannot be read or synced at its start says so and exits 1, after 30 s if the error
-may pass. The others finish with the right output, but under `srun` that one status fails the step.
+**Showed.** A host on which the log could not be read or synced at its start, or was hidden by a mount, said so and exited 1. The others
+finished with the right output, but under `srun` that one status fails the step.
 
 **Cause.** A host begins with a look at the log. Without it, it cannot tell a finished job from one that has yet to
-start, nor an earlier launch's ending from this one's. The same goes for one that cannot read the secret, or cannot
-leave its address in the state folder.
+start, nor an earlier launch's ending from this one's.
 
-**Open.** A host that [only cannot make the folder and the secret](new-errors-host-fails-as-it-starts.md) now stays. To
-go on without the log, it would have to learn all of it from its peers, and might wait for ever for a job that had ended.
+**Open.** Most of it is mended. A host that can read the secret now starts without that look, hears of epochs and of the end from the others, and
+makes the look once it can. It gives up after 30 s in which no host can help. It reads the secret through the folder that it first opened, so a later mount
+does not hide it. One that cannot leave its address for the others watches the log. What is left is a host that can never read the secret, or
+that cannot read the log of a job that had finished before. No other host can prove anything to it, so it sees the same whether the job succeeds or fails.
 
-**Test.** `known_issues::storage::a_host_that_cannot_use_the_log_as_it_starts_exits_with_the_others`.
+**Test.** `sick_hosts::a_host_that_cannot_use_the_log_as_it_starts_exits_with_the_others`, `mounts::a_host_whose_log_is_hidden_from_its_start_exits_with_the_others`,
+and the test after each. What is left: `known_issues::storage::a_host_that_cannot_read_the_secret_exits_with_the_others`.
 
-**Cost.** A wrong status on that host. The same command, run again, finds the job finished.
+**Cost.** A job of several hosts none of which can use the log is refused after up to 30 s, and not at once. A host that never sees the log checks only the inputs that it can find.

@@ -240,6 +240,9 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
                     self.conclude(self.epoch(), ending);
                 }
             }
+            (Local::EndedEarlier(epoch), Role::Outsider(_)) => {
+                self.ended_before_start = Some(epoch)
+            }
             (Local::Objected(ending), _) => self.end_epoch(self.epoch(), ending),
             _ => {}
         }

@@ -266,3 +266,50 @@ fn a_host_whose_log_is_hidden_as_it_is_about_to_launch_leaves_that_to_another() 
     sick.signal_all(Signal::CONT);
     job.finish(others.into_iter().chain([sick]));
 }
+
+/// Starts host 0 of two with an empty folder over the log, and lets the job go to its end.
+fn resume_without_the_log(job: &Job, list: &str) -> Host {
+    let host = job.start("--threads 1");
+    wait_until("the job runs", || !job.attempts().is_empty());
+    job.sh("touch go");
+    host.signal(Signal::TERM);
+    host.wait().assert_code(75);
+    job.sh("touch end");
+    let hide = format!(r#"{} && exec "$@""#, empty("out.state/log"));
+    let options = format!("{list} --host-index 0 --start-wait 5m");
+    let mut sick = job.start_under(&["unshare", "--mount", "sh", "-c", &hide, "sh"], &options);
+    wait_until("it has started its nodes", || sick.has_exited() || !sick.nodes().is_empty());
+    sick
+}
+
+#[test]
+fn a_host_whose_log_is_hidden_from_its_start_exits_with_the_others() {
+    if !machine::have_root() {
+        return;
+    }
+    for is_mended in [false, true] {
+        let (job, list) = (Job::numbered(TASKS, GATES, ""), Job::loopback_hosts(2));
+        let sick = resume_without_the_log(&job, &list);
+        if is_mended {
+            // The ending that it then finds is the earlier launch's.
+            on_host(&job, &sick, "umount -l out.state/log");
+        }
+        job.finish([sick, job.start(&format!("{list} --host-index 1 --start-wait 5m"))]);
+    }
+}
+
+#[test]
+fn so_does_one_whose_state_folder_is_hidden_as_it_makes_the_secret() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, list) = (Job::numbered(TASKS, GATES, ""), Job::loopback_hosts(3));
+    job.sh("touch go end");
+    let options = |index| format!("{list} --host-index {index} --start-wait 5m");
+    let link = Calls::first("linkat", "*out.state/secret");
+    let sick = job.start_faulty_under(&["unshare", "--mount"], link, Fault::Stop, &options(2));
+    wait_until("it is about to make the secret", || procfs::is_stopped(sick.pid()));
+    on_host(&job, &sick, &empty("out.state"));
+    sick.signal_all(Signal::CONT);
+    job.finish([job.start(&options(0)), job.start(&options(1)), sick]);
+}

@@ -347,3 +347,24 @@ fn an_error_that_every_leader_meets_fails_the_job_and_blames_no_host() {
         job.finish([job.start("")]);
     }
 }
+
+#[test]
+fn a_host_that_cannot_use_the_log_as_it_starts_exits_with_the_others() {
+    let (job, hosts) =
+        (Job::numbered(2, "until [ -e go ]; do sleep 0.1; done", ""), Job::loopback_hosts(2));
+    let options = |index| format!("{hosts} --host-index {index} --nodes 1 --start-wait 100ms");
+    let sound = job.start(&options(0));
+    wait_until("the job runs", || !job.attempts().is_empty());
+    let syncs = Calls::all("fsync", "*out.state/log*");
+    let mut sick = job.start_faulty(syncs, Fault::Error(Errno::ROFS), &options(1));
+    wait_until("it has joined", || sick.has_exited() || job.count("live_nodes") == 2);
+    job.write("go", "");
+    job.finish([sound, sick]);
+}
+
+#[test]
+fn so_does_a_first_host_that_can_add_nothing_to_the_log() {
+    let job = Job::numbered(6, "", "");
+    job.finish(start_with_sick_leaders(&job, (1, 3), ("linkat", "*out.state/log/0*", Errno::ROFS)));
+    job.assert_excluded(0, "Read-only");
+}

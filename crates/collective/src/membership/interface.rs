@@ -94,6 +94,9 @@ pub enum Local<E> {
     Stop,
     /// A node says that the launch is over.
     Ended(E),
+    /// This host could not read the log as it started, and now finds that this epoch has ended. That
+    /// may have been long ago.
+    EndedEarlier(Epoch),
     /// This member has met an error in a leader's work, and nothing shows whose fault that is. It leaves the
     /// view without blame, so that another can try. If enough have tried, the launch ends so.
     StepDown(E),

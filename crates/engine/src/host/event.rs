@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Error;
-use logstep_collective::membership::{LinkEvent, Message, Reply, Seat};
+use logstep_collective::membership::{LinkEvent, LogStatus, Message, Reply, Seat};
 use logstep_io::process::Channel;
 use logstep_protocol::probation::TrialId;
 use tokio::sync::mpsc::UnboundedSender;
@@ -30,8 +30,10 @@ pub(super) enum Event {
     Tried(TrialId, Option<Duration>),
     /// The host in this seat has another state folder at the same path.
     Namesake(Seat),
-    /// A request to the log has met a wrong mount.
-    LogHidden {
+    /// The first look at the log, by a host that has started without one.
+    FirstLook(LogStatus<LoggedEpoch, Ending>),
+    /// A request to the log has met an error that other hosts may not.
+    LogUnusable {
         error: Error,
         is_proposal: bool,
     },

@@ -33,7 +33,7 @@ use logstep_store::{
     anchor::{Anchor, WrongMount},
     storage::refresh,
 };
-use logstep_timing::{FAREWELL, OVERDUE, SECOND_OPINION};
+use logstep_timing::{FAREWELL, OVERDUE, SECOND_OPINION, STORAGE_WAIT};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -62,7 +62,7 @@ use super::{
     witness::Witness,
 };
 use crate::{
-    errors::{is_not_found, wrong_mount_in},
+    errors::{is_not_found, is_trouble, wrong_mount_in},
     launch::panel::Objection,
     state::presence::{self, Presence},
 };
@@ -86,6 +86,10 @@ pub(super) struct EventLoop {
     entered: Option<LoggedEpoch>,
     /// The launch that was running when this host started. Its inputs may have changed in between.
     launched_before: Option<u64>,
+    /// Whether that is unknown, since it could not read the log.
+    is_blind: bool,
+    /// When it started, or last had a member within reach while it could not use the log.
+    last_reached: Instant,
     /// The launch whose plan this host has checked, or is checking, since it was last let in.
     seconded: Option<u64>,
     /// Set while it checks. The output waits for that, but not for a host whose look hangs.
@@ -148,6 +152,8 @@ impl EventLoop {
             membership: Membership::new(config, started.elapsed(), log_status),
             entered: None,
             launched_before,
+            is_blind: log_client.is_blind,
+            last_reached: started,
             seconded: None,
             holds_output_until: None,
             confirmed: None,
@@ -239,7 +245,7 @@ impl EventLoop {
         let Some(epoch) = self.latest_epoch() else { return Ok(()) };
         let EpochRecord { launch, view, .. } = &*epoch;
         // It may have been started because an input was edited.
-        let is_late = self.launched_before == Some(launch.id);
+        let is_late = self.is_blind || self.launched_before == Some(launch.id);
         let is_unconfirmed =
             self.is_anothers_lone_plan(&epoch) && self.confirmed != Some(launch.id);
         // If half of the hosts have been excluded, those that are left may have the wrong mount. Of
@@ -251,7 +257,8 @@ impl EventLoop {
             return Ok(());
         }
         // A command that has just started may have been excluded for an earlier one at its address.
-        let is_unfit = self.fitness.is_on_probation() && (self.entered.is_some() || !is_late);
+        let is_unfit =
+            self.is_blind || self.fitness.is_on_probation() && (self.entered.is_some() || !is_late);
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
         let state = self.state.clone();
         let has_advanced = Arc::new(AtomicBool::new(false));
@@ -371,19 +378,18 @@ impl EventLoop {
                 self.load_again_if_failed()?;
             }
             Event::Tried(..) => {}
-            Event::LogHidden { error, .. } if self.membership.reaches_a_member() => {
-                if self.membership.is_member() {
-                    self.resign(error)?;
+            Event::FirstLook(log_status) => {
+                self.is_blind = false;
+                if let Some(LoggedEpoch { opening, .. }) = &log_status.opening {
+                    self.launched_before = Some(opening.launch.id);
+                    if let Some(Ending::Halted(_)) = log_status.ending {
+                        self.tell(Local::EndedEarlier(opening.view.epoch));
+                    }
                 }
-                self.membership.handle_reply(now, Reply::Looked(None));
+                self.membership.handle_reply(now, Reply::Looked(Some(log_status)));
             }
-            Event::LogHidden { error, is_proposal }
-                if self.membership.can_leave_it_to_another() =>
-            {
-                let reply = match is_proposal {
-                    true => Reply::CannotLaunch(failure(&error), Some(format!("{error:#}"))),
-                    false => Reply::Looked(None),
-                };
+            Event::LogUnusable { error, is_proposal } => {
+                let reply = self.handle_unusable_log(error, is_proposal)?;
                 self.membership.handle_reply(now, reply);
             }
             Event::Unpublished(error) if self.membership.is_member() => {
@@ -407,11 +413,35 @@ impl EventLoop {
                 }
             }
             Event::NotSeconded(..) => {}
-            Event::LogHidden { error, .. } | Event::Unpublished(error) | Event::Fatal(error) => {
+            Event::Unpublished(error) | Event::Fatal(error) => {
                 return Err(error);
             }
         }
         Ok(())
+    }
+
+    /// A host that cannot use the log stays for as long as others can tell it how the job ends.
+    fn handle_unusable_log(
+        &mut self,
+        error: Error,
+        is_proposal: bool,
+    ) -> Result<Reply<LoggedEpoch, Ending>> {
+        let is_patient = self.has_company && self.last_reached.elapsed() < STORAGE_WAIT;
+        let has_stand_in = self.membership.can_leave_it_to_another();
+        match (self.membership.is_member(), self.membership.reaches_a_member()) {
+            (true, false) => return Err(error),
+            (true, true) if wrong_mount_in(&error).is_some() => self.resign(error)?,
+            (true, true) => self.check_mount(Some(Stake::Commit(failure(&error))), None),
+            (false, true) => self.last_reached = Instant::now(),
+            // An outage that strikes all hosts as they start may be over in a moment.
+            _ if is_patient && is_trouble(&error) => {}
+            _ if has_stand_in && is_proposal => {
+                return Ok(Reply::CannotLaunch(failure(&error), Some(format!("{error:#}"))));
+            }
+            _ if has_stand_in || is_patient => {}
+            _ => return Err(error),
+        }
+        Ok(Reply::Looked(None))
     }
 
     fn tell_status(&mut self) {

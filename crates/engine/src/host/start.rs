@@ -16,7 +16,10 @@ use logstep_io::{
 use logstep_launcher::Placement;
 use logstep_net::{Endpoint, MAX_UNPROVEN, Secret};
 use logstep_protocol::message::record::Halt;
-use logstep_store::storage::sync_dir;
+use logstep_store::{
+    anchor::{Anchor, WrongMount},
+    storage::sync_dir,
+};
 use logstep_timing::{NOTABLE_WAIT, POLL, PORT_WAIT, STORAGE_WAIT};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,10 +32,10 @@ use super::{
     messages::{Ending, NodeConfig},
     secret,
     signals::StopSignals,
-    storage_threads::{LogClient, may_pass},
+    storage_threads::{LogClient, is_log_unusable, may_pass},
 };
 use crate::{
-    errors::{is_trouble, system_errors},
+    errors::{is_trouble, system_errors, wrong_mount_in},
     state::{last_check, ownership},
     status::{self, State, Status},
 };
@@ -135,14 +138,22 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         let state = workload.state();
         workload.output().map(|output| ownership::check_are_apart(state, output)).transpose()?;
         await_others(has_company, || ownership::claim(state))?;
-        patiently(&mut log_client, LogClient::first_look)
+        patiently(&mut log_client, has_company, |log_client| match log_client.first_look() {
+            // Given the secret, it can hear from the other hosts what the log says.
+            Err(error) if has_company && is_log_unusable(&error) => {
+                find_secret(&log_client.anchor).ok_or(error)?;
+                log_client.is_blind = true;
+                Ok(LogStatus { opening: None, ending: None, heartbeat: 0 })
+            }
+            looked => looked,
+        })
     })?;
     if log_status.ending == Some(Ending::Complete) {
         workload.warn_of_earlier_output();
         return Ok(None);
     }
     // The secret comes first: until there is a log, it is all that marks the folder as a job's.
-    let mut secret = await_others(has_company, || secret::obtain(workload.state()))?;
+    let mut secret = await_others(has_company, || obtain_secret(&log_client.anchor))?;
     await_others(has_company, || ownership::keep_others_from_writing(workload.state()))?;
     if has_company && workload.meeting_place() != workload.state() {
         secret = await_others(has_company, || {
@@ -164,9 +175,15 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         workload.meeting_place(),
         workload.shared_bytes(),
         &mut || is_under_way(&mut log_client),
-    )?;
+    );
+    let placement = match placement {
+        Err(error) if has_company && may_be_this_hosts(&error) => {
+            return stand_by(&mut log_client).then_some(None).ok_or(error);
+        }
+        placement => placement?,
+    };
     if placement.is_left_out {
-        log_status = patiently(&mut log_client, LogClient::look)?;
+        log_status = patiently(&mut log_client, has_company, LogClient::look)?;
         if log_status.ending == Some(Ending::Complete) {
             return Ok(None);
         }
@@ -180,9 +197,42 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     // The state folder exists by now, and is the one whose secret this host has.
     log_client.anchor.settle();
     // To discard anything takes most hosts, so those that were merely late are worth a wait.
-    let may_discard = workload.options().overwrite && log_status.opening.is_some();
+    let may_discard =
+        workload.options().overwrite && (log_status.opening.is_some() || log_client.is_blind);
     let absent = if may_discard { BTreeSet::new() } else { lost_by_previous_job(&placement) };
     Ok(Some(Findings { log_client, log_status, placement, absent, secret }))
+}
+
+/// The secret of the state folder that this host first found, even if a mount has come over that since.
+fn obtain_secret(anchor: &Anchor) -> Result<Secret> {
+    let obtained = secret::obtain(anchor.home());
+    match anchor.find(anchor.home()) {
+        Err(error) if WrongMount::of(&error).is_some() => find_secret(anchor).ok_or(error.into()),
+        _ => obtained,
+    }
+}
+
+fn find_secret(anchor: &Anchor) -> Option<Secret> {
+    let folder = anchor.held()?;
+    let path =
+        folder.lasting_path().or(anchor.find(anchor.home()).ok().map(|_| anchor.home().into()))?;
+    secret::find(&path).ok()?
+}
+
+/// Watches the log, for a host that cannot leave its address for the others. Says whether they have
+/// finished the job.
+fn stand_by(log_client: &mut LogClient) -> bool {
+    let mut deadline = Instant::now() + log_client.workload.options().start_wait + STORAGE_WAIT;
+    while Instant::now() < deadline {
+        if log_client.look().is_ok_and(|log| log.ending == Some(Ending::Complete)) {
+            return true;
+        }
+        if is_under_way(log_client) {
+            deadline = Instant::now() + STORAGE_WAIT;
+        }
+        thread::sleep(POLL.limit);
+    }
+    false
 }
 
 /// Makes something that any one host may make for all. If storage fails this host, it tries again for
@@ -201,7 +251,9 @@ fn await_others<T>(has_company: bool, make: impl Fn() -> Result<T>) -> Result<T>
 
 /// Whether it is an error that one host's mount may give while the others' work.
 fn may_be_this_hosts(error: &Error) -> bool {
-    is_trouble(error) || system_errors(error).any(|it| it.kind() == ErrorKind::ReadOnlyFilesystem)
+    is_trouble(error)
+        || wrong_mount_in(error).is_some()
+        || system_errors(error).any(|it| it.kind() == ErrorKind::ReadOnlyFilesystem)
 }
 
 /// Whether other hosts are known to be at work on the job, or to have finished it.
@@ -242,15 +294,21 @@ fn explaining_delay<T>(quiet: bool, state: &Path, call: impl FnOnce() -> T) -> T
 /// Reads the end of the log, and retries for a while, since the file server may be restarting.
 fn patiently(
     log_client: &mut LogClient,
-    look: fn(&mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>>,
+    has_company: bool,
+    look: impl Fn(&mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>>,
 ) -> Result<LogStatus<LoggedEpoch, Ending>> {
     let deadline = Instant::now() + STORAGE_WAIT;
+    let is_worth_a_wait = |error: &Error| {
+        may_pass(error) || is_trouble(error) || has_company && is_log_unusable(error)
+    };
     loop {
         match look(log_client) {
-            Err(error) if (may_pass(&error) || is_trouble(&error)) && Instant::now() < deadline => {
-            }
+            Err(error) if is_worth_a_wait(&error) && Instant::now() < deadline => {}
             // An earlier launch's ending would show later, and pass for this one's.
-            Ok(_) if log_client.is_log_hidden() && Instant::now() < deadline => {}
+            Ok(_)
+                if !log_client.is_blind
+                    && log_client.is_log_hidden()
+                    && Instant::now() < deadline => {}
             result => return result,
         }
         thread::sleep(POLL.limit);

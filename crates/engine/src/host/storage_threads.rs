@@ -42,7 +42,7 @@ use super::{
 };
 use crate::{
     date::unix_ms,
-    errors::{is_trouble, wrong_mount_in},
+    errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     launch::{
         Outset, Unpublished,
         overwrite::Unconfirmed,
@@ -103,7 +103,9 @@ pub(super) struct LogClient {
     entered: Arc<Mutex<Epoch>>,
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
-    overwritable: Option<u64>,
+    overwritable: Arc<Mutex<Option<u64>>>,
+    /// Whether this host has started without its [first look](Self::first_look), and still owes it.
+    pub is_blind: bool,
     /// Asks other hosts, once this one listens.
     witness: Option<Arc<Witness>>,
 }
@@ -164,13 +166,15 @@ impl StorageThreads {
             let _ = events.send(match reply {
                 Ok(None) => return,
                 Ok(Some(event)) => event,
+                // With nothing but errors, it might wait for ever for a job that has long ended.
+                Err(error) if log_client.owes_first_look() && is_trouble(&error) => {
+                    Event::LogUnusable { error, is_proposal }
+                }
                 Err(error) if may_pass(&error) => {
                     console.warn(format!("{error:#}; trying again"));
                     Event::Reply(Reply::Looked(None))
                 }
-                Err(error) if wrong_mount_in(&error).is_some() => {
-                    Event::LogHidden { error, is_proposal }
-                }
+                Err(error) if is_log_unusable(&error) => Event::LogUnusable { error, is_proposal },
                 Err(error) if error.is::<Unpublished>() => Event::Unpublished(error),
                 Err(error) => Event::Fatal(error),
             });
@@ -225,7 +229,8 @@ impl LogClient {
             placement: None,
             planning_since: Arc::default(),
             entered: Arc::default(),
-            overwritable: None,
+            overwritable: Arc::default(),
+            is_blind: false,
             witness: None,
         }
     }
@@ -239,7 +244,7 @@ impl LogClient {
     /// Starts to answer other hosts' questions, and to ask them.
     pub fn start_witness(&mut self, endpoint: Endpoint) -> Arc<Witness> {
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
-        let planner = Planner { workload, reap_lock, overwritable: self.overwritable };
+        let planner = Planner { workload, reap_lock, overwritable: self.overwritable.clone() };
         let witness = Witness::start(endpoint, self.me, self.anchor.clone(), planner);
         Arc::clone(self.witness.insert(witness))
     }
@@ -254,7 +259,7 @@ impl LogClient {
             // ending would pass for this one's.
             self.check_log_mount()?;
         }
-        self.overwritable = latest.filter(|_| self.workload.options().overwrite);
+        *self.overwritable.lock() = latest.filter(|_| self.workload.options().overwrite);
         if let Some((last, sealed)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
             && self.may_overwrite()
             && self.workload.runs_again(&last.opening, sealed)?
@@ -280,8 +285,14 @@ impl LogClient {
         Ok(heartbeat)
     }
 
+    /// Once this host has been a member, it knows which launch is its own.
+    fn owes_first_look(&self) -> bool {
+        self.is_blind && *self.entered.lock() == Epoch(0)
+    }
+
     fn may_overwrite(&self) -> bool {
-        self.epoch_log.opened().is_some_and(|it| Some(it.opening.launch.id) == self.overwritable)
+        let overwritable = *self.overwritable.lock();
+        self.epoch_log.opened().is_some_and(|it| Some(it.opening.launch.id) == overwritable)
     }
 
     /// Any later look.
@@ -299,6 +310,14 @@ impl LogClient {
     fn run(&mut self, request: LogRequest) -> Result<Option<Event>> {
         match request {
             LogRequest::Learn(opened) => self.epoch_log.learn(opened),
+            LogRequest::Look | LogRequest::Propose(_) if self.owes_first_look() => {
+                let log_status = self.first_look()?;
+                self.is_blind = self.is_log_hidden();
+                return Ok(Some(match self.is_blind {
+                    true => Event::Reply(Reply::Looked(None)),
+                    false => Event::FirstLook(log_status),
+                }));
+            }
             LogRequest::Look => return Ok(Some(Event::Reply(Reply::Looked(Some(self.look()?))))),
             LogRequest::Propose(view) => return Ok(Some(Event::Reply(self.propose(view)?))),
             LogRequest::Halt { epoch, halt, done } => {
@@ -395,7 +414,8 @@ impl LogClient {
     fn prepare(&self, view: &mut View) -> Result<Launch> {
         let witness = self.witness.as_ref().expect("a host listens before it proposes");
         let me = view.hosts.iter().find(|host| host.id == self.me).expect("it is in its view");
-        let overwrites = self.overwritable.filter(|_| self.may_overwrite());
+        let overwritable = *self.overwritable.lock();
+        let overwrites = overwritable.filter(|_| self.may_overwrite());
         let mut hosts = Vec::from_iter(view.hosts.iter().map(|host| (host.address, host.mounts)));
         let roster = self.placement.as_ref().map_or(&[][..], |it| &it.roster);
         let named = roster.len().max(1);
@@ -529,6 +549,11 @@ impl LogClient {
 
 pub(super) fn may_pass(error: &Error) -> bool {
     error.downcast_ref().is_some_and(LogError::may_pass)
+}
+
+/// Whether an error says only that this host cannot use the log.
+pub(super) fn is_log_unusable(error: &Error) -> bool {
+    wrong_mount_in(error).is_some() || error.is::<LogError>() && may_come_of_a_mount(error)
 }
 
 fn serve<T: Send + 'static>(

@@ -16,6 +16,7 @@ use std::{
 use logstep_collective::view::{Epoch, HostId, Mounts};
 use logstep_io::{
     fs::{self, File},
+    sync::Mutex,
     task::{self, JoinSet},
     time::{Instant, timeout},
 };
@@ -57,7 +58,7 @@ pub(super) struct Planner {
     pub workload: Arc<dyn Workload>,
     pub reap_lock: ReapLock,
     /// The only launch whose work it may agree to discard.
-    pub overwritable: Option<u64>,
+    pub overwritable: Arc<Mutex<Option<u64>>>,
 }
 
 /// What a host must be able to do on storage: read these files, write one for this epoch, and use each
@@ -250,7 +251,9 @@ impl Witness {
     fn find(&self, question: &Question) -> Option<Finding> {
         let Planner { workload, reap_lock, overwritable } = &self.planner;
         match question {
-            Question::Launch { overwrites: Some(it), .. } if Some(*it) != *overwritable => None,
+            Question::Launch { overwrites: Some(it), .. } if Some(*it) != *overwritable.lock() => {
+                None
+            }
             _ => reap_lock.hold(|| workload.answer(&self.state, question)),
         }
     }

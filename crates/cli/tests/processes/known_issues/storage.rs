@@ -14,13 +14,13 @@ const GATE: &str = "until [ -e go ]; do sleep 0.1; done";
 
 #[test]
 #[should_panic(expected = "it did not end as the job did")]
-fn a_host_that_cannot_use_the_log_as_it_starts_exits_with_the_others() {
+fn a_host_that_cannot_read_the_secret_exits_with_the_others() {
     let (job, hosts) = (Job::numbered(2, GATE, ""), Job::loopback_hosts(2));
     let options = |index| format!("{hosts} --host-index {index} --start-wait 100ms");
     let sound = job.start(&options(0));
     wait_until("the job runs", || !job.attempts().is_empty());
-    let syncs = Calls::all("fsync", "*out.state/log*");
-    let sick = job.start_faulty(syncs, Fault::Error(Errno::ROFS), &options(1));
+    let reads = Calls::all("open64", "*/secret");
+    let sick = job.start_faulty(reads, Fault::Error(Errno::ACCESS), &options(1));
     wait_until("it has met the error", || job.matching_calls() > 0);
     job.write("go", "");
     job.finish([sound]);

@@ -6,8 +6,9 @@
 of the bad host, and those did not count against it.
 
 **Fix.** Once one host of two has listed a batch, the other gives only its totals, [as in a review](new-control-review-waits-for-a-write.md). A host
-that has been overdue is from then on asked second. So each listing still has both votes.
+that has been overdue is from then on asked second. So each listing still has both votes. If its reads hang too, it is excluded after the first batch
+that it has failed to list, and reviews the other's listings if it returns.
 
-**Test.** `planner::tests::one_host_of_two_whose_writes_hang_does_not_hold_up_the_listing`.
+**Test.** `planner::tests::one_host_of_two_whose_writes_hang_does_not_hold_up_the_listing`, and `one_host_of_two_that_lists_nothing_is_excluded`.
 
 **Cost.** One wait of 5 to 20 s in each epoch. After that the two list a batch in turn, and not side by side.

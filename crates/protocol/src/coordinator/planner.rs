@@ -40,6 +40,9 @@ const MOST_BATCHES: usize = 256;
 const BATCH_TASKS: u64 = 8192;
 const MOST_SOURCES_A_BATCH: u64 = 256;
 
+const SILENT: &str =
+    "its storage does not answer as it lists the inputs, while another host's does";
+
 /// Has the sources of one epoch listed. In a job without sources it has nothing to do.
 pub struct Planner {
     /// Sources that no node has been asked to list.
@@ -177,6 +180,7 @@ impl Planner {
         for (key, inquiry) in Vec::from_iter(self.inquiries.extract_if(.., is_over)) {
             // Stop waiting for its other attempts, which may have hung.
             self.attempts.retain(|_, attempt| attempt.inquiry != key);
+            let silent = inquiry.silent_host(members).map(|host| (host, SILENT.to_owned()));
             let Conclusion { listings, dissenters } = inquiry.conclude().inspect_err(|_| {
                 self.has_failed = true;
             })?;
@@ -185,7 +189,7 @@ impl Planner {
             *sources += listings.len() as u64;
             *tasks = listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.totals.tasks));
             self.found.extend(listings);
-            for (address, reason) in dissenters {
+            for (address, reason) in dissenters.into_iter().chain(silent) {
                 let host = members.hosts().iter().find(|host| host.address == address);
                 let fault = Fault { reason, trial: Trial::Plan };
                 faults.extend(host.map(|host| (host.id, fault)));

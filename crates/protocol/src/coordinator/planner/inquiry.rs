@@ -123,6 +123,12 @@ impl Inquiry {
         members.hosts().len() == 2 && self.ballot.votes().len() == 1
     }
 
+    /// That other host, if all its attempts have stalled. It would hold up every batch for as long.
+    pub fn silent_host(&self, members: &Members) -> Option<SocketAddr> {
+        let is_given_up = self.awaits_the_other(members) && usize::from(self.stalls) >= TRIES;
+        self.candidates(members).next().filter(|_| is_given_up).map(|host| host.address)
+    }
+
     /// How many attempts should be under way. With none, it is time to [`conclude`](Self::conclude).
     pub fn wanted(&self, members: &Members) -> usize {
         match self.votes_wanted(members) {

@@ -224,6 +224,23 @@ fn one_host_of_two_whose_writes_hang_does_not_hold_up_the_listing() {
 }
 
 #[test]
+fn one_host_of_two_that_lists_nothing_is_excluded() {
+    let mut bench = Bench::on(2, Bench::new().ledger);
+    let mut excluded = Vec::new();
+    while excluded.is_empty() {
+        assert!(bench.now < Duration::from_secs(300), "the listing is held up");
+        let batches = bench.planner.poll_batches(&bench.ledger, &bench.members, bench.now);
+        for (_, batch) in batches.iter().filter(|(rank, _)| *rank == Rank(0)) {
+            excluded.extend(bench.find(batch, 5).unwrap());
+        }
+        bench.now += Duration::from_secs(1);
+        let faults = bench.planner.handle_results(Vec::new(), &bench.members, bench.now);
+        excluded.extend(faults.unwrap().into_iter().map(|(host, _)| host));
+    }
+    assert!(excluded.iter().all(|&host| host == HostId(1)));
+}
+
+#[test]
 fn a_review_writes_nothing_and_so_the_first_listing_stays() {
     let mut bench = Bench::on(1, Bench::new().ledger);
     bench.list_all(&[]).unwrap();

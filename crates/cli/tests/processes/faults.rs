@@ -117,6 +117,36 @@ fn but_nothing_goes_with_them_that_is_in_a_folder_of_a_like_name() {
 }
 
 #[test]
+fn nor_a_link_in_a_folder_to_which_that_name_leads_a_moment_later() {
+    let job = Job::paced(&data::skewed(MIB), 20);
+    job.allow(0);
+    job.sh("mkdir bin inputs; ln -s data inputs/lane");
+    let wrapper = ["sh", "-c", r#"PATH=$PWD/bin:$PATH exec "$@""#, "sh"];
+    let host = job.start_under(&wrapper, "--threads 1");
+    wait_until("it is at work", || !job.attempts().is_empty());
+    let open = job.sh(&format!("readlink /proc/{}/fd/* | grep /logstep-shared-", host.pid()));
+    let (_, mark) = open.trim().rsplit_once('-').unwrap();
+    let planted = PathBuf::from(open.trim()).with_file_name(format!("logstep-shared-0-{mark}"));
+    let (planted, inputs) = (planted.display(), job.path("inputs"));
+    // The name is swapped after every check, just as the guard deletes.
+    let swap = format!("mv {planted} {planted}.old; ln -s {} {planted}", inputs.display());
+    let rm = job.sh("command -v rm");
+    let script = format!("#!/bin/sh\ncase $2 in */lane) {swap};; esac\n{} \"$@\"\n", rm.trim());
+    job.write("rm.txt", script);
+    // Any host that starts meanwhile would sweep it away, were it not locked.
+    let draft = planted.to_string().replace("logstep-shared-", "logstep-draft-");
+    job.sh(&format!("install rm.txt bin/rm; mkdir {draft}; ln -s data {draft}/lane"));
+    let lock = std::fs::File::open(&draft).unwrap();
+    lock.lock().unwrap();
+    job.sh(&format!("mv {draft} {planted}"));
+    host.signal(Signal::KILL);
+    let guards = format!("grep -lszx 'LOGSTEP_RU[N]={mark}' /proc/[0-9]*/cmdline; true");
+    wait_until("its guard is done", || job.sh(&guards).is_empty());
+    job.sh(&format!("rm -r {planted} {planted}.old"));
+    assert!(inputs.join("lane").is_symlink());
+}
+
+#[test]
 fn all_hosts_but_the_last_are_killed() {
     survives(|scene| scene.hosts.drain(..HOSTS - 1).for_each(Host::kill));
 }

@@ -5,7 +5,8 @@
 //! to. If the pipe closes with nothing written, the shell kills every process that has the host's
 //! mark in its environment, with their descendants. Then it removes the host's
 //! [local folders](super::local_dir), which have the mark in their names. Any account can give a folder
-//! such a name, so it deletes nothing but links, and those only in the user's own folders.
+//! such a name, so it deletes nothing but links, and those only in the user's own folders. It enters
+//! a folder before it checks it, since the name may come to mean another.
 
 use std::{
     env,
@@ -41,9 +42,11 @@ const SCRIPT: &str = r#"exec 3<&0
     shift 2
     for place; do
         for folder in "$place/$prefix"*"-$mark"; do
-            [ -O "$folder" ] && [ ! -h "$folder" ] || continue
-            for link in "$folder"/* "$folder"/.*; do [ -h "$link" ] && rm -f "$link"; done
-            rmdir "$folder"
+            (
+                cd -P "$folder" && [ "${PWD##*/}" = "${folder##*/}" ] && [ -O . ] || exit
+                for link in ./* ./.*; do [ -h "$link" ] && rm -f "$link"; done
+                rmdir "$folder"
+            )
         done
     done
 } &"#;

@@ -13,12 +13,17 @@ use std::{
 };
 
 use rustix::{
+    io::Errno,
     process::Signal,
     thread::{CpuSet, sched_getaffinity},
 };
 
 use crate::{
-    harness::{Host, Job, MIB, Pipeline, data, machine, wait_until},
+    harness::{
+        Host, Job, MIB, Pipeline, data,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
     python::PYTHON,
 };
 
@@ -169,6 +174,26 @@ fn tasks_that_were_given_different_jobs_are_all_refused() {
     job.finish([
         job.start_under(&[&MPIRUN[..], &["-np", "2", "sh", "-c", threads, "sh"]].concat(), "")
     ]);
+}
+
+#[test]
+fn a_host_that_cannot_leave_its_address_exits_with_the_others() {
+    let (job, step) = (Job::paced(&data::skewed(MIB), 10), Step::new(3, 1));
+    let options = "--threads 1 --start-wait 1s";
+    job.allow(0);
+    let mut hosts = Vec::from([0, 1].map(|rank| step.start(&job, rank, options)));
+    wait_until("the others run the job", || job.count("live_nodes") == 2);
+    let variables = format!("env {}", step.variables(2));
+    let (calls, fault) = (Calls::all("open64", "*/rendezvous/*"), Fault::Error(Errno::STALE));
+    hosts.push(job.start_faulty_under(
+        &Vec::from_iter(variables.split(' ')),
+        calls,
+        fault,
+        options,
+    ));
+    wait_until("it has met the error", || job.matching_calls() > 0);
+    job.allow_all();
+    job.finish(hosts);
 }
 
 #[test]

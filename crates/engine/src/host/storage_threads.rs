@@ -297,6 +297,9 @@ impl LogClient {
 
     /// Any later look.
     pub fn look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
+        if self.owes_first_look() {
+            return self.first_look();
+        }
         let heartbeat = self.catch_up()?;
         let leader = self.epoch_log.opened().and_then(|opened| opened.as_ref().hosts.first());
         if leader.is_some_and(|leader| leader.id == self.me) {

@@ -253,7 +253,7 @@ pub fn start_locking(job: &Job, hosts: usize) -> Vec<Host> {
     job.write("hold-old", "");
     let list = Job::loopback_hosts(hosts);
     let start = |index| {
-        job.start(&format!("{ONE} {list} --host-index {index} --start-wait 5m --suspect-after 1s"))
+        job.start(&format!("{ONE} {list} --host-index {index} --start-wait 5m --suspect-after 5m"))
     };
     let hosts = Vec::from_iter((0..hosts).map(start));
     let is_locking = |host: &Host| {
@@ -274,6 +274,8 @@ fn a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_
         paused.iter().for_each(|host| host.signal_all(Signal::STOP));
         // The leader is not the only one to tell.
         paused.remove(0).kill();
+        // It would have the job watched for ten minutes.
+        job.sh("rm -f out.state/heartbeat");
         job.set("--map", "sed s/^/new/");
         let overwrite =
             || job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();

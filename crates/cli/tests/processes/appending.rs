@@ -86,7 +86,8 @@ fn a_later_launch_does_not_join_a_file_again() {
 #[test]
 fn after_a_failure_past_the_seal_no_joined_file_is_left_to_read() {
     let (_turn, job) = (machine::take_turn(2), joining_job());
-    let _killed = job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, TIGHT).wait();
+    // The second names go between the seal and the last check.
+    let _killed = job.start_faulty(Calls::first("unlink", "*.joined"), Fault::Kill, TIGHT).wait();
     job.assert_no_output();
     job.write("hold", "");
     let mut host = job.start_faulty(Calls::all("pread64", "*.staging/files/0"), Fault::Hold, TIGHT);

@@ -7,12 +7,13 @@
 folder, whose sound part was then made again. A few errors of storage failed the loading of the shared files. Stalls of storage added up against a host that was loading.
 A probe's file and folder had one name. A host waited out each round of a check that had no verdict. And the simulator itself damaged an old output by another name.
 
-**Open.** These are traced, and no fix has been tried. The same command mends each failure, and each excluded host returns by its trial.
+**Open.** For these no fix has been tried. The same command mends each failure, and each excluded host returns by its trial.
 
 - `--overwrite` exits 1 on a finished job ("could not be checked"), if an input is hidden at its first look and is back when it plans.
 - A mount that is wrong for a moment can end the launch on a sound host too: if one of two hosts sees a copy of `plans`, or if most hosts of a few each have a wrong one.
 - Errors of storage that last over four seconds can get a host excluded that was loading or planning just then.
 - After one stall, an unrelated one in the same wave is waited for ten times as long.
+- If the last member dies while an excluded host's trial hangs, that host does not take over within five minutes. Probably it waits for the trial's limit of half an hour.
 - A leader that was held up after the seal can exit 1, for a file in the folders that another host has cleared away on finishing the job.
 - The simulator does not expect a lone host's commit to stall while its mount is gone, nor an exclusion that slow commits delay by over a minute.
 

@@ -9,9 +9,7 @@ from pathlib import Path
 
 def note(log, step, task):
     with open(log, "a") as file:
-        # It differs in each launch, and what a function reads from `os.environ` is compared.
-        command = os.environb[b"CHECK_COMMAND"].decode()
-        file.write(f"{time.time()} start {1000 * step + task} {command}\n")
+        file.write(f"{time.time()} start {1000 * step + task} {os.environ['CHECK_COMMAND']}\n")
 
 
 def edges(path, log):

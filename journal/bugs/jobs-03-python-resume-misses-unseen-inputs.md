@@ -18,7 +18,7 @@ answer, and one whose tool ignores it, look the same, and only the first may be 
 **Test.** `test_a_resume_does_not_mix_versions_of_what_only_other_code_reads` in `python/tests/test_resumes.py`, which
 is expected to fail. The mended cases are in the tests around it.
 
-**Cost.** A variable that differs in each launch, and that a function reads even for a message, gets the step refused,
-unless its name shows that or it is read from `os.environb`. A host that comes late with another value is left out. A
+**Cost.** A variable that differs in each launch, and that a function reads for more than a message,
+[gets the step refused](new-python-unchanged-job-refused.md), unless its name shows that or it is read from `os.environb`. A host that comes late with another value is left out. A
 variable that workers have found to differ between hosts only gets a warning. Each call lists its descriptors, and a
 command's patterns are expanded twice.

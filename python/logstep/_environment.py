@@ -5,8 +5,11 @@ from __future__ import annotations
 import os
 import re
 import sys
+from types import FrameType
 from typing import Any, Callable, Iterator
 
+from ._messages import literal_reads
+from ._outline import source_of
 from ._own_code import is_own
 from ._storage import digest
 
@@ -34,23 +37,33 @@ class Environment:
 
 
 def listen(heard: Callable[[str], None]) -> None:
-    """Outside the script. What packages read, and a copy of the whole environment, do not count."""
+    """Outside the script. What packages read does not count. Nor does a copy of the whole
+    environment, or what only goes into a message."""
+    # The user's code has come across these names, and may be about to copy their values.
     listed: set[str] = set()
 
     class Watched(type(os.environ)):  # type: ignore[misc]
         def __iter__(self) -> Iterator[str]:
+            is_users = _users_frame() is not None
             for name in super().__iter__():
-                listed.add(name)
+                listed.update([name] if is_users else [])
                 yield name
 
         def __getitem__(self, name: str) -> Any:
-            frame = sys._getframe(1)
-            while frame.f_back and frame.f_globals.get("__name__") in _GO_BETWEENS:
-                frame = frame.f_back
-            if name in listed:
+            if type(name) is str and (frame := _users_frame()):
+                reads = literal_reads(source_of(frame.f_code.co_filename))
+                is_left_out = reads.get((frame.f_lineno, name), name in listed)
                 listed.discard(name)
-            elif type(name) is str and is_own(frame.f_globals.get("__name__")):
-                heard(name)
+                if not is_left_out:
+                    heard(name)
             return super().__getitem__(name)
 
     os.environ.__class__ = Watched
+
+
+def _users_frame() -> FrameType | None:
+    """That has called a method of `os.environ`. None if a package has."""
+    frame = sys._getframe(1)
+    while frame.f_back and frame.f_globals.get("__name__") in (__name__, *_GO_BETWEENS):
+        frame = frame.f_back
+    return frame if is_own(frame.f_globals.get("__name__")) else None

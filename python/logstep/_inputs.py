@@ -189,6 +189,12 @@ class Inputs:
         ledger = self._ledger.items()
         return {os.path.abspath(path) for root, files in ledger for path in (root, *files)}
 
+    def of_single_tasks(self) -> set[str]:
+        """The absolute paths of the files that only one task names. It needs the `table`."""
+        roots = [root for root, tasks in self._namers.items() if len(tasks) == 1]
+        files = {os.path.abspath(path) for root in roots for path in self._ledger[root]}
+        return files if len(self._named) > 1 else set()
+
     def table(self, texts_of_tasks: Iterable[set[Any]]) -> list[tuple[str, str, int, int]]:
         """For the engine: each root that has inputs, its version, and a range of tasks that name it."""
         versions = {}

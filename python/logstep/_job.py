@@ -238,6 +238,8 @@ class Job:
 
         inputs, opened = identity.inputs, identity.opened
         table = inputs.table(set().union(*map(texts_in, it)) for it in step.items_by_task())
+        if read := set(_script_reads.paths()):
+            lives.note_single_inputs(list(read & inputs.of_single_tasks()))
 
         def prepare() -> None:
             watch.protect_arrays()

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Callable, Iterable, NamedTuple
 
 from ._notes import Notes
-from ._storage import exists, names_in, status_of
+from ._storage import digest, exists, names_in, status_of
 
 # Files get their dates from CLOCK_REALTIME_COARSE, which is some milliseconds behind.
 file_clock = partial(time.clock_gettime_ns, 5)
@@ -40,6 +40,8 @@ class Lives:
         self.state, self.own, self._step = state, (state, output), step
         self._between_steps = Path(state, "inputs", "between-steps")
         self._rewrites = Notes(Path(state, "inputs", f"rewrites-{run}"))
+        self._single_inputs = Notes(Path(state, "inputs", f"single-inputs-{run}"))
+        self._run = run
 
     def mark(self, what: str) -> None:
         """`step` when this step's workers have ended, and `script` if it was the script's latest."""
@@ -101,6 +103,20 @@ class Lives:
     @cached_property
     def _rewriters(self) -> dict[str, set[str]]:
         return self._rewrites.read()
+
+    def note_single_inputs(self, paths: list[str]) -> None:
+        """The script has read these files, and just one of this step's tasks names each."""
+        # Without it, they count for the earlier steps too.
+        with suppress(OSError):
+            self._single_inputs.add([(path, str(self._step)) for path in sorted(paths)])
+
+    def inputs_of_later_tasks(self) -> set[str]:
+        found = self._single_inputs.read()
+        return {path for path in found if any(int(step) > self._step for step in found[path])}
+
+    def waiver(self, name: str) -> Path:
+        """The user makes this to say that no step's answer depends on a file or a variable."""
+        return Path(self.state, "inputs", f"ignored-{self._run}-{digest(name)}")
 
     def job_began(self) -> int:
         return _latest([Path(self.state, "runs", "id")])

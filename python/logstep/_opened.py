@@ -13,6 +13,7 @@ import glob
 import importlib.util
 import os
 import re
+import shlex
 import stat
 import sys
 import time
@@ -30,7 +31,7 @@ from ._life import SCRIPT_BEGAN, Lives
 from ._notes import Notes
 from ._outline import read_sources
 from ._own_code import is_own_file
-from ._storage import digest, exists, glance, names_in, recall, remember, stamp, status_of
+from ._storage import digest, exists, glance, names_in, recall, remember, revise, stamp, status_of
 
 # Smaller files count by their content, and larger ones by size, date and a few samples.
 _CONTENT_BYTES = 1 << 20
@@ -57,6 +58,8 @@ _HANDED_ON = {
 _LISTED, _GIVEN, _ABSENT = "listed", "given to other code", "absent"
 # The note on a file that one call has used, and that a later one has had to do without.
 _MISSED = "missed"
+# The note on a folder that a call has listed, and that has changed while the step ran.
+_GROWS = "grows"
 _LISTING = "a listing "
 # How the name of a variable starts. No file's name does, since it is normalised.
 _VARIABLE = "./$"
@@ -84,6 +87,9 @@ class Opened:
         self._versions = self._notes.read()
         self._environment = _environment.Environment()
         self._variables_in_call: set[str] = set()
+        # The versions of what is not as it was first seen.
+        self._changed: dict[str, str] = {}
+        self._logs = own_logs()
         # Files that earlier launches have used, and that this one has not found.
         self._gone: set[str] = set()
         self._room = _FILES_A_WORKER
@@ -107,10 +113,39 @@ class Opened:
                 changed.update(self._change_of_variable(path[len(_VARIABLE) :], versions))
             elif WRITTEN not in versions and (now := self._change(path, versions)):
                 changed[path] = now
-        settings = {f"map: {path}": changed[path] for path in list(changed)[:_FILES_NAMED]}
-        if len(changed) > _FILES_NAMED:
-            settings["map: other files that it read"] = digest(list(changed.items()))
+        self._changed = self._without_waived(changed, mentioned)
+        pairs = sorted(self._changed.items())
+        settings = {f"map: {name}": version for name, version in pairs[:_FILES_NAMED]}
+        if len(pairs) > _FILES_NAMED:
+            settings["map: other files that it read"] = digest(pairs)
         return settings
+
+    def _without_waived(self, changed: dict[str, str], mentioned: list[str]) -> dict[str, str]:
+        """What does not matter keeps the version of the saved work."""
+        in_force, versions, hints = self._in_force(), {}, []
+        names = sorted(changed.keys() | in_force.keys())
+        mendable = self._lives.inputs_of_later_tasks() if names else set()
+        # Unless this step's functions may have used them too.
+        mendable -= set(map(os.path.abspath, [*mentioned, *self._versions] if mendable else ()))
+        for name in names:
+            versions[name] = in_force.get(name)
+            if versions[name] == changed.get(name) or os.path.abspath(name) in mendable:
+                continue
+            if exists(waiver := self._lives.waiver(name)):
+                hints.append(f"{name} has changed, and is ignored because of {waiver}")
+            else:
+                versions[name] = changed.get(name)
+                hints.append(
+                    f"{name} has changed. If no step's answer depends on it, run "
+                    f"`mkdir {shlex.quote(str(waiver))}` to go on with saved work"
+                )
+        for hint in sorted(hints, key=lambda it: "`mkdir " not in it)[:_FILES_NAMED]:
+            warn(hint)
+        return {name: version for name, version in versions.items() if version}
+
+    def _in_force(self) -> dict[str, str]:
+        """The changes with which workers last ran, and so those of any saved work."""
+        return recall(record) if exists(record := self._record("in-force")) else {}
 
     def _change_of_variable(self, name: str, versions: set[str]) -> dict[str, str]:
         if len(versions) > 1:
@@ -121,6 +156,9 @@ class Opened:
 
     def _change(self, path: str, versions: set[str]) -> str | None:
         """Its new version, if it has one. It may go, as long as no call misses it."""
+        does_grow, versions = _GROWS in versions, versions - {_GROWS}
+        if not versions:
+            return None
         status = status_of(path)
         if not status:
             if _MISSED not in versions and _ABSENT not in versions:
@@ -141,7 +179,8 @@ class Opened:
             return None
         if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
             # The job itself adds files. If it has not added this one, that must be remembered.
-            if not self._lives.changed_while_stopped(status.st_ctime_ns, is_lenient=not is_listing):
+            is_lenient = does_grow or not is_listing
+            if not self._lives.changed_while_stopped(status.st_ctime_ns, is_lenient=is_lenient):
                 return None
             self._notes.add([(path, now)])
         return now
@@ -157,10 +196,9 @@ class Opened:
 
     def _edits_for_script(self, options: dict[str, Any]) -> dict[str, str]:
         """Of the files that it has read. It may write one itself, but not while it is in this step."""
-        logs = own_logs()
 
         def version(path: str, status: os.stat_result) -> str | None:
-            if (status.st_dev, status.st_ino) in logs:
+            if (status.st_dev, status.st_ino) in self._logs:
                 return None
             if status.st_size > _CONTENT_BYTES or self._is_local(path, status):
                 return self._version(path, status)
@@ -272,6 +310,10 @@ class Opened:
 
         os.register_at_fork(after_in_child=in_child)
         self._descriptors = _inherited.descriptors()
+        # The engine has accepted them. If this is lost, a waiver may fail to keep the saved work.
+        with suppress(OSError):
+            if self._changed != self._in_force():
+                revise(self._record("in-force"), self._changed)
 
     def note(self) -> None:
         """After a call that has succeeded. A file that made one fail is free to be mended."""
@@ -321,6 +363,11 @@ class Opened:
                 "overwrite=True to do them again"
             )
         known = self._versions.get(name, set())
+        if how == _LISTED and _GROWS not in known and self._is_data(path, name):
+            if (status := status_of(path)) and status.st_ctime_ns >= self._step_began:
+                self._versions.setdefault(name, set()).add(_GROWS)
+                return name, _GROWS
+        known = known - {_GROWS}
         is_settled = WRITTEN in known or known and how not in (WRITTEN, UPDATED)
         if is_settled or not self._is_data(path, name):
             return None
@@ -329,6 +376,8 @@ class Opened:
         if status is None:
             version = _ABSENT if how == READ and not path.startswith(_LOCAL[:3]) else None
         elif how == WRITTEN or how == UPDATED and is_new:
+            version = WRITTEN
+        elif how == _GIVEN and (status.st_dev, status.st_ino) in self._logs:
             version = WRITTEN
         elif is_new or known or stat.S_ISDIR(status.st_mode) != (how == _LISTED):
             version = None

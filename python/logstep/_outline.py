@@ -61,6 +61,11 @@ def read_sources() -> dict[str, str]:
     return paths
 
 
+def source_of(path: str) -> bytes:
+    """Empty unless the script has loaded it as a module of the user's."""
+    return _SOURCES.get(path, b"")
+
+
 class Code(NamedTuple):
     """The pieces that may have run, and the names of the functions that are running."""
 

@@ -132,6 +132,14 @@ def remember(path: Path, value: Any) -> Any:
     return recall(path)
 
 
+def revise(path: Path, value: Any) -> None:
+    """In place of what has been stored, if anything."""
+    draft = path.with_name(f"draft-{secrets.token_hex(8)}")
+    draft.write_text(json.dumps(value))
+    sync(draft)
+    draft.replace(path)
+
+
 def recall(path: Path) -> Any:
     return json.loads(path.read_text())
 

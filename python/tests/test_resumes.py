@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import time
@@ -10,8 +11,9 @@ from pathlib import Path
 from textwrap import indent
 
 import h5py
+import logstep
 import pytest
-from test_faults import await_true, processes_in_this_folder, ran
+from test_faults import await_true, on_two_hosts, processes_in_this_folder, ran
 from test_reruns import write
 
 # Task 0 is saved, and task 1 fails until it may go on.
@@ -189,6 +191,9 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, comma
         "os.getenv('k'.upper(), 'old')",
         "dict(os.environ) and os.path.expandvars('$K')",
         "os.popen('printf %s $K').read()",
+        "list(os.environ) and os.environ['K']",
+        "__import__('fnmatch').filter(os.environ, 'K') and os.getenv('k'.upper())",
+        "print(os.environ['K'], file=sys.stderr) or os.environ['K']",
     ],
 )
 def test_a_change_in_a_variable_that_a_function_has_read_is_refused(run, use, monkeypatch):
@@ -197,6 +202,98 @@ def test_a_change_in_a_variable_that_a_function_has_read_is_refused(run, use, mo
     assert "map: $K" in stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "new"))
     again = script + HALF.replace("keep_going", "overwrite")
     assert run(again).startswith("[(0, 'new'), (1, 'new')]") and "is reused" in run(script + HALF)
+
+
+@pytest.mark.parametrize(
+    "work, status",
+    [
+        ("logging.info('launch %s', os.environ['K'])", 0),
+        ("k = os.getenv('K', '?')\n print(f'{k}: {n}', file=sys.stderr)", 0),
+        ("with open('log', 'a') as log: log.write('{}'.format(os.environ.get('K')))", 0),
+        ("os.environ.pop('K', None)", 0),
+        ("k = os.environ['K']\n print(k)\n return k", 1),
+        ("k = os.environ['K']\n return '{k}'.format(**locals())", 1),
+        ("with open('made', 'w') as it: print(os.environ['K'], file=it)", 1),
+        ("print(os.putenv('J', os.environ['K']))", 1),
+    ],
+)
+def test_a_variable_may_differ_if_it_only_goes_into_messages(run, work, status, monkeypatch):
+    monkeypatch.setenv("K", "old")
+    script, edit = f"import logging\ndef f(n):\n {work}", lambda: monkeypatch.setenv("K", "new")
+    assert ("map: $K" in stop_edit_and_resume(run, script, edit, status)) == bool(status)
+
+
+MADE_FOR_EACH_LAUNCH = [
+    "f = lambda n: os.system('echo $K >/dev/null') + os.getpid()",
+    "print(open('k').read(), file=sys.stderr)\nf = lambda n: os.getpid()",
+]
+
+
+@pytest.mark.parametrize("script", MADE_FOR_EACH_LAUNCH)
+def test_a_change_costs_the_saved_work_only_if_the_user_says_so(run, script, monkeypatch):
+    def launch(text, **options):
+        write("k", text), monkeypatch.setenv("K", text)
+        return run(script + HALF, **options)
+
+    # The saved work is not of the version that was seen first.
+    launch("first", status=1)
+    shutil.rmtree("out.state/step-1.state")
+    launch("second", status=1)
+    assert saved_tasks() == 1
+    Path("go").touch()
+    (way_out,) = re.findall("`(mkdir .*)`", launch("third", status=1))
+    assert os.system(way_out) == 0
+    (_, saved), (_, resumed) = eval(launch("fourth").splitlines()[0])
+    assert saved != resumed and "is reused" in launch("fifth")
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="nothing shows that it does not matter")
+@pytest.mark.parametrize("script", MADE_FOR_EACH_LAUNCH)
+def test_a_job_resumes_by_itself_if_a_change_does_not_matter(start, run, script, monkeypatch):
+    write("k", "old"), monkeypatch.setenv("K", "old")
+    run(script + HALF, status=1)
+    write("k", "new"), monkeypatch.setenv("K", "new"), write("go", "")
+    if "the job has changed" in start(script + HALF).communicate(timeout=120)[1]:
+        raise Refused
+
+
+@pytest.mark.parametrize("tasks, status", [("paths", 0), ("[(it, 'b') for it in paths]", 1)])
+def test_a_later_steps_input_can_be_mended_though_the_script_has_read_it(run, tasks, status):
+    """Unless several tasks name it, as they would a file of settings."""
+    script = f"""
+        paths = [it for it in "ab" if open(it).read(1)]
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run([(0, 0)])
+            job.run({tasks}, map=lambda task: [(0, int(open(task[0]).read()))])
+    """
+    write("a", "1"), write("b", "bad")
+    run(script, status=1)
+    write("b", "2")
+    assert ("step 1 is reused" in run(script, status=status)) == (not status)
+
+
+def test_a_killed_job_resumes_if_its_commands_patterns_cover_its_own_files(start, run):
+    script = """
+        os.dup2(os.open("job.log", os.O_WRONLY | os.O_APPEND), 1)
+        def work(n):
+            os.system(f"ls made/* *.log >/dev/null; [ {n} = 0 ] || touch made/{n}")
+            while n == 2 and not os.path.exists("go"): time.sleep(0.01)
+            yield n, n
+        with logstep.Job("out", threads=1, save_every="100ms") as job:
+            print(list(job.run(range(3), map=work)))
+    """
+    write("made/old", ""), write("job.log", "")
+    first = start(script)
+    await_true(lambda: os.path.exists("made/2") and saved_tasks() == 2)
+    first.kill()
+    await_true(lambda: not processes_in_this_folder())
+    # As the last task might have, after the job's last sign of life.
+    signs = max(it.stat().st_mtime for it in Path("out.state/step-1.state").iterdir())
+    await_true(lambda: write("clock", "") or os.stat("clock").st_mtime > signs)
+    write("made/last", ""), write("go", "")
+    os.utime("out.state/step-1.state/heartbeat", ns=(0, os.stat("made").st_ctime_ns - 1))
+    run(script)
+    assert "is reused" in run(script)
 
 
 def test_variables_that_differ_in_each_launch_do_not_stop_a_resume(run):
@@ -273,6 +370,33 @@ def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument(
         raise Mixed
     assert "the job has changed" in said
     assert run(script, "1", "unused").startswith("[(0, 1), (1, 1)]")
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may differ only in the time it was made")
+def test_a_resume_does_not_mix_versions_of_a_large_file_that_is_made_of_a_variable(
+    run, monkeypatch
+):
+    script = "open('table', 'w').write(os.environ['K'] + 'a' * 2**21)\n"
+    script += "f = lambda n: open('table').read(1)"
+    monkeypatch.setenv("K", "1")
+    said = stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "2"), 0)
+    if "[(0, '1'), (1, '2')]" in said:
+        raise Mixed
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be a folder of each host's own")
+def test_hosts_do_not_mix_values_of_a_variable(start):
+    script = """
+        os.environ["K"] = sys.argv[2]
+        def work(n):
+            open("began" + os.environ["HOST"], "w").close()
+            while not all(os.path.exists("began" + it) for it in "01"): time.sleep(0.01)
+            yield os.environ["K"], 0
+        with job: job.run(range(100), map=work)
+    """
+    statuses, _ = on_two_hosts(start, script)
+    if statuses == [0, 0] and {key for key, _ in logstep.read("out")} == {"0", "1"}:
+        raise Mixed
 
 
 def test_a_large_file_that_each_launch_writes_may_hold_the_time(run):

@@ -53,13 +53,14 @@ class Series:
         """
         return self._has_begun or not is_saved
 
-    def run_step(self, arguments: list[str], inputs: Any) -> None:
+    def run_step(self, arguments: list[str], inputs: Any, *, overwrites: bool) -> None:
         """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
         with open(os.memfd_create("logstep-inputs"), "w") as file:
             json.dump(inputs, file)
             file.flush()
             table = f"--inputs=/proc/{os.getpid()}/fd/{file.fileno()}"
-            arguments = [*arguments, table, *flags(self._options)]
+            options = {**self._options, "overwrite": True} if overwrites else self._options
+            arguments = [*arguments, table, *flags(options)]
             self._has_begun = True
             self._options.setdefault("start_wait", _LATER_START_WAIT)
             _run_engine(arguments)

@@ -19,7 +19,7 @@ from ._keys import Key
 from ._life import Lives
 from ._outline import Outline
 from ._output import Output
-from ._result import Result
+from ._result import REPAIR, Result
 from ._runs import Runs
 from ._storage import digest, exists, patiently
 from ._worker import serve
@@ -180,10 +180,12 @@ class Job:
             is_saved = patiently(lambda: self._holds(folder, identity, explains=True))
         else:
             is_saved = patiently(lambda: exists(folder))
+        repair, is_damaged = patiently(lambda: self._repair_of(folder, identity))
+        is_saved = is_saved and not is_damaged
         if self._series.must_run(is_saved):
-            self._launch(step, identity, folder, lives, is_saved)
+            self._launch(step, identity, folder, lives, is_saved, repair, is_damaged)
         try:
-            result = patiently(lambda: Result(folder, identity.classes))
+            result = patiently(lambda: Result(folder, identity.classes, is_step=True))
         except OSError as error:
             raise JobFailed(
                 f"{self._place.name} cannot read the result of step {number}: {error}. Check this "
@@ -225,8 +227,29 @@ class Job:
             warn(f"step {len(self._results) + 1} no longer holds, since {changes}")
         return not changes
 
+    def _repair_of(self, folder: str, identity: Identity) -> tuple[str | None, bool]:
+        """The step's `REPAIR` setting, and whether that is new because the saved step is damaged.
+
+        The engine then does the step again, once two hosts ask for that.
+        """
+        try:
+            saved = Result(folder, is_step=True)
+        except (FileNotFoundError, ValueError):
+            return None, False
+        if identity.changes_from(saved) or not saved._confirm_damage():
+            return saved._repair, False
+        warn(f"{folder} is damaged, so that step is done again")
+        return digest([saved._list, saved._repair]), True
+
     def _launch(
-        self, step: Step, identity: Identity, folder: str, lives: Lives, is_saved: bool
+        self,
+        step: Step,
+        identity: Identity,
+        folder: str,
+        lives: Lives,
+        is_saved: bool,
+        repair: str | None,
+        is_damaged: bool,
     ) -> None:
         if self._step_of_other_salt and identity.uses_sets():
             raise JobFailed(
@@ -253,15 +276,18 @@ class Job:
             patiently(self._destination.note_unfinished)
         arguments = [f"--output={folder}", f"--tasks={step.task_count()}"]
         arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
+        arguments += [f"--setting={REPAIR}={repair}"] if repair else []
         try:
             work = partial(serve, step, watch, inputs, opened, self._state)
             with workers(prepare, work, identity.locks) as at:
                 self._series.run_step(
-                    [*arguments, f"--workers={at}"], [inputs.digest() or "", table]
+                    [*arguments, f"--workers={at}"],
+                    [inputs.digest() or "", table],
+                    overwrites=is_damaged,
                 )
         except JobFailed:
             # This host's engine may have woken from a pause to find that the others have finished.
-            if not (self._place.launch and self._holds(folder, identity)):
+            if is_damaged or not (self._place.launch and self._holds(folder, identity)):
                 raise
         finally:
             lives.mark("step")

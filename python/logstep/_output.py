@@ -146,10 +146,7 @@ class Output:
             try:
                 _engine.verify(draft)
             except JobFailed as error:
-                raise JobFailed(
-                    f"{error}\nIf {last._folder} has been damaged, remove it and "
-                    f"{last._folder}.state. Then run the script again"
-                ) from None
+                raise last._damage(f"{error}\n{last._folder} has been damaged") from None
             self._inherit_access(draft)
             sync(draft)
             if self._overwrites and self._found:

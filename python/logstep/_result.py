@@ -12,14 +12,20 @@ import pickle
 import struct
 import zlib
 from bisect import bisect_right
+from contextlib import suppress
 from itertools import accumulate
+from pathlib import Path
 from typing import Any, Iterable, Iterator
 
+from . import _engine
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
-from ._storage import exists, refresh_name
+from ._life import SCRIPT_BEGAN
+from ._storage import digest, exists, recall, refresh_name, remember, status_of
 
 LIST = "checksums.tsv"
+# A setting that has the engine do a damaged step again. It is no part of what the step is.
+REPAIR = "the repair"
 _HEAD = struct.Struct("<II")
 
 
@@ -30,14 +36,16 @@ class Result:
     like, or pass them to the next `Job.run` as its tasks.
     """
 
-    def __init__(self, folder: str, classes: Iterable[type] = ()) -> None:
+    def __init__(self, folder: str, classes: Iterable[type] = (), is_step: bool = False) -> None:
         self._folder = folder
         refresh_name(folder)
         self._list = self._read(LIST)
+        self._damage_sign = Path(f"{folder}.damaged-{digest(self._list)}") if is_step else None
         index = json.loads(self._read("index.json"))
         self._sizes = read_list(self._list)
         part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
         self._settings: dict[str, str] = index["settings"]
+        self._repair = self._settings.pop(REPAIR, None)
         # The digest of the files that its tasks named.
         self._inputs: str | None = index.get("inputs")
         self._content: str = index["content"]
@@ -65,6 +73,35 @@ class Result:
                     f"{path} is missing or of the wrong size: remove {self._folder}, and run the "
                     "script again"
                 )
+
+    def _damage(self, finding: str, stretch: list[int] | None = None) -> JobFailed:
+        """Leaves a sign for the next launch. Without a `stretch`, that has to read all the step."""
+        remedy = f"remove {self._folder} and {self._folder}.state, and run the script again"
+        if self._damage_sign:
+            with suppress(OSError):
+                remember(self._damage_sign, stretch)
+                remedy = f"run the script again, which does that step again. If not, {remedy}"
+        return JobFailed(f"{finding}: {remedy}")
+
+    def _confirm_damage(self) -> bool:
+        """Of which there is a sign. Whoever left that may have read wrongly."""
+        status = self._damage_sign and status_of(self._damage_sign)
+        # The hosts that have left a newer one have given up.
+        if not status or status.st_mtime_ns > SCRIPT_BEGAN:
+            return False
+        try:
+            if stretch := recall(self._damage_sign):
+                list(self._records(*stretch))
+            else:
+                _engine.verify(Path(self._folder))
+        except JobFailed:
+            return True
+        except FileNotFoundError:
+            # Another host has found the step sound.
+            return False
+        with suppress(OSError):
+            self._damage_sign.unlink()
+        return False
 
     def _task_count(self) -> int:
         return len(self._task_starts) - 1
@@ -94,10 +131,7 @@ class Result:
             yield record
             end += _HEAD.size + length
         if end != size:
-            raise JobFailed(
-                f"{path} is damaged at byte {offset + end}: remove {self._folder} and "
-                f"{self._folder}.state, and run the script again"
-            )
+            raise self._damage(f"{path} is damaged at byte {offset + end}", [part, offset, size])
 
 
 def read_list(checksums: bytes) -> dict[str, int]:

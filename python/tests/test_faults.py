@@ -340,7 +340,32 @@ def test_a_script_outlasts_a_passing_error_of_storage_before_between_and_after_s
     assert said.startswith("[(0, 1)]")
 
 
-@pytest.mark.xfail(strict=True, raises=GaveUp, reason="no engine looks after a saved step")
+@pytest.mark.parametrize("hosts", [1, 2])
+@pytest.mark.parametrize("last", ["pass", "job.run(first)"])
+def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, hosts, last):
+    script = f"""
+        with job:
+            first = job.run([1], map=lambda n: [(n, "AAAA")])
+            if not os.path.exists("go"): sys.exit(3)
+            {last}
+    """
+
+    def launch():
+        if hosts == 2:
+            return on_two_hosts(start, script)[0]
+        return [start('        job = logstep.Job("out", threads=1)' + script).wait(120)]
+
+    assert launch() == [3] * hosts
+    Path("go").touch()
+    part = Path("out.state/step-1/part-00000")
+    for _ in range(2):
+        part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+        assert launch() == [1] * hosts and launch() == [0] * hosts
+        assert b"AAAA" in Path("out/part-00000").read_bytes()
+        os.system("rm -r out out.state/step-2 out.state/step-2.state")
+
+
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="the script cannot go back to the step")
 def test_a_damaged_step_is_done_again(start, run):
     script = """
         with logstep.Job("out", threads=1) as job:

@@ -2,7 +2,7 @@
 
 Only running the functions shows which they are. So workers note each with the version that they saw,
 and a later launch compares. They see what Python opens or lists, the words of the commands that it runs,
-the paths that it encodes for libraries in C, and what those keep open. They do not see what else such
+the paths whose size it asks or that it encodes for libraries in C, and what those keep open. They do not see what else such
 code finds by itself. The environment's variables are noted likewise.
 """
 
@@ -30,7 +30,7 @@ from ._inputs import READ, UPDATED, WRITTEN, accesses, is_shell, own_logs, patte
 from ._life import SCRIPT_BEGAN, Lives
 from ._notes import Notes
 from ._outline import read_sources
-from ._own_code import is_own_file
+from ._own_code import is_own, is_own_file
 from ._storage import digest, exists, glance, names_in, recall, remember, revise, stamp, status_of
 
 # Smaller files count by their content, and larger ones by size, date and a few samples.
@@ -63,9 +63,12 @@ _GROWS = "grows"
 _LISTING = "a listing "
 # How the name of a variable starts. No file's name does, since it is normalised.
 _VARIABLE = "./$"
-_ENCODED = "logstep.fsencode"
+# An audit event of our own, for a path that is used in a way for which Python has none.
+_USED = "logstep.used"
+# The modules and functions that call `os.stat` for whoever wants to know more than that a file exists.
+_STAT_HELPERS = ("genericpath", "getsize"), ("pathlib", "stat")
 _EVENTS = {
-    *("open", "os.truncate", "os.remove", "os.rename", "os.listdir", "os.scandir", _ENCODED),
+    *("open", "os.truncate", "os.remove", "os.rename", "os.listdir", "os.scandir", _USED),
     *_HANDED_ON,
 }
 
@@ -300,6 +303,7 @@ class Opened:
         sys.addaudithook(hook)
         _environment.listen(heard)
         _report_encoded_paths()
+        _report_sizes()
 
     def start(self) -> None:
         """In a new worker. A fork of it, as in a `Pool`, has no call to wait for the end of."""
@@ -440,10 +444,28 @@ def _report_encoded_paths() -> None:
         if caller.f_code is fsencode:
             package = str(getattr(caller.f_back, "f_globals", {}).get("__name__"))
             if package not in ("os", "subprocess", "posixpath"):
-                sys.audit(_ENCODED, path)
+                sys.audit(_USED, path)
         return path
 
     os.fspath = reporting
+
+
+def _report_sizes() -> None:
+    """Of which the user's own code asks. The file then counts as if it had been read."""
+    original = os.stat
+
+    def reporting(path: Any, **options: Any) -> os.stat_result:
+        status, caller = original(path, **options), sys._getframe(1)
+        module = str(caller.f_globals.get("__name__"))
+        if (module.partition(".")[0], caller.f_code.co_name) in _STAT_HELPERS and caller.f_back:
+            module = str(caller.f_back.f_globals.get("__name__"))
+        if is_own(module) and not isinstance(path, int) and options.get("dir_fd") is None:
+            sys.audit(_USED, path)
+        return status
+
+    os.stat = reporting
+    for functions in os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks:
+        functions.add(reporting)
 
 
 def _shell_command(event: str, arguments: tuple[Any, ...]) -> str:
@@ -488,7 +510,7 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         return accesses(event, arguments)
     if event in ("os.listdir", "os.scandir"):
         how, paths = _LISTED, [] if isinstance(arguments[0], int) else [arguments[0] or "."]
-    elif event == _ENCODED:
+    elif event == _USED:
         how, paths = _GIVEN, arguments
     elif event in _HANDED_ON:
         how, paths = _GIVEN, _paths_in_command(event, arguments)

@@ -142,6 +142,9 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("os.popen('cat d/*').read()", "d/new"),
         ("subprocess.check_output('cat [0]', shell=True, cwd='d%s' % '')", "d/0"),
         ("__import__('ctypes').CDLL(None).open(b'd/%d' % 0, 0)", "d/0"),
+        ("os.path.getsize('d/%d' % 0)", "d/0"),
+        ("os.stat('d/%d' % 0).st_size", "d/0"),
+        ("__import__('pathlib').Path('d/%d' % 0).stat().st_size", "d/0"),
         ("os.listdir('d%s' % '')", "d/new"),
         ("read('d/%s' % 'new')", "d/new"),
     ],
@@ -181,6 +184,13 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, comma
     edit("old")
     script = f"f = lambda n: os.popen({command!r}).read().strip()"
     if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, script, edit, 0):
+        raise Mixed
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be a sign that the function waits for")
+def test_a_resume_does_not_mix_answers_to_whether_a_file_exists(run):
+    script = "f = lambda n: os.path.exists('d%d' % 0)"
+    if "[(0, False), (1, True)]" in stop_edit_and_resume(run, script, lambda: write("d0", ""), 0):
         raise Mixed
 
 

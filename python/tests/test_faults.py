@@ -286,6 +286,19 @@ def test_a_full_shared_disk_is_not_held_against_the_host_that_meets_it(start):
     assert statuses == [0, 0] and "tasks fail there" not in said
 
 
+def test_a_nodes_port_may_be_taken_between_steps(start):
+    script = """
+        import socket
+        cluster = dict(threads=1, nodes=1, hosts=hosts, host_index=sys.argv[2], port=7300)
+        with logstep.Job("out", **cluster) as job:
+            pairs = job.run([(0, 0)])
+            taken = socket.create_server((hosts[int(sys.argv[2])], 7301))
+            job.run(pairs)
+    """
+    statuses, said = on_two_hosts(start, script)
+    assert statuses == [0, 0], said
+
+
 class GaveUp(Exception):
     """A script has failed on a fault that a job should survive."""
 

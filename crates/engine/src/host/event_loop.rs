@@ -128,7 +128,8 @@ impl EventLoop {
         node_config: NodeConfig,
     ) -> Result<Self> {
         let (workload, reap_lock) = (log_client.workload.clone(), log_client.reap_lock.clone());
-        let host_names = HostNames::new(placement.roster.into_iter().zip(placement.names));
+        let host_names =
+            HostNames::new(placement.roster.iter().copied().zip(placement.names.iter().cloned()));
         let (id, seat, patience) = (config.host.id, config.seat, config.suspect_after);
         let (sender, events) = unbounded_channel();
         let recorder = Recorder::start(log_client.anchor.clone(), id, &node_config.host_name)?;
@@ -167,7 +168,7 @@ impl EventLoop {
             namesakes: Namesakes::new(Arc::clone(&roster), launched_before.is_some()),
             peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
             nodes: Nodes::start(
-                placement.nodes,
+                &placement,
                 node_config,
                 state,
                 patience,

@@ -13,6 +13,7 @@ use logstep_io::{
     process::{self, ChannelWriter},
     task,
 };
+use logstep_launcher::Placement;
 use logstep_protocol::{
     attempt_history::{AttemptHistory, Exit},
     coordinator::HostStatus,
@@ -47,8 +48,8 @@ pub(super) struct Nodes {
     /// By serial.
     processes: BTreeMap<u32, Process>,
     next_serial: u32,
-    /// The nodes that the host started with. Any with a later serial is a replacement.
-    count: u32,
+    /// From this serial on, a node replaces another, of this job or of the one before in a series.
+    first_replacement: u32,
     /// The slots whose next node leaves its port to the kernel.
     moved_slots: BTreeSet<u32>,
     /// A clock that advances only with each call of [`Self::watch`], so that it stands still while
@@ -114,7 +115,7 @@ enum Lifecycle {
 impl Nodes {
     /// `node_config` has the host's address. Unless its port is 0, the nodes take the ports after it.
     pub fn start(
-        count: u32,
+        placement: &Placement,
         node_config: NodeConfig,
         state: Anchor,
         suspect_after: Duration,
@@ -127,7 +128,7 @@ impl Nodes {
             suspect_after,
             processes: BTreeMap::new(),
             next_serial: 0,
-            count,
+            first_replacement: if placement.previous_state.is_some() { 0 } else { placement.nodes },
             moved_slots: BTreeSet::new(),
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
@@ -142,7 +143,7 @@ impl Nodes {
             events,
             console,
         };
-        (0..count).for_each(|slot| nodes.fill(slot, 0));
+        (0..placement.nodes).for_each(|slot| nodes.fill(slot, 0));
         nodes
     }
 
@@ -218,7 +219,8 @@ impl Nodes {
     /// A first node that cannot start shows a mistake. A replacement may have lost its port to
     /// someone else, so it gets a second try, on any port.
     fn handle_failed_start(&mut self, serial: u32, cause: String) -> Result<()> {
-        if serial < self.count || !self.moved_slots.insert(self.processes[&serial].slot) {
+        if serial < self.first_replacement || !self.moved_slots.insert(self.processes[&serial].slot)
+        {
             bail!(cause);
         }
         self.console.say(format!("{cause}; trying once more, on any port"));

@@ -362,10 +362,16 @@ def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, 
             if not os.path.exists("go"): sys.exit(3)
             {last}
     """
+    # A script that begins after another has found the damage takes itself for the next launch.
+    together = """
+        open("began-" + sys.argv[2], "w").close()
+        while not all(os.path.exists("began-" + it) for it in "01"): time.sleep(0.01)
+    """
 
     def launch():
         if hosts == 2:
-            return on_two_hosts(start, script)[0]
+            os.system("rm -f began-*")
+            return on_two_hosts(start, together + script)[0]
         return [start('        job = logstep.Job("out", threads=1)' + script).wait(120)]
 
     assert launch() == [3] * hosts

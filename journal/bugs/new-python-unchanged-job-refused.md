@@ -11,7 +11,8 @@ was `overwrite=True`. And a variable was missed, so that versions mixed, if othe
 **Open.** A variable that the source shows to go only into a message is left out (`_messages`). So are the job's own
 logs, and a file that just one task of a later step names. A folder that has grown while the step ran may grow in the
 seconds after a kill. For any other change, a warning gives a `mkdir`, after which that name keeps the version with
-which workers last ran. The refusal itself remains. A function that hands `$K` to a tool looks the same whether that is
+which workers last ran. The refusal itself remains, and until that `mkdir`, a script that always passes `overwrite=True`
+does the step again instead. A function that hands `$K` to a tool looks the same whether that is
 a token or a parameter, and so does a script that hands a package what it has read. Only one of each may resume.
 
 **Test.** `test_a_variable_may_differ_if_it_only_goes_into_messages` and the four tests after it in

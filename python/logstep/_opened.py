@@ -2,8 +2,8 @@
 
 Only running the functions shows which they are. So workers note each with the version that they saw,
 and a later launch compares. They see what Python opens or lists, the words of the commands that it runs,
-the paths whose size it asks or that it encodes for libraries in C, and what those keep open. They do not see what else such
-code finds by itself. The environment's variables are noted likewise.
+the paths whose size it asks or that it encodes for libraries in C, and what those keep open. They do not
+see what else such code finds by itself. The environment's variables are noted likewise.
 """
 
 from __future__ import annotations
@@ -65,7 +65,7 @@ _LISTING = "a listing "
 _VARIABLE = "./$"
 # An audit event of our own, for a path that is used in a way for which Python has none.
 _USED = "logstep.used"
-# The modules and functions that call `os.stat` for whoever wants to know more than that a file exists.
+# These call `os.stat` for whoever wants to know more than that a file exists.
 _STAT_HELPERS = ("genericpath", "getsize"), ("pathlib", "stat")
 _EVENTS = {
     *("open", "os.truncate", "os.remove", "os.rename", "os.listdir", "os.scandir", _USED),

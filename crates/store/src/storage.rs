@@ -105,7 +105,7 @@ pub fn replace(
 ) -> io::Result<()> {
     let beside = path.to_owned();
     let (draft, place) = write_until_it_returns(move || {
-        let draft = beside.with_added_extension(format!("{:x}", fastrand::u64(..)));
+        let draft = beside.with_added_extension(format!("{:016x}", fastrand::u64(..)));
         let mut file = File::create_new(&draft)?;
         let written =
             file.write_all(&bytes).and_then(|()| prepare(&file)).and_then(|()| file.sync_all());

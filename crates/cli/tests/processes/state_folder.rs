@@ -299,10 +299,12 @@ fn a_slow_clean_up_leaves_the_folders_to_the_run_that_overwrites_its_job() {
 #[test]
 fn the_drafts_and_probes_that_kills_leave_are_deleted_at_the_end_and_by_a_rerun() {
     let job = job("old");
-    let litter = "report.html.9f report.json.9f waiting.9f heartbeat.1 .logstep-draft-9f";
+    let drafts = ["report.html.", "report.json.", "waiting.", ".logstep-draft-"];
+    let litter = drafts.map(|start| format!("{start}0123456789abcdef")).join(" ") + " heartbeat.1";
+    let copies = "report.html.bad report.html.mine report.json.1 report.json.20250131";
     let probes = "log/1-9f-7.probe listings/1-9f-7.probe";
     let scatter = format!(
-        "cd out.state; touch {litter} report.html.mine; mkdir -p {probes}; touch log/1-9f-7.probe/file"
+        "cd out.state; touch {litter} {copies}; mkdir -p {probes}; touch log/1-9f-7.probe/file"
     );
     job.write("hold-old", "");
     let mut first = Some(job.start(ONE));
@@ -310,8 +312,8 @@ fn the_drafts_and_probes_that_kills_leave_are_deleted_at_the_end_and_by_a_rerun(
     for _ in 0..2 {
         job.sh(&format!("{scatter}; rm -f ../hold-old"));
         job.finish([first.take().unwrap_or_else(|| job.start(ONE))]);
-        let left = job.sh(&format!("cd out.state; ls -d {litter} {probes} *.mine 2>&- || true"));
-        assert_eq!(left, "report.html.mine\n");
+        let left = job.sh(&format!("cd out.state; ls -d {litter} {probes} {copies} 2>&- || true"));
+        assert_eq!(left, copies.replace(' ', "\n") + "\n");
     }
 }
 

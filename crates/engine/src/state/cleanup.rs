@@ -204,11 +204,14 @@ fn remove_litter(pinned @ Pinned { state, .. }: &Pinned, last: Epoch) {
 
 /// Whether a name in the state folder is one under which a file is written, before it gets its own.
 fn is_draft(name: &str) -> bool {
-    let is_number = |it: &str| u64::from_str_radix(it, 16).is_ok();
-    let is_drafted =
-        |it| ["heartbeat", "waiting"].iter().chain(&report::FILES).any(|own| *own == it);
+    // A user may keep a copy as `report.json.1`.
+    let is_number = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
+    let is_drafted = |own: &str, end: &str| match own {
+        "heartbeat" => end.parse::<u32>().is_ok(),
+        _ => (own == "waiting" || report::FILES.contains(&own)) && is_number(end),
+    };
     name.strip_prefix(DRAFT).is_some_and(is_number)
-        || name.rsplit_once('.').is_some_and(|(own, end)| is_drafted(own) && is_number(end))
+        || name.rsplit_once('.').is_some_and(|(own, end)| is_drafted(own, end))
 }
 
 fn is_made_by(name: &str, last: Epoch) -> bool {

@@ -25,7 +25,7 @@ impl Waiting {
 
     /// Replaces the last note. Writing over it could wait for a lock that a dead host holds.
     pub fn write(&self, state: &Path) -> io::Result<()> {
-        let draft = state.join(format!("waiting.{:x}", fastrand::u64(..)));
+        let draft = state.join(format!("waiting.{:016x}", fastrand::u64(..)));
         fs::write(&draft, format!("{} {}\n", self.unix_ms, self.cause))
             .and_then(|()| fs::rename(&draft, state.join("waiting")))
             .inspect_err(|_| _ = fs::remove_file(&draft))

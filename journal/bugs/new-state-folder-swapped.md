@@ -8,7 +8,8 @@ with a default ACL. The job wrote a part of its output there, which they read, t
 **Open.** Mended for all that holds patients' data. Runs, packs, parts, manifests, cursors and the commands' logs are written only once the state folder
 that the host found is seen to hold that very file, even by a node that starts later. The hidden folder beside the output must hold it too, and be the user's
 own (`Anchor::check_holds`). Strays and spools are made afresh with mode 0600. What remains are the plan, the log's records and the report, if the swap comes just
-before they are written, and what a job of your own writes in `scratch_dir`. A whole fix makes every call go by open folders, which no longer lead anywhere once
+before they are written, and what a job of your own writes in `scratch_dir`. A link in the stranger's folder can also have an empty folder made where it leads.
+A whole fix makes every call go by open folders, which no longer lead anywhere once
 storage has been mounted afresh. To refuse such a parent would refuse the usual project folder.
 
 **Test.** `state_folder::no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder`, the test after it, and one in `store::anchor`.

@@ -14,4 +14,6 @@ There, a job that is paused and one that is killed leave the same bytes and the 
 `known_issues::state::a_job_that_is_paused_on_a_mount_without_locks_is_not_overwritten`.
 
 **Cost.** A thread on each host, and 16 opens and locks an epoch at any size. A server keeps the lock of a machine that has crashed: NFS version 4 until its lease
-ends, and version 3 until the machine is back. `--overwrite` is then refused, as it is if the server of locks hangs, and says which file to delete. A resume is not.
+ends, version 3 until the machine is back, and MooseFS while it keeps that client's session (still there after four minutes). `--overwrite` is then refused, as it is if the server of locks hangs, and says which file to delete. A resume is not, nor is the same command with `--overwrite`.
+On MooseFS, a holder that is killed while its storage is stalled does not exit until that answers, since closing the file is a request: five times of five, where it was one without the lock.
+Only the owner can open the file, since a colleague who could read it could lock it too.

@@ -271,6 +271,8 @@ fn a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_
     for is_killed in [true, false] {
         let mut job = job("old");
         let mut paused = start_locking(&job, 2);
+        // No other account may lock it.
+        assert_eq!(job.sh("stat -c %a out.state/plans/lock"), "600\n");
         paused.iter().for_each(|host| host.signal_all(Signal::STOP));
         // The leader is not the only one to tell.
         paused.remove(0).kill();

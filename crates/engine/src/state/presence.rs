@@ -37,7 +37,8 @@ impl Presence {
     pub fn show(&self) -> io::Result<File> {
         patiently(|| {
             let options = File::options().read(true).write(true).create(true).truncate(false);
-            let file = options.no_follow().open(&self.path)?;
+            // Whoever can read it can lock it.
+            let file = options.mode(0o600).no_follow().open(&self.path)?;
             file.share_lock(self.byte).map(|()| file)
         })
     }

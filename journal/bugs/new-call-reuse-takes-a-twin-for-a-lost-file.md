@@ -5,9 +5,10 @@ old evidence, and ignored it.
 
 **Cause.** The evidence knows a file by its name, size and date, so that files may move.
 
-**Open.** No fix has been built. To a listing, this and `mv run1 run2` are the same. Comparing the folders too would refuse evidence that has been
-reused under other rows before, since its inventory has the first rows' folders. A checksum of each file's excerpts in its mark (`sheet/origin.rs`) would tell them apart.
+**Fix.** A file's version in the evidence also covers its excerpts (`sheet/origin.rs`), which survive a move and a copy. A task has them from the listing. That also tells
+apart two samples' files of one name, size and date that have changed places. An edit that [keeps the excerpts](storage-16-swapped-inputs-unnoticed.md) still passes.
 
-**Test.** `known_issues::reuse`, which is expected to fail.
+**Test.** `reuse::a_new_file_with_the_name_size_and_date_of_a_lost_one_is_not_ignored`.
 
-**Cost.** None.
+**Cost.** Each listing under `--reuse` reads 12 KiB of every old file that is still there, where it read none. That may fetch the file from tape, and one that cannot be
+read fails the job until it is taken away. The evidence's digest changes, and an item has excerpts for each file.

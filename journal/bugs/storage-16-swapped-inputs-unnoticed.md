@@ -10,12 +10,10 @@
 is compressed. What remains is an edit elsewhere in a lane, a shared file or a large plain file. The inode shows that it may have happened, but so it
 does after `cp -p`, which must cost no saved work. Only a checksum of all the old bytes tells the two apart. Planning cannot read a petabyte for that. Tasks
 could record one as they read, and the nodes would then read all saved input again after each `chmod -R`. That has not been built.
-`--reuse` [compares no excerpts](new-call-reuse-takes-a-twin-for-a-lost-file.md), since it would open every old lane at each launch, and those may be on tape.
 
 **Test.** `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` and the three tests after it, in
 `crates/cli/tests/processes/views.rs`. Expected to fail: `known_issues::inputs::an_edit_that_keeps_a_large_files_size_date_and_excerpts_is_refused`.
 
 **Cost.** An open and three small reads of each file, on each host that lists it first. For ten million pairs of files that is 80 million requests and 250 GB
 a lister, beside the work, whose petabyte takes a billion reads. `rehearsal.rs` makes 234,000 requests for 103,200 lanes, where 27,000 did. A later launch
-opens no lane of a large source. After `chmod -R` or a copy, one launch opens all again, as does each rerun of a finished job, on one host. A lane whose first
-block cannot be read now fails the listing, and not just its task. An item has two more fields.
+opens no lane of a large source. After `chmod -R` or a copy, one launch opens all again, as does each rerun of a finished job, on one host. An item has two more fields.

@@ -44,9 +44,9 @@ pub struct Source {
 pub struct Item {
     /// If one changes after a task of the item is saved, the job refuses to resume.
     pub files: Vec<(PathBuf, FileStamp)>,
-    /// Changes with the files' content, as [`Checksum::of_excerpts`](crate::Checksum::of_excerpts) does.
-    /// Two listings are compared by it if both have it.
-    pub excerpts: Option<u32>,
+    /// [`Checksum::of_excerpts`](crate::Checksum::of_excerpts) of each file, or else nothing. Two listings
+    /// are compared by them if both have them.
+    pub excerpts: Vec<u32>,
     /// A hash of the files' names, stamps and [identities](FileStamp::identity), which hosts need not
     /// agree on. If it is set, the engine fills in `excerpts`, and reads them again only once it changes.
     pub identity: Option<u64>,
@@ -76,7 +76,7 @@ impl Item {
         let stamp = FileStamp::at_a_glance(&path)?;
         Ok(Self {
             files: vec![(path, stamp)],
-            excerpts: None,
+            excerpts: Vec::new(),
             identity: None,
             tasks: 1,
             sequence: None,
@@ -88,7 +88,7 @@ impl Item {
     pub fn is_like(&self, other: &Self) -> bool {
         let Self { files, excerpts, identity: _, tasks, sequence, data } = self;
         (files, tasks, sequence, data) == (&other.files, &other.tasks, &other.sequence, &other.data)
-            && excerpts.zip(other.excerpts).is_none_or(|(ours, theirs)| ours == theirs)
+            && excerpts.iter().zip(&other.excerpts).all(|(ours, theirs)| ours == theirs)
     }
 
     /// The size of its files.

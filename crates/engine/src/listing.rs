@@ -15,7 +15,7 @@ mod table;
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
 use logstep_api::{Input, Item, Job, Plan, Source};
 use logstep_protocol::{saved::listing::Totals, shape::reserved_for};
 pub use table::ItemTable;
@@ -48,44 +48,54 @@ pub fn set_numbers_aside(plan: &mut Plan) -> Result<()> {
 pub fn list(
     job: &dyn Job,
     source: (u32, &Source),
-    add: impl FnMut(Range<u64>, Item) -> Result<()>,
+    mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
 ) -> Result<Totals> {
-    number_items(source, |number| job.list(source.1, number), add)
+    let mut totals = Totals::default();
+    let mut number = |mut item| match count_in(&mut totals, source, &mut item)? {
+        Some(tasks) => add(tasks, item),
+        None => Ok(()),
+    };
+    panics::catch("list", || job.list(source.1, &mut number))?;
+    Ok(totals)
 }
 
-/// The same with excerpts, of which some are `known`.
+/// The same with excerpts, of which some are `known`. An item whose own cannot be read comes with the error.
 fn list_closely(
     job: &dyn Job,
     source: (u32, &Source),
     known: &Known,
-    add: impl FnMut(Range<u64>, Item) -> Result<()>,
+    mut add: impl FnMut(Range<u64>, Item, Option<Error>) -> Result<()>,
 ) -> Result<Totals> {
-    number_items(source, |number| known.list(job, source.1, number), add)
+    let mut totals = Totals::default();
+    let mut number = |mut item, unread| match count_in(&mut totals, source, &mut item)? {
+        Some(tasks) => add(tasks, item, unread),
+        None => Ok(()),
+    };
+    panics::catch("list", || known.list(job, source.1, &mut number))?;
+    Ok(totals)
 }
 
-fn number_items(
+/// Adds the next item of a source to its totals, and gives the item's tasks if it has any.
+fn count_in(
+    totals: &mut Totals,
     (place, source): (u32, &Source),
-    find: impl FnOnce(&mut dyn FnMut(Item) -> Result<()>) -> Result<()>,
-    mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
-) -> Result<Totals> {
-    let (numbers, mut totals) = (reserved_for(place), Totals::default());
-    let mut number = |mut item: Item| {
-        let start = numbers.start + totals.tasks;
-        let tasks = start..start.saturating_add(item.tasks);
-        let (name, limit) = (&source.name, Source::MAX_TASKS);
-        ensure!(tasks.end <= numbers.end, "{name} has over {limit} tasks: split it in several");
-        if tasks.is_empty() {
-            return Ok(());
-        }
-        // Hosts and launches compare the digest, and may differ in this.
-        let identity = item.identity.take();
-        totals = Totals {
-            tasks: totals.tasks + item.tasks,
-            bytes: totals.bytes.saturating_add(item.bytes()),
-            digest: xxh3_64_with_seed(&postcard::to_stdvec(&item)?, totals.digest),
-        };
-        add(tasks, Item { identity, ..item })
+    item: &mut Item,
+) -> Result<Option<Range<u64>>> {
+    let numbers = reserved_for(place);
+    let start = numbers.start + totals.tasks;
+    let tasks = start..start.saturating_add(item.tasks);
+    let (name, limit) = (&source.name, Source::MAX_TASKS);
+    ensure!(tasks.end <= numbers.end, "{name} has over {limit} tasks: split it in several");
+    if tasks.is_empty() {
+        return Ok(None);
+    }
+    // Hosts and launches compare the digest, and may differ in this.
+    let identity = item.identity.take();
+    *totals = Totals {
+        tasks: totals.tasks + item.tasks,
+        bytes: totals.bytes.saturating_add(item.bytes()),
+        digest: xxh3_64_with_seed(&postcard::to_stdvec(item)?, totals.digest),
     };
-    panics::catch("list", || find(&mut number))?;
-    Ok(totals)
+    item.identity = identity;
+    Ok(Some(tasks))
 }

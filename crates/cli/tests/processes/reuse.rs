@@ -288,3 +288,23 @@ fn a_finished_job_needs_nothing_of_the_output_that_it_reused_and_still_notices_c
     job.sh("sh sheet 1 2 && touch sim/reads/P0002/00000_R1*");
     job.run("--nodes 1").assert_refused(&["sample P0002 has changed"]);
 }
+
+#[test]
+fn a_new_file_with_the_name_size_and_date_of_a_lost_one_is_not_ignored() {
+    let call = "logstep call --reference ref.fa --samples sheet.csv";
+    let job = Job::new().args(call.split(' '));
+    job.write("sheet.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,run*/L1.fq,\n");
+    job.sh(&format!(
+        "logstep simulate --output . --patients 1 --genome-size 20k --depth 5 && logstep index ref.fa &&
+         mkdir run1 run2 && gzip -dc reads/*/*_R1.fq.gz >run1/L1.fq && {call} --serial --output old &&
+         sed '2~4y/ACGT/CGTA/' run1/L1.fq >run2/L1.fq && touch -r run1/L1.fq run2/L1.fq && mv run1 away"
+    ));
+    job.run("--serial --reuse old").assert_refused(&["new or changed files"]);
+    // In the old one's very place, it is aligned.
+    job.sh("mv run2 run1");
+    let said = job.sh(&format!("{call} --serial --reuse old --output changed 2>&1"));
+    assert!(said.contains("have changed"), "{said}");
+    job.sh("rm -r run1; cp -a away run3");
+    let said = job.sh(&format!("{call} --serial --reuse old --output moved 2>&1"));
+    assert!(!said.contains("is not taken"), "{said}");
+}

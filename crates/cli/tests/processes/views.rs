@@ -657,6 +657,15 @@ fn so_are_lanes_of_large_patterns_which_are_read_again_only_once_their_inodes_ha
     assert_eq!(read_by_rerun(), 130);
 }
 
+#[test]
+fn a_lane_that_cannot_be_read_fails_only_its_own_task_if_the_job_keeps_going() {
+    let (job, _data) = large_patterns();
+    let (calls, fault) = (Calls::all("*read*", "*A/1.fq"), Fault::Error(Errno::IO));
+    job.start_faulty(calls, fault, "--keep-going").wait().assert_refused(&["A/1.fq"]);
+    job.run("").assert_success();
+    assert_eq!(job.reported("tasks_run"), 1.0);
+}
+
 /// Whether a resume refuses an edit that keeps the size, the date, the middle and both ends of an input
 /// of so many `lines`.
 pub fn is_hidden_edit_refused(lines: u32, options: &str) -> bool {

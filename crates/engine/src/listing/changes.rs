@@ -26,6 +26,14 @@ use crate::{
 /// So many files of a source are named.
 const NAMED: usize = 100;
 
+/// What becomes of a file whose excerpts cannot be read, if no saved work has read it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unreadable {
+    FailsListing,
+    /// The file is listed without them.
+    FailsItsTask,
+}
+
 /// Lists source number `place` with the excerpts of its files. If it differs from what is
 /// `expected`, fails with an error that names the file.
 pub fn list_checked(
@@ -33,10 +41,14 @@ pub fn list_checked(
     source: (u32, &Source),
     expected: Option<&Expected>,
     state: &Path,
+    unreadable: Unreadable,
     mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
 ) -> Result<Totals> {
+    let is_strict = unreadable == Unreadable::FailsListing;
     let Some(Expected { listing, tasks: settled }) = expected else {
-        return list_closely(job, source, &Known::default(), add);
+        return list_closely(job, source, &Known::default(), |tasks, item, unread| {
+            unread.filter(|_| is_strict).map_or_else(|| add(tasks, item), Err)
+        });
     };
     let is_settled = |tasks: &Range<u64>| settled.meets(&tasks.clone().into());
     let mut old = pages::items(listing, state)
@@ -54,8 +66,13 @@ pub fn list_checked(
             }
         }
     };
-    let mut files = HashSet::new();
-    let totals = list_closely(job, source, &Known::from(listing, state), |tasks, item| {
+    let (mut files, mut passed_over) = (HashSet::new(), None);
+    let totals = list_closely(job, source, &Known::from(listing, state), |tasks, item, unread| {
+        match unread {
+            Some(error) if is_strict || is_settled(&tasks) => return Err(error),
+            Some(error) => passed_over = Some(error),
+            None => {}
+        }
         files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
         let new = (tasks, item);
         if is_settled(&new.0) {
@@ -68,9 +85,11 @@ pub fn list_checked(
     if totals == listing.totals {
         return Ok(totals);
     }
-    match damage {
-        Some(error) if !is_lost(&error) => Err(error),
-        Some(error) => Err(refusal(
+    match (damage, passed_over) {
+        (Some(error), _) if !is_lost(&error) => Err(error),
+        // That alone changes the digest.
+        (Some(_), Some(unread)) => Err(unread),
+        (Some(error), None) => Err(refusal(
             state,
             vec![format!(
                 "the files of {} have changed, and it is unknown whether saved work has read \
@@ -79,8 +98,8 @@ pub fn list_checked(
             )],
         )),
         // Files may have been taken off the source on purpose.
-        None if digest_of(source.1)? != listing.source_digest => Ok(totals),
-        None => refuse(state, vanished(listing, &files, state)?).map(|()| totals),
+        (None, _) if digest_of(source.1)? != listing.source_digest => Ok(totals),
+        (None, _) => refuse(state, vanished(listing, &files, state)?).map(|()| totals),
     }
 }
 

@@ -14,7 +14,7 @@ use logstep_protocol::{
 };
 use logstep_store::ranges::RangeSet;
 
-use super::changes::{self, list_checked};
+use super::changes::{self, Unreadable::FailsItsTask, list_checked};
 use crate::state::refusal::differences_in;
 
 /// The most files that the planning host looks at before a launch.
@@ -78,7 +78,8 @@ pub fn changed(
     let settled = saved.settled_tasks();
     let check = |&(place, source): &(u32, &Source)| {
         let Some(expected) = saved.expected_of(place, &settled) else { return Ok(None) };
-        let listed = list_checked(job, (place, source), Some(&expected), state, |_, _| Ok(()));
+        let listed =
+            list_checked(job, (place, source), Some(&expected), state, FailsItsTask, |_, _| Ok(()));
         let differences = differences_in(listed)?;
         Ok((!differences.is_empty()).then(|| (reserved_for(place), differences)))
     };
@@ -138,7 +139,14 @@ impl<'a> Check<'a> {
             let expected = self.saved.and_then(|ledger| ledger.expected_of(place, &self.settled));
             let count = |_, item| Ok(self.count(&item)?);
             let listed = match &expected {
-                Some(it) => list_checked(self.job, (place, source), Some(it), self.state, count),
+                Some(it) => list_checked(
+                    self.job,
+                    (place, source),
+                    Some(it),
+                    self.state,
+                    FailsItsTask,
+                    count,
+                ),
                 None => super::list(self.job, (place, source), count),
             };
             listed.map(drop)

@@ -50,10 +50,16 @@ pub fn find(
                 items.insert(old.0.start, (old, None));
             }
         }
-        super::list_closely(job, (place, source), &Known::from(listing, state), |tasks, item| {
-            items.entry(tasks.start).and_modify(|(_, new)| *new = Some((tasks, item)));
-            Ok(())
-        })?;
+        // It also decides what a file means that cannot be read.
+        super::list_closely(
+            job,
+            (place, source),
+            &Known::from(listing, state),
+            |tasks, item, _| {
+                items.entry(tasks.start).and_modify(|(_, new)| *new = Some((tasks, item)));
+                Ok(())
+            },
+        )?;
         let end = reserved_for(place).end;
         for (old @ (tasks, item), new) in items.values() {
             let is_same = |(_, new): &Numbered| new.files == item.files;
@@ -89,7 +95,7 @@ mod tests {
         let sequence = (tasks > 1).then_some(Width::Narrow);
         (
             10..10 + tasks,
-            Item { files, excerpts: None, identity: None, tasks, sequence, data: Vec::new() },
+            Item { files, excerpts: Vec::new(), identity: None, tasks, sequence, data: Vec::new() },
         )
     }
 

@@ -136,7 +136,7 @@ impl Campaign {
 
     fn align(&self, lane: &Lane, slice: Slice, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         if slice.index == 0 {
-            relay::name_files(lane, out)?;
+            relay::name_files(lane, self.folders.root(), out)?;
         }
         let (index, folder) = (self.index(cx)?, self.folders.root());
         let mut align = |reads: &mut dyn Reads, paired| {

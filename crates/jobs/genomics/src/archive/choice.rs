@@ -4,7 +4,7 @@
 //! stand for it only if none is gone that the same rows once named. If neither does, it is refused.
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::print_line;
+use logstep_api::{parallel, print_line};
 
 use super::{Archived, Candidate, catalogue::Likeness};
 use crate::sheet::{Digest, Folders, Inventory, Lane, RowSet};
@@ -22,7 +22,10 @@ pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> R
         return lanes.map(Choice::Reads);
     };
     let sample = format!("the sample with {}", rows.name().display());
-    let found = lanes.as_ref().ok().map(|lanes| digest(lanes));
+    let found = lanes.as_ref().ok().map(|lanes| digest(lanes, folders)).transpose();
+    let found = found.with_context(|| {
+        format!("--reuse must compare the files of {sample}, unless they are taken away")
+    })?;
     let is_unchanged =
         |it: &&Candidate| found.is_some_and(|found| found.files == it.archived.receipt.reads.files);
 
@@ -104,10 +107,15 @@ fn choose_by_files<'c>(
     Ok(Some(chosen))
 }
 
-fn digest(lanes: &[Lane]) -> Digest {
+fn digest(lanes: &[Lane], folders: &Folders) -> Result<Digest> {
+    // On a network file system each mostly waits.
+    const THREADS: usize = 8;
     let mut sum = Digest::default();
-    lanes.iter().for_each(|lane| sum += Digest::of(lane));
-    sum
+    let versions = parallel::map_on(THREADS, lanes, |lane| lane.versions(folders.root()));
+    for (lane, versions) in lanes.iter().zip(versions) {
+        sum += Digest::of(lane, &versions?);
+    }
+    Ok(sum)
 }
 
 impl Candidate {

@@ -4,7 +4,7 @@
 //! in a chunk under the sample's key, to be written to the sample's own files. Under
 //! `--reuse`, the windows of an earlier output cross the first shuffle in place of the reads.
 
-use std::num::Wrapping;
+use std::{num::Wrapping, path::Path};
 
 use anyhow::ensure;
 use logstep_align::Genome;
@@ -64,9 +64,10 @@ pub fn note_seams(sample: u32, Wrapping(seams): Wrapping<u64>, out: &mut dyn Emi
 }
 
 /// Says that the sample's evidence is made from the files of `lane`, among others.
-pub fn name_files(lane: &Lane, out: &mut dyn Emit) -> Result<()> {
-    let tally = Tally { files: Digest::of(lane), ..Tally::default() };
-    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, lane.own_steps), out)
+pub fn name_files(lane: &Lane, root: &Path, out: &mut dyn Emit) -> Result<()> {
+    let versions = lane.versions(root)?;
+    let tally = Tally { files: Digest::of(lane, &versions), ..Tally::default() };
+    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, &versions, lane.own_steps), out)
 }
 
 fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit) -> Result<()> {

@@ -1,6 +1,9 @@
 //! A lane, and the item that stands for it in the engine's listings.
 
-use std::{num::NonZeroU64, path::PathBuf};
+use std::{
+    num::NonZeroU64,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Result;
 use logstep_api::{FileStamp, Item, Width};
@@ -8,6 +11,7 @@ use logstep_api::{FileStamp, Item, Width};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::origin::Version;
 use crate::{bam, slice::Slice};
 
 /// The files of one read group.
@@ -21,6 +25,8 @@ pub struct Lane {
     pub format: Format,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
+    /// Those of each file, if the engine has read them for its listing.
+    pub excerpts: Vec<u32>,
     /// How many of the last steps of their paths tell them from the other files of their sample.
     pub own_steps: usize,
 }
@@ -38,7 +44,8 @@ impl Lane {
     /// The lane of an item, and its task's slice. See `bam::Task` for indexes past the last.
     pub fn of_item(item: Item, index: u64, size: Option<NonZeroU64>) -> Result<(Self, Slice)> {
         let (sample, name, format, own_steps) = postcard::from_bytes(&item.data)?;
-        let lane = Self { sample, name, format, files: item.files, own_steps };
+        let lane =
+            Self { sample, name, format, files: item.files, excerpts: item.excerpts, own_steps };
         let slice = Slice { index, ..lane.first_slice(size) };
         Ok((lane, slice))
     }
@@ -56,12 +63,21 @@ impl Lane {
         let identity = xxh3_64(&postcard::to_stdvec(&(&self.files, identities))?);
         Ok(Item {
             files: self.files,
-            excerpts: None,
+            excerpts: Vec::new(),
             identity: Some(identity),
             tasks,
             sequence: (tasks > 1).then_some(width),
             data,
         })
+    }
+
+    /// The versions of its files, whose paths start from `root`.
+    pub fn versions(&self, root: &Path) -> Result<Vec<Version>> {
+        let version = |(at, file)| match self.excerpts.get(at) {
+            Some(&excerpts) => Ok(Version::new(file, excerpts)),
+            None => Version::read(file, root),
+        };
+        self.files.iter().enumerate().map(version).collect()
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::FileStamp;
+use logstep_api::{Checksum, FileStamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -31,11 +31,15 @@ pub struct Digest {
     pub read_groups: u64,
 }
 
-/// Some of a sample's files as they were at one time, each by its name, size and time.
+/// Some of a sample's files as they were at one time, each by its version.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory(Vec<Mark>);
 
-/// A hash of a file's name and stamp, and one of its place among the files of its sample. Each run of
+/// A hash of a file's name, stamp and [excerpts](Checksum::of_excerpts), all of which survive a move.
+#[derive(Clone, Copy)]
+pub struct Version([u8; 8]);
+
+/// A file's version, and a hash of its place among the files of its sample. Each run of
 /// a sequencer may have a folder with the same names in it.
 type Mark = [[u8; 8]; 2];
 
@@ -60,9 +64,9 @@ impl Sheet {
 }
 
 impl Digest {
-    /// That of the names, sizes and times of a lane's files.
-    pub fn of(lane: &Lane) -> Self {
-        Self::new(&lane.name, lane.files.iter().map(|file| version(file).to_vec()))
+    /// That of a lane whose files have these `versions`.
+    pub fn of(lane: &Lane, versions: &[Version]) -> Self {
+        Self::new(&lane.name, versions.iter().map(|version| version.0.to_vec()))
     }
 
     fn new(lane: &str, files: impl Iterator<Item = Vec<u8>>) -> Self {
@@ -79,13 +83,13 @@ impl AddAssign for Digest {
 }
 
 impl Inventory {
-    /// That of some files of one row, with its [`Lane::own_steps`].
-    pub fn of(files: &[(PathBuf, FileStamp)], own_steps: usize) -> Self {
+    /// That of some files of one row, with their `versions` and its [`Lane::own_steps`].
+    pub fn of(files: &[(PathBuf, FileStamp)], versions: &[Version], own_steps: usize) -> Self {
         let place = |path: &Path| {
             let steps: PathBuf = tidy(path).iter().rev().take(own_steps).collect();
             xxh3_64(steps.as_os_str().as_bytes()).to_le_bytes()
         };
-        Self::sorted(files.iter().map(|file| [version(file), place(&file.0)]).collect())
+        Self::sorted(files.iter().zip(versions).map(|(file, it)| [it.0, place(&file.0)]).collect())
     }
 
     /// That of any number of inventories' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
@@ -134,9 +138,18 @@ impl FromIterator<Self> for Inventory {
     }
 }
 
-fn version((path, stamp): &(PathBuf, FileStamp)) -> [u8; 8] {
-    let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
-    xxh3_64_with_seed(path.file_name().unwrap_or_default().as_bytes(), stamp).to_le_bytes()
+impl Version {
+    pub(super) fn new((path, stamp): &(PathBuf, FileStamp), excerpts: u32) -> Self {
+        let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
+        let content = xxh3_64_with_seed(&excerpts.to_le_bytes(), stamp);
+        let name = path.file_name().unwrap_or_default();
+        Self(xxh3_64_with_seed(name.as_bytes(), content).to_le_bytes())
+    }
+
+    /// Reads the excerpts of a file whose path starts from `root`.
+    pub(super) fn read(file: &(PathBuf, FileStamp), root: &Path) -> Result<Self> {
+        Ok(Self::new(file, Checksum::of_excerpts(&root.join(&file.0))?))
+    }
 }
 
 /// Takes out `.` and `..` without asking the file system.

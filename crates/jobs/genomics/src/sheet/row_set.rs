@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cell, Inventory, Lane, Place, Row, mates,
+    origin::Version,
     pattern::{Folders, Glob},
     stamps,
 };
@@ -92,7 +93,14 @@ impl RowSet {
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = paths.into_iter().zip(&mut stamps).collect();
             let (name, own_steps) = (row.lane.clone(), self.own_steps);
-            Lane { sample: row.sample, name, format: row.format, files, own_steps }
+            Lane {
+                sample: row.sample,
+                name,
+                format: row.format,
+                files,
+                excerpts: Vec::new(),
+                own_steps,
+            }
         };
         Ok(found.into_iter().map(lane).collect())
     }
@@ -101,7 +109,8 @@ impl RowSet {
     pub fn files_left(&self, folders: &Folders) -> Result<Inventory> {
         let matches = self.matches(folders)?;
         let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
-        Ok(Inventory::of(&left, self.own_steps))
+        let versions = stamps::in_parallel(&left, |file| Version::read(file, folders.root()))?;
+        Ok(Inventory::of(&left, &versions, self.own_steps))
     }
 
     fn cells(&self) -> impl Iterator<Item = &Cell> {

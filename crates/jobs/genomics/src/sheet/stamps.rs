@@ -87,7 +87,7 @@ fn list(folder: &Path, wanted: &HashMap<&OsStr, usize>) -> Vec<(usize, FileStamp
 
 /// Does `work` for several items at once, since on a network file system each mostly waits. Other
 /// rows are being stamped meanwhile, so a few will do. The error is that of the first item to fail.
-fn in_parallel<T: Sync, U: Send>(
+pub fn in_parallel<T: Sync, U: Send>(
     items: &[T],
     work: impl Fn(&T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {

@@ -8,7 +8,7 @@ start, nor an earlier launch's ending from this one's.
 
 **Open.** Most of it is mended. A host that can read the secret now starts without that look, hears of epochs and of the end from the others, and
 makes the look once it can. It gives up after 30 s in which no host can help. It reads the secret through the folder that it first opened, so a later mount
-does not hide it. One that cannot leave its address for the others watches the log. What is left is a host that can never read the secret, or
+does not hide it, nor does it matter whose folder that mount shows. One that cannot leave its address for the others watches the log. What is left is a host that can never read the secret (as when the mount comes in the moment before it first opens the folder), or
 that cannot read the log of a job that had finished before. No other host can prove anything to it, so it sees the same whether the job succeeds or fails.
 
 **Test.** `sick_hosts::a_host_that_cannot_use_the_log_as_it_starts_exits_with_the_others`, `mounts::a_host_whose_log_is_hidden_from_its_start_exits_with_the_others`,

@@ -7,7 +7,7 @@ passed, so the error was taken for everybody's.
 
 **Fix.** The chore makes each kind of call that a commit does, in each folder that the job writes in. So does the trial
 that lets an excluded host return. No chore tries every file, so unless a witness fails too, the leader steps down all the same, and rejoins as
-a junior. The job fails once a third leader has met such an error. Excluding it instead was tried, and blamed sound hosts after an outage.
+a junior. The job fails once a third leader has met such an error. One that [meets it again](new-errors-stepping-down-twice.md) meanwhile counts once. Excluding it instead was tried, and blamed sound hosts after an outage.
 
 **Test.** In `sick_hosts`: `a_leader_that_alone_cannot_use_one_folder_is_excluded_and_exits_with_the_others`,
 `a_leader_that_alone_cannot_use_one_file_leaves_the_job_to_another`, and `an_error_that_every_leader_meets_fails_the_job_and_blames_no_host`.

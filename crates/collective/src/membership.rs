@@ -46,7 +46,7 @@ use self::{
     config::Timing,
     evictions::Evictions,
     links::Links,
-    member::Member,
+    member::{Member, Tenure},
     message::{Author, Body, Header},
     outsider::Outsider,
     probe::Probe,
@@ -234,10 +234,18 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),
             (Local::Ended(ending), Role::Member(_)) => self.conclude(self.epoch(), ending),
             (Local::StepDown(ending), Role::Member(member)) => {
-                let has_successor = view.is_some_and(|view| view.hosts.len() > 1);
-                let tries = self.hand_overs + self.host_state.roll.stepping_down().count();
-                if !has_successor || tries >= HAND_OVERS || !member.step_down() {
-                    self.conclude(self.epoch(), ending);
+                let has_company = view.is_some_and(|view| view.hosts.len() > 1);
+                let stepping_down = self.host_state.roll.stepping_down().count();
+                match member.tenure() {
+                    Tenure::Stays
+                        if has_company && self.hand_overs + stepping_down < HAND_OVERS =>
+                    {
+                        member.step_down()
+                    }
+                    // It may meet its error many times while another takes over.
+                    Tenure::StepsDown => {}
+                    Tenure::HasNoSuccessor if stepping_down <= 1 => self.give_up(ending),
+                    _ => self.conclude(self.epoch(), ending),
                 }
             }
             (Local::EndedEarlier(epoch), Role::Outsider(_)) => {

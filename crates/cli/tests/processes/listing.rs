@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use crate::harness::Job;
+use crate::harness::{Job, machine, wait_until};
 
 /// For each of four samples. Together they are more than the planning host previews.
 const EMPTY_FILES: usize = 9000;
@@ -103,4 +103,21 @@ fn the_hosts_of_a_rerun_share_one_check_and_all_refuse_a_changed_input() {
     assert_eq!(job.sh("find out.state/reruns -name verdict").lines().count(), 1);
     job.sh("echo b >>in0");
     rerun().collect::<Vec<_>>().into_iter().for_each(|host| host.wait().assert_refused(&["in0"]));
+}
+
+#[test]
+fn two_listers_with_a_wrong_mount_do_not_fail_the_third() {
+    if !machine::have_root() {
+        return;
+    }
+    let ((job, _data, _), list) = (campaign(), Job::loopback_hosts(3));
+    let options = |index| format!("{list} --host-index {index} --nodes 1 --start-wait 5m");
+    let sick = [1, 2].map(|index| job.start_under(&["unshare", "--mount"], &options(index)));
+    wait_until("they wait for the first", || sick.iter().all(|host| !host.nodes().is_empty()));
+    // Only the first epoch's folder, so that no check finds the mount before a listing does.
+    job.sh("mkdir -p out.state/listings/1");
+    for pid in sick.iter().map(|host| host.pid()) {
+        job.sh(&format!("nsenter -t {pid} --mount --wd mount -t tmpfs none out.state/listings/1"));
+    }
+    job.finish(sick.into_iter().chain([job.start(&options(0))]));
 }

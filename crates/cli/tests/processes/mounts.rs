@@ -303,13 +303,16 @@ fn so_does_one_whose_state_folder_is_hidden_as_it_makes_the_secret() {
     if !machine::have_root() {
         return;
     }
-    let (job, list) = (Job::numbered(TASKS, GATES, ""), Job::loopback_hosts(3));
-    job.sh("touch go end");
-    let options = |index| format!("{list} --host-index {index} --start-wait 5m");
-    let link = Calls::first("linkat", "*out.state/secret");
-    let sick = job.start_faulty_under(&["unshare", "--mount"], link, Fault::Stop, &options(2));
-    wait_until("it is about to make the secret", || procfs::is_stopped(sick.pid()));
-    on_host(&job, &sick, &empty("out.state"));
-    sick.signal_all(Signal::CONT);
-    job.finish([job.start(&options(0)), job.start(&options(1)), sick]);
+    // What the mount shows may well be another account's.
+    for owner in [0, 1] {
+        let (job, list) = (Job::numbered(TASKS, GATES, ""), Job::loopback_hosts(3));
+        job.sh("touch go end");
+        let options = |index| format!("{list} --host-index {index} --start-wait 5m");
+        let link = Calls::first("linkat", "*out.state/secret");
+        let sick = job.start_faulty_under(&["unshare", "--mount"], link, Fault::Stop, &options(2));
+        wait_until("it is about to make the secret", || procfs::is_stopped(sick.pid()));
+        on_host(&job, &sick, &format!("{} -o uid={owner}", empty("out.state")));
+        sick.signal_all(Signal::CONT);
+        job.finish([job.start(&options(0)), job.start(&options(1)), sick]);
+    }
 }

@@ -368,3 +368,47 @@ fn so_does_a_first_host_that_can_add_nothing_to_the_log() {
     job.finish(start_with_sick_leaders(&job, (1, 3), ("linkat", "*out.state/log/0*", Errno::ROFS)));
     job.assert_excluded(0, "Read-only");
 }
+
+#[test]
+fn a_leader_that_meets_its_error_again_as_it_steps_down_ends_no_other_host() {
+    let job = Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "");
+    let hosts = Job::loopback_hosts(3);
+    let options = |index| {
+        format!("{hosts} --host-index {index} --threads 1 --start-wait 5m --suspect-after 5m")
+    };
+    let records = Calls::all("@(open64|statx)", "*out.state/log/000000000[1-9]");
+    let records = Calls { numbers: 1 << 20..=1 << 30, ..records };
+    let mut sick = job.start_faulty(records, Fault::Error(Errno::ACCESS), &options(0));
+    let sound = [1, 2].map(|index| job.start(&options(index)));
+    wait_until("all hosts are at work", || job.attempts().len() >= 3);
+    // The next epoch has to wait for these.
+    sound.iter().for_each(|host| host.signal(Signal::STOP));
+    job.sh("truncate -s 1M faults.log");
+    wait_until("it has met the error again and again", || {
+        sick.has_exited() || job.matching_calls() > (1 << 20) + 4
+    });
+    sound.iter().for_each(|host| host.signal(Signal::CONT));
+    job.write("go", "");
+    job.finish(sound.into_iter().chain([sick]));
+}
+
+#[test]
+fn a_member_that_alone_cannot_read_a_shared_file_to_its_end_ends_no_other_host() {
+    for sick in [0, 1] {
+        let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(3));
+        job.sh("head -c 40M /dev/zero >table");
+        let start = |index| {
+            let options =
+                format!("{hosts} --host-index {index} --threads 1 --start-wait 5m --share table");
+            match index == sick {
+                true => {
+                    let reads = Calls::all("pread64", "*/table");
+                    let large = ["env", "FAULT_LEAST_READ=65536"];
+                    job.start_faulty_under(&large, reads, Fault::Error(Errno::ACCESS), &options)
+                }
+                false => job.start(&options),
+            }
+        };
+        job.finish([0, 1, 2].map(start));
+    }
+}

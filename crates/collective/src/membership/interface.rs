@@ -97,7 +97,7 @@ pub enum Local<E> {
     /// This host could not read the log as it started, and now finds that this epoch has ended. That
     /// may have been long ago.
     EndedEarlier(Epoch),
-    /// This member has met an error in a leader's work, and nothing shows whose fault that is. It leaves the
+    /// This member has met an error of storage, and nothing shows whose fault that is. It leaves the
     /// view without blame, so that another can try. If enough have tried, the launch ends so.
     StepDown(E),
     /// This host has found that the launch must not go on. That holds even if it has been left out since.

@@ -55,7 +55,7 @@ pub(super) struct Member {
     /// A cache of which member, if any, has each seat that refused a dial.
     occupants: BTreeMap<Seat, Option<usize>>,
     wants_renewal: bool,
-    is_stepping_down: bool,
+    tenure: Tenure,
     excludes: Vec<Exclusion>,
     past: Past,
 }
@@ -66,6 +66,15 @@ struct Watched {
     seat: Seat,
     id: HostId,
     since: Duration,
+}
+
+/// Whether a member wants to be in the next view.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Tenure {
+    Stays,
+    StepsDown,
+    /// It has stepped down, and has had to propose the next view all the same.
+    HasNoSuccessor,
 }
 
 impl Member {
@@ -94,7 +103,7 @@ impl Member {
             broken_at: None,
             occupants: BTreeMap::new(),
             wants_renewal: false,
-            is_stepping_down: false,
+            tenure: Tenure::Stays,
             excludes: Vec::new(),
             past,
         }
@@ -161,10 +170,13 @@ impl Member {
         self.wants_renewal = true;
     }
 
-    /// Asks to be left out of the next view. Gives false if it has asked before, and so to no avail.
-    pub fn step_down(&mut self) -> bool {
-        self.wants_renewal = true;
-        !replace(&mut self.is_stepping_down, true)
+    pub fn tenure(&self) -> Tenure {
+        self.tenure
+    }
+
+    /// Asks to be left out of the next view.
+    pub fn step_down(&mut self) {
+        (self.tenure, self.wants_renewal) = (Tenure::StepsDown, true);
     }
 
     pub fn handle_exclusion(&mut self, exclusion: Exclusion) {
@@ -198,7 +210,11 @@ impl Member {
         let verdict =
             |admission| ViewPlanner::new(host_state, view).verdict(self.index, turn, admission);
         self.is_epoch_due = self.index == 0 && verdict(self.between_waves).is_some();
-        may_propose.then(|| verdict(self.admission)).flatten().map(Intent::Propose)
+        let proposal = may_propose.then(|| verdict(self.admission)).flatten();
+        if proposal.is_some() && self.tenure == Tenure::StepsDown {
+            self.tenure = Tenure::HasNoSuccessor;
+        }
+        proposal.map(Intent::Propose)
     }
 
     pub fn is_epoch_due(&self) -> bool {
@@ -263,7 +279,7 @@ impl Member {
         let (accused, stalled) = (self.accusations(host_state, view), host_state.is_stalled());
         let has_news = !accused.is_empty()
             || !self.excludes.is_empty()
-            || self.is_stepping_down
+            || self.tenure != Tenure::Stays
             || stalled
             || host_state.settling
             || host_state.entry.nodes != view.hosts[self.index].nodes;
@@ -308,7 +324,7 @@ impl Member {
                 accused,
                 timeouts,
                 excludes,
-                yields_launch: self.is_stepping_down,
+                yields_launch: self.tenure != Tenure::Stays,
                 was_paused: false,
             };
             roll.post(author, says, now);

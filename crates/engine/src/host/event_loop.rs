@@ -62,7 +62,7 @@ use super::{
     witness::Witness,
 };
 use crate::{
-    errors::{is_not_found, is_trouble, wrong_mount_in},
+    errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in},
     launch::panel::Objection,
     state::presence::{self, Presence},
 };
@@ -432,7 +432,7 @@ impl EventLoop {
         match (self.membership.is_member(), self.membership.reaches_a_member()) {
             (true, false) => return Err(error),
             (true, true) if wrong_mount_in(&error).is_some() => self.resign(error)?,
-            (true, true) => self.check_mount(Some(Stake::Commit(failure(&error))), None),
+            (true, true) => self.check_mount(Some(Stake::Turn(failure(&error))), None),
             (false, true) => self.last_reached = Instant::now(),
             // An outage that strikes all hosts as they start may be over in a moment.
             _ if is_patient && is_trouble(&error) => {}
@@ -528,7 +528,7 @@ impl EventLoop {
                 self.console.warn(format!("warning: a commit has failed: {cause}"));
                 let halt = Halt::Failed(cause);
                 self.unrecorded = self.entered_epoch().map(|epoch| (epoch, halt.clone()));
-                self.check_mount(Some(Stake::Commit(Ending::Halted(halt))), None);
+                self.check_mount(Some(Stake::Turn(Ending::Halted(halt))), None);
             }
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Fenced => self.tell(Local::Fenced),
@@ -574,6 +574,8 @@ impl EventLoop {
     /// Takes the result of loading the shared files. A member's error, such as a changed file, ends
     /// the launch, unless a witness shows that other hosts can read what this one cannot.
     fn handle_files(&mut self, loaded: Result<()>) -> Result<()> {
+        // A witness's chore finds a file that is missing, but reads only its first byte.
+        let may_be_own = |error: &Error| may_come_of_a_mount(error) && !is_not_found(error);
         match loaded {
             Ok(()) => self.offer_files(),
             Err(error) if self.membership.is_member() && wrong_mount_in(&error).is_some() => {
@@ -583,9 +585,16 @@ impl EventLoop {
                 let missed = is_not_found(&error).then(|| format!("{error:#}"));
                 // The other hosts repeat the ending, so it says where the error was met.
                 let error = error.context(format!("on host {}", process::machine_name()));
-                self.check_mount(Some(Stake::Ending(failure(&error))), missed);
+                let stake = match may_be_own(&error) {
+                    true => Stake::Turn(failure(&error)),
+                    false => Stake::Ending(failure(&error)),
+                };
+                self.check_mount(Some(stake), missed);
             }
             Err(_) if self.fitness.is_on_probation() => {}
+            Err(error) if may_be_own(&error) && self.membership.reaches_a_member() => {
+                self.console.warn(format!("warning: this host only stands by: {error:#}"));
+            }
             Err(error) => return Err(error),
         }
         Ok(())

@@ -48,8 +48,8 @@ enum Mount {
 pub(super) enum Stake {
     /// The launch ends.
     Ending(Ending),
-    /// So it does, unless another leader succeeds. A commit has failed, and no chore tries every file.
-    Commit(Ending),
+    /// So it does, unless other hosts succeed once this one has stepped down. No chore tries every call.
+    Turn(Ending),
 }
 
 /// A trial for this host's nodes to run.
@@ -112,11 +112,11 @@ impl Fitness {
                 self.mount = Mount::Bad(stake);
                 Some(self.resign(reason, Trial::Write { within: None }))
             }
-            (Mount::BeingChecked(Some(Stake::Commit(ending))), Diagnosis::Unclear) => {
+            (Mount::BeingChecked(Some(Stake::Turn(ending))), Diagnosis::Unclear) => {
                 Some(Local::StepDown(ending))
             }
             (Mount::BeingChecked(stake), _) => {
-                stake.map(|(Stake::Ending(ending) | Stake::Commit(ending))| Local::Ended(ending))
+                stake.map(|(Stake::Ending(ending) | Stake::Turn(ending))| Local::Ended(ending))
             }
             (unchanged, _) => {
                 self.mount = unchanged;

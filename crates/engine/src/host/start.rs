@@ -154,7 +154,11 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     }
     // The secret comes first: until there is a log, it is all that marks the folder as a job's.
     let mut secret = await_others(has_company, || obtain_secret(&log_client.anchor))?;
-    await_others(has_company, || ownership::keep_others_from_writing(workload.state()))?;
+    await_others(has_company, || match ownership::keep_others_from_writing(workload.state()) {
+        // What it has met is not the job's folder. The other hosts see to that one.
+        Err(_) if has_company && wrong_mount_over(&log_client.anchor).is_some() => Ok(()),
+        closed => closed,
+    })?;
     if has_company && workload.meeting_place() != workload.state() {
         secret = await_others(has_company, || {
             ownership::claim(workload.meeting_place())?;
@@ -206,10 +210,12 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
 /// The secret of the state folder that this host first found, even if a mount has come over that since.
 fn obtain_secret(anchor: &Anchor) -> Result<Secret> {
     let obtained = secret::obtain(anchor.home());
-    match anchor.find(anchor.home()) {
-        Err(error) if WrongMount::of(&error).is_some() => find_secret(anchor).ok_or(error.into()),
-        _ => obtained,
-    }
+    wrong_mount_over(anchor).map_or(obtained, |error| find_secret(anchor).ok_or(error))
+}
+
+/// The error, if a mount has come over the state folder that this host first found.
+fn wrong_mount_over(anchor: &Anchor) -> Option<Error> {
+    anchor.find(anchor.home()).err().filter(|it| WrongMount::of(it).is_some()).map(Error::from)
 }
 
 fn find_secret(anchor: &Anchor) -> Option<Secret> {

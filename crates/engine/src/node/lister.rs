@@ -15,7 +15,10 @@ use super::{
     node_state::NodeState,
     runtime::{JobRuntime, RuntimeSlot},
 };
-use crate::listing::{changes, pages::Writer};
+use crate::{
+    errors::wrong_mount_in,
+    listing::{changes, pages::Writer},
+};
 
 /// Pages are written in pieces of about this size.
 const WRITE_BYTES: usize = 256 << 10;
@@ -53,6 +56,12 @@ impl Lister {
                 }
                 false => list_durably(&batch, launch, &idle, runtime),
             };
+            // That says nothing of the inputs, and must not outvote a sound host. It has raised the
+            // alarm, so this host is about to leave the view.
+            let is_wrong_mount = listings.as_ref().is_err_and(|it| wrong_mount_in(it).is_some());
+            if is_wrong_mount && node_state.uplink.has_company {
+                return;
+            }
             let listings = listings.map_err(|error| format!("{error:#}"));
             node_state.uplink.measure_memory();
             let _ = finished.send(BatchResult { id: batch.id, listings });

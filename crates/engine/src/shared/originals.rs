@@ -82,7 +82,8 @@ impl Storage for Originals {
             None if is_not_found(&error) => {
                 io::Error::new(io::ErrorKind::NotFound, format!("{error:#}"))
             }
-            None => io::Error::other(format!("{error:#}")),
+            // The host goes by what the system said, so that stays in the chain.
+            None => io::Error::other(error),
         })
     }
 }

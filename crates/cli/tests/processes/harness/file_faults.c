@@ -4,6 +4,7 @@
 // byte for each. Those from the $FAULT_FIRST-th to the $FAULT_LAST-th meet $FAULT, which is `kill`, `stop`,
 // `hold` (the call waits while there is a file `hold`),
 // or the number of an error. After a `+`, the call is carried out all the same.
+// Reads of fewer than $FAULT_LEAST_READ bytes, if that is set, are left alone.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -48,6 +49,10 @@ static const char *path_of(long descriptor, char *path) {
     return readlink(link, path, PATH_MAX - 1) > 0 ? path : NULL;
 }
 
+static int is_short(long bytes) {
+    return getenv("FAULT_LEAST_READ") && bytes < atol(getenv("FAULT_LEAST_READ"));
+}
+
 // No such call has more than five arguments, and each fits a register.
 #define SPOILT(call, path, failure)                                                      \
     long spoilt_##call(long a, long b, long c, long d, long e) __asm__(#call);           \
@@ -64,5 +69,6 @@ static const char *path_of(long descriptor, char *path) {
 SPOILT(open64, a, -1) SPOILT(opendir, a, 0) SPOILT(statx, b, -1)
 SPOILT(mkdir, a, -1) SPOILT(rmdir, a, -1) SPOILT(unlink, a, -1)
 SPOILT(rename, a, -1) SPOILT(linkat, d, -1)
-SPOILT(pread64, path_of(a, buffer), -1) SPOILT(pwrite64, path_of(a, buffer), -1)
+SPOILT(pread64, is_short(c) ? NULL : path_of(a, buffer), -1)
+SPOILT(pwrite64, path_of(a, buffer), -1)
 SPOILT(fsync, path_of(a, buffer), -1)

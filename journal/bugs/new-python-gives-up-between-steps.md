@@ -14,7 +14,7 @@ next launch each host reads that place again, and if two confirm it, the engine 
 finds the damage still fails: its script has gone on, and the workers that it forked now would see other variables. A
 step that has lost a file, or whose index is damaged, must still be removed by hand.
 
-**Test.** A case of `test_a_host_whose_storage_fails_between_steps_exits_with_the_others`, and
+**Test.** A case of `test_a_host_whose_storage_fails_between_steps_exits_with_the_others`, the test after it, and
 `test_a_damaged_step_is_done_again`, in `python/tests/test_faults.py`, which are expected to fail. The mended parts are in
 the tests between them.
 

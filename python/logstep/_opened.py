@@ -290,7 +290,10 @@ class Opened:
                 if how == WRITTEN and not os.path.exists(path) and path not in self._in_call:
                     # A new file is never taken for an input, by its date.
                     continue
-                if how != READ and self._in_call.get(path) != WRITTEN or path not in self._in_call:
+                earlier = self._in_call.get(path)
+                if how == _GIVEN and earlier == UPDATED:
+                    continue
+                if how != READ and earlier != WRITTEN or not earlier:
                     self._in_call[path] = how
             if self._is_in_child:
                 self.note()

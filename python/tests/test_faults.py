@@ -331,6 +331,26 @@ def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start, c
     assert statuses == [0, 0], said
 
 
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="it waits four seconds for the others")
+def test_a_host_that_cannot_write_may_be_the_first_to_reach_a_step(start):
+    script = """
+        import atexit
+        def fail(*_, **__): raise OSError(5, "Input/output error")
+        with job:
+            pairs = job.run([(0, 0)])
+            if sys.argv[2] == "1":
+                os.mkdir = fail
+                atexit.register(lambda: open("gone", "w").close())
+            deadline = time.monotonic() + 60
+            while sys.argv[2] == "0" and not os.path.exists("gone") and time.monotonic() < deadline:
+                time.sleep(0.01)
+            job.run(pairs)
+    """
+    statuses, said = on_two_hosts(start, script)
+    if statuses[1] == 1 and "Input/output error" in said:
+        raise GaveUp
+
+
 @pytest.mark.parametrize("call", ["mkdir", "stat", "lstat", "listdir", "link", "fsync", "rename"])
 def test_a_script_outlasts_a_passing_error_of_storage_before_between_and_after_steps(run, call):
     said = run(f"""

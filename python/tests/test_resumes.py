@@ -306,6 +306,17 @@ def test_a_killed_job_resumes_if_its_commands_patterns_cover_its_own_files(start
     assert "is reused" in run(script)
 
 
+def test_a_function_may_ask_the_size_of_a_file_that_it_has_updated(run):
+    script = """
+def f(n):
+    with open("d/%d" % 0, "r+" if n else "r") as file: n and file.write("new")
+    return os.path.getsize("d/%d" % 0)
+"""
+    write("d/0", "old")
+    stop_edit_and_resume(run, script, lambda: None, 0)
+    assert "is reused" in run(script + HALF)
+
+
 def test_variables_that_differ_in_each_launch_do_not_stop_a_resume(run):
     script = """
 import subprocess, tempfile

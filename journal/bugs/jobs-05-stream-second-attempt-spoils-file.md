@@ -12,5 +12,7 @@ on which its task has failed, since it would be given ten minutes on a node wher
 **Test.** `streaming::a_slow_command_has_its_files_to_itself`, and `a_retry_avoids_the_node_on_which_its_task_has_failed`
 in the coordinator's `health`.
 
-**Cost.** A mapper that hangs costs a minute or more instead of a second, and a slow host holds up the end until it is
-excluded. `the_tasks_of_a_node_that_crawls_are_taken_over` takes that minute.
+**Cost.** A mapper that hangs costs a minute and ten times the usual time, instead of a second. With one host of three on which every
+command hangs, a job took 71 s instead of 17 s. `the_tasks_of_a_node_that_crawls_are_taken_over` takes that minute. A slow host that is not excluded holds up the
+end by its last task: by up to ten minutes and a hundred times the usual time, and without limit if that attempt is a retry. So does a mapper that spins.
+A sound mapper that is as silent or as long [is started over](new-python-waiting-task-started-over.md). See also [what this broke](new-stream-hung-attempt-not-taken-over.md).

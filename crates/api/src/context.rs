@@ -13,6 +13,7 @@ use std::{
 use logstep_io::{
     fs,
     sync::{Condvar, Mutex},
+    time::Instant,
 };
 use logstep_timing::CANCELLATION;
 
@@ -73,6 +74,8 @@ struct Call {
     counters: Mutex<Counters>,
     has_progressed: AtomicBool,
     idle_time: Mutex<Duration>,
+    /// See [`Context::await_storage`].
+    waiting_since: Mutex<Option<Instant>>,
 }
 
 /// A lock whose guard may pass from thread to thread.
@@ -223,11 +226,22 @@ impl Context {
         *self.call.idle_time.lock() += time;
     }
 
+    /// Does one brief thing that storage may hold up for ever, so that the call is then taken for hung.
+    /// Only a job that [has side effects](crate::Job::has_side_effects) needs this.
+    pub fn await_storage<T>(&self, act: impl FnOnce() -> T) -> T {
+        *self.call.waiting_since.lock() = Some(Instant::now());
+        let result = act();
+        *self.call.waiting_since.lock() = None;
+        result
+    }
+
     /// For how long a [`CpuWatch`](crate::CpuWatch) has seen it wait since it was last at work. Time
-    /// in which the engine has held the call up, or its node was paused, is not seen.
+    /// in which the engine has held the call up, or its node was paused, is not seen. A wait for
+    /// storage that is under way counts too.
     #[doc(hidden)]
     pub fn idle_time(&self) -> Duration {
-        *self.call.idle_time.lock()
+        let waiting = self.call.waiting_since.lock().map(|since| since.elapsed());
+        *self.call.idle_time.lock() + waiting.unwrap_or_default()
     }
 
     /// Whether it has said so since this was last asked.

@@ -10,7 +10,9 @@ mod tests;
 use std::{collections::VecDeque, mem, time::Duration};
 
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{BATCH_TIME, DEFERENCE, ROUND, STALL, STRAGGLING, UNTIMED_STRAGGLING};
+use logstep_timing::{
+    BATCH_TIME, CANCELLATION, DEFERENCE, ROUND, STALL, STRAGGLING, UNTIMED_STRAGGLING,
+};
 
 use self::{reserve::Reserve, stopwatch::Stopwatch};
 use crate::{
@@ -61,6 +63,7 @@ pub enum Attempts {
     #[default]
     Several,
     /// A second would spoil the files of the first. So one that seems to hang is ended, and fails.
+    /// Only if it does not end is another started beside it.
     One,
 }
 
@@ -80,8 +83,10 @@ pub struct Batch {
 struct Running {
     batch: Batch,
     since: Duration,
-    /// It has been taken for hung, and is to be cancelled.
-    is_hung: bool,
+    /// See [`Retry::errors`].
+    errors: u8,
+    /// When it was taken for hung. It is then to be cancelled.
+    hung_since: Option<Duration>,
     /// Its tasks that can no longer count. If there are any, it is to be cancelled.
     revoked: RangeSet,
 }
@@ -105,15 +110,22 @@ impl Running {
         self.batch.mode != Mode::Trial
     }
 
-    /// It may just be long. So a later attempt may compute for ever, and wait ten times as long as
-    /// all before it.
+    /// It may just be long. So each failure makes the next attempt wait ten times as long, and lets it
+    /// compute for ever.
     fn seems_hung(&self, idle: Duration, usual: Option<Duration>, now: Duration) -> bool {
         let tenfold = |time: Duration| time.saturating_mul(10);
         let patience = UNTIMED_STRAGGLING.max(tenfold(usual.unwrap_or(UNTIMED_STRAGGLING)));
-        match self.batch.is_watched {
-            true => idle > tenfold(patience.max(self.since)),
-            false => idle > patience || usual.is_some() && now - self.since > tenfold(patience),
+        match (self.batch.mode, self.errors) {
+            // Its task has succeeded elsewhere, and may have taken all of the time until now.
+            (Mode::Trial, _) => idle > tenfold(patience.max(self.since)),
+            (_, 0) => idle > patience || usual.is_some() && now - self.since > tenfold(patience),
+            (_, errors) => idle > patience.saturating_mul(10_u32.saturating_pow(errors.into())),
         }
+    }
+
+    /// Whether it was cancelled in vain, as in a read that never returns.
+    fn is_stuck(&self, now: Duration) -> bool {
+        self.hung_since.is_some_and(|since| now > since + CANCELLATION)
     }
 }
 
@@ -208,8 +220,8 @@ impl TaskQueue {
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let waited = oldest.map_or(Duration::ZERO, |(_, waited)| waited);
-        let may_second = self.attempts == Attempts::Several;
-        let overdue = self.overdue(now).filter(|running| may_second && running.counts());
+        let may_second = |it: &Running| self.attempts == Attempts::Several || it.is_stuck(now);
+        let overdue = self.overdue(now).filter(|running| may_second(running) && running.counts());
         let overdue: RangeSet = overdue.map(|running| &running.batch.tasks).collect();
         // A retry must not wait behind an overdue task, which may never end. Return it to the
         // leader, which will find it another node.
@@ -241,13 +253,14 @@ impl TaskQueue {
     /// Takes for how long a running batch has used no processor.
     pub fn handle_idleness(&mut self, batch: u64, idle: Duration, now: Duration) {
         let Some(running) = self.running.iter_mut().find(|it| it.batch.id == batch) else { return };
-        running.is_hung |=
-            self.attempts == Attempts::One && running.seems_hung(idle, self.pace.task_time, now);
+        if self.attempts == Attempts::One && running.seems_hung(idle, self.pace.task_time, now) {
+            running.hung_since.get_or_insert(now);
+        }
     }
 
     /// Whether a batch is to be cancelled, and its task to fail, since it seems to hang.
     pub fn is_hung(&self, batch: u64) -> bool {
-        self.running.iter().any(|running| running.batch.id == batch && running.is_hung)
+        self.running.iter().any(|running| running.batch.id == batch && running.hung_since.is_some())
     }
 
     /// How long its tasks have taken lately, at most once a round.
@@ -350,8 +363,9 @@ impl TaskQueue {
             self.queue = self.reserve.tasks.take(self.stopwatch.tasks_in(BATCH_TIME));
             self.news.inherited.add(&self.queue);
         }
-        let (tasks, mode, is_watched) = match self.next_retry() {
-            Some(Retry { task, mode }) => (task.into(), mode, true),
+        let retry = self.next_retry();
+        let (tasks, mode, is_watched) = match retry {
+            Some(Retry { task, mode, .. }) => (task.into(), mode, true),
             None if self.watched.contains(self.queue.first()?) => {
                 (self.queue.take(1), Mode::Shared, true)
             }
@@ -369,7 +383,8 @@ impl TaskQueue {
         self.running.push(Running {
             batch: batch.clone(),
             since: now,
-            is_hung: false,
+            errors: retry.map_or(0, |retry| retry.errors),
+            hung_since: None,
             revoked: RangeSet::default(),
         });
         Some(batch)

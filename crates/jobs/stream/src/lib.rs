@@ -213,7 +213,7 @@ impl Job for Stream {
                 map.scripts.guard(cx, || shell.filter(source, sink))?;
                 // The command may have read the file for itself.
                 whole.map_or(Ok(()), |(file, _)| {
-                    file.stamp.check_same(FileStamp::of(file.path)?, file.path)
+                    file.stamp.check_same(cx.await_storage(|| FileStamp::of(file.path))?, file.path)
                 })?;
             }
             None => source(sink)?,

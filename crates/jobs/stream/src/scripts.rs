@@ -98,13 +98,14 @@ impl Scripts {
 
     /// Runs a command, and fails unless its scripts were the planned ones all along.
     pub fn guard(&self, cx: &logstep_api::Context, run: impl FnOnce() -> Result<()>) -> Result<()> {
-        let before = self.scripts.iter().map(Script::check).collect::<Result<Vec<_>>>()?;
+        let check = |script: &Script| cx.await_storage(|| script.check());
+        let before = self.scripts.iter().map(check).collect::<Result<Vec<_>>>()?;
         let ran = run();
-        self.bystanders.iter().for_each(|it| it.look(cx));
+        self.bystanders.iter().for_each(|it| cx.await_storage(|| it.look(cx)));
         // An edit explains a failure better than the command's own error does.
         for (script, before) in self.scripts.iter().zip(before) {
             let path = script.path.display();
-            ensure!(script.check()? == before, "the script {path} was written while it ran");
+            ensure!(check(script)? == before, "the script {path} was written while it ran");
         }
         ran
     }

@@ -72,7 +72,6 @@ impl<'a> Shell<'a> {
         let option = self.option;
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
-        ensure!(!running.shell.cx.is_cancelled(), "cancelled");
         running.feed(b"\n")?;
         let fed = source(&mut |bytes| {
             running.feed(bytes)?;
@@ -109,7 +108,7 @@ impl<'a> Shell<'a> {
             None => command.env_remove("LOGSTEP_INPUT"),
         };
         let streams = [their_stdin.into(), their_stdout.into(), their_stderr.into()];
-        let child = spawn(command, streams.map(Some))?;
+        let child = self.cx.await_storage(|| spawn(command, streams.map(Some)))?;
         Ok(Running {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
@@ -156,6 +155,8 @@ struct Running<'a> {
 
 impl Running<'_> {
     fn feed(&mut self, mut bytes: &[u8]) -> Result<()> {
+        // Storage may have held these bytes up for so long that another attempt has begun.
+        ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         while let Some(stdin) = &mut self.stdin
             && !bytes.is_empty()
         {

@@ -245,6 +245,25 @@ fn a_command_that_was_called_off_before_it_had_started_never_runs() {
 }
 
 #[test]
+fn a_mapper_whose_input_does_not_come_is_idle() {
+    let fixture = Fixture::one_task(b"line\n", Some("cat"));
+    // Opening it waits for a writer.
+    let input = fixture.dir.path().join("0");
+    fs::remove_file(&input).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&input).status().unwrap().success());
+    thread::scope(|scope| {
+        let task = scope.spawn(|| fixture.map(0));
+        let started = Instant::now();
+        while fixture.cx.idle_time() < Duration::from_secs(1) && started.elapsed().as_secs() < 60 {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let idle = fixture.cx.idle_time();
+        fs::File::options().write(true).open(&input).unwrap();
+        assert!(task.join().unwrap().is_err() && idle >= Duration::from_secs(1));
+    });
+}
+
+#[test]
 fn a_line_may_take_a_quarter_of_the_memory_and_no_more() {
     let quarter = vec![b'x'; MEMORY_BYTES as usize / 4];
     let two = [&quarter[..], b"\n", &quarter[..]].concat();

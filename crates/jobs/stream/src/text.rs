@@ -57,8 +57,9 @@ impl<'a> Text<'a> {
     ) -> Result<Self> {
         // A line starts after a newline, so look from one byte before.
         let from = start.saturating_sub(1);
-        let handle = fs::File::open(file.path).with_context(|| unreadable(file.path))?;
-        file.stamp.check(&handle, file.path)?;
+        let handle = cx.await_storage(|| fs::File::open(file.path));
+        let handle = handle.with_context(|| unreadable(file.path))?;
+        cx.await_storage(|| file.stamp.check(&handle, file.path))?;
         let is_mid_line = start > 0 || file.opens_mid_line;
         let (buffer, unread) = (Vec::new(), 0..0);
         let mut cursor =
@@ -68,8 +69,9 @@ impl<'a> Text<'a> {
             match parked.take(file.index, bookmark.block_text_offset().max(1)..start + 1) {
                 Some(earlier) => cursor = Cursor { handle: cursor.handle, ..earlier },
                 None => {
+                    let handle = cursor.handle.try_clone()?;
                     let decoder =
-                        Reader::at(cursor.handle.try_clone()?, file.stamp.bytes, &bookmark);
+                        cx.await_storage(|| Reader::at(handle, file.stamp.bytes, &bookmark));
                     cursor.decoder = Some(decoder.with_context(|| unreadable(file.path))?);
                     cursor.offset = bookmark.text_offset();
                 }
@@ -106,7 +108,7 @@ impl<'a> Text<'a> {
 
     /// Fails if the file is not the one that was planned. What was read counts only after this.
     pub fn check(&self) -> Result<()> {
-        self.file.stamp.check(&self.cursor.handle, self.file.path)
+        self.cx.await_storage(|| self.file.stamp.check(&self.cursor.handle, self.file.path))
     }
 
     /// Checks the file, and leaves its decoder to a task that starts at or after `task_end`.
@@ -128,7 +130,7 @@ impl<'a> Text<'a> {
         let wanted = left.min(buffer_bytes(self.cx) as u64) as usize;
         if self.cursor.unread.is_empty()
             && wanted > 0
-            && let Err(error) = self.cursor.refill(wanted, self.cx)
+            && let Err(error) = self.cx.await_storage(|| self.cursor.refill(wanted, self.cx))
         {
             self.check()?;
             return Err(error.context(unreadable(self.file.path)));

@@ -163,7 +163,7 @@ impl FailingHosts {
             {
                 streak.trials_due = lacking(failure).max(1);
                 streak.first_trial.get_or_insert(now);
-                let trial = (Rank(host.ranks.start), Retry { task, mode: Mode::Trial });
+                let trial = (Rank(host.ranks.start), Retry { task, mode: Mode::Trial, errors: 0 });
                 findings.trials.extend(std::iter::repeat_n(trial, streak.trials_due));
             }
 

@@ -233,6 +233,8 @@ pub struct Retry {
     pub task: u64,
     /// How to run it.
     pub mode: Mode,
+    /// How many attempts at it have failed, other than by a crash.
+    pub errors: u8,
 }
 
 /// How to run a task.

@@ -180,7 +180,11 @@ fn a_task_that_must_run_alone_does_not_keep_threads_idle_beside_one_that_hangs()
     let mut task_queue = TaskQueue::new(2, SUSPECT_AFTER);
     tick(&mut task_queue, dealing(0..2));
     task_queue.poll_batch(NOW).unwrap();
-    task_queue.handle_health(0, [Retry { task: 9, mode: Mode::Alone }], &Default::default());
+    task_queue.handle_health(
+        0,
+        [Retry { task: 9, mode: Mode::Alone, errors: 0 }],
+        &Default::default(),
+    );
     assert!(task_queue.poll_batch(NOW).is_none());
     assert_eq!(task_queue.poll_batch(NOW + 2 * UNTIMED_STRAGGLING).unwrap().tasks, 1.into());
 }
@@ -188,28 +192,32 @@ fn a_task_that_must_run_alone_does_not_keep_threads_idle_beside_one_that_hangs()
 #[test]
 fn a_retry_is_given_back_if_it_waits_behind_a_trial_that_hangs() {
     let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
-    let retries = [Retry { task: 0, mode: Mode::Trial }, Retry { task: 1, mode: Mode::Shared }];
+    let retries = [
+        Retry { task: 0, mode: Mode::Trial, errors: 0 },
+        Retry { task: 1, mode: Mode::Shared, errors: 0 },
+    ];
     task_queue.handle_health(0, retries, &Default::default());
     task_queue.poll_batch(NOW).unwrap();
     let claims = task_queue.poll_claims(true, NOW + 2 * UNTIMED_STRAGGLING);
     assert_eq!((claims.returned, claims.overdue), (1.into(), RangeSet::default()));
 }
 
-/// A queue that allows one attempt, and runs a batch since `NOW`. Tasks usually take a second.
-fn running_alone(is_retry: bool) -> (TaskQueue, u64) {
+/// A queue that allows one attempt, and runs a batch `since` then, which is a retry after so many
+/// `errors`, if any are given. Tasks usually take a second.
+fn running_alone(errors: Option<u8>, since: Duration) -> (TaskQueue, u64) {
     let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER).with(Attempts::One);
     let pace = Pace { task_time: Some(Duration::from_secs(1)), ..Pace::default() };
     tick(&mut task_queue, Assignment { pace, ..dealing(0..1) });
-    let retry = is_retry.then_some(Retry { task: 1, mode: Mode::Shared });
+    let retry = errors.map(|errors| Retry { errors, task: 1, mode: Mode::Shared });
     task_queue.handle_health(0, retry, &Default::default());
-    let batch = task_queue.poll_batch(NOW).unwrap().id;
+    let batch = task_queue.poll_batch(since).unwrap().id;
     (task_queue, batch)
 }
 
 #[test]
 fn a_task_with_side_effects_is_never_seconded_but_is_ended_if_it_hangs() {
     let minutes_until_hung = |is_retry, computes| {
-        let (mut task_queue, batch) = running_alone(is_retry);
+        let (mut task_queue, batch) = running_alone(Some(1).filter(|_| is_retry), NOW);
         (1..1000).find(|&minutes| {
             let now = Duration::from_secs(60 * minutes + 1);
             assert!(task_queue.poll_claims(true, now).overdue.is_empty());
@@ -224,9 +232,35 @@ fn a_task_with_side_effects_is_never_seconded_but_is_ended_if_it_hangs() {
 }
 
 #[test]
+fn how_long_a_retry_may_hang_depends_on_its_errors_and_not_on_the_age_of_the_job() {
+    let since = Duration::from_secs(10 * 3600);
+    let minutes_until_hung = |errors| {
+        let (mut task_queue, batch) = running_alone(Some(errors), since);
+        (1..1000).find(|&minutes| {
+            let idle = Duration::from_secs(60 * minutes + 1);
+            task_queue.handle_idleness(batch, idle, since + idle);
+            task_queue.is_hung(batch)
+        })
+    };
+    assert_eq!([0, 1, 2, u8::MAX].map(minutes_until_hung), [Some(1), Some(10), Some(100), None]);
+}
+
+#[test]
+fn a_hung_task_that_cannot_be_ended_is_started_elsewhere() {
+    let (mut task_queue, batch) = running_alone(None, NOW);
+    let mut overdue_after = |seconds| {
+        let idle = Duration::from_secs(seconds);
+        task_queue.handle_idleness(batch, idle, NOW + idle);
+        task_queue.poll_claims(true, NOW + idle).overdue
+    };
+    assert!(overdue_after(61).is_empty() && overdue_after(62).is_empty());
+    assert_eq!(overdue_after(70), 0.into());
+}
+
+#[test]
 #[should_panic(expected = "a task that only waits is started over")]
 fn a_task_with_side_effects_runs_once_however_long_it_waits() {
-    let (mut task_queue, batch) = running_alone(false);
+    let (mut task_queue, batch) = running_alone(None, NOW);
     let two_minutes = Duration::from_secs(120);
     task_queue.handle_idleness(batch, two_minutes, NOW + two_minutes);
     assert!(!task_queue.is_hung(batch), "a task that only waits is started over");

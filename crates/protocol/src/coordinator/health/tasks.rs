@@ -226,7 +226,8 @@ impl FailedTasks {
             case.offered_to.insert(rank);
             orphans.handle_retry(task, host);
             let mode = if case.is_dangerous() { Mode::Alone } else { Mode::Shared };
-            retries.push((rank, Retry { task, mode }));
+            let errors = case.errors().try_into().unwrap_or(u8::MAX);
+            retries.push((rank, Retry { task, mode, errors }));
             if orphans.suspects().contains(task) || case.crashes().next().is_some() {
                 risky.add(&task.into());
             }
@@ -308,11 +309,15 @@ impl FailedTasks {
 }
 
 impl Case {
+    fn errors(&self) -> usize {
+        self.failures.len() - self.crashes().count()
+    }
+
     fn is_exhausted(&self, error_limit: usize) -> bool {
         let crashes = self.crashes().count();
         let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
         let lost_hosts = self.crashes().filter(|it| it.origin == Origin::LostHost).count();
-        self.failures.len() - crashes >= error_limit
+        self.errors() >= error_limit
             || has_crashed_alone && (crashes >= CRASHES || lost_hosts >= LOST_HOSTS)
     }
 

@@ -86,7 +86,7 @@ impl Bench {
         }
     }
 
-    fn fail(&mut self, host: u64, Retry { task, mode }: Retry) -> Vec<(Rank, Retry)> {
+    fn fail(&mut self, host: u64, Retry { task, mode, .. }: Retry) -> Vec<(Rank, Retry)> {
         let mut failure = self.failure(host, Work::Map(task.into()), Cause::Error);
         failure.attempt.is_trial = mode == Mode::Trial;
         let claims = Claims { returned: task.into(), ..Claims::default() };
@@ -141,14 +141,14 @@ fn delay(host: u64, work: Work, seconds: u64) -> Delays {
 }
 
 fn shared(task: u64) -> Retry {
-    Retry { task, mode: Mode::Shared }
+    Retry { task, mode: Mode::Shared, errors: 0 }
 }
 
 #[test]
 fn a_retry_avoids_the_node_on_which_its_task_has_failed() {
     let mut bench = Bench::with_nodes(1, 2);
     for task in 0..2 {
-        assert_eq!(bench.fail(0, shared(task)), [(Rank(1), shared(task))]);
+        assert_eq!(bench.fail(0, shared(task)), [(Rank(1), Retry { errors: 1, ..shared(task) })]);
     }
 }
 
@@ -232,7 +232,7 @@ fn a_host_is_excluded_only_once_it_fails_a_task_that_has_succeeded_elsewhere() {
     let trials = bench.raise_suspicion();
     assert_eq!(
         (&trials[..], bench.excluded()),
-        (&[(Rank(1), Retry { task: 2, mode: Mode::Trial })][..], 0)
+        (&[(Rank(1), Retry { task: 2, mode: Mode::Trial, errors: 0 })][..], 0)
     );
     bench.fail(1, trials[0].1);
     assert_eq!(bench.excluded(), 1);
@@ -328,7 +328,7 @@ fn a_task_that_has_gone_bad_does_not_add_up_with_a_hosts_other_mishaps() {
     bench.tick(Claims::default(), HealthReport { failures: vec![crash], ..Default::default() });
     (0..2).for_each(|_| drop(bench.fail(1, shared(2))));
     bench.tick(Claims { finished: 2.into(), ..Claims::default() }, HealthReport::default());
-    bench.fail(1, Retry { task: 2, mode: Mode::Trial });
+    bench.fail(1, Retry { task: 2, mode: Mode::Trial, errors: 0 });
     assert_eq!(bench.excluded(), 0);
 }
 

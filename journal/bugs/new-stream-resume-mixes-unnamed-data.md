@@ -6,13 +6,16 @@ the resume, and the output had lines of both versions. An installed program that
 **Cause.** Only inputs, shared files, scripts and named variables were compared, since no text tells a table from a log.
 
 **Fix.** A table stands still while the job runs. So the plan has a version of each file that a command or its scripts name, and of each program that they find
-on the `PATH` (`Setting::while_still`). Each attempt looks at them as it ends, and marks in the scratch folder those that have changed. A resume compares the rest.
+on the `PATH` (`Setting::while_still`). Each attempt looks at those of all commands as it ends, and marks in the scratch folder those whose size or date has changed.
+A resume compares the rest. The marks go with the saved work. A program among the system's is known only as that, so a forgotten `module load` is a change.
 Left out are what the text writes, what a loop that only sleeps waits for, and what is new or gone.
 **Open:** a file whose name is put together, or that only a program knows, would need a tracer, which some sites forbid. A table that is edited while the job runs looks like a
 log that a program appends to, and only one of those runs may be refused.
 
 **Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_data_file_or_a_program`, `a_changed_data_file_costs_the_saved_work_only_if_the_user_says_so` and
-`a_log_that_a_program_writes_by_itself_does_not_keep_a_job_from_resuming`. Expected to fail: `known_issues::stream::a_resume_never_mixes_two_versions_of_a_data_file_that_nothing_names`.
+`a_log_that_a_program_writes_by_itself_does_not_keep_a_job_from_resuming`. For what the first fix missed: `a_log_that_only_the_reducer_writes_does_not_keep_a_job_from_resuming`,
+`a_resume_never_mixes_an_installed_program_with_the_systems`, `a_large_file_that_is_copied_anew_does_not_keep_a_job_from_resuming` and `a_table_that_changed_under_discarded_work_is_compared_again`.
+Expected to fail: `known_issues::stream::a_resume_never_mixes_two_versions_of_a_data_file_that_nothing_names`.
 
-**Cost.** One `stat` of each such file for each attempt, and planning reads those of up to 16 MiB. Settings have a new field in the saved state. A resume is refused for a named file
+**Cost.** One `stat` of each such file for each attempt, and planning reads those of up to 256 MiB. A larger one that is copied anew for each launch is taken for changed. Settings have a new field in the saved state. A resume is refused for a named file
 that does not matter, if it changed between the launches, or only in attempts whose nodes were killed. The refusal gives a `mkdir` that keeps all saved work.

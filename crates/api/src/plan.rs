@@ -119,10 +119,13 @@ pub enum Binding {
 }
 
 impl Binding {
+    /// How the name of each [mark](Self::mark) starts.
+    pub const MARK_START: &str = "varies-";
+
     /// The folder, in the scratch folder, whose presence says that the setting does not stand still.
     pub fn mark(self) -> Option<String> {
         let Self::WhileStill(number) = self else { return None };
-        Some(format!("varies-{number:016x}"))
+        Some(format!("{}{number:016x}", Self::MARK_START))
     }
 }
 

@@ -63,6 +63,8 @@ pub(crate) struct Planned {
     pub shared: Vec<SharedFile>,
     /// See [`Repairs`](repairs::Repairs).
     distrusts_cursors: bool,
+    /// It goes on from some saved work.
+    keeps_work: bool,
 }
 
 impl Planned {
@@ -101,7 +103,9 @@ impl Planned {
         (self.dependencies.repaired, self.distrusts_cursors) =
             (repairs.tasks, repairs.distrusts_cursors);
         let Some(ledger) = ledger else { return Ok(None) };
-        resume::check(state, ledger, &self.dependencies).map(Some)
+        let ledger = resume::check(state, ledger, &self.dependencies)?;
+        self.keeps_work = ledger.has_work();
+        Ok(Some(ledger))
     }
 }
 
@@ -160,9 +164,12 @@ pub fn prepare(
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
     }
 
-    let Planned { plan, dependencies, mut shared, distrusts_cursors } = planned;
+    let Planned { plan, dependencies, mut shared, distrusts_cursors, keeps_work } = planned;
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
+    }
+    if !keeps_work {
+        cleanup::remove_marks(&spec.state);
     }
     let (tasks, seen) = match preview {
         Preview::All(size) => (size.tasks, size),
@@ -627,7 +634,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
     let dependencies = Dependencies { shape, settings, inputs, repaired };
-    Ok(Planned { plan, dependencies, shared, distrusts_cursors: false })
+    Ok(Planned { plan, dependencies, shared, distrusts_cursors: false, keeps_work: false })
 }
 
 /// As [`check_finished`], with a new plan. If the inputs are gone, the job may go by its output.

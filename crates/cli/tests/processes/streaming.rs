@@ -347,3 +347,59 @@ fn a_function_from_bash_env_is_the_one_that_bash_would_run() {
     job.write("start", "work() { cat; }; [[ $0 != bash ]] || trap 'echo exit 9' EXIT\n");
     job.finish([start()]);
 }
+
+#[test]
+fn a_log_that_only_the_reducer_writes_does_not_keep_a_job_from_resuming() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "1"]);
+    let map = "echo $LOGSTEP_TASK >>ran; sh job.sh map";
+    let job = job.args(["--map", map, "--reduce", "sh job.sh reduce"]);
+    job.sh("seq 4 | tee in >expected; : >notes");
+    let log = "dd status=none of=notes oflag=append conv=notrunc if=in";
+    let wait = "until [ -e go ]; do sleep 0.1; done";
+    job.write("job.sh", format!("[ $1 = map ] || {{ {wait}; {log}; [ -e mended ]; }} && cat"));
+    let host = job.start("--threads 1 --save-every 1ms");
+    wait_until("all are mapped", || job.path("ran").exists() && job.attempts().len() >= 4);
+    job.write("go", "");
+    host.wait().assert_refused(&["exit status: 1"]);
+    job.write("mended", "");
+    job.finish([job.start("--threads 1")]);
+}
+
+#[test]
+fn a_resume_never_mixes_an_installed_program_with_the_systems() {
+    let with_path = ["sh", "-c", r#"PATH=$PWD/bin:$PATH exec "$@""#, "sh"];
+    let set_up = "mkdir bin; cp $(which cat) bin/nl";
+    let job = partly_saved("nl", set_up, &with_path);
+    job.run("--threads 1").assert_refused(&["the program nl"]);
+    let job = partly_saved("nl", set_up, &[]);
+    job.start_under(&with_path, "--threads 1").wait().assert_refused(&["the program nl"]);
+}
+
+#[test]
+fn a_large_file_that_is_copied_anew_does_not_keep_a_job_from_resuming() {
+    let job = partly_saved("head -c 0 table && cat", "truncate -s 20M table", &[]);
+    job.sh("touch -d yesterday table");
+    job.finish([job.start("--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_table_that_changed_under_discarded_work_is_compared_again() {
+    let map = r#"{ [ ! -e edit ] || cp in wor?; sed "s/^/$(head -1 word)/"; }"#;
+    let mut job = partly_saved(map, "touch word edit", &[]);
+    job.sh("rm edit; touch fail-3");
+    job.set("--map", r#"[ ! -e fail-$LOGSTEP_TASK ] && sed "s/^/$(head -1 word)/""#);
+    job.run("--threads 1 --keep-going --overwrite").assert_refused(&["task 3"]);
+    job.sh("rm fail-3; echo new >word");
+    job.run("--threads 1").assert_refused(&["the file word"]);
+}
+
+#[test]
+fn a_function_that_cannot_be_checked_is_no_obstacle_unless_a_variable_calls_it() {
+    let wrapper = ["env", "BASH_FUNC_busy%%=() { jobs; }", "NOTE=busy day"];
+    let job = Job::stream(&[b"line\n"], Pipeline { map: "echo $NOTE >&2; cat", reduce: "" });
+    job.finish([job.start_under(&wrapper, "--nodes 1")]);
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", "$NOTE || cat"]);
+    job.write("in", "line\n");
+    job.start_under(&wrapper, "--nodes 1").wait().assert_refused(&["cannot check", "busy"]);
+}

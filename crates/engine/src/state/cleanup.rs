@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use logstep_api::parallel;
+use logstep_api::{Binding, parallel};
 use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -229,6 +229,11 @@ pub fn remove_scratch(pinned: &Pinned) {
 /// Deletes all cursors. One that is left may make its task fail, but gives no wrong answer.
 pub fn remove_cursors(state: &Path) {
     delete_all(&leftovers(&state.join(SCRATCH), |name| name == CURSORS));
+}
+
+/// Forgets which settings have varied under work that is gone. Those that do so again are marked again.
+pub fn remove_marks(state: &Path) {
+    delete_all(&leftovers(&state.join(SCRATCH), |name| name.starts_with(Binding::MARK_START)));
 }
 
 /// Gives nothing if they are too many, or if a manifest cannot be read.

@@ -79,6 +79,17 @@ struct Commands {
     reduce: Command,
 }
 
+impl Commands {
+    /// Runs one of them under its guard. It may write a file that only another is seen to name.
+    fn run(&self, one: &Command, cx: &Context, run: impl FnOnce() -> Result<()>) -> Result<()> {
+        let ran = one.scripts.guard(cx, run);
+        for command in [&self.map, &self.combine, &self.reduce] {
+            command.scripts.look_at_bystanders(cx);
+        }
+        ran
+    }
+}
+
 /// What planning has made of one command.
 #[derive(Default, Serialize, Deserialize)]
 struct Command {
@@ -200,17 +211,17 @@ impl Job for Stream {
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (Commands { map, .. }, table) = self.planned(cx)?;
+        let (commands, table) = self.planned(cx)?;
         let whole = table.task(task).filter(|_| self.options.task_size == TaskSize::WholeFile);
         let source = |sink: Sink| read::task(&table, task, &self.parked, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
         match &self.options.map {
             Some(_) => {
-                let shell = Shell::new("--map", &map.text, cx)
+                let shell = Shell::new("--map", &commands.map.text, cx)
                     .task(task)
                     .input(whole.as_ref().map(|(file, _)| file.path));
-                map.scripts.guard(cx, || shell.filter(source, sink))?;
+                commands.run(&commands.map, cx, || shell.filter(source, sink))?;
                 // The command may have read the file for itself.
                 whole.map_or(Ok(()), |(file, _)| {
                     file.stamp.check_same(cx.await_storage(|| FileStamp::of(file.path))?, file.path)
@@ -225,11 +236,12 @@ impl Job for Stream {
         if self.options.combine.is_none() {
             return pairs.copy_to(out);
         }
-        let Command { text, scripts } = self.planned(cx)?.0.combine;
+        let (commands, _) = self.planned(cx)?;
         let source = |sink: Sink| lines::join(pairs, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        scripts.guard(cx, || Shell::new("--combine", &text, cx).filter(source, sink))?;
+        let shell = Shell::new("--combine", &commands.combine.text, cx);
+        commands.run(&commands.combine, cx, || shell.filter(source, sink))?;
         splitter.finish()
     }
 
@@ -239,8 +251,9 @@ impl Job for Stream {
         if self.options.reduce.is_none() {
             return source(sink);
         }
-        let Command { text, scripts } = self.planned(cx)?.0.reduce;
-        scripts.guard(cx, || Shell::new("--reduce", &text, cx).filter(source, sink))
+        let (commands, _) = self.planned(cx)?;
+        let shell = Shell::new("--reduce", &commands.reduce.text, cx);
+        commands.run(&commands.reduce, cx, || shell.filter(source, sink))
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {

@@ -70,6 +70,8 @@ impl Scripts {
                 file => all.bystanders.push(file?),
             }
         }
+        let programs = found.system_programs.iter().map(|name| format!("{name} of {option}"));
+        all.bystanders.extend(programs.map(|name| Bystander::system_program(&name)));
         for variable in found.variables.difference(&mentions::variables(command)) {
             let name = format!("{VARIABLE}{variable} that {option} reads");
             all.bystanders.push(Bystander::variable(&name, variable.clone()));
@@ -96,12 +98,16 @@ impl Scripts {
             || [SCRIPT, VARIABLE].iter().any(|start| setting.name.starts_with(start))
     }
 
+    /// Tells the engine of each bystander that is not as it was planned.
+    pub fn look_at_bystanders(&self, cx: &logstep_api::Context) {
+        self.bystanders.iter().for_each(|it| cx.await_storage(|| it.look(cx)));
+    }
+
     /// Runs a command, and fails unless its scripts were the planned ones all along.
     pub fn guard(&self, cx: &logstep_api::Context, run: impl FnOnce() -> Result<()>) -> Result<()> {
         let check = |script: &Script| cx.await_storage(|| script.check());
         let before = self.scripts.iter().map(check).collect::<Result<Vec<_>>>()?;
         let ran = run();
-        self.bystanders.iter().for_each(|it| cx.await_storage(|| it.look(cx)));
         // An edit explains a failure better than the command's own error does.
         for (script, before) in self.scripts.iter().zip(before) {
             let path = script.path.display();

@@ -437,7 +437,7 @@ impl Rewriter<'_> {
         // `$(<file)` runs nothing, and means that only as it stands.
         if let Some(lone @ Command { kind: Kind::Simple(words), redirections, .. }) = lone
             && words.is_empty()
-            && !redirections.is_empty()
+            && redirections.len() == 1
         {
             return self.command(lone, place);
         }
@@ -460,7 +460,8 @@ impl Rewriter<'_> {
         match &command.kind {
             Kind::Simple(words) => match words.first().map(|name| &self.text[name.clone()]) {
                 Some(name) => !BUILTINS.contains(&name) || self.may_be_function(name),
-                None => !command.substitutions.is_empty(),
+                // Bash makes some redirections in a child, if there is no command.
+                None => !command.substitutions.is_empty() || !command.redirections.is_empty(),
             },
             Kind::Subshell(_) => true,
             Kind::Compound(_) | Kind::Function(_) => false,

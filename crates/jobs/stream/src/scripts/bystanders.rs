@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use super::{value_of, version_of};
 use crate::{look, survey::unreadable};
 
-/// A larger file is known as an input is, by its size, its date and some excerpts.
-const READ_BYTES: u64 = 16 << 20;
+/// A larger file is known as an input is, by its size, its date and some excerpts. Hardly any
+/// program is, whose date may differ from host to host.
+const READ_BYTES: u64 = 256 << 20;
 
 /// One of them, as it was planned.
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,6 +31,7 @@ pub struct Bystander {
 enum Kind {
     File(PathBuf, FileStamp),
     Variable(String),
+    SystemProgram,
 }
 
 impl Bystander {
@@ -46,6 +48,11 @@ impl Bystander {
         Ok(Self { setting: Setting::while_still(name, version), kind })
     }
 
+    /// A program that each host has a version of. Only another of its name is a change.
+    pub fn system_program(name: &str) -> Self {
+        Self { setting: Setting::while_still(name, "the system's"), kind: Kind::SystemProgram }
+    }
+
     /// The environment's `variable`, which the user knows as `name`.
     pub fn variable(name: &str, variable: String) -> Self {
         Self {
@@ -60,6 +67,7 @@ impl Bystander {
             Kind::File(path, stamp) => look::metadata(path)
                 .is_ok_and(|found| found.is_some_and(|it| FileStamp::from(&it) != *stamp)),
             Kind::Variable(name) => state_of(name) != self.setting.value,
+            Kind::SystemProgram => false,
         };
         if varies {
             cx.note_varying(&self.setting);

@@ -36,6 +36,9 @@ const LOGIN_ENDS: [&str; 8] =
     ["DISPLAY", "KRB5CCNAME", "PASSWORD", "PORT", "PS1", "SECRET", "SHLVL", "TOKEN"];
 /// A variable's name follows these in Python, Perl, Ruby, R and awk.
 const LOOKUPS: [&str; 6] = ["environ[", "environ.get(", "getenv(", "ENV{", "ENV[", "ENVIRON["];
+/// Bash takes their operands for sums.
+const INTEGER_COMMANDS: [&str; 4] = ["let ", "declare -i ", "local -i ", "typeset -i "];
+const COMPARISONS: [&str; 6] = ["-eq", "-ne", "-lt", "-le", "-gt", "-ge"];
 
 /// The lines of a text that are not just comments.
 pub fn code_lines(text: &str) -> impl Iterator<Item = &str> {
@@ -159,9 +162,27 @@ pub fn without_waits(text: &str) -> String {
     kept + rest
 }
 
-/// What stands in each `((...))` of a line, where a variable needs no `$`.
+/// The stretches of a line in which a variable needs no `$`.
 fn arithmetic(line: &str) -> impl Iterator<Item = &str> {
-    line.match_indices("((").map(|(start, _)| parenthesis(&line[start..]))
+    let after = move |start| line.match_indices(start).map(|(at, it)| &line[at + it.len()..]);
+    let sums = line.match_indices("((").map(|(start, _)| parenthesis(&line[start..]));
+    let assignments = INTEGER_COMMANDS.into_iter().flat_map(after);
+    let assignments = assignments.filter_map(|rest| rest.split([';', '&', '|']).next());
+    // As in `${list[K]}` and `${text:K}`, but not `${text:-K}`.
+    let indexes = after("${").filter_map(|rest| {
+        let inside = rest.split('}').next()?.trim_start_matches(['#', '!']);
+        let index = inside.trim_start_matches(|c| is_in_name(&c));
+        let is_offset =
+            index.strip_prefix(':').is_some_and(|it| !it.starts_with(['-', '=', '+', '?']));
+        if is_offset { Some(index) } else { index.strip_prefix('[')?.split(']').next() }
+    });
+    let tests = after("[[ ").filter_map(|rest| rest.split("]]").next());
+    let operands = tests.flat_map(outside_substitutions).flat_map(|test| {
+        let pairs = test.split_whitespace().zip(test.split_whitespace().skip(1));
+        let either_way = pairs.flat_map(|(left, right)| [(left, right), (right, left)]);
+        either_way.filter(|(other, _)| COMPARISONS.contains(other)).map(|(_, operand)| operand)
+    });
+    sums.chain(assignments).chain(indexes).chain(operands)
 }
 
 /// The stretches of a sum that are no `$(...)`. A sum within one is found on its own.

@@ -67,6 +67,8 @@ pub struct Found {
     pub scripts: BTreeMap<PathBuf, Binding>,
     /// Other files and installed programs, by what the user would call them.
     pub files: BTreeMap<String, PathBuf>,
+    /// What the user would call the programs that the `PATH` has among the system's.
+    pub system_programs: BTreeSet<String>,
     /// The variables that it or its scripts read.
     pub variables: BTreeSet<String>,
 }
@@ -80,7 +82,8 @@ pub fn search(command: &str) -> Result<Found> {
         (path, if is_sure { Binding::Strict } else { Binding::UnlessNew })
     });
     let files = all.bystanders.into_values().collect();
-    Ok(Found { scripts: scripts.collect(), files, variables: all.variables })
+    let Search { system_programs, variables, .. } = all;
+    Ok(Found { scripts: scripts.collect(), files, system_programs, variables })
 }
 
 /// Whether `$name.sh` stands for every `*.sh`.
@@ -98,6 +101,7 @@ struct Search {
     found: BTreeMap<PathBuf, PathBuf>,
     /// Each other file's canonical path, with its name for the user and its first path.
     bystanders: BTreeMap<PathBuf, (String, PathBuf)>,
+    system_programs: BTreeSet<String>,
     variables: BTreeSet<String>,
     guesses: Guesses,
     written: Vec<PathBuf>,
@@ -136,8 +140,11 @@ impl Search {
         let Commands { words, assigned: mut named, .. } = Commands::of(text);
         for words in words.iter().map(|words| from_name(words)) {
             let Some(name) = words.first().map(String::as_str) else { continue };
-            if let Some(path) = on_path(name)? {
-                self.add_bystander(format!("the program {name}"), path)?;
+            let program = format!("the program {name}");
+            match on_path(name)? {
+                Some(path) if leads_to_system(&path)? => _ = self.system_programs.insert(program),
+                Some(path) => self.add_bystander(program, path)?,
+                None => {}
             }
             if !WRITERS.contains(&name) && !LOOKERS.contains(&name) {
                 for word in words {
@@ -437,6 +444,11 @@ fn is_short_option(word: &str, letter: char) -> bool {
 
 fn is_of_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) && !path.starts_with("/dev/shm")
+}
+
+fn leads_to_system(path: &Path) -> Result<bool> {
+    let real = unless_forbidden(look::canonical(path))?.flatten();
+    Ok(is_of_system(path) || real.is_some_and(|real| is_of_system(&real)))
 }
 
 fn has_script_ending(path: &Path) -> bool {

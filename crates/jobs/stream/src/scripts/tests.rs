@@ -147,6 +147,9 @@ fn variables_count_in_arithmetic_and_if_their_names_may_be_those_of_parameters()
     assert_eq!(Vec::from_iter(mentions::variables(text)), ["LEAST", "READS", "SKIP"]);
     let text = "(($(printenv K) == $((LEAST + 1)) + SKIP))";
     assert_eq!(Vec::from_iter(mentions::variables(text)), ["LEAST", "SKIP"]);
+    let text = "let x=A; echo ${a[B]} ${s:C:D} ${v:-NO}; [[ E -gt F && NOT && $(printenv NO) -eq 1 ]]; local -i y=G; NOR";
+    let capitals = mentions::variables(text).into_iter().filter(|it| *it == it.to_uppercase());
+    assert_eq!(String::from_iter(capitals), "ABCDEFG");
     for name in ["HOST_GENOME", "RANK", "TAXON_RANK", "TEMP", "ANNEAL_TEMP", "NODE", "PMID"] {
         assert!(mentions::variables(&format!("${name}")).contains(name), "{name}");
     }

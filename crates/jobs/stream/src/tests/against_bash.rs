@@ -277,6 +277,7 @@ fn odd_commands_give_bashs_answer() {
         "v=$(tr a b <<E\na $(echo c)\nE\n); echo $v; cat <(cat <<E\nd\nE\n)",
         "true | true\necho $LINENO",
         "# nothing",
+        "<absent || echo no; v=1 <absent; if {fd}<absent; then :; fi; echo \"a$(2>&- <absent)\"",
         r"env echo a\",
         "env echo a\\\n",
         r"eval 'env echo a\'; eval 'echo b\'; eval $'echo c\\\n'; eval $'env echo d\\\n'; eval echo e\",

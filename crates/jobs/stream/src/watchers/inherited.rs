@@ -19,29 +19,50 @@ pub fn inherited_functions(command: &str) -> Result<String> {
 /// The name and definition of each that a text may call, but for the `defined`.
 pub(super) fn called_by(text: &str, defined: &[String]) -> Result<Vec<(String, String)>> {
     let (mut names, mut found) = (defined.to_vec(), Vec::new());
-    let mut words = callable(text, Script::parse(&with_plain_end(text))?);
-    while let Some(word) = words.pop() {
+    let mut words = Script::parse(&with_plain_end(text))?.plain_words;
+    // A variable may as well hold a message. These come last, and so does all that they call.
+    let mut guesses = first_words_of_variables(text);
+    while let (is_guess, Some(word)) = (words.is_empty(), words.pop().or_else(|| guesses.pop())) {
         if names.contains(&word) {
             continue;
         }
-        let whose =
-            || format!("it calls the function `{word}`, which it gets from the environment");
-        let Some(definition) = definition(&word).with_context(whose)? else { continue };
-        ensure!(!definition.contains(char::REPLACEMENT_CHARACTER), "{}: it is not UTF-8", whose());
-        let script = Script::parse(&definition).with_context(whose)?;
-        rewrite(&definition, &script, Surroundings::default()).with_context(whose)?;
-        words.extend(callable(&definition, script));
+        let (definition, calls) = match checked_definition(&word) {
+            Ok(Some(function)) => function,
+            Ok(None) => continue,
+            Err(_) if is_guess => (barred(&word), Vec::new()),
+            Err(refusal) => {
+                let whose = "which it gets from the environment";
+                return Err(refusal.context(format!("it calls the function `{word}`, {whose}")));
+            }
+        };
+        (if is_guess { &mut guesses } else { &mut words }).extend(calls);
+        guesses.extend(first_words_of_variables(&definition));
         names.push(word.clone());
         found.push((word, definition));
     }
     Ok(found)
 }
 
-/// The words of a text, and the first of each variable that it gets from the environment.
-fn callable(text: &str, script: Script) -> Vec<String> {
+/// A function's definition and its words. It is an error if it cannot be rewritten.
+fn checked_definition(name: &str) -> Result<Option<(String, Vec<String>)>> {
+    let Some(definition) = definition(name)? else { return Ok(None) };
+    ensure!(!definition.contains(char::REPLACEMENT_CHARACTER), "it is not UTF-8");
+    let script = Script::parse(&definition)?;
+    rewrite(&definition, &script, Surroundings::default())?;
+    Ok(Some((definition, script.plain_words)))
+}
+
+/// A definition that fails the attempt if it is called.
+fn barred(name: &str) -> String {
+    let why =
+        format!("logstep cannot check the function `{name}`. Write out its name to learn why");
+    format!("{name} () {{ echo {} >&197; _ls_fail 1; }}\n", quoted(&why))
+}
+
+/// The first word of each variable that a text gets from the environment.
+fn first_words_of_variables(text: &str) -> Vec<String> {
     let values = mentions::variables(text).into_iter().flat_map(env::var);
-    let firsts = values.filter_map(|value| value.split_whitespace().next().map(str::to_owned));
-    script.plain_words.into_iter().chain(firsts).collect()
+    values.filter_map(|value| value.split_whitespace().next().map(str::to_owned)).collect()
 }
 
 /// Fails an attempt in which `$BASH_ENV` has defined one of a command's functions otherwise than at

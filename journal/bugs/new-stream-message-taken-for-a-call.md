@@ -1,0 +1,11 @@
+# `echo $MSG` was refused if the message began with a function's name
+
+**Showed.** With `MSG='busy day'` and an exported function `busy` that uses `jobs`, `--map 'echo $MSG'` was refused before any work.
+
+**Cause.** `$MSG` may be a call, so the function that its first word names gets checks. One that cannot have them was refused, as if it were called.
+
+**Fix.** Such a function is replaced by one that fails the attempt, as in a file that is sourced.
+
+**Test.** `streaming::a_function_that_cannot_be_checked_is_no_obstacle_unless_a_variable_calls_it`.
+
+**Cost.** A command that does call it by way of a variable fails in its first attempts, and no longer at planning.

@@ -127,6 +127,10 @@ impl Rounds<'_> {
             match self.await_verdict(&mut joined, PATIENCE.after(overdue)) {
                 Some(Verdict::Refused { hosts, by, .. }) if hosts < REFUSERS => {
                     (refusals, refuser) = (hosts, Some(by));
+                    // Another host is already giving the second opinion.
+                    if joined.contains(&latest) {
+                        continue;
+                    }
                 }
                 Some(verdict) => return Ok(Turn::Accept(verdict)),
                 None if joined.is_empty() => {}
@@ -285,6 +289,26 @@ mod tests {
         fs::create_dir(others.path(1)).unwrap();
         assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(Verdict::Passed))));
         assert_eq!(looks.load(Relaxed), 1);
+    }
+
+    #[test]
+    fn a_host_that_meets_a_refusal_late_waits_for_the_second_opinion_that_is_under_way() {
+        let state = tempfile::tempdir().unwrap();
+        let rounds = |progress| Rounds { progress, folder: state.path().into(), host: 0 };
+        let (others, looks) = (rounds(&|| None), AtomicU32::new(0));
+        let refusal = Verdict::Refused { message: String::new(), hosts: 1, by: 1 };
+        // While it waits, two rounds end in a refusal, and a third begins.
+        let progress = || {
+            if looks.fetch_add(1, Relaxed) == 0 {
+                (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
+                (1..=2).for_each(|round| others.announce(round, &refusal).unwrap());
+            } else {
+                others.announce(3, &Verdict::Passed).unwrap();
+            }
+            None
+        };
+        fs::create_dir(others.path(1)).unwrap();
+        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(Verdict::Passed))));
     }
 
     #[test]

@@ -53,6 +53,11 @@ pub fn is_storage_error(error: &Error) -> bool {
     error.chain().any(|link| store_error(link).is_some())
 }
 
+/// The error of a task that the engine has ended, though it may only have been long.
+#[derive(Debug, thiserror::Error)]
+#[error("it seemed to hang, and was ended so as to be tried again")]
+pub struct SeemedToHang;
+
 /// Tells apart the errors that may strike any host. A full disk that only the job writes to may be
 /// the host's own.
 pub fn origin_of(error: &Error) -> Origin {
@@ -62,6 +67,7 @@ pub fn origin_of(error: &Error) -> Origin {
         Some(it) if is_io_error(it) || it.kind() == StaleNetworkFileHandle => Origin::Io,
         _ if error.chain().any(|link| link.is::<FullDisk>()) => Origin::FullDisk,
         _ if error.chain().any(|link| link.is::<Damage>()) => Origin::Damage,
+        _ if error.is::<SeemedToHang>() => Origin::Idle,
         _ => Origin::Unknown,
     }
 }

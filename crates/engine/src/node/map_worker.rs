@@ -23,7 +23,7 @@ use super::{
     collector::Collector, map_output::LocalRuns, monitor::Call, pair_reader::PairReader,
     runtime::JobRuntime,
 };
-use crate::{attempt, panics};
+use crate::{attempt, errors::SeemedToHang, panics};
 
 /// Map threads yield to the event loop and to reducers, which other nodes are waiting for.
 const NICENESS: i32 = 5;
@@ -126,8 +126,7 @@ impl<'a> Worker<'a> {
         let result = self.run_batch(&batch.tasks, cx);
         let is_hung =
             result.is_err() && runtime.node_state.mapper.state.lock().task_queue.is_hung(batch.id);
-        let hung = || anyhow::anyhow!("it seemed to hang, and was ended so as to be tried again");
-        match if is_hung { Err(hung()) } else { result } {
+        match if is_hung { Err(SeemedToHang.into()) } else { result } {
             Ok(output) => {
                 watched.succeed();
                 Some(output)

@@ -142,7 +142,7 @@ pub enum Origin {
     LostHost,
     /// It stalled while most hosts were held up too, or its host had no other to be compared with.
     Crowd,
-    /// It is a task that stalled while its node computed nothing.
+    /// It is a task that stalled while its node computed nothing, or that its node ended since it seemed to hang.
     Idle,
 }
 

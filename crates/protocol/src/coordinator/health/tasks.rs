@@ -30,11 +30,6 @@ const LOST_HOSTS: usize = 4;
 /// A task must fail on this many hosts, or on all, to fail for good.
 const HOSTS: usize = 3;
 
-/// A host counts as one of those once the task has been given up there as stalled so often. The last
-/// of these attempts has had ten minutes, and a hundred times a task's usual time. Once is enough if
-/// it computed nothing.
-const STALLS: usize = 2;
-
 /// During an outage, when all tasks fail, a task has this many errors or timeouts.
 const ERRORS_IN_OUTAGE: usize = 6;
 
@@ -217,7 +212,7 @@ impl FailedTasks {
             let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);
             let flaws = |&MemberHost { id, address, .. }| {
                 let failures = case.failures_on(id) + orphans.losses_at(task, address);
-                (failures, risks_leader(id), failing.is_doubted(id))
+                (failures, risks_leader(id), case.has_gone_wrong_on(id), failing.is_doubted(id))
             };
             let Some((host, rank)) = untried.take(CANDIDATES).min_by_key(|(host, _)| flaws(host))
             else {
@@ -330,20 +325,15 @@ impl Case {
                 || members.hosts().iter().all(|host| failing.is_doubted(host.id)))
     }
 
-    /// On how many other hosts the `task` keeps hanging. That counts only if it has failed where other
-    /// tasks succeed. Otherwise it may be long, and be on the only host that can run it.
+    /// On how many other hosts the `task` has hung. That counts only if it computed nothing there, and has
+    /// failed where other tasks succeed. Otherwise it may be long, and be on the only host that can run it.
     fn hangs(&self, task: u64, stalled: &[Stall]) -> usize {
         if !self.failures.iter().any(|it| it.has_worked) {
             return 0;
         }
-        let mut stalls = BTreeMap::<HostId, usize>::new();
-        for stall in stalled.iter().filter(|stall| stall.tasks == task.into()) {
-            *stalls.entry(stall.host).or_default() += if stall.was_idle { STALLS } else { 1 };
-        }
-        stalls
-            .iter()
-            .filter(|&(&host, &times)| times >= STALLS && self.failures_on(host) == 0)
-            .count()
+        let hung = stalled.iter().filter(|stall| stall.was_idle && stall.tasks == task.into());
+        let hosts = hung.map(|stall| stall.host).filter(|&host| self.failures_on(host) == 0);
+        hosts.collect::<BTreeSet<_>>().len()
     }
 
     /// The task's name and its error message.
@@ -374,6 +364,11 @@ impl Case {
 
     fn failures_on(&self, host: HostId) -> usize {
         self.failures.iter().filter(|failure| failure.node.host == host).count()
+    }
+
+    /// Whether it has done more than seem to hang there. If not, it may finish in a longer attempt.
+    fn has_gone_wrong_on(&self, host: HostId) -> bool {
+        self.failures.iter().any(|it| it.node.host == host && it.origin != Origin::Idle)
     }
 
     fn host_names(&self) -> Vec<&str> {

@@ -689,7 +689,7 @@ fn a_task_is_not_given_up_for_errors_of_earlier_epochs_alone() {
 }
 
 /// Whether a task that fails on two hosts of three is named, once it has stalled so often on the last.
-fn is_named_beside_a_hung_host(has_worked: bool, stalls: u32) -> bool {
+fn is_named_beside_a_hung_host(has_worked: bool, stalls: u32, origin: Origin) -> bool {
     let mut bench = Bench::of(3);
     let fail = |attempt: u64| Failure {
         has_worked,
@@ -697,20 +697,32 @@ fn is_named_beside_a_hung_host(has_worked: bool, stalls: u32) -> bool {
     };
     let failures = (0..6).map(fail).collect();
     bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
-    (0..stalls).for_each(|epoch| bench.replay(Work::Map(7.into()), Cause::Stall, &[(epoch, 2)]));
+    let stall = |epoch| Failure {
+        epoch: Epoch(epoch),
+        origin,
+        ..bench.failure(2, Work::Map(7.into()), Cause::Stall)
+    };
+    let failures = (0..stalls).map(stall).collect();
+    bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
     bench.health.fatal(&bench.members, false).is_some()
 }
 
 #[test]
-fn a_task_that_fails_on_two_hosts_of_three_and_hangs_twice_on_the_last_is_named() {
-    assert_eq!([1, 2].map(|stalls| is_named_beside_a_hung_host(true, stalls)), [false, true]);
+fn a_task_that_only_one_host_of_three_can_run_may_compute_there_for_any_time() {
+    assert!(!is_named_beside_a_hung_host(true, 5, Origin::Unknown));
+}
+
+#[test]
+fn a_task_that_fails_on_two_hosts_of_three_and_hangs_on_the_last_is_named() {
+    let is_named = |stalls| is_named_beside_a_hung_host(true, stalls, Origin::Idle);
+    assert_eq!([0, 1].map(is_named), [false, true]);
 }
 
 /// One of the README's known issues.
 #[test]
 #[should_panic(expected = "the job still waits")]
 fn so_it_is_if_those_two_have_finished_no_task() {
-    assert!(is_named_beside_a_hung_host(false, 5), "the job still waits");
+    assert!(is_named_beside_a_hung_host(false, 5, Origin::Idle), "the job still waits");
 }
 
 #[test]
@@ -721,4 +733,28 @@ fn a_hung_attempt_at_a_task_that_has_crashed_is_given_up_though_other_threads_ar
     let claims =
         Claims { overdue: 7.into(), demand: Demand { now: 1, ahead: 0 }, ..<_>::default() };
     assert!(is_replaced(&mut bench, 300, false, &claims), "it is still waited for");
+}
+
+#[test]
+fn a_task_that_has_failed_on_every_host_goes_back_to_where_it_only_seemed_to_hang() {
+    for able in 0..3 {
+        let mut bench = Bench::of(3);
+        let failure = |host| Failure {
+            origin: if host == able { Origin::Idle } else { Origin::Unknown },
+            ..bench.failure(host, Work::Map(7.into()), Cause::Error)
+        };
+        let report = HealthReport { failures: (0..3).map(failure).collect(), ..<_>::default() };
+        let retries = bench.tick(Claims { returned: 7.into(), ..Claims::default() }, report);
+        assert_eq!(retries, [(Rank(able as u32), shared(7))]);
+    }
+}
+
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "it is waited for ten times as long")]
+fn a_stall_does_not_lengthen_the_wait_for_an_unrelated_one() {
+    assert!(Bench::new().gives_up(21));
+    let mut bench = Bench::new();
+    bench.replay(Work::Reduce(KeyRange::ALL), Cause::Stall, &[(8, 2)]);
+    assert!(bench.gives_up(21), "it is waited for ten times as long");
 }

@@ -55,6 +55,10 @@ use crate::{
     },
 };
 
+/// Why no launch is needed, if `--overwrite` saw a change at its first look that planning does not.
+/// Hosts vote on it as on any refusal.
+const NOTHING_TO_OVERWRITE: &str = "the job is finished, and nothing has changed";
+
 /// A job as one host has planned it.
 pub(crate) struct Planned {
     /// The plan, without its inputs and settings, which are in `dependencies`.
@@ -203,6 +207,11 @@ pub fn prepare(
         discards: discard.map(|it| it.tasks).unwrap_or_default(),
         replaces,
     })
+}
+
+/// Whether an error of [`prepare`] says only that the job is complete as it is.
+pub fn is_needless(refusal: &anyhow::Error) -> bool {
+    refusal.to_string().ends_with(NOTHING_TO_OVERWRITE)
 }
 
 /// Plans the first launch of the only host.
@@ -387,11 +396,13 @@ fn survey(
     let mut planned = plan(spec)?;
     let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
     let mut discard = discard.transpose()?.flatten();
-    ensure!(
-        history.finished.is_none() || discard.is_some(),
-        "the job in {} is finished, but could not be checked: run the same command again",
-        state.display()
-    );
+    if history.finished.is_some() && discard.is_none() {
+        ensure!(!may_overwrite, NOTHING_TO_OVERWRITE);
+        bail!(
+            "the job in {} is finished, but could not be checked: run the same command again",
+            state.display()
+        );
+    }
     safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
     if may_overwrite {
         safeguards::await_stillness(spec, &history, discard.is_some())?;

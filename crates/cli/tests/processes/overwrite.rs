@@ -2,7 +2,13 @@
 
 use std::{fs, thread};
 
-use crate::harness::{Host, Job, Signal, machine, wait_until};
+use rustix::io::Errno;
+
+use crate::harness::{
+    Host, Job, Signal,
+    file_faults::{Calls, Fault},
+    machine, wait_until,
+};
 
 const ONE: &str = "--threads 1";
 const AGAIN: &str = "--threads 1 --overwrite";
@@ -353,4 +359,21 @@ fn the_guides_snakemake_rules_run_and_can_be_forced_to_run_again() {
     assert!(job.sh("logstep status calls --json").contains(r#""epoch":2"#));
     job.write("logs/2.log", "c 4\n");
     assert_eq!(run("--forcerun count"), "1 a 2 b 1 c\n");
+}
+
+#[test]
+fn a_job_is_found_finished_though_its_input_was_hidden_at_the_first_look() {
+    let job = Job::grouping(b"b\na\n");
+    job.finish([job.start("")]);
+    let epoch = job.count("epoch");
+    for last in 1..=4 {
+        let hidden = Calls { name: "statx", path: "*in0*", numbers: 1..=last };
+        let exit = job.start_faulty(hidden, Fault::Error(Errno::NOENT), "--overwrite").wait();
+        if !exit.status.success() {
+            // It was still hidden when the job was planned.
+            exit.assert_refused(&["in0"]);
+        }
+        assert_eq!(job.count("epoch"), epoch);
+    }
+    job.assert_answer();
 }

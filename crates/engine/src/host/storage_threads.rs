@@ -44,7 +44,7 @@ use crate::{
     date::unix_ms,
     errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     launch::{
-        Outset, Unpublished,
+        Outset, Unpublished, is_needless,
         overwrite::Unconfirmed,
         panel::{Finding, Objection},
     },
@@ -452,6 +452,9 @@ impl LogClient {
             Some(Objection::Outvoted(why)) => {
                 return Reply::Outvoted(failure(&refusal), why.clone());
             }
+            // Each host then checks for itself that the finished job is its own.
+            Some(_) if is_needless(&refusal) => return Reply::Refused(Ending::Complete),
+            None if is_needless(&refusal) => return Reply::CannotLaunch(Ending::Complete, None),
             Some(Objection::Final(_)) => return Reply::Refused(failure(&refusal)),
             None if refusal.is::<Unconfirmed>() => {
                 return Reply::CannotLaunch(failure(&refusal), None);

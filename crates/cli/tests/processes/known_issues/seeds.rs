@@ -1,20 +1,23 @@
 //! What fresh seeds of the simulator have found, in a form that does not depend on a seed.
 
-use rustix::io::Errno;
-
-use crate::harness::{
-    Job,
-    file_faults::{Calls, Fault},
-};
+use crate::harness::{Job, machine, wait_until};
 
 #[test]
-#[should_panic(expected = "the finished job was refused")]
-fn overwrite_finds_a_job_finished_though_its_input_was_hidden_at_the_first_look() {
-    let job = Job::grouping(b"b\na\n");
-    job.finish([job.start("")]);
-    for last in 1..=4 {
-        let calls = Calls { name: "statx", path: "*in0*", numbers: 1..=last };
-        let exit = job.start_faulty(calls, Fault::Error(Errno::NOENT), "--overwrite").wait();
-        assert!(!exit.stderr.contains("could not be checked"), "the finished job was refused");
+#[should_panic(expected = "the sound host has failed")]
+fn a_copy_of_the_plans_on_one_host_of_two_does_not_end_the_launch() {
+    assert!(machine::have_root(), "the sound host has failed, but it takes root to show");
+    let job = Job::numbered(2, "until [ -e go ]; do sleep 0.1; done", "");
+    let first = job.start("--threads 1");
+    wait_until("it maps", || !job.attempts().is_empty());
+    first.kill();
+    job.sh("cp -a out.state/plans copy; touch go");
+    let script = r#"mount --bind copy out.state/plans && exec "$@""#;
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(2));
+    let on_the_copy = ["unshare", "--mount", "sh", "-c", script, "sh"];
+    let _sick = job.start_under(&on_the_copy, &format!("{list} --host-index 1"));
+    let exit = job.start(&format!("{list} --host-index 0")).wait();
+    if !exit.status.success() {
+        exit.assert_refused(&["it cannot be told which are right"]);
+        panic!("the sound host has failed");
     }
 }

@@ -72,7 +72,8 @@ pub struct Membership<O, E> {
     log_requests: LogRequests,
     /// Why this host could not launch the job. It ends with that if no other host can either.
     refusal: Option<E>,
-    /// What another host has failed with, alone. It counts only if storage never lets this one try.
+    /// What another host has failed with, alone. It counts only if storage never lets this one try, and
+    /// no other is left to.
     hearsay: Option<E>,
     /// How many members have stepped down in earlier epochs.
     hand_overs: usize,
@@ -316,7 +317,10 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             self.next_beat = now + self.host_state.timing.beat;
         }
         self.play_role(beat);
-        let HostState { probe, timing, now, .. } = &self.host_state;
+        let HostState { config, probe, roll, timing, now, .. } = &self.host_state;
+        if roll.able_applicants().any(|(seat, _)| seat != config.seat) {
+            self.hearsay = None;
+        }
         let hearsay = self.hearsay.take_if(|_| probe.is_stalled(*now, timing.brief));
         match self.refusal.take_if(|_| self.host_state.has_no_launcher()).or(hearsay) {
             Some(ending) if !self.is_member() => self.give_up(ending),

@@ -289,3 +289,34 @@ fn a_failure_that_one_host_has_met_alone_ends_another_only_if_storage_never_lets
         assert_eq!(found, Some(outcome));
     }
 }
+
+#[test]
+fn nor_does_it_then_while_another_host_can_try() {
+    let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
+    let mut hosts = [0, 1].map(|seat| {
+        let mut host = Membership::<Opening, Failed>::new(config(Seat(seat)), NOW, empty());
+        host.handle_link(NOW, Seat(1 - seat), LinkEvent::Up);
+        let nodes = vec![Node { serial: 0, port: 1 }];
+        host.handle_local(NOW, Local::Nodes { nodes, settling: false });
+        host
+    });
+    // The second was started again after this, and now plans for long. Storage never answers the first.
+    let header = config(Seat(1)).header(Epoch(0));
+    hosts[0].handle_message(NOW, Message { header, body: Body::GaveUp(Failed) });
+    for (now, at) in (0..2400).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 2)) {
+        hosts[at].handle_timeout(now);
+        while let Some(action) = hosts[at].poll_action() {
+            match action {
+                Action::Send(_, message) => hosts[1 - at].handle_message(now, message),
+                Action::Probe if at == 1 => {
+                    hosts[at].handle_reply(now, Reply::Probed { answered: true })
+                }
+                Action::Look if at == 1 => {
+                    hosts[at].handle_reply(now, Reply::Looked(Some(empty())))
+                }
+                Action::End(Failed) => panic!("host {at} has given up after {now:?}"),
+                _ => {}
+            }
+        }
+    }
+}

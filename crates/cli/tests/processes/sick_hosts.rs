@@ -122,6 +122,49 @@ fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed
 }
 
 #[test]
+fn an_excluded_host_whose_trial_hangs_takes_over_when_the_last_member_dies() {
+    let hang = "touch on-trial; until [ -e go ]; do sleep 0.1; done";
+    let sick = format!("[ -e excluded ] || {{ touch failed-$LOGSTEP_TASK; exit 1; }}; {hang}");
+    // The other host keeps the job running with a task that this one has never failed.
+    let hold = r"until [ $(ls | grep -c ^failed-) -ge 3 ]; do sleep 0.1; done; sleep 0.1
+        if [ ! -e failed-$LOGSTEP_TASK ] && [ $(grep -vc ' 1$' ran) -gt 30 ]; then
+            until [ -e go ]; do sleep 0.1; done; fi";
+    let job = Job::numbered(60, &format!("{}; {hold}", on_host(1, &sick)), "");
+    let mut hosts = job.start_numbered(2, "--nodes 1 --threads 1");
+    wait_until("it is excluded", || hosts[1].stderr().contains("until it is mended"));
+    job.write("excluded", "");
+    wait_until("its trial hangs", || job.path("on-trial").exists());
+    let epoch = job.count("epoch");
+    hosts.remove(0).kill();
+    wait_until("it has taken over", || job.count("epoch") > epoch);
+    job.write("go", "");
+    job.finish(hosts);
+}
+
+#[test]
+fn a_probe_that_cannot_be_removed_fails_no_trial() {
+    if !machine::have_root() {
+        return;
+    }
+    let blind =
+        ["unshare", "--mount", "sh", "-c", r#"mount -t tmpfs none data && exec "$@""#, "sh"];
+    let job =
+        Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "").args(["--input", "data/more"]);
+    job.sh("mkdir data; echo more >data/more; cat data/more >>expected");
+    let list = Job::loopback_hosts(3);
+    let options = |index| format!("{list} --host-index {index} --threads 1");
+    let (removals, error) = (Calls::all("unlink", "*/runs/*.probe"), Fault::Error(Errno::IO));
+    let sick = job.start_faulty_under(&blind, removals, error, &options(0));
+    let hosts = [sick, job.start(&options(1)), job.start(&options(2))];
+    wait_until("it is on probation", || hosts[0].stderr().contains("until it is mended"));
+    job.sh(&format!("nsenter --target {} --mount --wd umount data", hosts[0].pid()));
+    wait_until("it passes", || hosts[0].stderr().contains("passed its trial"));
+    assert!(job.matching_calls() > 0);
+    job.write("go", "");
+    job.finish(hosts);
+}
+
+#[test]
 fn a_host_with_a_bad_mount_is_excluded_even_if_it_leads() {
     if !machine::have_root() {
         return;
@@ -174,6 +217,22 @@ fn so_is_one_that_cannot_see_the_input_even_if_it_would_plan() {
             job.assert_excluded(sick, "data/more");
         }
     }
+}
+
+#[test]
+fn so_is_one_that_loses_a_shared_file_while_the_others_cannot_write() {
+    let job = Job::numbered(6, "", "").args(["--share", "table"]);
+    // Large enough that every host reads a slice.
+    job.sh("truncate -s 64M table");
+    let list = Job::loopback_hosts(2);
+    let options = |index| format!("{list} --host-index {index} --threads 1 --start-wait 5m");
+    let (writes, full) = (Calls::all("pwrite64", "*.probe"), Fault::Error(Errno::NOSPC));
+    let sound = job.start_faulty(writes, full, &options(0));
+    // It still finds the file as it plans.
+    let opens = Calls { name: "open64", path: "*table", numbers: 3..=1000 };
+    let _sick = job.start_faulty(opens, Fault::Error(Errno::NOENT), &options(1));
+    job.finish([sound]);
+    job.assert_excluded(1, "unlike other hosts");
 }
 
 #[test]

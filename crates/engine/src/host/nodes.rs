@@ -104,8 +104,10 @@ enum Lifecycle {
     Working {
         port: u16,
     },
-    /// It runs tasks for a host on probation, and will be in no epoch.
-    OnTrial,
+    /// It runs tasks for a host on probation, and will work in no epoch.
+    OnTrial {
+        port: u16,
+    },
     Crashed,
     Silent,
     /// Killed through no fault of its own.
@@ -179,10 +181,10 @@ impl Nodes {
                 }
             }
             (NodeEvent::Said(_), Lifecycle::Retired) => {}
-            (NodeEvent::Said(ToHost::Tried(took)), Lifecycle::OnTrial) => {
+            (NodeEvent::Said(ToHost::Tried(took)), Lifecycle::OnTrial { .. }) => {
                 self.handle_tried(serial, took)
             }
-            (NodeEvent::Said(_), Lifecycle::OnTrial) => {}
+            (NodeEvent::Said(_), Lifecycle::OnTrial { .. }) => {}
             (NodeEvent::Said(ToHost::CallStarted(attempt)), _) => {
                 self.history.handle_start(serial, attempt);
             }
@@ -268,7 +270,8 @@ impl Nodes {
         self.changed
     }
 
-    /// The nodes that listen and whether more are worth waiting for, if that has changed.
+    /// The nodes that listen and whether more are worth waiting for, if that has changed. Those on
+    /// trial count, or a trial that hangs would keep this host from taking over a job with no members left.
     pub fn take_change(&mut self, is_member: bool) -> Option<(Vec<Node>, bool)> {
         if !std::mem::take(&mut self.changed) {
             return None;
@@ -284,8 +287,8 @@ impl Nodes {
         if let ToNode::Epoch { opening, .. } = epoch {
             (self.epoch, self.status) = (opening.view.epoch, None);
         }
-        // A trial may have begun since this host applied. Its nodes hold what may be an earlier
-        // launch's plan, so they must never work as members.
+        // A trial's nodes hold what may be an earlier launch's plan, so they must never work as
+        // members. Their replacements join in the next epoch.
         self.end_trial(None);
         if hosts == 1 {
             self.history.handle_solitude();
@@ -313,7 +316,7 @@ impl Nodes {
     /// Replaces every node that may have been in a view.
     pub fn retire(&mut self) {
         (self.changed, self.inability) = (true, None);
-        for serial in self.serials(|process| process.port().is_some()) {
+        for serial in self.serials(|process| process.port().is_some() && !process.is_on_trial()) {
             self.kill(serial, Lifecycle::Retired);
         }
     }
@@ -332,17 +335,19 @@ impl Nodes {
         loaded: Option<&Loaded>,
     ) {
         self.trial = Some(Trial { id, since: self.now, slowest: Duration::ZERO });
-        let is_idle = |it: &&mut Process| matches!(it.lifecycle, Lifecycle::Listening { .. });
-        let mut idle = self.processes.values_mut().filter(is_idle).peekable();
+        let idle = self.processes.values_mut().filter_map(|process| match process.lifecycle {
+            Lifecycle::Listening { port } => Some((process, port)),
+            _ => None,
+        });
+        let mut idle = idle.peekable();
         let Some(loaded) = loaded.filter(|_| idle.peek().is_some()) else {
             return self.end_trial(None);
         };
-        for process in idle.take(if is_timed { usize::MAX } else { 1 }) {
+        for (process, port) in idle.take(if is_timed { usize::MAX } else { 1 }) {
             process.send(&pipe::encode(&ToNode::Loaded(loaded.clone())));
             process.send(&pipe::encode(&ToNode::Trial { tasks: tasks.clone(), is_timed }));
-            process.lifecycle = Lifecycle::OnTrial;
+            process.lifecycle = Lifecycle::OnTrial { port };
         }
-        self.changed = true;
     }
 
     fn handle_tried(&mut self, serial: u32, took: Option<Duration>) {
@@ -352,13 +357,13 @@ impl Nodes {
         };
         trial.slowest = trial.slowest.max(took);
         let slowest = trial.slowest;
-        if self.serials(|process| process.lifecycle == Lifecycle::OnTrial).is_empty() {
+        if self.serials(Process::is_on_trial).is_empty() {
             self.end_trial(Some(slowest));
         }
     }
 
     fn end_trial(&mut self, took: Option<Duration>) {
-        for serial in self.serials(|process| process.lifecycle == Lifecycle::OnTrial) {
+        for serial in self.serials(Process::is_on_trial) {
             self.kill(serial, Lifecycle::Retired);
         }
         if let Some(Trial { id, .. }) = self.trial.take() {
@@ -439,7 +444,7 @@ impl Nodes {
     /// Replaces a node once it has exited and all its messages have been read. The last of them say
     /// which calls it was running.
     fn replace_if_gone(&mut self, serial: u32) -> Result<()> {
-        if self.processes.get(&serial).is_some_and(|it| it.lifecycle == Lifecycle::OnTrial) {
+        if self.processes.get(&serial).is_some_and(Process::is_on_trial) {
             self.end_trial(None);
         }
         self.kill(serial, Lifecycle::Crashed);
@@ -509,13 +514,19 @@ impl Nodes {
 impl Process {
     fn port(&self) -> Option<u16> {
         match self.lifecycle {
-            Lifecycle::Listening { port } | Lifecycle::Working { port } => Some(port),
+            Lifecycle::Listening { port }
+            | Lifecycle::Working { port }
+            | Lifecycle::OnTrial { port } => Some(port),
             _ => None,
         }
     }
 
     fn is_alive(&self) -> bool {
-        matches!(self.lifecycle, Lifecycle::Starting | Lifecycle::OnTrial) || self.port().is_some()
+        self.lifecycle == Lifecycle::Starting || self.port().is_some()
+    }
+
+    fn is_on_trial(&self) -> bool {
+        matches!(self.lifecycle, Lifecycle::OnTrial { .. })
     }
 
     fn is_working(&self) -> bool {

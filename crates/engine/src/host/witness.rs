@@ -86,6 +86,8 @@ enum Request {
     Echo,
     /// Try this, and answer whether it worked.
     Try(Chore),
+    /// Answer whether these files can be read.
+    Read(Vec<PathBuf>),
     /// Answer with a finding, if any.
     Find(Question),
 }
@@ -128,16 +130,24 @@ impl Witness {
     }
 
     /// Compares this host with its `peers` by a chore. A shared file that it has `missed` counts even
-    /// if it is back, or its error would end the launch for all.
+    /// if it is back, or its error would end the launch for all. The peers then only read, since their
+    /// errors in writing would not show that the file is gone.
     pub async fn check_mount(
         self: Arc<Self>,
         chore: Chore,
         missed: Option<String>,
         peers: Vec<SocketAddr>,
     ) -> Diagnosis {
-        let own_error = async || self.try_chore(chore.clone()).await?.err().or(missed.clone());
+        let own_error = async || match &missed {
+            Some(missed) => Some(missed.clone()),
+            None => self.try_chore(chore.clone()).await?.err(),
+        };
         let ask = |peer| {
-            let (witness, request) = (Arc::clone(&self), Request::Try(chore.clone()));
+            let witness = Arc::clone(&self);
+            let request = match missed {
+                Some(_) => Request::Read(chore.shared_files.clone()),
+                None => Request::Try(chore.clone()),
+            };
             timeout(SECOND_OPINION, async move {
                 let (_sender, mut receiver) = witness.call(peer, &request).await.ok()?;
                 postcard::from_bytes::<bool>(&receiver.recv().await.ok()?).ok()
@@ -241,6 +251,10 @@ impl Witness {
                 sender.send(&block).await.ok()?;
             },
             Request::Try(chore) => postcard::to_stdvec(&self.try_chore(chore).await?.is_ok()),
+            Request::Read(files) => {
+                let read = move || files.iter().all(|file| insist(|| read_a_byte(file)).is_ok());
+                postcard::to_stdvec(&detached(read).await.ok()?)
+            }
             Request::Find(question) => {
                 postcard::to_stdvec(&detached(move || self.find(&question)).await.ok()?)
             }

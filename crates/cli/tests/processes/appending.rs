@@ -54,6 +54,18 @@ fn a_damaged_file_costs_only_its_own_group() {
 }
 
 #[test]
+fn so_it_does_after_the_seal_though_a_cached_listing_hides_the_withdrawn_folder() {
+    let (_turn, job) = (machine::take_turn(2), Job::new().args(["./logstep"]));
+    job.sh("cp $(command -v appending) logstep");
+    let options = "--nodes 1 --threads 2 --memory 1GiB";
+    let _killed =
+        job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, options).wait();
+    job.sh("echo damage >>$(echo out.state/out/*.staging/files/3); rm mapped");
+    job.start_under(&["env", &job.preload("stale_listings")], options).wait().assert_success();
+    assert_eq!(job.sh("logstep verify out >&2; cat mapped"), "3\n");
+}
+
+#[test]
 fn saved_files_outlive_their_hosts() {
     let (_turn, job) = (machine::take_turn(4), job());
     start_and_hold(&job).into_iter().for_each(|host| host.kill());

@@ -43,6 +43,16 @@ fn a_sealed_folder_with_an_unreadable_file_is_withdrawn() {
 }
 
 #[test]
+fn a_short_outage_while_the_links_to_the_shared_files_are_made_fails_nothing() {
+    let job = Job::grouping(b"b\na\n");
+    // Up to three local folders fail, and then the one in the state folder, more than twice.
+    let path = "@(*/logstep-shared-*|*/out.state/hosts/*)";
+    let calls = Calls { name: "mkdir", path, numbers: 1..=6 };
+    job.finish([job.start_faulty(calls, Fault::Error(Errno::IO), OPTIONS)]);
+    assert!(job.matching_calls() > 6);
+}
+
+#[test]
 fn a_short_outage_while_the_shared_files_load_fails_nothing() {
     let job = Job::paced(&data::keyed(MIB, |line, _| line.to_string()), 2);
     let calls = Calls { name: "pread64", path: "*.blueprint", numbers: 1..=3 };

@@ -11,7 +11,7 @@ a host waited out each round of a check that had no verdict, and the simulator i
 
 **Open.** For these no fix has been tried. The same command mends each failure, and each excluded host returns by its trial.
 
-- A mount that is wrong for a moment can end the launch on a sound host too: if one of two hosts sees a copy of `plans`, or if most hosts of a few each have a wrong one.
+- A mount that is wrong for a moment can end the launch on a sound host too: if most hosts of a few have a wrong one as they plan, or one of two does and cannot know it.
 - After one stall, an unrelated one in the same wave is waited for ten times as long. It looks like work that is long wherever it runs.
 - Errors of storage that last over four seconds can get a host excluded that was loading or planning just then.
 - A leader that was held up after the seal can exit 1, for a file in the folders that another host has cleared away on finishing the job.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use crate::harness::{Host, Job, wait_until};
+use crate::harness::{Host, Job, machine, wait_until};
 
 /// Kills the node that runs it, which is the nearest ancestor with the program's name. If that
 /// node has been replaced meanwhile, the ancestor is its host, which is spared.
@@ -75,6 +75,23 @@ fn a_task_that_stops_its_node_costs_few_restarts_and_ends() {
     let job = job(10, "7", &pause());
     job.finish(job.start_numbered(3, "--nodes 1 --threads 1 --suspect-after 1s"));
     assert!(attempts_at(&job, 7) <= 6, "{}", job.status());
+}
+
+#[test]
+fn one_that_holds_its_node_as_a_debugger_would_is_named() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = job(1, "0", &CRASH.replace("kill -9", "./hold"));
+    let hold = "int main(int count, char **words) {
+        int node = atoi(words[1]);
+        ptrace(PTRACE_SEIZE, node, 0, 0), ptrace(PTRACE_INTERRUPT, node, 0, 0);
+        while (wait(0) > 0) {}
+    }";
+    job.write("hold.c", hold);
+    job.sh("cc -include stdlib.h -include sys/ptrace.h -include sys/wait.h -o hold hold.c");
+    let hosts = job.start_numbered(1, "--nodes 1 --threads 1 --suspect-after 1s");
+    assert_eq!(named(hosts, &["fell silent"]), [0].into());
 }
 
 #[test]

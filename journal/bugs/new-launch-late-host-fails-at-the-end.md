@@ -10,6 +10,7 @@ inputs with the launch's at the end, and needed a file for that. So did the repo
 read only to name what differs, and for `provenance.json`, which alone is then missing, with a warning.
 
 **Test.** `a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_others_do` and the one after it in
-`crates/cli/tests/processes/views.rs`.
+`crates/cli/tests/processes/views.rs`. Expected to fail:
+`known_issues::launching::a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance`.
 
 **Cost.** Two numbers in the launch's record.

@@ -9,19 +9,18 @@ that it had only heard of.
 **Fix.** Hosts also vote on a file that the planner makes in the state folder, and those that join a lone launch look
 for its plan there. A member opens an epoch only in a log that has the last one's record. If several hosts are excluded,
 and no more are left, each must see the plan and the output before it exits 0.
-A launch also records the state folder's inode number. A host that was started with others, and finds another
-number, launches only if a second host shares its folder, and none that is asked has another. Before that, two hosts on a
+A launch also records the state folder's inode number, and when the inode of its secret last changed. A host that was started with others, and finds
+[both different](new-launch-remount-taken-for-a-copy.md), launches only if a second host shares its folder, and none that is asked has another. Before that, two hosts on a
 copy could exclude a sound third, and all exited 0.
 
 **Open.** A lone host cannot know if its folder is the one that the job last ran in, and it is the others that have moved to a copy,
-or if the copy keeps inode numbers, as a snapshot may. It sees just what a lone survivor does, which must finish. Hosts that
+or if the copy keeps either of those, as a snapshot may. It sees just what a lone survivor does, which must finish. Hosts that
 join stop the job. Expected to fail:
 `known_issues::launching::a_host_that_is_alone_on_a_state_folder_that_the_others_have_left_announces_no_phase`.
 
-**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the eight after it in
+**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the nine after it in
 `crates/cli/tests/processes/views.rs`.
 
 **Cost.** One round trip and one empty file for each launch of several hosts, and one look-up for each epoch. A host on
 a copy that joins a lone launch stops it, with its work saved, unless a third host breaks the tie.
-After the state folder has been moved to another file system, the first launch takes two hosts, or a command for one. So
-does every launch by another host, where clients do not agree on inode numbers.
+After the state folder has been moved to another file system, the first launch takes two hosts, or a command for one.

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Checksum, FileStamp, Input, Plan, Setting};
 use logstep_io::fs;
 use logstep_protocol::{
-    message::record::{Launch, OldOutput, Sealed, SharedFile, Sight},
+    message::record::{FolderMark, Launch, OldOutput, Sealed, SharedFile, Sight},
     saved::ledger::Ledger,
     shape::Shape,
 };
@@ -27,7 +27,7 @@ use logstep_store::{
     anchor::Anchor,
     ranges::RangeSet,
     run::{MARKER, Traffic},
-    storage::{create_dir_durably, refresh, until_seen},
+    storage::{create_dir_durably, patiently, refresh, until_seen},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -51,7 +51,7 @@ use crate::{
         commit_log::CommitLog,
         files::{self, Folders, out_beside},
         plans::{self, Dependencies, NodePlan},
-        refusal::{listed, refuse},
+        refusal::{listed, refuse, with_inputs},
     },
 };
 
@@ -130,7 +130,7 @@ struct Survey {
     discard: Option<Discard>,
     replaces: Option<OldOutput>,
     /// The state folder that the last launch ran in.
-    last_inode: Option<u64>,
+    last_mark: Option<FolderMark>,
     /// See [`out_folder`].
     out: PathBuf,
     preview: Preview,
@@ -148,7 +148,7 @@ pub fn prepare(
     let question = Question::Launch { command: command_of(spec)?, records, overwrites };
     let (survey, votes) =
         panel.settle(&question, None, || survey(spec, anchor, records, overwrites.is_some()))?;
-    let Survey { planned, discard, replaces, last_inode, out, preview } = survey;
+    let Survey { planned, discard, replaces, last_mark, out, preview } = survey;
     let mounts = std::mem::take(&mut panel.heard);
     panel.asks_envoys = false;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
@@ -156,8 +156,8 @@ pub fn prepare(
         ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
     }
     Folders::new(anchor, &out, Arc::default()).create()?;
-    let state_inode = anchor.place().map(|place| place.inode);
-    let is_copy = last_inode.zip(state_inode).is_some_and(|(was, is)| was != is);
+    let state_mark = mark_of(anchor);
+    let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));
     // A copy of the state folder has the same secret and the same log.
     let is_seconded = match is_copy && logstep_launcher::host_number(&spec.options).is_some() {
         true => check_all_have_moved(anchor, panel).map(|()| votes > 1)?,
@@ -199,7 +199,7 @@ pub fn prepare(
         sight,
         lone_planner: (!is_seconded).then_some(panel.me),
         mounts,
-        state_inode,
+        state_mark,
         basis: dependencies.digest()?,
         input_bytes: dependencies.input_bytes(&shared),
         tasks,
@@ -307,6 +307,11 @@ pub fn plans_alike(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<bool>
     Ok((ours.shape, ours.inputs) == (theirs.shape, theirs.inputs))
 }
 
+fn mark_of(anchor: &Anchor) -> Option<FolderMark> {
+    let secret = patiently(|| fs::metadata(anchor.home().join("secret"))).ok()?;
+    Some(FolderMark { inode: anchor.place()?.inode, secret_changed: secret.identity.1 })
+}
+
 /// For a state folder that is a copy of the one that the job last ran in. That is right only if the user
 /// has moved it, so another host must share it, and no host that is asked may have another.
 fn check_all_have_moved(anchor: &Anchor, panel: &mut Panel) -> Result<()> {
@@ -409,7 +414,9 @@ fn survey(
     }
     let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let out = out_folder(output, anchor)?;
-    let saved = planned.resume(spec, &history, &discards)?;
+    let inputs = planned.dependencies.inputs.len() as u64;
+    let count_inputs = |refusal| with_inputs(refusal, inputs);
+    let saved = planned.resume(spec, &history, &discards).map_err(count_inputs)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     match vanished::find(spec, &history, &planned)? {
         gone if may_overwrite && !gone.is_empty() => {
@@ -421,11 +428,13 @@ fn survey(
     let Planned { plan, dependencies, shared, .. } = &planned;
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
-        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
+        sources => {
+            checks::preview(&*spec.job, sources, saved.as_ref(), state).map_err(count_inputs)?
+        }
     };
     let sight = planned.sight(spec, &out, discard.as_ref())?;
-    let (replaces, last_inode) = (history.old_output, history.state_inode);
-    Ok((Survey { planned, discard, replaces, last_inode, out, preview }, sight))
+    let (replaces, last_mark) = (history.old_output, history.state_mark);
+    Ok((Survey { planned, discard, replaces, last_mark, out, preview }, sight))
 }
 
 /// Refuses to take part in a running launch that was given other inputs.
@@ -470,7 +479,7 @@ pub fn check_visible_inputs(
         refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
     }
     let (sources, commit_log) = (&new.plan.sources, CommitLog::open(state, "checker"));
-    let check = || match (|| commit_log.ledger(commit_log.count()?))() {
+    let check = |tick: &(dyn Fn() + Sync)| match (|| commit_log.ledger(commit_log.count()?))() {
         Ok(Some(saved)) => {
             refuse(state, checks::new_or_edited(&*spec.job, sources, (&saved, state), tick))
         }
@@ -478,8 +487,8 @@ pub fn check_visible_inputs(
     };
     match logstep_launcher::host_number(&spec.options) {
         _ if sources.is_empty() => Ok(()),
-        Some(host) => rerun::check_once(state, Errand::CheckVisibleInputs, host, check),
-        None => check(),
+        Some(host) => rerun::check_once_for_excluded(state, host, tick, check),
+        None => check(tick),
     }
 }
 

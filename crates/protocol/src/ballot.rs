@@ -17,8 +17,13 @@ const QUORUM: usize = 3;
 /// Only so many sets of mounts, the commonest, have an envoy.
 const MOST_ENVOYS: usize = 8;
 
-/// The places of the hosts that may be asked, by their mounts. The commonest come first.
-pub struct Electorate(Vec<Vec<usize>>);
+/// The hosts that may be asked.
+pub struct Electorate {
+    /// Their places, by their mounts. The commonest come first.
+    alike: Vec<Vec<usize>>,
+    /// The same, unless no mounts are common. All then vote in turn, or a few would make every listing.
+    voters: Vec<Vec<usize>>,
+}
 
 impl Electorate {
     /// Takes each host's mounts.
@@ -27,18 +32,21 @@ impl Electorate {
         hosts.enumerate().for_each(|(place, mounts)| alike.entry(mounts).or_default().push(place));
         let mut alike = Vec::from_iter(alike.into_values());
         alike.sort_by_key(|places| (Reverse(places.len()), places[0]));
-        Self(alike)
+        let count = alike.iter().map(Vec::len).sum();
+        let has_common = alike.first().is_none_or(|places| places.len() * MOST_ENVOYS >= count);
+        let voters = if has_common { alike.clone() } else { vec![Vec::from_iter(0..count)] };
+        Self { alike, voters }
     }
 
     /// Each place once, in the order in which to ask for votes. `first` varies that order.
     pub fn voters(&self, first: usize) -> impl Iterator<Item = usize> {
-        self.0.iter().flat_map(move |places| in_turn(places, first))
+        self.voters.iter().flat_map(move |places| in_turn(places, first))
     }
 
     /// For each set of mounts, the first host that `may_be_asked`.
     pub fn envoys(&self, first: usize, may_be_asked: impl Fn(usize) -> bool) -> Vec<usize> {
         let envoy = |places: &Vec<usize>| in_turn(places, first).find(|&it| may_be_asked(it));
-        self.0.iter().take(MOST_ENVOYS).filter_map(envoy).collect()
+        self.alike.iter().take(MOST_ENVOYS).filter_map(envoy).collect()
     }
 }
 
@@ -142,6 +150,12 @@ mod tests {
         let electorate = Electorate::new([7, 5, 5, 9, 5, 7].map(Mounts).into_iter());
         assert_eq!(Vec::from_iter(electorate.voters(0)), [1, 2, 4, 0, 5, 3]);
         assert_eq!(electorate.envoys(0, |place| place != 0), [1, 5, 3]);
+    }
+
+    #[test]
+    fn all_hosts_take_turns_if_each_has_its_own_mounts() {
+        let electorate = Electorate::new((0..100).map(Mounts));
+        assert!((0..100).all(|first| electorate.voters(first).next() == Some(first)));
     }
 
     #[test]

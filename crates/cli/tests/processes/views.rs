@@ -60,6 +60,24 @@ fn hosts_that_lack_some_or_all_inputs_are_outvoted() {
 }
 
 #[test]
+fn one_that_is_mended_returns_though_an_input_has_been_added_meanwhile() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("until [ -e go ]; do sleep 0.1; done; cat");
+    job.sh("mkdir own");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let sound = [0, 1].map(|index| job.start(&format!("{list} --host-index {index}")));
+    let wrapper = ["unshare", "--mount", "sh", "-c", r#"mount --bind own in/b && exec "$@""#, "sh"];
+    let third = job.start_under(&wrapper, &format!("{list} --host-index 2"));
+    wait_until("it is excluded", || third.stderr().contains("this host is excluded"));
+    job.sh("seq 50 59 >in/a/new; cp -p in/b/1 own");
+    wait_until("it has passed", || third.stderr().contains("has passed its trial"));
+    job.write("go", "");
+    job.finish(sound);
+}
+
+#[test]
 fn two_hosts_that_differ_stop_and_name_both_views() {
     if !machine::have_root() {
         return;
@@ -245,6 +263,22 @@ fn a_job_goes_on_in_a_copy_that_two_hosts_share_or_that_its_only_host_has() {
 }
 
 #[test]
+fn a_lone_host_whose_mount_has_other_inode_numbers_does_not_take_the_folder_for_a_copy() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = copied();
+    job.sh("touch go; mkdir top");
+    // An overlay of two file systems numbers its folders afresh, as many clients do at each mount.
+    let script = r#"mount -t tmpfs none top && mkdir top/upper top/work &&
+        mount -t overlay -o lowerdir=results,upperdir=top/upper,workdir=top/work,xino=off none results &&
+        "$@" && cat results/out/part-* | cmp - expected"#;
+    let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(3));
+    let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"];
+    job.start_under(&wrapper, &options).wait().assert_success();
+}
+
+#[test]
 fn hosts_that_join_a_launch_on_a_copy_of_the_state_folder_stop_it() {
     if !machine::have_root() {
         return;
@@ -389,7 +423,7 @@ fn a_host_whose_writes_hang_as_it_plans_leaves_the_launch_to_the_next() {
 }
 
 /// A campaign with half of each sample's lanes in `data/run2`. The serial run has seen them all.
-fn two_runs() -> (Job, TempDir) {
+pub fn two_runs() -> (Job, TempDir) {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let job = Job::call(data.path(), "--patients 4 --genome-size 30000 --task-pairs 1000");
     std::os::unix::fs::symlink(data.path(), job.path("data")).unwrap();
@@ -426,6 +460,54 @@ fn nor_with_that_of_most_hosts() {
         host.wait().assert_refused(&["the hosts see different files"]);
     }
     job.assert_no_output();
+}
+
+#[test]
+fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_lanes() {
+    if !machine::have_root() {
+        return;
+    }
+    for hidden in ["data/run2", "empty"] {
+        let (job, _data) = two_runs();
+        job.sh("mkdir empty; touch hold");
+        let list = format!("{} --threads 1 --suspect-after 5m", Job::loopback_hosts(3));
+        let options = |index| format!("{list} --host-index {index} --start-wait 5m");
+        let script = format!("mount -t tmpfs none {hidden} && exec \"$@\"");
+        let [first, second, third] = [0, 1, 2].map(|index| {
+            let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
+            let calls = Calls::all("open64", "*.part");
+            job.start_faulty_under(&wrapper, calls, Fault::Hold, &options(index))
+        });
+        wait_until("it makes the output", || job.matching_calls() > 0);
+        third.kill();
+        wait_until("two hosts are left", || job.count("live_nodes") == 2);
+        let mut late = job.start(&options(2));
+        wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") == 3);
+        job.sh("rm hold");
+        if hidden == "empty" {
+            job.finish([first, second, late]);
+        } else {
+            first.wait().assert_refused(&["the hosts see different files", "listed earlier"]);
+            job.assert_no_output();
+        }
+    }
+}
+
+#[test]
+fn a_host_that_finds_more_than_saved_work_has_read_is_not_outvoted() {
+    if !machine::have_root() {
+        return;
+    }
+    let folders = two_folders("[ $LOGSTEP_TASK != 3 ] && cat");
+    let (lanes, _data) = two_runs();
+    lanes.sh("echo 'not FASTQ' >$(ls data/run2/*/*_R1.fq.gz | tail -n 1)");
+    // What is hidden comes first, so the saved tasks would have other numbers.
+    for (job, hidden) in [(folders, "in/a"), (lanes, "data/run1")] {
+        start_without(&job, hidden, "--keep-going").wait().assert_refused(&["failed"]);
+        for host in start(&job, 3, (&[0, 1], hidden), "") {
+            host.wait().assert_refused(&["the hosts see different files", "the job has changed"]);
+        }
+    }
 }
 
 #[test]

@@ -166,8 +166,11 @@ impl Fitness {
                 });
             }
             Trial::Plan => {
-                let (chore, launch) = (chore(epoch), epoch.launch.id);
-                self.spawn(async move { Event::Tried(id, witness.try_plan(chore, launch).await) });
+                let (chore, launch) = (chore(epoch), (epoch.launch.id, epoch.launch.sight.inputs));
+                let peer = self.peers(epoch).pop();
+                self.spawn(
+                    async move { Event::Tried(id, witness.try_plan(chore, launch, peer).await) },
+                );
             }
             Trial::Send { .. } => {
                 let peer = self.peers(epoch).pop();

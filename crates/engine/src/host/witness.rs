@@ -200,14 +200,29 @@ impl Witness {
         timeout(SECOND_OPINION, detached(attempt)).await.ok()?.ok()
     }
 
-    /// How long a chore takes, if it works and this host then plans the job as `launch` did.
-    pub async fn try_plan(self: Arc<Self>, chore: Chore, launch: u64) -> Option<Duration> {
+    /// How long a chore takes, if it works and this host then plans the job as `launch` did. If it finds
+    /// more than that one's `inputs`, they may have been added since, and it must plan as `peer` does now.
+    pub async fn try_plan(
+        self: Arc<Self>,
+        chore: Chore,
+        (launch, inputs): (u64, u64),
+        peer: Option<SocketAddr>,
+    ) -> Option<Duration> {
         let took = self.try_chore(chore).await?.ok()?;
+        let witness = Arc::clone(&self);
         let plan = move || {
-            let Planner { workload, reap_lock, .. } = &self.planner;
-            reap_lock.hold(|| workload.plans_alike(&self.state, launch))
+            let Planner { workload, reap_lock, .. } = &witness.planner;
+            reap_lock.hold(|| workload.plans_alike(&witness.state, launch))
         };
-        detached(plan).await.ok()?.ok()?.then_some(took)
+        if detached(plan).await.ok()?.ok()? {
+            return Some(took);
+        }
+        let (witness, began) = (Arc::clone(&self), Instant::now());
+        let own = detached(move || witness.find(&Question::Plan(launch))).await.ok()?;
+        let own = own.filter(|own| own.inputs() > inputs)?;
+        let patience = 3 * began.elapsed() + SECOND_OPINION;
+        let theirs = timeout(patience, self.ask(peer?, Question::Plan(launch))).await.ok()??;
+        (theirs == own).then_some(took)
     }
 
     /// How long it takes to send [`TRIAL_BYTES`] to a peer and back, unless that fails.

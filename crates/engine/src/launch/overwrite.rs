@@ -7,7 +7,7 @@
 use anyhow::{Result, ensure};
 use logstep_api::Setting;
 use logstep_protocol::{
-    message::record::{BadTasks, EpochRecord, OldOutput, Record, Sealed},
+    message::record::{BadTasks, EpochRecord, FolderMark, OldOutput, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_store::ranges::RangeSet;
@@ -49,15 +49,15 @@ pub struct History<'a> {
     pub finished: Option<(u64, Sealed)>,
     /// The output that the job has made before, if it has made one.
     pub old_output: Option<OldOutput>,
-    /// See [`Launch::state_inode`](logstep_protocol::message::record::Launch::state_inode).
-    pub state_inode: Option<u64>,
+    /// The state folder that the last launch ran in.
+    pub state_mark: Option<FolderMark>,
 }
 
 impl<'a> History<'a> {
     /// As of the first `records`.
     pub fn read(commit_log: &'a CommitLog, records: u64) -> Result<Self> {
         let mut history =
-            Self { commit_log, records, finished: None, old_output: None, state_inode: None };
+            Self { commit_log, records, finished: None, old_output: None, state_mark: None };
         let mut sealed = None;
         for (later, record) in commit_log.backwards(records).enumerate() {
             match record? {
@@ -68,7 +68,7 @@ impl<'a> History<'a> {
                     let (log, epoch) = (launch.log, view.epoch);
                     let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
                     history.old_output = own.or(launch.replaces);
-                    history.state_inode = launch.state_inode;
+                    history.state_mark = launch.state_mark;
                     history.finished = sealed.map(|it| (launch.id, it));
                     break;
                 }

@@ -19,7 +19,10 @@ use logstep_protocol::{
 use logstep_timing::ROUND;
 use serde::{Deserialize, Serialize};
 
-use crate::errors::{system_errors, wrong_mount_in};
+use crate::{
+    errors::{system_errors, wrong_mount_in},
+    state::refusal::inputs_in,
+};
 
 /// No more hosts are asked one question, however many give no answer.
 const MOST_ASKED: usize = 8;
@@ -48,7 +51,12 @@ pub enum Finding {
     /// It would go ahead with this.
     Sight(Sight),
     /// It refuses, because of something that it sees.
-    Refusal(String),
+    Refusal {
+        /// For the user.
+        why: String,
+        /// How many inputs it finds, if it is saved work that they do not fit.
+        inputs: u64,
+    },
     /// It refuses, because it cannot find or use some file.
     Blind(String),
 }
@@ -199,8 +207,7 @@ impl<'a> Panel<'a> {
         let backers = findings.iter().filter(|(_, finding)| finding == winner);
         let theirs = Vec::from_iter(backers.map(|(host, _)| self.mounts_of(*host)));
         findings.iter().any(|(host, finding)| {
-            matches!(finding, Finding::Sight(it) if it.inputs > *inputs)
-                && !theirs.contains(&self.mounts_of(*host))
+            finding.inputs() > *inputs && !theirs.contains(&self.mounts_of(*host))
         })
     }
 
@@ -256,11 +263,19 @@ impl Finding {
             Err(error) => error,
         };
         match system_errors(error).last().map(std::io::Error::kind) {
-            None => Some(Self::Refusal(format!("{error:#}"))),
+            None => Some(Self::Refusal { why: format!("{error:#}"), inputs: inputs_in(error) }),
             Some(NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem) => {
                 Some(Self::Blind(format!("{error:#}")))
             }
             Some(_) => None,
+        }
+    }
+
+    /// How many inputs the host has found, as far as it tells.
+    pub fn inputs(&self) -> u64 {
+        match self {
+            Self::Sight(Sight { inputs, .. }) | Self::Refusal { inputs, .. } => *inputs,
+            Self::Blind(_) => 0,
         }
     }
 }
@@ -279,7 +294,7 @@ impl std::fmt::Display for Finding {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Sight(sight) => write!(f, "{} ({:08x})", sight.summary, sight.digest as u32),
-            Self::Refusal(why) | Self::Blind(why) => f.write_str(why),
+            Self::Refusal { why, .. } | Self::Blind(why) => f.write_str(why),
         }
     }
 }

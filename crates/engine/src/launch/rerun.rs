@@ -14,9 +14,9 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use logstep_io::{fs, process, thread, time::Instant};
+use logstep_io::{fs, process, sync::Mutex, thread, time::Instant};
 use logstep_store::storage::{refresh, replace};
-use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, VERDICT_LIFE};
+use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, ROUND, VERDICT_LIFE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -50,15 +50,13 @@ enum Verdict {
 pub enum Errand {
     /// It checks the inputs of this command line, and publishes.
     CheckInputs,
-    /// It looks for new and edited inputs, for the excluded hosts that have its mounts.
-    CheckVisibleInputs,
     /// It only publishes, for the hosts that have taken part in this launch.
     Publish(u64),
 }
 
 /// The rounds of one command line, as one host sees them.
 struct Rounds<'a> {
-    /// Gives something that changes while the last check of the output advances.
+    /// Gives something that changes while a long check advances.
     progress: &'a dyn Fn() -> Option<Vec<u8>>,
     folder: PathBuf,
     host: u64,
@@ -81,15 +79,48 @@ pub fn check_once(
     host: u64,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let name = match errand {
-        Errand::CheckInputs => command_digest(),
-        Errand::CheckVisibleInputs => {
-            xxh3_64_with_seed(fs::mounts().join("\n").as_bytes(), command_digest())
-        }
-        Errand::Publish(launch) => launch,
+    let folder = match errand {
+        Errand::CheckInputs => folder_of(state, command_digest()),
+        Errand::Publish(launch) => folder_of(state, launch),
     };
-    let folder = state.join(RERUNS).join(format!("{name:016x}"));
-    let rounds = Rounds { progress: &|| last_check::progress(state), folder, host };
+    take_turn(&Rounds { progress: &|| last_check::progress(state), folder, host }, check)
+}
+
+/// As [`check_once`], for the excluded hosts that have this one's mounts. `check` calls its argument as
+/// it gets on, and `tick` is then called on each of those hosts.
+pub fn check_once_for_excluded(
+    state: &Path,
+    host: u64,
+    tick: &(dyn Fn() + Sync),
+    check: impl FnOnce(&(dyn Fn() + Sync)) -> Result<()>,
+) -> Result<()> {
+    let mounts = fs::mounts().join("\n");
+    let folder = folder_of(state, xxh3_64_with_seed(mounts.as_bytes(), command_digest()));
+    let (sign, seen, shown) = (folder.join("progress"), Mutex::new(None), Mutex::new(None));
+    let progress = &|| {
+        let now = fs::read(&sign).ok()?;
+        if seen.lock().replace(now.clone()).as_ref() != Some(&now) {
+            tick();
+        }
+        Some(now)
+    };
+    let show = || {
+        tick();
+        let mut last = shown.lock();
+        if last.is_none_or(|last: Instant| last.elapsed() >= ROUND) {
+            *last = Some(Instant::now());
+            drop(last);
+            let _ = fs::write(&sign, fastrand::u64(..).to_le_bytes());
+        }
+    };
+    take_turn(&Rounds { progress, folder, host }, || check(&show))
+}
+
+fn folder_of(state: &Path, name: u64) -> PathBuf {
+    state.join(RERUNS).join(format!("{name:016x}"))
+}
+
+fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<()> {
     match rounds.await_turn() {
         Ok(Turn::Accept(Verdict::Passed)) => Ok(()),
         Ok(Turn::Accept(Verdict::Refused { message, .. })) => Err(anyhow!(message)),
@@ -103,7 +134,7 @@ pub fn check_once(
                 Err(error) => Verdict::Refused {
                     message: format!("{error:#}"),
                     hosts: refusals + 1,
-                    by: host,
+                    by: rounds.host,
                 },
             };
             // Should this fail, the others lose only time.
@@ -158,7 +189,7 @@ impl Rounds<'_> {
     }
 
     /// The first verdict of any round that is `joined`, which it then leaves. `patience` starts
-    /// afresh whenever the last check of the output has advanced.
+    /// afresh whenever a check has advanced.
     fn await_verdict(&self, joined: &mut Vec<u64>, patience: Duration) -> Option<Verdict> {
         let began = Instant::now();
         let (mut progress, mut advanced) = (None, began);
@@ -270,6 +301,26 @@ mod tests {
         let rounds = Rounds { progress, folder: state.path().into(), host: 0 };
         assert!(rounds.await_verdict(&mut vec![1], Duration::ZERO).is_none());
         assert_eq!(looks.into_inner(), 6);
+    }
+
+    #[test]
+    fn an_excluded_host_that_waits_for_a_check_sees_it_advance() {
+        let (state, began) = (tempfile::tempdir().unwrap(), Instant::now());
+        let (ticks, checks) = ([0, 0].map(AtomicU32::new), AtomicU32::new(0));
+        let results = parallel::each(0..2, |host: usize| {
+            let tick = || _ = ticks[host].fetch_add(1, Relaxed);
+            check_once_for_excluded(state.path(), host as u64, &tick, |advance| {
+                checks.fetch_add(1, Relaxed);
+                while ticks[1 - host].load(Relaxed) < 2 {
+                    assert!(began.elapsed() < 60 * ROUND, "the other host hears nothing");
+                    advance();
+                    thread::sleep(ROUND / 100);
+                }
+                Ok(())
+            })
+        });
+        assert!(results.iter().all(Result::is_ok));
+        assert_eq!(checks.into_inner(), 1);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     errors::{is_not_found, system_errors},
-    state::refusal::{refusal, refuse},
+    state::refusal::{refusal, refuse, with_inputs},
 };
 
 /// So many files of a source are named.
@@ -56,17 +56,17 @@ pub fn list_checked(
     let mut damage = None;
     let mut compare = |new: Option<&Numbered>| {
         if damage.is_some() || settled.is_empty() {
-            return Ok(());
+            return None;
         }
         match old.next().transpose() {
-            Ok(old) => refuse(state, Vec::from_iter(difference(old.as_ref(), new))),
+            Ok(old) => difference(old.as_ref(), new),
             Err(error) => {
                 damage = Some(error);
-                Ok(())
+                None
             }
         }
     };
-    let (mut files, mut passed_over) = (HashSet::new(), None);
+    let (mut files, mut passed_over, mut change) = (HashSet::new(), None, None);
     let totals = list_closely(job, source, &Known::from(listing, state), |tasks, item, unread| {
         match unread {
             Some(error) if is_strict || is_settled(&tasks) => return Err(error),
@@ -75,12 +75,17 @@ pub fn list_checked(
         }
         files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
         let new = (tasks, item);
-        if is_settled(&new.0) {
-            compare(Some(&new))?;
+        if change.is_none() && is_settled(&new.0) {
+            change = compare(Some(&new));
         }
-        add(new.0, new.1)
-    })?;
-    compare(None)?;
+        // After a change the rest is only counted.
+        if change.is_some() { Ok(()) } else { add(new.0, new.1) }
+    });
+    if let Some(change) = change.or_else(|| totals.as_ref().ok().and_then(|_| compare(None))) {
+        let has_grown = totals.is_ok_and(|it| it.tasks > listing.totals.tasks);
+        return Err(with_inputs(refusal(state, vec![change]), has_grown.into()));
+    }
+    let totals = totals?;
     // An old listing that cannot be read is not needed, if the new one has the same digest.
     if totals == listing.totals {
         return Ok(totals);

@@ -146,6 +146,7 @@ fn list(
             source,
             source_digest,
             lone_lister: None,
+            mounts: Vec::new(),
             launch,
             batch: id,
             directory,

@@ -18,6 +18,8 @@ const SHOWN: usize = 5;
 struct Changed {
     state: PathBuf,
     differences: Vec<String>,
+    /// See [`inputs_in`].
+    inputs: u64,
 }
 
 /// Fails unless there are no differences.
@@ -26,7 +28,19 @@ pub fn refuse(state: &Path, differences: Vec<String>) -> Result<()> {
 }
 
 pub fn refusal(state: &Path, differences: Vec<String>) -> Error {
-    Changed { state: state.to_owned(), differences }.into()
+    Changed { state: state.to_owned(), differences, inputs: 0 }.into()
+}
+
+/// Adds to the count of a refusal's inputs. Any other failure stays as it is.
+pub fn with_inputs(mut error: Error, inputs: u64) -> Error {
+    error.downcast_mut::<Changed>().into_iter().for_each(|changed| changed.inputs += inputs);
+    error
+}
+
+/// How many inputs the host that refuses has found, so that hosts which lack a mount cannot outvote it.
+/// A source that has more tasks than its last listing counts as one.
+pub fn inputs_in(error: &Error) -> u64 {
+    error.downcast_ref::<Changed>().map_or(0, |changed| changed.inputs)
 }
 
 /// The differences for which a check has refused. Any other failure stays one.

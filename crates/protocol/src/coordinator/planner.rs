@@ -17,7 +17,7 @@ use std::{
 };
 
 use logstep_api::Source;
-use logstep_collective::view::{HostId, Rank, Trial};
+use logstep_collective::view::{HostId, Mounts, Rank, Trial};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{Backoff, FOR_EVER, LISTING_COMMITS, OVERDUE};
 
@@ -40,6 +40,10 @@ const MOST_BATCHES: usize = 256;
 const BATCH_TASKS: u64 = 8192;
 const MOST_SOURCES_A_BATCH: u64 = 256;
 
+/// An envoy lists every source, and several at once. One that takes this many times as long as the voters
+/// is sick, and would set the pace for all.
+const SLOWEST_ENVOY: u32 = 8;
+
 const SILENT: &str =
     "its storage does not answer as it lists the inputs, while another host's does";
 
@@ -53,11 +57,17 @@ pub struct Planner {
     uncommitted: RangeSet,
     /// Committed listings that one host has made alone, and that no other has been asked about.
     unseconded: Vec<(SocketAddr, Listing)>,
+    /// The members' mounts that have an envoy.
+    mounts: Vec<Mounts>,
+    /// Committed listings on which some of those have not been heard.
+    uninspected: Vec<Listing>,
     /// By their first source.
     inquiries: BTreeMap<u64, Inquiry>,
     attempts: BTreeMap<u32, Attempt>,
-    /// Hosts that have been overdue as envoys. Waiting for them again would hold up every batch.
+    /// Hosts that have been overdue or too slow as envoys. Waiting for them again would hold up every batch.
     stalled_envoys: BTreeSet<SocketAddr>,
+    /// The time that each envoy has taken in all, and that the voters took for the same batches.
+    envoy_times: BTreeMap<SocketAddr, (Duration, Duration)>,
     /// The one of only two hosts that was last overdue while the other had voted. Its writes may
     /// hang, so it is asked second, and then needs to make none.
     laggard: Option<SocketAddr>,
@@ -103,7 +113,11 @@ impl Planner {
         let has_another =
             |lister: &SocketAddr| members.hosts().iter().any(|it| it.address != *lister);
         let own = ledger.listings().filter(|listing| listing.launch == ledger.launch());
+        let envoys = members.electorate().envoys(0, |_| true);
         Self {
+            mounts: envoys.into_iter().map(|at| members.hosts()[at].mounts).collect(),
+            uninspected: Vec::new(),
+            envoy_times: BTreeMap::new(),
             waiting: sources.clone(),
             unfound: sources.clone(),
             unseconded: own
@@ -138,8 +152,9 @@ impl Planner {
 
     /// How many sources this launch has yet to list, or to have a second host list.
     pub fn sources_left(&self) -> u64 {
-        let reviews = self.inquiries.values().filter(|inquiry| inquiry.is_review).count();
-        let left = self.uncommitted.len() + (self.unseconded.len() + reviews) as u64;
+        let reviews = self.inquiries.values().filter(|inquiry| inquiry.is_review()).count();
+        let again = self.unseconded.len() + self.uninspected.len() + reviews;
+        let left = self.uncommitted.len() + again as u64;
         left.max(self.has_failed.into())
     }
 
@@ -162,6 +177,13 @@ impl Planner {
         self.tasks.add(&new.iter().map(Listing::task_range).collect());
         self.unlisted = numbers_of(&self.uncommitted);
         self.sequences.extend(new.iter().map(|listing| &listing.sequences));
+        // A review has envoys too.
+        let reviewed = BTreeSet::from_iter(self.unseconded.iter().map(|(_, it)| it.source));
+        let lacks_an_envoy = |listing: &&Listing| {
+            self.mounts.iter().any(|it| !listing.mounts.contains(it))
+                && !reviewed.contains(&listing.source)
+        };
+        self.uninspected.extend(new.iter().filter(lacks_an_envoy).cloned());
         new
     }
 
@@ -201,10 +223,24 @@ impl Planner {
     fn handle_result(&mut self, result: BatchResult, members: &Members, now: Duration) {
         let Some(attempt) = self.attempts.remove(&result.id.serial) else { return };
         let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry) else { return };
-        if result.listings.is_ok() {
-            self.experience.longest = self.experience.longest.max(Some(now - attempt.since));
+        let took = now - attempt.since;
+        if result.listings.is_ok() && !attempt.is_envoy {
+            self.experience.longest = self.experience.longest.max(Some(took));
+            inquiry.longest_vote = inquiry.longest_vote.max(took);
         }
         inquiry.handle_answer(attempt.host, result.listings, members);
+        if attempt.is_envoy {
+            let (own, voters) = self.envoy_times.entry(attempt.host).or_default();
+            (*own, *voters) = (*own + took, *voters + inquiry.longest_vote);
+            if *own > SLOWEST_ENVOY * (*voters + OVERDUE) {
+                self.dismiss_envoy(attempt.host, members);
+            }
+        }
+    }
+
+    fn dismiss_envoy(&mut self, host: SocketAddr, members: &Members) {
+        self.stalled_envoys.insert(host);
+        self.inquiries.values_mut().for_each(|it| it.dismiss_envoy(host, members));
     }
 
     /// Gives listings to commit, if it is time.
@@ -238,12 +274,15 @@ impl Planner {
                 && let Some(inquiry) = self.inquiries.get_mut(&key)
             {
                 let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
-                let expected = |it| ledger.expected_of(it, &settled).filter(|_| !inquiry.is_review);
-                let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
-                let (sources, is_review) =
-                    (sources.collect(), inquiry.is_review || inquiry.awaits_the_other(members));
-                batches.push((rank, Batch { id, sources, is_review }));
                 let (is_envoy, host) = (inquiry.handle_attempt(host, members), host.address);
+                // An envoy is to say what it finds, even if that does not fit the saved work.
+                let settled = if is_envoy { &RangeSet::default() } else { &settled };
+                let expected =
+                    |it| ledger.expected_of(it, settled).filter(|_| !inquiry.is_review());
+                let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
+                let is_review =
+                    is_envoy || inquiry.is_review() || inquiry.awaits_the_other(members);
+                batches.push((rank, Batch { id, sources: sources.collect(), is_review }));
                 // Nobody takes an envoy's place, so it is given longer.
                 let stalls = inquiry.stalls.max(is_envoy.into());
                 let attempt = Attempt {
@@ -266,11 +305,11 @@ impl Planner {
     fn note_the_overdue(&mut self, members: &Members, now: Duration) {
         let first = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
         let patience = Backoff { first, factor: 4, limit: FOR_EVER };
+        let mut envoys = Vec::new();
         for attempt in self.attempts.values_mut().filter(|attempt| !attempt.is_overdue) {
             attempt.is_overdue = now - attempt.since > patience.after(attempt.stalls.into());
             if attempt.is_overdue && attempt.is_envoy {
-                self.stalled_envoys.insert(attempt.host);
-                self.inquiries.values_mut().for_each(|it| it.dismiss_envoy(attempt.host, members));
+                envoys.push(attempt.host);
             } else if attempt.is_overdue
                 && let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry)
             {
@@ -280,6 +319,7 @@ impl Planner {
                 }
             }
         }
+        envoys.into_iter().for_each(|host| self.dismiss_envoy(host, members));
     }
 
     fn live(&self) -> impl Iterator<Item = &Attempt> {
@@ -291,11 +331,18 @@ impl Planner {
         if self.inquiries.len() >= room {
             return None;
         }
-        let mut inquiry = match self.take_sources(settled, room as u64) {
-            Some(sources) => Inquiry::new(sources, self.next_host % members.hosts().len()),
-            None => self.unseconded.pop().map(|(host, listing)| Inquiry::review(host, listing))?,
+        let inquiry = loop {
+            let mut inquiry = if let Some(sources) = self.take_sources(settled, room as u64) {
+                Inquiry::new(sources, self.next_host % members.hosts().len())
+            } else if let Some((host, listing)) = self.unseconded.pop() {
+                Inquiry::review(host, listing)
+            } else {
+                Inquiry::inspection(self.uninspected.pop()?)
+            };
+            if inquiry.choose_envoys(members, &self.stalled_envoys) {
+                break inquiry;
+            }
         };
-        inquiry.choose_envoys(members, &self.stalled_envoys);
         self.next_host += 1;
         let key = inquiry.sources.first()?;
         self.inquiries.insert(key, inquiry);

@@ -68,8 +68,8 @@ pub struct Launch {
     pub lone_planner: Option<SocketAddr>,
     /// The mounts of the hosts that were heard on the plan.
     pub mounts: Vec<Mounts>,
-    /// The state folder's number in its file system. A copy has another.
-    pub state_inode: Option<u64>,
+    /// Tells the state folder that it ran in from a copy.
+    pub state_mark: Option<FolderMark>,
     /// The digest of what its work depends on. A host that finds the same need not read the plan's files.
     pub basis: u64,
     /// The size of the plan's inputs, apart from shared files and what sources hold.
@@ -82,6 +82,22 @@ pub struct Launch {
     pub discards: RangeSet,
     /// What the job's output is to replace.
     pub replaces: Option<OldOutput>,
+}
+
+/// Two facts about a state folder that a copy cannot keep. Either alone may change without one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderMark {
+    /// Its inode's number. Some clients make up their own, at each mount.
+    pub inode: u64,
+    /// When the inode of its secret last changed, as by a `chmod`.
+    pub secret_changed: i64,
+}
+
+impl FolderMark {
+    /// Whether the two are of different folders.
+    pub fn differs_from(self, other: Self) -> bool {
+        self.inode != other.inode && self.secret_changed != other.secret_changed
+    }
 }
 
 /// What one host has found on storage.

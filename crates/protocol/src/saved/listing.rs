@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroUsize, ops::Range};
 
 use logstep_api::Source;
-use logstep_collective::view::Epoch;
+use logstep_collective::view::{Epoch, Mounts};
 use logstep_store::{ranges::RangeSet, run::Extent};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct Listing {
     pub source_digest: u64,
     /// The host that made it, unless another has found the same.
     pub lone_lister: Option<SocketAddr>,
+    /// The mounts of the hosts that have been heard on it.
+    pub mounts: Vec<Mounts>,
     /// The launch that listed it. A later one lists it again, to see what has changed.
     pub launch: u64,
     /// The batch that began the file which holds the items. A node adds its later batches to it.

@@ -159,6 +159,7 @@ impl Worker {
                 source,
                 source_digest: 0,
                 lone_lister: None,
+                mounts: Vec::new(),
                 launch,
                 batch,
                 directory,

@@ -1,7 +1,7 @@
 //! What a job cannot tell of its inputs.
 
 use crate::{
-    harness::{Job, machine},
+    harness::{Host, Job, Signal, machine, wait_until},
     views::{is_hidden_edit_refused, start_without, two_folders},
 };
 
@@ -19,5 +19,40 @@ fn a_folder_is_missed_by_a_host_that_finishes_alone() {
     let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(2));
     let exit = start_without(&job, "in/b", &options).wait();
     let is_right = !exit.status.success() || job.sh("cat results/out/part-*").contains("49");
+    assert!(is_right, "the output lacks a folder");
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_by_hosts_that_finish_before_a_third_is_let_in() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    let list = format!("{} --threads 1", Job::loopback_hosts(3));
+    let third = job.start(&format!("{list} --host-index 2 --start-wait 5m"));
+    wait_until("it has started", || !third.nodes().is_empty());
+    third.signal_all(Signal::STOP);
+    let options = |index| format!("{list} --host-index {index} --start-wait 2s");
+    let blind = [0, 1].map(|index| start_without(&job, "in/b", &options(index)));
+    assert_has_both_folders(&job, blind);
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_by_most_hosts_if_their_tables_of_mounts_do_not_show_it() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    job.sh("mkdir empty");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let [_sound, blind @ ..] = [(2, "in/b"), (0, "empty"), (1, "empty")].map(|(index, folder)| {
+        let script = format!("mount --bind {folder} in/b && exec \"$@\"");
+        let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
+        job.start_under(&wrapper, &format!("{list} --host-index {index}"))
+    });
+    assert_has_both_folders(&job, blind);
+}
+
+fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {
+    let is_refused = hosts.map(|host| host.wait().status.success()) == [false; 2];
+    let is_right = is_refused || job.sh("cat results/out/part-*").contains("49");
     assert!(is_right, "the output lacks a folder");
 }

@@ -1,8 +1,12 @@
 //! Hosts that start long before the others, or long after.
 
 use crate::{
-    harness::{Job, machine},
-    views::{ON_THE_COPY, copied},
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
+    views::{ON_THE_COPY, copied, start_without, two_folders, two_runs},
 };
 
 #[test]
@@ -14,4 +18,32 @@ fn a_host_that_is_alone_on_a_state_folder_that_the_others_have_left_announces_no
     let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(3));
     let exit = job.start_under(&ON_THE_COPY, &options).wait();
     assert!(!exit.stderr.contains("saved phase"), "it has announced a phase");
+}
+
+#[test]
+#[should_panic(expected = "there is no provenance")]
+fn a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance() {
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let host = job.start("");
+    wait_until("it maps", || job.path("mapping").exists());
+    job.sh("rm results/out.state/plans/*.basis; touch go");
+    job.finish([host]);
+    assert!(job.path("results/out.state/provenance.json").exists(), "there is no provenance");
+}
+
+#[test]
+#[should_panic(expected = "it has passed its trial")]
+fn a_host_that_lacks_some_lanes_stays_excluded() {
+    assert!(machine::have_root(), "it has passed its trial, but it takes root to show");
+    let (job, _data) = two_runs();
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+    // The job cannot end meanwhile.
+    job.write("hold", "");
+    let _sound = [0, 1].map(|index| {
+        let calls = Calls::all("*", "*.staging*");
+        job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index {index}"))
+    });
+    let blind = start_without(&job, "data/run2", &format!("{list} --host-index 2"));
+    wait_until("it has been tried", || blind.stderr().contains("has passed its trial"));
+    panic!("it has passed its trial");
 }

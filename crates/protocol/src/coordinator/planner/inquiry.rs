@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
+    time::Duration,
 };
 
 use logstep_collective::view::Mounts;
@@ -26,8 +27,7 @@ pub struct Inquiry {
     /// The place of the host that is asked first.
     first: usize,
     ballot: Ballot<SocketAddr, Found>,
-    /// Whether the first vote is a listing that is committed already, and whose tasks are being dealt.
-    pub is_review: bool,
+    purpose: Purpose,
     /// The host of each attempt so far.
     asked: Vec<SocketAddr>,
     /// The mounts of those hosts.
@@ -38,6 +38,19 @@ pub struct Inquiry {
     /// The envoys that have been asked, each with what it has found.
     envoys: BTreeMap<SocketAddr, Option<Found>>,
     pub stalls: u8,
+    /// The longest that a voter has taken.
+    pub longest_vote: Duration,
+}
+
+enum Purpose {
+    /// To find a listing to commit.
+    List,
+    /// To vote on a committed listing that one host has made alone. That is the first vote.
+    Review,
+    /// To hear envoys that were not heard on this committed listing. One other host lists first, to show
+    /// how long that takes and what has been added since. It is one of the `controls`, if possible: the
+    /// places of hosts whose mounts were heard.
+    Inspect { committed: Box<Listing>, controls: Vec<usize> },
 }
 
 /// What an inquiry has come to.
@@ -57,28 +70,48 @@ impl Inquiry {
             sources,
             first,
             ballot,
-            is_review: false,
+            purpose: Purpose::List,
             asked,
             mounts,
             failures,
             unheard,
             envoys,
             stalls: 0,
+            longest_vote: Duration::ZERO,
         }
     }
 
     /// For a listing that one host has made alone.
     pub fn review(lister: SocketAddr, listing: Listing) -> Self {
-        let source = listing.source;
-        let mut inquiry = Self::new(u64::from(source).into(), source as usize);
+        let mut inquiry = Self::of_source(listing.source, Purpose::Review);
         inquiry.ballot.cast(lister, Found(vec![listing]));
-        Self { is_review: true, ..inquiry }
+        inquiry
     }
 
-    /// Chooses the envoys, among the hosts that have not `stalled` as one.
-    pub fn choose_envoys(&mut self, members: &Members, stalled: &BTreeSet<SocketAddr>) {
+    /// For a listing on which some host's mounts have not been heard.
+    pub fn inspection(committed: Listing) -> Self {
+        let (source, committed) = (committed.source, Box::new(committed));
+        Self::of_source(source, Purpose::Inspect { committed, controls: Vec::new() })
+    }
+
+    fn of_source(source: u32, purpose: Purpose) -> Self {
+        Self { purpose, ..Self::new(u64::from(source).into(), source as usize) }
+    }
+
+    /// Whether it is about a listing whose tasks are being dealt already.
+    pub fn is_review(&self) -> bool {
+        !matches!(self.purpose, Purpose::List)
+    }
+
+    /// Chooses the envoys, among the hosts that have not `stalled` as one. Says whether there is anything
+    /// to find out.
+    pub fn choose_envoys(&mut self, members: &Members, stalled: &BTreeSet<SocketAddr>) -> bool {
         let may_be_asked = |at: usize| !stalled.contains(&members.hosts()[at].address);
         self.unheard = members.electorate().envoys(self.first, may_be_asked);
+        let Purpose::Inspect { committed, controls } = &mut self.purpose else { return true };
+        let was_heard = |at: &mut usize| committed.mounts.contains(&members.hosts()[*at].mounts);
+        controls.extend(self.unheard.extract_if(.., was_heard));
+        !self.unheard.is_empty()
     }
 
     /// Notes that a host is being asked, and says whether it is as an envoy.
@@ -90,7 +123,7 @@ impl Inquiry {
         is_envoy
     }
 
-    /// An envoy that fails says nothing: it may lack the whole source.
+    /// An envoy that fails says nothing: it may lack the whole source. An inspection asks once more.
     pub fn handle_answer(
         &mut self,
         host: SocketAddr,
@@ -155,7 +188,9 @@ impl Inquiry {
         if self.failed_hosts() >= TRIES + votes || votes > 0 && usize::from(self.stalls) >= TRIES {
             return 0;
         }
-        self.ballot.wanted(votes + self.candidates(members).count())
+        let hosts = votes + self.candidates(members).count();
+        let is_inspection = matches!(self.purpose, Purpose::Inspect { .. });
+        self.ballot.wanted(if is_inspection { hosts.min(1) } else { hosts })
     }
 
     /// The host to ask next, apart from those that are `busy` with it.
@@ -174,31 +209,69 @@ impl Inquiry {
 
     /// Gives what most hosts have found, or a message for the user.
     pub fn conclude(self) -> Result<Conclusion, String> {
+        if let Purpose::Inspect { committed, .. } = &self.purpose {
+            return self.conclude_inspection(committed);
+        }
         let (votes, winner) = (self.ballot.votes(), self.ballot.winner());
         let support = winner.map_or(0, |(_, found)| self.ballot.support(found));
-        let is_as_committed = |(_, found): &&(_, Found)| !self.is_review || *found == votes[0].1;
+        let is_as_committed = |(_, found): &&(_, Found)| !self.is_review() || *found == votes[0].1;
         let winner = winner.filter(is_as_committed).filter(|(_, it)| !self.is_contested(it));
         match (winner, self.failures.last()) {
             (_, Some((_, message))) if self.failed_hosts() > support => Err(message.clone()),
             (Some((lister, found)), _) => {
                 let lone_lister = (support == 1).then_some(*lister);
-                let listings = found.0.iter().map(|it| Listing { lone_lister, ..it.clone() });
+                let listings = found.0.iter().map(|it| {
+                    let mounts = self.add_mounts(it, self.findings().map(|(host, _)| host));
+                    Listing { lone_lister, mounts, ..it.clone() }
+                });
                 let odd = self.findings().filter(|&(_, other)| other != found);
                 let reason = |odd| format!("it lists {odd}, where other hosts list {found}");
                 let dissenters = odd.map(|(host, odd)| (host, reason(odd))).collect();
                 Ok(Conclusion { listings: listings.collect(), dissenters })
             }
-            (None, _) => {
-                let views =
-                    self.findings().map(|(host, it)| format!("\n  on host {}: {it}", host.ip()));
-                Err(format!(
-                    "the hosts see different files for {}:{}\nCheck their mounts, and that no input \
-                     is being written. Then run the same command again.",
-                    self.what_differs(),
-                    String::from_iter(views)
-                ))
-            }
+            (None, _) => Err(self.describe_dispute("")),
         }
+    }
+
+    /// The listing stays, unless a host with new mounts finds more than it has, and more than the control.
+    fn conclude_inspection(&self, committed: &Listing) -> Result<Conclusion, String> {
+        let most_tasks = |was_heard: bool| {
+            let found = self.findings().filter(|(host, _)| {
+                self.mounts.get(host).is_some_and(|it| committed.mounts.contains(it)) == was_heard
+            });
+            found.flat_map(|(_, it)| &it.0).map(|it| it.totals.tasks).max().unwrap_or(0)
+        };
+        if most_tasks(false) > most_tasks(true).max(committed.totals.tasks) {
+            let earlier = Found(vec![committed.clone()]);
+            return Err(self.describe_dispute(&format!("\n  as it was listed earlier: {earlier}")));
+        }
+        // Those that have failed count too, or every epoch would ask them again.
+        let mounts = self.add_mounts(committed, self.asked.iter().copied());
+        Ok(Conclusion {
+            listings: vec![Listing { mounts, ..committed.clone() }],
+            dissenters: vec![],
+        })
+    }
+
+    /// The mounts that have been heard on a listing, and those of these hosts.
+    fn add_mounts(
+        &self,
+        listing: &Listing,
+        hosts: impl Iterator<Item = SocketAddr>,
+    ) -> Vec<Mounts> {
+        let theirs = hosts.filter_map(|host| self.mounts.get(&host));
+        BTreeSet::from_iter(listing.mounts.iter().chain(theirs).copied()).into_iter().collect()
+    }
+
+    /// Names each host's view, after an `earlier` one.
+    fn describe_dispute(&self, earlier: &str) -> String {
+        let views = self.findings().map(|(host, it)| format!("\n  on host {}: {it}", host.ip()));
+        format!(
+            "the hosts see different files for {}:{earlier}{}\nCheck their mounts, and that no input \
+             is being written. Then run the same command again.",
+            self.what_differs(),
+            String::from_iter(views)
+        )
     }
 
     /// What the voters and the envoys have found.
@@ -228,13 +301,18 @@ impl Inquiry {
         let votes = self.ballot.votes();
         let pairs = self.findings().flat_map(|(_, found)| found.0.iter().zip(&votes[0].1.0));
         let odd = pairs.filter(|(one, other)| one.totals != other.totals);
-        let source = odd.map(|(listing, _)| listing.source).min().unwrap_or(0);
+        let source = odd.map(|(listing, _)| u64::from(listing.source)).min();
+        let source = source.or(self.sources.first()).unwrap_or(0);
         format!("set number {} of the inputs", source + 1)
     }
 
     fn candidates<'m>(&self, members: &'m Members) -> impl Iterator<Item = &'m MemberHost> {
-        let hosts = members.electorate().voters(self.first).map(|at| &members.hosts()[at]);
-        hosts.take(CANDIDATES).filter(|host| {
+        let controls = match &self.purpose {
+            Purpose::Inspect { controls, .. } => &controls[..],
+            _ => &[],
+        };
+        let places = controls.iter().copied().chain(members.electorate().voters(self.first));
+        places.map(|at| &members.hosts()[at]).take(CANDIDATES).filter(|host| {
             let failures = self.failures.iter().filter(|(failed, _)| *failed == host.address);
             !self.ballot.has_voted(&host.address)
                 && !self.envoys.contains_key(&host.address)

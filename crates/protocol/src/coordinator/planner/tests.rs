@@ -55,27 +55,36 @@ impl Bench {
         self.planner.poll_batches(&self.ledger, &self.members, self.now)
     }
 
-    /// Finds so many tasks in each source, and commits what is settled. Gives the outvoted hosts.
-    fn find(&mut self, batch: &Batch, tasks: u64) -> Result<Vec<HostId>, String> {
+    /// So many tasks in each source.
+    fn result(&self, batch: &Batch, tasks: u64) -> BatchResult {
         let listing = |&(source, _): &(u32, _)| Listing {
             source,
             source_digest: 0,
             lone_lister: None,
+            mounts: Vec::new(),
             launch: self.ledger.launch(),
             batch: batch.id,
             directory: Extent::of(&[], 0),
             totals: crate::saved::listing::Totals { tasks, ..Default::default() },
             sequences: Default::default(),
         };
-        let listings = Ok(batch.sources.iter().map(listing).collect());
+        BatchResult { id: batch.id, listings: Ok(batch.sources.iter().map(listing).collect()) }
+    }
+
+    /// Finds that, and commits what is settled. Gives the outvoted hosts.
+    fn find(&mut self, batch: &Batch, tasks: u64) -> Result<Vec<HostId>, String> {
         self.now += LISTING_COMMITS;
-        let results = vec![BatchResult { id: batch.id, listings }];
+        let results = vec![self.result(batch, tasks)];
         let faults = self.planner.handle_results(results, &self.members, self.now)?;
+        self.commit();
+        Ok(faults.into_iter().map(|(host, _)| host).collect())
+    }
+
+    fn commit(&mut self) {
         if let Some(listings) = self.planner.poll_commit(self.now) {
             self.ledger.apply(Entry::Listed(listings));
             self.planner.handle_ledger(&self.ledger);
         }
-        Ok(faults.into_iter().map(|(host, _)| host).collect())
     }
 
     fn succeed(&mut self, batch: &Batch) {
@@ -300,4 +309,63 @@ fn an_envoy_that_hangs_is_waited_for_only_once() {
         }
     }
     assert_eq!(hung, 2, "it has room for two batches at once");
+}
+
+#[test]
+fn nor_is_one_that_is_always_just_in_time() {
+    let (mut bench, mut slow) = (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), 0);
+    while bench.planner.sources_left() > 0 {
+        let (late, prompt): (Vec<_>, _) = bench.batches().into_iter().partition(|it| it.0.0 == 3);
+        let (began, results) = (bench.now, prompt.iter().map(|(_, it)| bench.result(it, 5)));
+        bench.planner.handle_results(results.collect(), &bench.members, began).unwrap();
+        bench.now += if late.is_empty() { Duration::ZERO } else { 3 * OVERDUE };
+        slow += late.len();
+        late.iter().for_each(|(_, batch)| bench.succeed(batch));
+        bench.now += LISTING_COMMITS;
+        bench.commit();
+    }
+    assert!(slow <= 4, "it has held up {slow} batches");
+}
+
+/// Two hosts have found so many tasks in each source. A third, with other mounts, has joined them.
+fn joined_after(blind: &[u32]) -> Bench {
+    let mut bench = Bench::on(2, Bench::new().ledger);
+    bench.list_all(blind).unwrap();
+    Bench::with_odd_mounts(3, &[2], bench.ledger)
+}
+
+#[test]
+fn a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more() {
+    let mut bench = joined_after(&[0, 1]);
+    assert_eq!(bench.planner.tasks().len(), 30, "the work is to go on meanwhile");
+    assert!(bench.list_all(&[0, 1]).unwrap_err().contains("on host 127.0.0.2"));
+}
+
+#[test]
+fn but_not_if_it_finds_less_or_lanes_have_been_added_and_it_lists_only_once() {
+    for (before, after, tasks) in [(&[][..], &[2][..], 50), (&[0, 1], &[], 30)] {
+        let mut bench = joined_after(before);
+        bench.list_all(after).unwrap();
+        let next = Bench::with_odd_mounts(3, &[2], bench.ledger).planner;
+        assert_eq!((next.sources_left(), next.tasks().len()), (0, tasks));
+    }
+}
+
+#[test]
+fn an_envoy_that_fails_once_is_asked_again() {
+    let (mut bench, mut failed) =
+        (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), Vec::new());
+    loop {
+        assert!(bench.planner.sources_left() > 0, "its lanes are lost");
+        for (rank, batch) in bench.batches() {
+            if rank == Rank(3) && !failed.contains(&batch.sources[0].0) {
+                failed.push(batch.sources[0].0);
+                let results = vec![BatchResult { id: batch.id, listings: Err("no".into()) }];
+                bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
+            } else if bench.find(&batch, if rank == Rank(3) { 5 } else { 3 }).is_err() {
+                return;
+            }
+        }
+        bench.commit();
+    }
 }

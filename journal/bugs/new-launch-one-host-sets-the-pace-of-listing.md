@@ -1,0 +1,14 @@
+# One slow host with mounts of its own held up every listing
+
+**Showed.** In a test of the planner, an envoy took 15 s for each batch, where the voters took none. Every source waited for it, which at
+1,000 samples is hours. And where each host had a table of mounts of its own, the first three voted on every source.
+
+**Cause.** It came with [the envoys](new-launch-all-who-are-asked-lack-a-mount.md). Only one that was overdue was given up, and its own
+times counted towards what is overdue. Voters were taken from the commonest tables, however rare those were.
+
+**Fix.** An envoy is given up for the epoch once it has taken, in all, eight times as long as the voters, and 40 s more. Another host with
+its mounts then takes its place. If no table is shared by an eighth of the hosts, all hosts vote in turn.
+
+**Test.** `planner::tests::nor_is_one_that_is_always_just_in_time`, and `ballot::tests::all_hosts_take_turns_if_each_has_its_own_mounts`.
+
+**Cost.** What only that slow host sees is not heard. A sound host with a table of its own still lists every source, at most four batches at a time on each node.

@@ -9,7 +9,7 @@ And Linux reports a process's exit only once all of its threads have gone, so a 
 **Fix.** Each process starts a thread that takes a table of descriptors of its own, before any file of the job's is open (`io/src/linux/starter.rs`). That thread starts nodes, bcftools and `stream`'s commands, and gets their
 three streams over a socket. So a child inherits no file of the job's. And bash runs nothing until it is sent a line, so a command whose attempt was called off during a slow start never runs.
 
-**Open.** A host still cannot exit until the lock ends. Only a second process could exit in its place, and that one would also have to stand for it in every signal and pause, while Slurm and any reader of its output
+**Open.** A host still cannot exit until the lock ends, nor can a `logstep status` that has tried to read the heartbeat. Only a second process could exit in its place, and that one would also have to stand for it in every signal and pause, while Slurm and any reader of its output
 would wait for the first all the same. That has not been built. The output is in place meanwhile. Where a sandbox forbids `unshare`, commands are started the old way.
 
 **Test.** `a_locked_file_of_runs_cannot_hold_up_the_start_of_a_command`, which shows the cause, since only a file server can make a close wait, and `a_command_that_was_called_off_before_it_had_started_never_runs`.

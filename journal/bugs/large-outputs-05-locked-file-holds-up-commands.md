@@ -15,4 +15,4 @@ would wait for the first all the same. That has not been built. The output is in
 **Test.** `a_locked_file_of_runs_cannot_hold_up_the_start_of_a_command`, which shows the cause, since only a file server can make a close wait, and `a_command_that_was_called_off_before_it_had_started_never_runs`.
 Expected to fail: `known_issues::storage::a_call_that_never_returns_does_not_keep_the_command_from_exiting`, in which a tracer holds the heartbeat's thread.
 
-**Cost.** A thread in each process, and a short-lived one for each command.
+**Cost.** A thread in each process, and [one for each child](new-output-starter-loses-signals-and-kills-children.md).

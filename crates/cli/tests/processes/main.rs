@@ -44,6 +44,7 @@ mod sick_hosts;
 mod silence;
 mod slow_hosts;
 mod stalls;
+mod starting;
 mod state_folder;
 mod strangers;
 mod strays;

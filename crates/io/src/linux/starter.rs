@@ -24,7 +24,7 @@ use rustix::{
         RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
         SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
     },
-    process::{getpriority_process, setpriority_process},
+    process::{Pid, WaitId, WaitIdOptions, getpriority_process, setpriority_process, waitid},
     thread::{UnshareFlags, unshare_unsafe},
 };
 
@@ -53,13 +53,18 @@ struct Request {
 /// Starts the thread. If the system does not allow that, [`spawn`] does without it.
 #[allow(unsafe_code)]
 pub(super) fn prepare() {
+    // A signal's handler runs on any thread, and writes to a socket that Tokio makes with its first
+    // runtime and keeps for good. So that must be in both tables.
+    if tokio::runtime::Builder::new_current_thread().enable_io().build().is_err() {
+        return;
+    }
     let Ok((socket, their_socket)) = UnixDatagram::pair() else { return };
     let ((requests, queue), (ready, has_own_table)) = (mpsc::channel(), mpsc::channel());
     let theirs = their_socket.as_raw_fd();
     let _ =
         thread::Builder::new().name("starter".into()).stack_size(STACK_BYTES).spawn(move || {
             // SAFETY: only this thread and those that it starts have the new table, and they share no
-            // descriptor with any other.
+            // descriptor with any other but that socket.
             if unsafe { unshare_unsafe(UnshareFlags::FILES) }.is_ok() && ready.send(()).is_ok() {
                 // SAFETY: it was open as the table was copied, and nothing closes the copy.
                 serve(unsafe { BorrowedFd::borrow_raw(theirs) }, &queue);
@@ -95,9 +100,19 @@ fn serve(socket: BorrowedFd, queue: &mpsc::Receiver<Request>) {
         // Loading a program may hang on storage too, and must not hold up the others.
         let _ = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
             let _ = setpriority_process(None, niceness);
-            answer.send(streams.and_then(|streams| spawn_here(command, streams)))
+            let child = streams.and_then(|streams| spawn_here(command, streams));
+            let pid = child.as_ref().map(Pid::from_child).ok();
+            let _ = answer.send(child);
+            pid.into_iter().for_each(outlive);
         });
     }
+}
+
+/// Waits for a child to exit, and leaves it for another thread to reap. One that has asked to die with
+/// its parent is killed as soon as the thread that started it ends.
+fn outlive(child: Pid) {
+    let _ =
+        retry_on_intr(|| waitid(WaitId::Pid(child), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT));
 }
 
 fn send(socket: BorrowedFd, streams: &[BorrowedFd]) -> io::Result<()> {

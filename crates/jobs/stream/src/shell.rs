@@ -38,8 +38,8 @@ const STDERR_KEPT_BYTES: usize = 16 << 10;
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 /// Has bash wait for an empty line before its input. Starting it may hang on storage for minutes, and
-/// another host may have done the task by then.
-const GATE: &str = "TMOUT= builtin read -r _ || builtin exit 1; ";
+/// another host may have done the task by then. The long limit overrides `$TMOUT`, which may be read-only.
+const GATE: &str = "builtin read -r -t 9999999 _ || builtin exit 1; ";
 
 /// A command that is yet to start.
 pub struct Shell<'a> {

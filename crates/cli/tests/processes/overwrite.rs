@@ -377,3 +377,18 @@ fn a_job_is_found_finished_though_its_input_was_hidden_at_the_first_look() {
     }
     job.assert_answer();
 }
+
+/// They may be as large as the whole output.
+#[test]
+fn the_files_that_were_joined_from_discarded_work_are_deleted_before_the_next_assembly() {
+    let mut job = job("old");
+    let _killed = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, ONE).wait();
+    let joined = job.state().join("out/1-0-0.joined");
+    fs::write(&joined, "").unwrap();
+    change(&mut job, "new");
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::all("mkdir", "*.staging"), Fault::Hold, AGAIN);
+    wait_until("it is deleted", || !joined.exists());
+    job.sh("rm hold");
+    job.finish([host]);
+}

@@ -65,13 +65,15 @@ pub fn remove_manifest(name: &str, folders: &Folders, commit_log: &CommitLog) {
 pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders, commit_log: &CommitLog) {
     let Some(pinned @ Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
     let is_old = |name: &str| epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
+    // While any part is saved, only the assembly can tell which joined files are of use.
+    let keeps_joined = !ledger.parts().is_empty() || ledger.appended().next().is_some();
     let (mut phases, mut hosts) = (Vec::new(), Vec::new());
     for root in folders.roots() {
         let loose = leftovers(root, |name| {
             is_old(name)
                 && name.contains('.')
                 && !name.ends_with(WITHDRAWN)
-                && !name.ends_with(JOINED)
+                && !(keeps_joined && name.ends_with(JOINED))
         });
         for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
             hosts.extend(leftovers(&epoch, is_host));

@@ -12,10 +12,10 @@ One host's word withdraws the folder, but the next takes over its linked files, 
 
 **Open.** No fix can both make all damage good and discard nothing in an outage. Take a run in which one file fails, or hangs, for good, and one in which it comes back just after the job has given it up.
 Up to then every call has the same answer, however long the job has waited. The first run must do the work again, and the second must not. So errors and hangs each err to one side.
-An outage that hides at most eight files through both looks has their work done again, which for a part may be every map task. So have the first eight of a larger one, if they are met one by one.
+An outage that hides at most eight files through both looks has their work done again, which for a part may be every map task. So have the first eight of a larger one, if they are met one by one, as are the parts in one node's stretch of a joined file. That could be mended, by reading on after the first, and has not been tried.
 A read that hangs is a stall, and no damage, since a file server keeps sound files locked for minutes: a client that retries for ever must be told to give up, or the file deleted.
 
 **Test.** `unreadable.rs` among the process tests, `many_unreadable_files_are_an_outage_and_many_missing_ones_are_not`, `an_unreadable_file_is_kept_if_it_or_another_can_be_read_again`
-and `many_unreadable_files_are_no_damage_to_the_last_check`. Expected to fail: `an_outage_of_one_file_discards_nothing` and `a_part_whose_read_hangs_is_made_again`.
+and `many_unreadable_files_are_no_damage_to_the_last_check`. Expected to fail: `an_outage_of_one_file_discards_nothing`, `damaged_sections_of_one_nodes_stretch_are_reported_together` and `a_part_whose_read_hangs_is_made_again`.
 
 **Cost.** Each unreadable file holds up its reader for four seconds at each look, so an outage of many is slow to be reported. Messages between nodes have a new flaw. No stored format changes.

@@ -16,7 +16,7 @@ use logstep_protocol::{
 use logstep_store::{
     run::{Appender, Error, Extent, Flaw, Folder},
     storage::{patiently, refresh},
-    sum::Summer,
+    sum::{Sum, Summer},
 };
 
 use super::{
@@ -141,18 +141,13 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
         }
         AssemblyOp::Copy { name, offset, sources, is_thorough } => {
             let file = staging.write_from(name.clone(), offset)?;
-            let (mut writer, mut packed) = (Writer::new(&file, 1 << 20), Vec::new());
-            for (body, wanted) in sources {
-                match body {
-                    Body::Packed { table, .. } => packed.push((table, wanted)),
-                    Body::File(part) => {
-                        copy_packed(&std::mem::take(&mut packed), folders, &mut writer)?;
-                        copy_file(&part, &wanted, is_thorough, folders, &mut writer, progress)?;
-                    }
+            let sum = match copy(&sources, is_thorough, folders, &file, progress) {
+                // The leader takes this for a wrong sum, and has all such files tried again together.
+                Err(Error::Damaged { .. }) if !is_thorough => {
+                    Sum { bytes: sources.iter().map(|(_, it)| it.end - it.start).sum(), crc: 0 }
                 }
-            }
-            copy_packed(&packed, folders, &mut writer)?;
-            let sum = writer.finish()?.sum();
+                copied => copied?,
+            };
             file.sync()?;
             Ok(Content { file: name, offset, sum })
         }
@@ -205,6 +200,27 @@ fn recover(saved: &str, name: &str, folders: &Folders) -> Result<bool, Error> {
         }
     }
     Ok(false)
+}
+
+fn copy(
+    sources: &[(Body, Range<u64>)],
+    is_thorough: bool,
+    folders: &Folders,
+    file: &Appender,
+    progress: Progress,
+) -> Result<Sum, Error> {
+    let (mut writer, mut packed) = (Writer::new(file, 1 << 20), Vec::new());
+    for (body, wanted) in sources {
+        match body {
+            Body::Packed { table, .. } => packed.push((table.clone(), wanted.clone())),
+            Body::File(part) => {
+                copy_packed(&std::mem::take(&mut packed), folders, &mut writer)?;
+                copy_file(part, wanted, is_thorough, folders, &mut writer, progress)?;
+            }
+        }
+    }
+    copy_packed(&packed, folders, &mut writer)?;
+    Ok(writer.finish()?.sum())
 }
 
 fn copy_file(

@@ -59,7 +59,8 @@ pub struct Recipe {
     pub bodies: Vec<Body>,
     /// Stands for its name and its bytes.
     key: u128,
-    /// Whether nodes check each part that they copy from, for which they must read all of it.
+    /// Whether nodes check each part that they copy from, for which they must read all of it, and report
+    /// one that is damaged.
     is_thorough: bool,
 }
 
@@ -79,6 +80,9 @@ pub struct Workshop {
 pub struct Joins {
     shop: Workshop,
     unjoined: VecDeque<Recipe>,
+    /// Files that came out wrong. They are tried again together, after all others, so that one repair
+    /// covers all their damaged parts, and an outage shows by how many it hides.
+    suspects: VecDeque<Recipe>,
     /// Joined files that have not been dated.
     undated: Vec<Joined>,
     unread: VecDeque<(Joined, Bookmark)>,
@@ -175,6 +179,7 @@ impl Joins {
         Ok(Self {
             shop,
             unjoined,
+            suspects: VecDeque::new(),
             undated,
             unread: VecDeque::new(),
             round: Round::None,
@@ -195,7 +200,7 @@ impl Joins {
         let nodes = self.shop.nodes;
         let budget = (nodes as u64 * FIRST_BYTES).max(self.done / GROWTH);
         let (ops, bytes);
-        if self.unjoined.is_empty() {
+        if self.unjoined.is_empty() && self.suspects.is_empty() {
             self.date();
             if self.unread.is_empty() {
                 return Ok(None);
@@ -207,9 +212,13 @@ impl Joins {
             (files, ops, bytes) = take_round(&mut self.unread, budget, reads);
             self.round = Round::Reading(files);
         } else {
+            let (waiting, budget) = match self.unjoined.is_empty() {
+                true => (&mut self.suspects, u64::MAX),
+                false => (&mut self.unjoined, budget),
+            };
             let recipes;
             (recipes, ops, bytes) =
-                take_round(&mut self.unjoined, budget, |it| (it.copies(nodes), it.bytes()));
+                take_round(waiting, budget, |it| (it.copies(nodes), it.bytes()));
             self.round = Round::Joining(recipes);
         }
         self.done += bytes;
@@ -229,7 +238,7 @@ impl Joins {
                 }
                 None => {
                     ensure!(!recipe.is_thorough, "{} is not the sum of its parts", recipe.name);
-                    self.unjoined.push_front(Recipe { is_thorough: true, ..recipe });
+                    self.suspects.push_back(Recipe { is_thorough: true, ..recipe });
                 }
             }
         }

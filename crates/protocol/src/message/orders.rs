@@ -223,7 +223,7 @@ pub enum AssemblyOp {
         /// What goes there: parts, each with the bytes wanted from it.
         sources: Vec<(Body, Range<u64>)>,
         /// Whether to read and check all of a part's file, though only some of it is wanted. If not,
-        /// the leader checks the sum of the whole joined file.
+        /// the leader checks the sum of the whole joined file, and a damaged part only gives a wrong sum.
         is_thorough: bool,
     },
     /// Read back a stretch of a joined file. Its sum is that of no bytes, if that fails.

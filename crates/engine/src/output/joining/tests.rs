@@ -214,6 +214,26 @@ fn nodes_share_a_section_and_yet_damage_in_it_is_found() {
     assert!(bench.kept().is_empty());
 }
 
+/// The leader counts them to tell an outage from damage, and makes only so many repairs in an epoch.
+#[test]
+fn damaged_sections_of_many_rounds_are_reported_together() {
+    let bench = Bench::new(4, [4 * MIB; 2]);
+    for file in [0, 1, 3] {
+        fs::remove_file(bench.folders.runs.path_of(bench.files[file][1].file())).unwrap();
+    }
+    let (mut epoch, mut errors) = (bench.epoch(1, 1), Vec::new());
+    while errors.is_empty() {
+        for op in epoch.next_round().unwrap() {
+            match assembly::run(op, &epoch.site, &|| Ok(())) {
+                Ok(answer) => epoch.answers.push(answer),
+                Err(error) => errors.push(error),
+            }
+        }
+    }
+    assert!(errors.iter().all(|it| matches!(it, Error::Damaged { .. })));
+    assert_eq!((errors.len(), bench.kept().len()), (3, 1));
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "each epoch joins it from the first byte")]
@@ -229,4 +249,18 @@ fn epochs_too_short_for_one_file_join_it_between_them() {
         ops.all(|op| assembly::run(op, &epoch.site, &progress).is_ok())
     });
     assert!(is_joined, "each epoch joins it from the first byte");
+}
+
+/// A known issue: an outage that is met so is taken for damage.
+#[test]
+#[should_panic(expected = "they are met one by one")]
+fn damaged_sections_of_one_nodes_stretch_are_reported_together() {
+    let bench = Bench::new(1, [MIB; 2]);
+    let sections = bench.files[0].iter().map(|it| bench.folders.runs.path_of(it.file()));
+    files::delete_all(&Vec::from_iter(sections));
+    let epoch = bench.epoch(1, 1);
+    let ops =
+        Recipe { is_thorough: true, ..Recipe::new("0".into(), bench.files[0].clone()) }.copies(1);
+    let errors = ops.into_iter().filter_map(|op| assembly::run(op, &epoch.site, &|| Ok(())).err());
+    assert_eq!(errors.count(), 2, "they are met one by one");
 }

@@ -282,7 +282,7 @@ impl Swarm {
         }
         // While there is more to pull, the missing ones may just be further back in the swarm.
         if self.reader.chooses_for_itself()
-            || (self.reader.is_neglected(self.impatient_from, now)
+            || (self.reader.is_neglected(self.impatient_from, self.patience, now)
                 && self.suppliers.are_drained(&self.inventory))
         {
             let chosen = self.reader.choose(most, self.suppliers.missing(&self.inventory));

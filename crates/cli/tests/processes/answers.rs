@@ -101,7 +101,8 @@ fn shared_files_reach_every_command_and_storage_serves_them_once() {
     job.write("table", &table);
     job.write("empty", "");
     job.check("--serial");
-    job.finish(job.start_hosts(&[2, 1, 3], ""));
+    // A straggler's chunks are rightly read again, and on a crowded machine any host may straggle.
+    job.finish(job.start_hosts(&[2, 1, 3], "--suspect-after 1h"));
     let read = job.reported("storage_read_bytes") / table.len() as f64;
     assert!((1.0..=1.05).contains(&read), "storage served {read} times the table");
 }

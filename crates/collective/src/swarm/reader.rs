@@ -99,10 +99,12 @@ impl Reader {
     }
 
     /// Whether it has been idle for too long, counting from `earliest` at the earliest. The other
-    /// readers get as long as its own last lease took, and a margin.
-    pub fn is_neglected(&self, earliest: Duration, now: Duration) -> bool {
+    /// readers get as long as its own last lease took, and a margin, which grows for a user who has
+    /// unusual `patience` with silent hosts.
+    pub fn is_neglected(&self, earliest: Duration, patience: Duration, now: Duration) -> bool {
+        let margin = STRAGGLING.max(patience / 120);
         matches!(self.supply, Supply::Leases { began, until }
-            if now >= until.max(earliest) + until.saturating_sub(began) + STRAGGLING)
+            if now >= until.max(earliest) + until.saturating_sub(began) + margin)
     }
 
     pub fn chooses_for_itself(&self) -> bool {

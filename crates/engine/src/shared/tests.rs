@@ -32,20 +32,12 @@ fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles>
     };
     let view = View::new(Epoch(1), boards.iter().map(host).collect());
     let (_, views) = watch::channel(Arc::new(view));
-    let patience = Duration::from_secs(60);
+    // So long that no reader is taken for a straggler, however crowded the machine.
+    let patience = Duration::from_secs(3600);
     let load = |(me, board)| {
         SharedFiles::load(&Anchor::new(dir.path()), &launch, me, board, views.clone(), patience)
     };
     boards.into_iter().map(load).collect::<Result<_>>().unwrap()
-}
-
-/// Storage serves each byte once. But hosts rightly read a straggler's chunks for themselves, and on
-/// a crowded machine any may straggle.
-#[track_caller]
-fn assert_served_once(loads: &[Loaded], bytes: usize) {
-    let read: u64 = loads.iter().map(|it| it.tally.read_bytes).sum();
-    let may_have_straggled = loads.iter().any(|it| it.took >= logstep_timing::STRAGGLING);
-    assert!(read == bytes as u64 || read > bytes as u64 && may_have_straggled, "{loads:?}");
 }
 
 #[tokio::test]
@@ -53,18 +45,19 @@ async fn other_processes_open_the_copies_by_name_and_cannot_change_them() {
     let dir = TempDir::new().unwrap();
     let index: Vec<u8> = (0..3_000_000u32).flat_map(u32::to_le_bytes).collect();
     let mut hosts = start(&dir, 3, vec![share(&dir, "empty", b""), share(&dir, "index", &index)]);
-    let mut loads = Vec::new();
+    let (mut read_bytes, mut folders) = (0, Vec::new());
     for host in &mut hosts {
         let loaded = host.loaded().await.unwrap();
+        read_bytes += loaded.tally.read_bytes;
         let cat = Command::new("cat").args(["empty", "index"]).current_dir(&loaded.dir).output();
         assert!(cat.unwrap().stdout == index);
         let copy = fs::File::options().write(true).open(loaded.dir.join("index"));
         assert!(copy.and_then(|mut copy| copy.write_all(b"x")).is_err());
-        loads.push(loaded);
+        folders.push(loaded.dir);
     }
-    assert_served_once(&loads, index.len());
+    assert_eq!(read_bytes, index.len() as u64);
     drop(hosts);
-    assert!(!loads.iter().any(|loaded| loaded.dir.exists()));
+    assert!(!folders.iter().any(|folder| folder.exists()));
 }
 
 #[tokio::test]
@@ -86,11 +79,11 @@ async fn every_host_checks_a_checksum_and_storage_serves_the_file_once() {
         let index = SharedFile { checksum, ..share(&dir, "index", bytes) };
         start(&dir, 3, vec![share(&dir, "other", b"1"), index])
     };
-    let mut loads = Vec::new();
+    let mut read_bytes = 0;
     for host in &mut load(&bytes) {
-        loads.push(host.loaded().await.unwrap());
+        read_bytes += host.loaded().await.unwrap().tally.read_bytes;
     }
-    assert_served_once(&loads, 1 + bytes.len());
+    assert_eq!(read_bytes, 1 + bytes.len() as u64);
     bytes[5_000_000] ^= 1;
     for host in &mut load(&bytes) {
         let error = host.loaded().await.unwrap_err().to_string();

@@ -470,24 +470,20 @@ fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_l
     for hidden in ["data/run2", "empty"] {
         let (job, _data) = two_runs();
         job.sh("mkdir empty; touch hold");
-        let list = format!("{} --threads 1 --suspect-after 5m", Job::loopback_hosts(4));
+        let list = format!("{} --threads 1 --suspect-after 5m", Job::loopback_hosts(3));
         let options = |index| format!("{list} --host-index {index} --start-wait 5m");
         let script = format!("mount -t tmpfs none {hidden} && exec \"$@\"");
-        let [first, second, third, fourth] = [0, 1, 2, 3].map(|index| {
+        let [first, second, third] = [0, 1, 2].map(|index| {
             let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
             let calls = Calls::all("open64", "*.part");
             job.start_faulty_under(&wrapper, calls, Fault::Hold, &options(index))
         });
         wait_until("it makes the output", || job.matching_calls() > 0);
-        fourth.kill();
-        wait_until("three hosts are left", || job.count("live_nodes") == 3);
-        let mut late = job.start(&format!("{} --nodes 3", options(3)));
-        wait_until("it has applied", || {
-            late.stderr().contains("a chance to join") || job.count("live_nodes") > 3
-        });
-        // No host is let in during a wave, unless that ends the epoch anyway.
         third.kill();
-        wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") > 3);
+        wait_until("two hosts are left", || job.count("live_nodes") == 2);
+        // It is let in when the reducers that are held have stalled, which ends the epoch.
+        let mut late = job.start(&options(2));
+        wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") == 3);
         job.sh("rm hold");
         if hidden == "empty" {
             job.finish([first, second, late]);

@@ -382,7 +382,7 @@ fn a_job_is_found_finished_though_its_input_was_hidden_at_the_first_look() {
 #[test]
 fn the_files_that_were_joined_from_discarded_work_are_deleted_before_the_next_assembly() {
     let mut job = job("old");
-    let _killed = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, ONE).wait();
+    save_all_but_the_last(&job);
     let joined = job.state().join("out/1-0-0.joined");
     fs::write(&joined, "").unwrap();
     change(&mut job, "new");

@@ -238,10 +238,18 @@ fn cancelling_kills_a_silent_command_and_its_children() {
 
 #[test]
 fn a_command_that_was_called_off_before_it_had_started_never_runs() {
-    let fixture = Fixture::one_task(b"", Some("touch ran"));
-    fixture.cx.cancel();
-    assert_eq!(fixture.error(), "cancelled");
-    assert!(!fixture.dir.path().join("ran").exists());
+    let Fixture { cx, dir, .. } = Fixture::one_task(b"", None);
+    let ran = dir.path().join("ran");
+    let script = watchers::Watched::new(&format!("touch {}", ran.display())).unwrap();
+    cx.cancel();
+    // A command that has been let run gets the time to.
+    let source = |_: Sink| {
+        wait_until(|| ran.exists());
+        Ok(())
+    };
+    let error = Shell::new("--map", &script, &cx).filter(source, &mut |_| Ok(())).unwrap_err();
+    assert_eq!(error.to_string(), "cancelled");
+    assert!(!ran.exists());
 }
 
 #[test]

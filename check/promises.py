@@ -132,8 +132,16 @@ def saved_tasks_rest(events):
     """
     if select(events, "job")[0]["workload"] not in ("Stream", "Long", "Small", "Files", "Attempts"):
         return
-    damaged = lost_to_damage(events, math.inf)
-    starts = [start for start in select(events, "mapper start") if not excuses.is_trial(events, start)]
+    before_damage = first_time(events, "damage")
+    yield from tasks_rest_until(events, before_damage, spared=0)
+    if before_damage < math.inf:
+        yield from tasks_rest_until(events, math.inf, spared=lost_to_damage(events, math.inf))
+
+
+def tasks_rest_until(events, until, spared):
+    """No more than `spared` saved tasks start again before `until`."""
+    starts = [start for start in select(events, "mapper start") if start["t"] < until]
+    starts = [start for start in starts if not excuses.is_trial(events, start)]
     ends, absences = select(events, "mapper end"), select(events, "absence")
 
     def back_in_touch(command, away):
@@ -156,7 +164,7 @@ def saved_tasks_rest(events):
         again = {start["task"] for start in starts if start["t"] > idle}
         again |= {start["task"] for start in informed if start["t"] > when + START_LAG_SECONDS}
         resting = {end["task"] for end in ends if end["t"] < when} - again
-        if len(resting) + damaged < tasks:
+        if len(resting) + spared < tasks:
             yield f"phase {phases} saved {tasks} tasks, but only {len(resting)} never ran again"
             return
 

@@ -88,8 +88,8 @@ def was_last_or_outside(events, end):
     """A host whose storage is wrong is excluded, and exits with the others (docs/operating.md).
 
     It may fail, naming the folder, only if no sound host is left, or if it has never seen the
-    state folder and so cannot prove itself to the others. A script in Python may also fail once
-    the step is over, since it cannot read the result.
+    job's secret and so cannot prove itself to the others. One that had spoken has seen it. A script
+    in Python may also fail once the step is over, since it cannot read the result.
     """
     job, command = select(events, "job")[0], select(events, "command", command=end["command"])[0]
     when, words = last_words(events, end)
@@ -101,8 +101,9 @@ def was_last_or_outside(events, end):
     if cured < command["t"]:
         return False
     lines = [it for it in select(events, "stderr") if it["t"] > command["t"]]
-    epochs = [it["t"] for it in lines if re.search(r"epoch \d+:", it["text"])]
-    if harms[-1]["hides_state"] and harms[-1]["t"] < min(epochs, default=math.inf):
+    signs = [it["t"] for it in lines if re.search(r"epoch \d+:", it["text"])]
+    signs += [it["t"] for it in select(lines, "stderr", command=end["command"])]
+    if harms[-1]["hides_state"] and harms[-1]["t"] < min(signs, default=math.inf):
         return True
     if cured < when - REACTION_SECONDS:
         return False

@@ -285,14 +285,24 @@ pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Pane
 fn plan_again(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<Sight> {
     // No copy of the state folder that was made before the launch has its plan.
     let basis = plans::basis_path(&spec.state, launch);
-    if !is_seen(&basis)? {
-        return look_for(&basis, anchor);
+    if let Some(absence) = absence_of(&basis, anchor)? {
+        return Ok(absence);
     }
     let out = out_folder(&spec.output, anchor)?;
-    if !out.starts_with(&spec.state) && !is_seen(&out.join(MARKER))? {
-        return look_for(&out.join(MARKER), anchor);
+    if !out.starts_with(&spec.state)
+        && let Some(absence) = absence_of(&out.join(MARKER), anchor)?
+    {
+        return Ok(absence);
     }
     plan(spec)?.sight(spec, &out, None)
+}
+
+/// What this host sees in the place of a file, unless it finds that after all.
+fn absence_of(path: &Path, anchor: &Anchor) -> Result<Option<Sight>> {
+    if is_seen(path)? {
+        return Ok(None);
+    }
+    Ok(Some(look_for(path, anchor)?).filter(|sight| sight.digest == u64::from(false)))
 }
 
 /// Whether this host finds the inputs and the output's folder as a running `launch` has them.

@@ -181,6 +181,21 @@ fn so_is_the_folder_that_it_has_chosen_for_the_output() {
     }
 }
 
+#[test]
+fn a_host_that_finds_the_plan_only_at_its_last_look_agrees_with_it() {
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let list = format!("{} --threads 1 --start-wait 100ms", Job::loopback_hosts(2));
+    let first = job.start(&format!("{list} --host-index 0"));
+    wait_until("it maps", || job.path("mapping").exists());
+    // So many looks make up its first wait for the file.
+    let looks = Calls { name: "statx", path: "*.basis", numbers: 1..=5 };
+    let late =
+        job.start_faulty(looks, Fault::Error(Errno::NOENT), &format!("{list} --host-index 1"));
+    wait_until("it has found the plan", || job.matching_calls() > 5);
+    job.write("go", "");
+    job.finish([first, late]);
+}
+
 /// A job that has failed, with a `copy` of its output's and state's folder. It now waits for `go`.
 pub fn copied() -> Job {
     let map = "[ -e copy ] && touch mapping && until [ -e go ]; do sleep 0.1; done && cat";

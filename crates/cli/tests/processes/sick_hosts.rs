@@ -236,6 +236,25 @@ fn so_is_one_that_loses_a_shared_file_while_the_others_cannot_write() {
 }
 
 #[test]
+fn and_one_that_loses_it_just_as_its_witnesses_die() {
+    let job = Job::numbered(6, "", "").args(["--share", "data/table"]);
+    job.sh("mkdir data; truncate -s 64M data/table");
+    let list = Job::loopback_hosts(4);
+    let options = |index| format!("{list} --host-index {index} --threads 1 --start-wait 5m");
+    // Only a witness opens the folder.
+    let visits = || Calls { name: "open64", path: "*/data", numbers: 1..=2 };
+    let others = [1, 2, 3].map(|index| job.start_faulty(visits(), Fault::Kill, &options(index)));
+    // Its calls are counted apart from theirs.
+    let fault =
+        "FAULT_LOG=opens FAULT_CALL=open64 FAULT_PATH=*table FAULT_FIRST=3 FAULT_LAST=999 FAULT=2";
+    let wrapper = format!("env {} {fault}", job.preload("file_faults"));
+    let _sick = job.start_under(&Vec::from_iter(wrapper.split(' ')), &options(0));
+    let codes = others.map(|host| host.wait().status.code());
+    assert!(codes.contains(&Some(0)), "{codes:?}");
+    job.assert_answer();
+}
+
+#[test]
 fn a_host_that_cannot_see_the_input_stays_out_until_it_can() {
     if !machine::have_root() {
         return;

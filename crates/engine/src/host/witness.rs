@@ -166,7 +166,13 @@ impl Witness {
                     Some(Ok(Ok(Some(true)))) => break,
                     Some(Ok(Ok(Some(false)))) => so_far = Diagnosis::Shared,
                     Some(_) => {}
-                    None => return so_far,
+                    None => {
+                        return match (so_far, &missed) {
+                            // If the file is gone for all, the next host to miss it will find that out.
+                            (Diagnosis::Unclear, Some(missed)) => Diagnosis::Own(missed.clone()),
+                            (so_far, _) => so_far,
+                        };
+                    }
                 }
             }
             error = own_error().await;

@@ -63,10 +63,9 @@ impl FailedSteps {
         };
         let few_are_late = are_few(&delays.ranks, members);
         let patience = |running: &Running| {
-            let is_alike =
-                |work: &Work| *work == running.work || work.is_step() && running.work.is_step();
             let earlier = self.open(milestone).filter(|it| it.cause == Cause::Stall);
-            let earlier: Vec<_> = earlier.filter(|it| is_alike(&it.attempt.work)).collect();
+            let earlier: Vec<_> =
+                earlier.filter(|it| are_alike(&it.attempt.work, &running.work)).collect();
             // If the same host stalls again while the others are done, suspect the host and not the
             // work, and do not allow it more time. But only the leader commits, and its host has just
             // shown that it can write, by opening this epoch.
@@ -215,6 +214,13 @@ fn keeps_crashing<'a>(
         let times = nearest.filter(|(_, keys)| keys.contains(key) || keys.from == *key).count();
         (times >= CRASHES).then_some((crash, times))
     })
+}
+
+/// Whether a stall of one piece of work shows that the other may be long too.
+fn are_alike(one: &Work, other: &Work) -> bool {
+    let shuffles = |work: &Work| matches!(work, Work::Send | Work::Shuffle | Work::Spill);
+    let reduces = |work: &Work| matches!(work, Work::Reduce(_) | Work::Store);
+    one == other || shuffles(one) && shuffles(other) || reduces(one) && reduces(other)
 }
 
 /// Whether these ranks, which hold the others up, are few.

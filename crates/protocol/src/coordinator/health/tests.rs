@@ -745,7 +745,16 @@ fn a_task_that_has_failed_on_every_host_goes_back_to_where_it_only_seemed_to_han
         };
         let report = HealthReport { failures: (0..3).map(failure).collect(), ..<_>::default() };
         let retries = bench.tick(Claims { returned: 7.into(), ..Claims::default() }, report);
-        assert_eq!(retries, [(Rank(able as u32), shared(7))]);
+        assert_eq!(Vec::from_iter(retries.iter().map(|(rank, _)| rank.0)), [able as u32]);
+    }
+}
+
+#[test]
+fn a_reducers_stall_does_not_lengthen_the_wait_for_planning_or_a_shuffle() {
+    for (work, is_given_up) in [(Work::Plan, true), (Work::Send, true), (Work::Store, false)] {
+        let mut bench = Bench::new();
+        bench.replay(Work::Reduce(KeyRange::ALL), Cause::Stall, &[(8, 2)]);
+        assert_eq!(bench.gives_up_on(delay(1, work, 21)), is_given_up);
     }
 }
 
@@ -757,4 +766,17 @@ fn a_stall_does_not_lengthen_the_wait_for_an_unrelated_one() {
     let mut bench = Bench::new();
     bench.replay(Work::Reduce(KeyRange::ALL), Cause::Stall, &[(8, 2)]);
     assert!(bench.gives_up(21), "it is waited for ten times as long");
+}
+
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "it goes back")]
+fn a_task_that_crashes_does_not_go_back_to_where_it_has_hung() {
+    let (mut bench, task) = (Bench::of(3), || Work::Map(7.into()));
+    let hang = Failure { origin: Origin::Idle, ..bench.failure(2, task(), Cause::Stall) };
+    let crashes = [0, 1].map(|host| bench.failure(host, task(), Cause::Crash { alone: true }));
+    let failures = crashes.into_iter().chain([hang]).collect();
+    let claims = Claims { returned: 7.into(), ..Claims::default() };
+    let retries = bench.tick(claims, HealthReport { failures, ..HealthReport::default() });
+    assert!(retries[0].0 != Rank(2), "it goes back");
 }

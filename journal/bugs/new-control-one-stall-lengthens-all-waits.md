@@ -1,0 +1,11 @@
+# After a reducer had hung, a host whose reads hung held the job up for seven minutes
+
+**Showed.** In the simulator, a reducer hung once. Another host's reads then hung as the wave was planned again, and that was waited for twice, for 200 s each time.
+
+**Cause.** Work that has stalled may just be long, and gets ten times as long. That went for every step of the wave, whichever had stalled.
+
+**Fix.** Planning, shuffling, reducing and assembling each count their own stalls. Two stalls in one step [still add up](new-control-found-by-fresh-seeds.md).
+
+**Test.** `health::tests::a_reducers_stall_does_not_lengthen_the_wait_for_planning_or_a_shuffle`.
+
+**Cost.** A wave that is silent for long in several steps is done again for each of them.

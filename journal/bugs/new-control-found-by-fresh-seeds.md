@@ -6,7 +6,7 @@
 [a power cut under `--overwrite`](new-control-power-cut-leaves-a-marker.md), [a lone host's old failure](new-control-lone-host-blamed-later.md), [a cached listing](new-control-stale-listing-hides-sound-parts.md),
 [errors in loading](new-control-outage-fails-the-loading.md), [a probe's name](new-control-probe-left-behind-fails-a-trial.md), [a hung trial](new-control-hung-trial-blocks-a-takeover.md),
 [`--overwrite` with nothing to do](new-control-overwrite-fails-an-unchanged-job.md), [another host's old failure](new-control-old-failure-ends-a-stalled-host.md),
-[a plan that shows late](new-control-plan-found-late-ends-the-launch.md), [two kinds of stall](new-control-one-stall-lengthens-all-waits.md), and
+[an early stop](new-control-early-stop-hangs.md), [a plan that shows late](new-control-plan-found-late-ends-the-launch.md), [two kinds of stall](new-control-one-stall-lengthens-all-waits.md), and
 [a full disk beside a missing mount](new-control-full-disk-hides-a-missing-mount.md). Besides, stalls of storage added up against a host that was loading,
 a host waited out each round of a check that had no verdict, and the simulator itself damaged an old output by another name.
 

@@ -5,7 +5,11 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Job, MIB, data, wait_until};
+use crate::harness::{
+    Job, MIB, data,
+    file_faults::{Calls, Fault},
+    wait_until,
+};
 
 #[test]
 fn a_reducer_that_stalls_once_is_named_and_then_replaced() {
@@ -109,4 +113,19 @@ fn a_locked_file_of_runs_cannot_hold_up_the_start_of_a_command() {
     });
     host.kill();
     assert!(!is_inherited(), "a command has inherited a locked file");
+}
+
+#[test]
+fn a_stop_whose_record_hangs_before_the_shared_files_are_loaded_is_tried_again() {
+    let job = Job::numbered(2, "", "").args(["--share", "table"]);
+    job.sh("echo data >table; touch hold");
+    // The first two opens are the planning's.
+    let path = "@(*table|*/log/0000000001)";
+    let calls = Calls { name: "@(open64|linkat)", path, numbers: 3..=1000 };
+    let host = job.start_faulty(calls, Fault::Hold, "--nodes 1");
+    wait_until("the epoch has opened", || host.stderr().contains("epoch 1"));
+    host.signal(Signal::TERM);
+    wait_until("the stall is found", || host.stderr().contains("made no progress"));
+    job.sh("rm hold");
+    host.wait().assert_code(75);
 }

@@ -162,7 +162,13 @@ impl Leader {
                     node_state.uplink.news.notify_one();
                 }));
             }
-            (None, Some(halt)) => drop(blocking(move || writer.halt(halt))),
+            (None, Some(halt)) => {
+                let watched = node_state.monitor.watch(Work::Commit);
+                drop(blocking(move || {
+                    writer.halt(halt);
+                    drop(watched);
+                }));
+            }
             (None, None) => return State::Loading(vigil, writer),
         }
         State::Recovering(vigil, result)

@@ -8,6 +8,7 @@
 It times those only in a job whose tasks read inputs. If storage has another network, no fix is possible. Whichever of the two ends drops the packets, each host
 receives the very same ones. Either exclusion then ends the harm, since the host that is left needs no link, and the reason that is given names both ends.
 
-**Test.** `judge::silences::tests::so_is_one_of_two_that_loses_storage_at_the_same_moment`, and the expected failure after it.
+**Test.** `judge::silences::tests::so_is_one_of_two_that_loses_storage_at_the_same_moment`, and, expected to fail,
+`of_two_hosts_the_junior_is_not_blamed_for_a_silence_that_may_be_the_leaders`.
 
 **Cost.** None.

@@ -13,6 +13,7 @@ for longer still fails: `run` has to return pairs that it cannot get. Whoever fi
 next launch each host reads that place again, and if two confirm it, the engine does the step again. The launch that
 finds the damage still fails: its script has gone on, and the workers that it forked now would see other variables. A
 step that has lost a file, or whose index is damaged, must still be removed by hand.
+A script whose state folder turns into a private copy between two steps may run the next alone there, and fail on a missing file.
 
 **Test.** A case of `test_a_host_whose_storage_fails_between_steps_exits_with_the_others`, the test after it, and
 `test_a_damaged_step_is_done_again`, in `python/tests/test_faults.py`, which are expected to fail. The mended parts are in

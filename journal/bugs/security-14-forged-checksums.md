@@ -13,6 +13,6 @@ hangs. To rule that out is to walk the whole transform, six billion cache misses
 calls with a sound one, so the operating guide names it among what is trusted.
 
 **Test.** `an_index_whose_checksums_were_forged_is_refused_and_can_be_made_again`, `reuse::evidence_that_reaches_past_the_genome_is_refused`,
-and `known_issues::index`, which is expected to fail.
+and, expected to fail, `an_index_whose_rows_lead_round_in_circles_does_not_hang_the_aligner`.
 
 **Cost.** Each node reads the blocks once, in memory: 3 GB for a human genome.

@@ -17,7 +17,8 @@ a host waited out each round of a check that had no verdict, and the simulator i
 - A task that crashes on two hosts goes back to a third whose reads hang, and is waited for there for ten minutes. That may be [the only host that can run it](new-control-long-task-on-the-only-able-host.md).
 - Errors of storage that last over four seconds can get a host excluded that was loading or planning just then.
 - A leader that was held up after the seal can exit 1, for a file in the folders that another host has cleared away on finishing the job.
-- The simulator does not expect a lone host's commit to stall while its mount is gone, nor an exclusion that slow commits delay by over a minute.
+- The simulator does not expect a lone host's commit to stall while its mount is gone, nor an exclusion that slow commits or a hang delay by over a minute.
+- [A first look that is cut short](new-control-first-look-cut-short.md) has a page of its own.
 
 **Test.** `known_issues::seeds` has the first, and `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one` the second. `a_task_that_crashes_does_not_go_back_to_where_it_has_hung` has the third. Only the simulator shows the others, in `logstep-sim seeds 50000`.
 

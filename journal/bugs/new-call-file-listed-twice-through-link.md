@@ -6,10 +6,11 @@ the files. The copies were marked as duplicates, so the calls change only under 
 **Cause.** Paths are compared as text. The files of each pattern are found apart from all others, on any node.
 
 **Fix.** Each lane's first task sends a hash of its first batch of reads to its sample's reducer, where equal ones meet. The job
-names two such files on stderr and in its report, whatever their paths, and copies as well as links. It is no refusal, since a rehearsal
-is made of such links on purpose, so their reads still count as often as they are listed. Within one pattern, or one sample's plain rows,
+names two such files on stderr and in its report, whatever their paths, and copies as well as links. The second copy of each read is
+a duplicate, so the calls are those of one copy, though `qc.tsv` and the CRAM file have both. That is allowed, since a rehearsal is made of such links.
+Under `--keep-duplicates` the copies changed every record of a real sample, so there the job refuses. Within one pattern, or one sample's plain rows,
 inodes give the same warning before any work is done.
 
-**Test.** `a_file_that_two_patterns_reach_by_way_of_a_link_is_named` and `a_file_that_comes_again_through_a_link_is_named`.
+**Test.** `a_file_that_two_patterns_reach_by_way_of_a_link_never_counts_twice` and `a_file_that_comes_again_through_a_link_is_named`.
 
-**Cost.** One more pair for each lane, and one `stat` for each file that shares its size and time with another.
+**Cost.** The refusal comes only after the sample has been aligned. One more pair for each lane, and one `stat` for each file that shares its size and time with another.

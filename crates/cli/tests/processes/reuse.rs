@@ -200,7 +200,7 @@ fn a_file_that_comes_again_through_a_link_is_named() {
 }
 
 #[test]
-fn a_file_that_two_patterns_reach_by_way_of_a_link_is_named() {
+fn a_file_that_two_patterns_reach_by_way_of_a_link_never_counts_twice() {
     let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
     job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 20 && logstep index ref.fa &&
             ln -s reads/P0001 again");
@@ -212,12 +212,18 @@ fn a_file_that_two_patterns_reach_by_way_of_a_link_is_named() {
     let warning = exit.stderr.lines().find(|line| line.contains("come twice"));
     let names_both = |line: &str| line.contains("again/0") && line.contains("reads/P0001/0");
     assert!(warning.is_some_and(names_both), "{}", exit.stderr);
+    let calls = job.sh("gzip -dc out/cohort.vcf.gz");
+
+    job.reset();
+    let refusal = ["again/0", "reads/P0001/0", "--keep-duplicates would count them twice"];
+    job.run("--nodes 2 --keep-duplicates").assert_refused(&refusal);
 
     job.reset();
     job.write("sheet.csv", format!("patient,sample,lane,fastq_1,fastq_2\n{}", row("again")));
     let exit = job.run("--serial");
     exit.assert_success();
     assert!(!exit.stderr.contains("come twice"), "{}", exit.stderr);
+    assert_eq!(job.sh("gzip -dc out/cohort.vcf.gz"), calls, "the copies counted");
 }
 
 #[test]

@@ -76,6 +76,10 @@ impl<'a> Sieve<'a> {
         }
     }
 
+    pub fn keeps_duplicates(&self) -> bool {
+        self.duplicates.is_none()
+    }
+
     /// Hands `keep` the reads of `region` that count, by ascending start, and says how far it has
     /// thinned them.
     pub fn sift(

@@ -6,7 +6,7 @@
 
 use std::{num::Wrapping, path::Path};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Result, Values};
 
@@ -166,6 +166,16 @@ impl<'a> Sender<'a> {
             self.study.samples[self.sample as usize].name
         );
         Ok(sum)
+    }
+
+    /// For a job that keeps duplicates. Any other drops the second copy of each read as one.
+    pub fn refuse_twins(&self) -> Result<()> {
+        let Some([one, other]) = &self.profile.twins else { return Ok(()) };
+        bail!(
+            "sample {}: {one} and {other} start with the same reads, and --keep-duplicates would \
+             count them twice. Take one of them out of the sheet, and run again with --overwrite",
+            self.study.samples[self.sample as usize].name
+        )
     }
 
     /// However the sample's keys were cut into ranges, their profiles add up the same.

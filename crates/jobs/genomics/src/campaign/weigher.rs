@@ -53,7 +53,8 @@ impl<'a> Weigher<'a> {
             ReadKey::Archived { .. } => sender.send_archived(values, out),
             ReadKey::ArchivedCram { .. } => sender.send_archived_cram(values, out),
             ReadKey::Tally { .. } => {
-                sender.sum_tallies(values, out).map(|sum| self.sieve.tally += sum)
+                self.sieve.tally += sender.sum_tallies(values, out)?;
+                if self.sieve.keeps_duplicates() { sender.refuse_twins() } else { Ok(()) }
             }
         }
     }

@@ -401,6 +401,33 @@ fn a_reference_that_starts_with_its_longest_run_does_not_hang_the_aligner() {
 }
 
 #[test]
+fn the_index_of_any_tiny_reference_passes_its_checks() {
+    let short = (0..16).map(|number| vec![b"ACGT"[number / 4], b"ACGT"[number % 4]]);
+    let lone_a = [&b"A"[..], &b"CG".repeat(500)].concat();
+    for letters in short.chain(b"ACGTN".map(|base| vec![base])).chain([lone_a]) {
+        let folder = build(&[&letters], IndexKind::Compact);
+        assert!(open(&folder, IndexKind::Compact).is_ok(), "{}", letters.escape_ascii());
+    }
+}
+
+#[test]
+fn a_read_that_overhangs_the_first_base_is_placed_whatever_lies_beyond() {
+    let rng = &mut Rng::with_seed(2);
+    let mut reads = Vec::new();
+    for &last in b"ACGT" {
+        for length in [40, 70, 100] {
+            let read = [&random(rng, 20)[..], &[last], &WORLD.letters[..length]].concat();
+            reads.extend([reverse_complement(&read), read]);
+        }
+    }
+    for aligner in [fast(), minibwa()] {
+        let out = align(aligner, reads.iter(), None);
+        let starts: Vec<_> = (0..reads.len()).map(|read| Some(out.get(read)?.start)).collect();
+        assert_eq!(starts, vec![Some(0); reads.len()]);
+    }
+}
+
+#[test]
 fn chimeric_mates_on_two_contigs_are_no_proper_pair() {
     let rng = &mut Rng::with_seed(1);
     let contigs = [random(rng, 20_000), random(rng, 20_000)];

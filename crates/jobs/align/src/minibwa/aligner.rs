@@ -7,12 +7,17 @@ use minibwa_sys as sys;
 use super::{FmIndex, ffi, hits::Hits};
 use crate::{AltContigs, Hit, InsertSize, Query};
 
+/// The length of a seed that we choose ourselves.
+const TILE: usize = 21;
+
 /// Aligns reads on one thread. Where a read goes does not depend on the rest of its batch.
 pub struct Aligner<'a> {
     index: &'a FmIndex,
     alt: &'a AltContigs,
     options: sys::mb_opt_t,
     buffers: *mut sys::mb_tbuf_t,
+    /// The last bases of the genome's other strand, where the index's text ends.
+    text_end: Vec<u8>,
 }
 
 impl<'a> Aligner<'a> {
@@ -26,7 +31,10 @@ impl<'a> Aligner<'a> {
         };
         // We ask for the pairing ourselves.
         options.flag &= !u64::from(sys::MB_F_PE);
-        Self { index, alt, options, buffers }
+        let mut first = Vec::new();
+        index.genome().fetch(0..index.genome().size().min(TILE as u64), &mut first);
+        let text_end = first.iter().rev().map(|base| b"TGCAN"[usize::from(code(base))]).collect();
+        Self { index, alt, options, buffers, text_end }
     }
 
     /// Aligns `reads`. With an insert size, they are pairs, mate after mate. Each read that
@@ -38,6 +46,11 @@ impl<'a> Aligner<'a> {
         mut found: impl FnMut(usize, Hit),
     ) {
         let mut all = self.map(reads);
+        for (read, hits) in reads.iter().zip(&mut all) {
+            if hits.as_slice().is_empty() && self.reaches_text_end(read) {
+                *hits = self.map_by_tiles(read);
+            }
+        }
         let mates = if pairs.is_some() { 2 } else { 1 };
         for (reads, hits) in reads.chunks(mates).zip(all.chunks_mut(mates)) {
             self.prefer_primary_assembly(reads, hits);
@@ -59,6 +72,12 @@ impl<'a> Aligner<'a> {
                     .for_each(|it| found(number, Hit { proper: it.proper && one == two, ..it }));
             }
         }
+    }
+
+    /// minibwa takes the text's end for one of the four bases. If a read goes on with that one, its
+    /// longest match leads to a wrong place, and it may have no other seed.
+    fn reaches_text_end(&self, read: &Query) -> bool {
+        read.bases.windows(TILE).any(|tile| tile == self.text_end)
     }
 
     /// The usual least scores are more than a read of 36 bases can have with two mismatches, or with
@@ -125,9 +144,7 @@ impl<'a> Aligner<'a> {
     /// Maps from short seeds at fixed steps. minibwa's own are the longest matches, so a perfect
     /// match on an ALT contig would hide a place on the primary assembly that differs twice.
     fn map_by_tiles(&mut self, read: &Query) -> Hits {
-        const TILE: usize = 21;
         const STEP: usize = 4;
-        let code = |base| b"ACGT".iter().position(|letter| letter == base).unwrap_or(4) as u8;
         let codes: Vec<u8> = read.bases.iter().map(code).collect();
         let tiles = (0..(codes.len() + 1).saturating_sub(TILE)).step_by(STEP).map(|start| {
             let (end, mut seed) = ((start + TILE) as u32, ffi::Interval::default());
@@ -224,6 +241,10 @@ impl Drop for Aligner<'_> {
         // SAFETY: The buffers came from `mb_tbuf_init`, and are freed once.
         unsafe { sys::mb_tbuf_destroy(self.buffers) }
     }
+}
+
+fn code(base: &u8) -> u8 {
+    b"ACGT".iter().position(|letter| letter == base).unwrap_or(4) as u8
 }
 
 fn is_short(read: &Query) -> bool {

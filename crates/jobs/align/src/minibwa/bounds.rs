@@ -24,11 +24,13 @@ pub fn blocks_hold(header: Header, file: &[u8]) -> bool {
 
 /// Whether each k-mer's two ranges lie among the rows of an index of so many `symbols`.
 pub fn kmers_hold(table: &[u8], symbols: u64) -> bool {
-    table.as_chunks().0.as_chunks::<4>().0.iter().all(|entry| {
-        let [forward, reverse, size, _] = entry.map(u64::from_le_bytes);
-        // The ranges of a k-mer that does not occur are not used.
-        size == 0 || forward.max(reverse).saturating_add(size) <= symbols + 1
-    })
+    let entries = table.as_chunks().0.as_chunks().0;
+    entries.iter().all(|entry| kmer_holds(entry.map(u64::from_le_bytes), symbols))
+}
+
+/// The same for one k-mer. The ranges of one that does not occur are not used.
+pub fn kmer_holds([forward, reverse, size, _]: [u64; 4], symbols: u64) -> bool {
+    size == 0 || forward.max(reverse).saturating_add(size) <= symbols + 1
 }
 
 /// How many there are of each symbol, unless some block says otherwise.

@@ -63,6 +63,9 @@ impl FmIndex {
         unsafe { ffi::mb_bwt_count_kmer(index.raw.bwt, k as i32, table.as_mut_ptr().cast()) };
         // It leaves the last field of each entry unset.
         table.iter_mut().for_each(|entry| entry[3] = 0);
+        // It takes the text's end for a base, and may thus find a k-mer that is not there, past the last row.
+        let symbols = 2 * index.genome.size();
+        table.iter_mut().filter(|it| !bounds::kmer_holds(**it, symbols)).for_each(|it| it.fill(0));
         Ok(table.iter().flatten().flat_map(|word| word.to_le_bytes()).collect())
     }
 

@@ -34,4 +34,5 @@ What is left are strays with a larger share. At 300x they always pass, and at 30
 **Test.** `a_few_stray_reads_pass_no_more_often_for_being_ten_times_as_many` and `a_deep_homozygote_stays_one_though_a_tenth_of_the_reads_show_the_reference`.
 Expected to fail: `strays_that_are_a_fifth_of_the_reads_pass_no_more_often_for_being_ten_times_as_many`.
 
-**Cost.** A true variant in under 15% of a deep pile, such as a mosaic one, is no longer called. A homozygote with many strays has a `GQ` of about 30.
+**Cost.** A true variant in under 15% of a deep pile, such as a mosaic one, is no longer called. A homozygote with many strays has a `GQ` of about 30,
+or of 10 in a gVCF if it is `0/0`. The first form of these changes [lost some true heterozygotes](new-call-grown-repeats-lost-in-deep-piles.md).

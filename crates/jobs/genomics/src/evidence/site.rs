@@ -1,7 +1,7 @@
 //! A place where one sample's reads were weighed: a record of a gVCF, in effect.
 
 use super::{
-    Weight,
+    Weight, doubt,
     imbalance::{self, Minority},
     weight,
 };
@@ -64,12 +64,18 @@ impl Site {
 
     /// Lets the homozygote of one allele stand in for a heterozygote whose other has [too few reads](imbalance).
     pub fn allow_for_imbalance(&mut self) {
+        // Then the site is a long repeat, and fewer reads cross its longer allele.
+        if self.reads() < self.depth / 2 {
+            return;
+        }
         let all = genotypes(self.alleles.len()).zip(&self.likelihoods);
         let Some((mut pair, _)) = all.min_by_key(|&(_, likelihood)| likelihood) else { return };
         pair.sort_by_key(|&allele| self.alleles[allele].1.reads);
         let [minor, major] = pair.map(|allele| self.alleles[allele].1.reads);
         let minority = if pair[0] == 0 { Minority::Nearer } else { Minority::Further };
         let Some(most) = imbalance::most_for_heterozygote(major, minor, minority) else { return };
+        // They may yet be all that is left of a chromosome's reads, so a variant is not ruled out.
+        let most = if pair[1] == 0 { most.max(-f64::from(doubt::FOR_REFERENCE)) } else { most };
         // The heterozygote is the best, and so at 0.
         let (most, index) = (most.round() as i16, genotype_index([pair[1]; 2]));
         let homozygote = self.likelihoods[index].min(most.max(0) as u16);
@@ -144,6 +150,19 @@ mod tests {
         let mut site = Site::from_weights(0, Kind::Snp, both.into_iter());
         site.allow_for_strand_artefacts();
         site.evidence_for(1)
+    }
+
+    #[test]
+    fn shares_count_for_nothing_where_most_reads_show_no_allele() {
+        let evidence = |depth| {
+            let both = [(Allele::Reference, 57), (Allele::Base(b'A'), 7)].map(|(allele, reads)| {
+                (allele, Support { reads, ..Support::default() }, Weight::of(reads, 40))
+            });
+            let mut site = Site { depth, ..Site::from_weights(0, Kind::Snp, both.into_iter()) };
+            site.allow_for_imbalance();
+            site.evidence_for(1)
+        };
+        assert!(evidence(64) < 0 && evidence(250) > 100, "{:?}", [64, 250].map(evidence));
     }
 
     #[test]

@@ -137,12 +137,12 @@ fn behind_clips(pile: &Pile, side: Side) -> Vec<Assembled> {
     clipped.sort_by_key(|read| read.edge(side));
 
     // In a deep pile, chimeras and bad tails meet by chance, and would link one place to the next.
-    // So there it takes more clips, and closer ones.
+    // So there it takes more clips, and closer ones. But a long repeat that has grown clips few reads.
     let depth = |read: &Read| pile.depth(read.edge(side)).max(pile.depth(read.edge(side) - 1));
     let reach = |read: &Read| (250 / depth(read).max(1)).clamp(1, 8) as i32;
     let mut found = Vec::new();
     for reads in clipped.chunk_by_mut(|a, b| b.edge(side) - a.edge(side) <= reach(a)) {
-        if reads.len() < (depth(reads[0]) as usize / 15).max(2) {
+        if reads.len() < (depth(reads[0]) as usize / 25).max(2) {
             continue;
         }
         reads.sort_by_key(|read| Reverse(length(read)));

@@ -117,3 +117,16 @@ fn reads_that_fit_two_places_prove_the_reference_at_neither() {
     cohort.call(Builtin, "--gvcf");
     assert_eq!([250, 1000].map(|at| quality_at(&cohort, "a", at).min(50)), [50, 10]);
 }
+
+#[test]
+fn the_reference_is_not_sure_where_an_eighth_of_a_deep_pile_shows_a_variant() {
+    let mut cohort = Cohort::new(&[3000], &[(1500, "T")]);
+    for _ in 0..7 {
+        cohort.tile("a", 1000..2000, &[]);
+    }
+    cohort.tile("a", 1000..2000, &[(1500, 1, "G")]);
+    cohort.call(Builtin, "--gvcf --keep-duplicates");
+    let records = cohort.records("out/samples/a.g.vcf.gz");
+    let block = records.iter().find(|record| record[1] == "1501").unwrap();
+    assert!(block[9].starts_with("0/0:160:10:"), "{block:?}");
+}

@@ -275,3 +275,18 @@ fn one_read_that_slipped_does_not_hide_a_snp_at_the_end_of_its_repeat() {
     let calls: Vec<_> = records.iter().map(|record| (&*record[1], &record[9][..3])).collect();
     assert_eq!(calls, [("1501", "1/1"), ("1504", "1/1")]);
 }
+
+#[test]
+fn a_long_repeat_that_has_grown_is_found_in_a_deep_pile_though_few_reads_are_clipped() {
+    for (unit, copies, more) in [("GATA", 19, 2), ("CAG", 26, 5)] {
+        let mut cohort = Cohort::new(&[3000], &[(1499, &format!("C{}T", unit.repeat(copies)))]);
+        let added = unit.repeat(more);
+        for edits in [&[][..], &[(1500, 0, &*added)]] {
+            let bases = cohort.chromosome(1200..1900, edits);
+            let reads = (0..=bases.len() - READ).map(|at| bases[at..at + READ].to_owned());
+            cohort.add_lane("a", &[reads.collect()]);
+        }
+        let expected = format!("c0 1500 C C{added} 0/1");
+        assert_eq!(cohort.genotypes_with(Builtin, "--keep-duplicates"), [expected]);
+    }
+}

@@ -692,6 +692,32 @@ fn lanes_that_it_finds_unchanged_do_not_fail_it() {
     excluded_after(&job, "true").wait().assert_success();
 }
 
+/// Waits until a host has checked the inputs of a finished job. Its verdict then stays fresh, however
+/// late the next host starts.
+pub fn await_verdict(job: &Job) {
+    let find = "find results/out.state -name verdict -print -exec touch -d tomorrow {} + || true";
+    wait_until("a host has checked the inputs", || !job.sh(find).is_empty());
+}
+
+#[test]
+fn a_host_that_has_found_a_finished_job_changed_does_not_yield_to_one_with_the_old_inputs() {
+    if !machine::have_root() {
+        return;
+    }
+    for change in ["seq 50 59 >in/b/2", "seq 50 59 >in/b/1", "rm in/b/1"] {
+        let job = two_folders("cat");
+        job.run("").assert_success();
+        job.sh(&format!("cp -a in old; {change}"));
+        let list = Job::loopback_hosts(2);
+        let sound = job.start(&format!("{list} --host-index 0"));
+        await_verdict(&job);
+        let wrapper =
+            ["unshare", "--mount", "sh", "-c", r#"mount --bind old in && exec "$@""#, "sh"];
+        let _stale = job.start_under(&wrapper, &format!("{list} --host-index 1")).wait();
+        sound.wait().assert_refused(&["the job has changed", "in/b/"]);
+    }
+}
+
 #[test]
 fn a_host_with_a_state_folder_of_its_own_runs_no_job_there() {
     if !machine::have_root() {

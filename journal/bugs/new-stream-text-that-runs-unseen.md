@@ -10,10 +10,9 @@ check judges fails the attempt. It needs no privilege, and no program of the com
 A redirection without a command, as in `if </dev/tcp/host/80`, fails in a child too, and so has a check. The rewriting stays, since only the text shows whether an `||` deals with a
 status, and site files such as `conda.sh` are full of those. Traps and bash's "Killed" would not do: the command can replace or redirect them, and neither tells of an early stage.
 **Open:** the same text in an exported function that another bash runs, where the library would take every `grep` of an unchecked script for a failure. A bash that is
-linked statically loads no library, and has only the checks. A trap that `$BASH_ENV` sets is such text, so a failure that it deals with fails the attempt.
-To rewrite it would refuse the many traps that logstep cannot follow, and has not been tried.
+linked statically loads no library, and has only the checks.
 
 **Test.** `streaming::a_killed_program_is_seen_however_its_text_is_run`, `a_function_is_checked_also_if_only_the_environment_names_or_defines_it`, and rows and a generated form in
-`against_bash.rs`. Expected to fail: `known_issues::stream::an_eval_in_another_shell_is_checked_however_it_is_called` and `a_trap_from_bash_env_may_deal_with_a_failure`.
+`against_bash.rs`. Expected to fail: `known_issues::stream::an_eval_in_another_shell_is_checked_however_it_is_called`.
 
 **Cost.** In such text a harmless failure fails the attempt too, with what to write instead. The library needs `/proc`. If `$BASH_ENV` is set, each process runs it once more.

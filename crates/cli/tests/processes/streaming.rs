@@ -349,6 +349,30 @@ fn a_function_from_bash_env_is_the_one_that_bash_would_run() {
 }
 
 #[test]
+fn a_trap_from_bash_env_may_deal_with_a_failure() {
+    let start = |file: &str| {
+        let job = Job::grouping(b"a\nb\n").args(["--map", "cat"]);
+        job.write("start", file);
+        let host = job.start_under(&["env", "BASH_ENV=./start"], "--threads 1");
+        (job, host)
+    };
+    for file in [
+        "trap 'rmdir absent 2>/dev/null || true' EXIT",
+        r#"trap "rmdir 'absent $$' || true" EXIT"#,
+        "set -eu; tidy() { if ls absent; then exit 1; fi; }; trap 'tidy $?' EXIT",
+        // It cannot be rewritten, and so stays as it is.
+        "trap : DEBUG",
+        // So does this, whose function is another in each shell.
+        r#"eval "tidy() { [ $$ = \$\$ ] || exit 1; }"; trap tidy EXIT"#,
+    ] {
+        let (job, host) = start(file);
+        job.finish([host]);
+    }
+    let (_job, host) = start(r#"trap 'sh -c "kill -9 \$\$" | cat' EXIT"#);
+    host.wait().assert_refused(&["signal 9"]);
+}
+
+#[test]
 fn a_log_that_only_the_reducer_writes_does_not_keep_a_job_from_resuming() {
     let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "1"]);
     let map = "echo $LOGSTEP_TASK >>ran; sh job.sh map";

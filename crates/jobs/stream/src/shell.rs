@@ -174,6 +174,8 @@ impl Running<'_> {
     }
 
     fn finish(&mut self) -> Result<()> {
+        // At the end of its input, a command may write a file that another attempt has made by now.
+        ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         self.stdin = None;
         while !self.is_done() {
             self.turn()?;

@@ -106,4 +106,10 @@ LD_PRELOAD=${LD_PRELOAD+${LD_PRELOAD/":$_ls_reaper"}};
 [[ $LD_PRELOAD ]] || builtin unset LD_PRELOAD;
 builtin export -n _ls_reaper;
 { builtin enable -f "$_ls_reaper" _ls_seen _ls_source && builtin _ls_seen; } || builtin unset _ls_reaper;
+
+# The traps that `$BASH_ENV` has set get their checks too.
+[[ ! ${BASH_ENV-} ]] || {
+  _ls_text=("$(builtin trap -p)");
+  if [[ $_ls_text ]]; then _ls_read traps '' "$_ls_text" ""; command eval "$_ls_text"; fi;
+};
 : "$_ls_found";

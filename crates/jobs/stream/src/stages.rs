@@ -51,8 +51,8 @@ impl fmt::Display for FailedStage {
             _ if self.is_unseen => write!(
                 f,
                 ", of a program in text that bash has run in a roundabout way, or in a trap from \
-                 $BASH_ENV. If that failure is harmless, write out the `eval` or the function's \
-                 name, move it to a script, or unset BASH_ENV"
+                 $BASH_ENV that logstep cannot follow. If that failure is harmless, write out the \
+                 `eval` or the function's name, move it to a script, or unset BASH_ENV"
             ),
             SIGPIPE_STATUS => {
                 write!(f, ", as after SIGPIPE, though its output was still being read")

@@ -253,6 +253,23 @@ fn a_command_that_was_called_off_before_it_had_started_never_runs() {
 }
 
 #[test]
+fn a_command_that_was_called_off_while_storage_hung_never_sees_its_input_end() {
+    let Fixture { cx, dir, .. } = Fixture::one_task(b"line\n", Some("cat"));
+    let script = format!("cd {}; : >began; read -r || : >ended", dir.path().display());
+    let script = Watched::new(&script).unwrap();
+    let source = |_: Sink| {
+        while !dir.path().join("began").exists() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        cx.cancel();
+        Ok(())
+    };
+    let error = Shell::new("--map", &script, &cx).filter(source, &mut |_| Ok(())).unwrap_err();
+    assert_eq!(error.to_string(), "cancelled");
+    assert!(!dir.path().join("ended").exists());
+}
+
+#[test]
 fn a_mapper_whose_input_does_not_come_is_idle() {
     let fixture = Fixture::one_task(b"line\n", Some("cat"));
     // Opening it waits for a writer.

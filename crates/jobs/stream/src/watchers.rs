@@ -407,7 +407,8 @@ impl Rewriter<'_> {
         // It may end the shell before the check of the program that has set it off.
         let check = format!(r#"_ls_after '' "$?" "$_" {QUIETLY}"#);
         let inside = word.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
-        if let Some(text) = inside.filter(|text| !text.contains('\'')) {
+        if let Some(text) = inside.filter(|text| !text.replace(r"'\''", "").contains('\'')) {
+            let text = &text.replace(r"'\''", "'");
             let text = rewrite(text, &Script::parse(text)?, self.surroundings)?;
             return Ok(quoted(&format!("{check}; {text}")));
         }

@@ -53,18 +53,6 @@ fn an_eval_in_another_shell_is_checked_however_it_is_called() {
 }
 
 #[test]
-#[should_panic(expected = "a harmless failure in a trap has failed the job")]
-fn a_trap_from_bash_env_may_deal_with_a_failure() {
-    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", "cat"]);
-    job.write("in", "line\n");
-    job.write("start", "trap 'rmdir absent 2>/dev/null || true' EXIT\n");
-    let has_ended =
-        job.start_under(&["env", "BASH_ENV=./start"], "--nodes 1").wait().status.success();
-    let is_blamed = job.sh("cat host-*.log").contains("roundabout");
-    assert!(has_ended || !is_blamed, "a harmless failure in a trap has failed the job");
-}
-
-#[test]
 #[should_panic(expected = "the output mixes two values of a variable")]
 fn a_resume_never_mixes_two_values_of_a_variable_that_a_sum_reaches() {
     let job = partly_saved("{ x=K; echo $((x)); }", ":", &["env", "K=1"]);

@@ -70,17 +70,23 @@ fn first_words_of_variables(text: &str) -> Vec<String> {
 pub(super) fn guards(command: &str) -> Result<String> {
     let mut guards = String::new();
     for (name, _) in called_by(command, &[])? {
-        let Some(Function { definition, .. }) = at_start(&name)? else { continue };
+        let Some(function) = at_start(&name)? else { continue };
         let why = quoted(&format!(
             "$BASH_ENV defines `{name}` otherwise on this host or for this task. Unset BASH_ENV, \
              and `source` that file in the command"
         ));
-        let (name, planned) = (quoted(&name), quoted(definition.trim_end()));
-        guards += &format!(
-            "[[ $(declare -f {name}) == {planned} ]] || {{ echo {why} >&197; _ls_fail 1; }}; "
-        );
+        guards += &format!("{} || {{ echo {why} >&197; _ls_fail 1; }}; ", function.condition());
     }
     Ok(guards)
+}
+
+/// What [`guards`] would test, with an `&&` after each.
+pub(super) fn conditions(text: &str) -> Result<String> {
+    let mut conditions = String::new();
+    for (name, _) in called_by(text, &[])? {
+        conditions.extend(at_start(&name)?.map(|function| function.condition() + " && "));
+    }
+    Ok(conditions)
 }
 
 fn at_start(name: &str) -> Result<Option<&'static Function>> {
@@ -102,6 +108,14 @@ struct Function {
     name: String,
     file: String,
     definition: String,
+}
+
+impl Function {
+    /// Holds in a shell that has this very definition.
+    fn condition(&self) -> String {
+        let (name, planned) = (quoted(&self.name), quoted(self.definition.trim_end()));
+        format!("[[ $(declare -f {name}) == {planned} ]]")
+    }
 }
 
 /// The functions that the file `$BASH_ENV` defines, which bash reads before any command.

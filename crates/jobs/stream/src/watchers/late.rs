@@ -16,8 +16,8 @@ use anyhow::{Context as _, Result, ensure};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, inherited, quoted,
-    refusals, rewrite,
+    EXPORTS, Place, QUIETLY, Rewriter, Status, Surroundings, Watched, check_syntax, inherited,
+    quoted, refusals, rewrite,
     syntax::{Command, Kind, Script, Span, unquoted},
     with_plain_end,
 };
@@ -86,6 +86,8 @@ pub struct Request {
     is_sourced: bool,
     /// The command's text does not show the call, so a function of ours runs it.
     is_hidden: bool,
+    /// The text sets the traps that `$BASH_ENV` has set.
+    is_of_traps: bool,
     place: Place,
 }
 
@@ -105,6 +107,7 @@ impl Request {
             process: format!("/proc/{process}"),
             is_sourced: kind.ends_with("source"),
             is_hidden: kind.starts_with("hidden"),
+            is_of_traps: kind == "traps",
             place: Place { loops, ..Place::watched(status) },
         })
     }
@@ -135,6 +138,8 @@ impl Request {
             Some((file, text)) if self.is_sourced => self
                 .rewrite(text, Some(file), command, defined)
                 .context(format!("cannot source {file}")),
+            // They are the site's, so any that logstep cannot follow must do without checks.
+            _ if self.is_of_traps => Ok(self.rewrite_traps(&sent, command).unwrap_or_default()),
             _ => self
                 .rewrite(&sent, None, command, defined)
                 .context("cannot run what `eval` was given"),
@@ -142,6 +147,15 @@ impl Request {
         send(194, rewritten.as_deref().unwrap_or("builtin exit 1")).context(unreached)?;
         send(195, "\n").context(unreached)?;
         rewritten.map(drop)
+    }
+
+    fn rewrite_traps(&self, text: &str, command: &Watched) -> Result<String> {
+        // Any word within a trap may be a function's name.
+        let words = text.split(|c: char| !c.is_ascii_alphanumeric() && !"_-.:".contains(c));
+        let text = &format!(": {}\n{text}", Vec::from_iter(words).join(" "));
+        let conditions = bytewise(inherited::conditions(text)?.as_bytes());
+        let rewritten = self.rewrite(text, None, command, &mut Vec::new())?;
+        Ok(format!("if {conditions}:; then {EXPORTS}{rewritten}; fi"))
     }
 
     fn rewrite(

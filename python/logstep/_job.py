@@ -180,7 +180,7 @@ class Job:
             is_saved = patiently(lambda: self._holds(folder, identity, explains=True))
         else:
             is_saved = patiently(lambda: exists(folder))
-        repair, is_damaged = patiently(lambda: self._repair_of(folder, identity))
+        repair, is_damaged = patiently(lambda: self._repair_of(folder, identity, lives))
         is_saved = is_saved and not is_damaged
         if self._series.must_run(is_saved):
             self._launch(step, identity, folder, lives, is_saved, repair, is_damaged)
@@ -196,6 +196,12 @@ class Job:
             raise JobFailed(
                 f"step {number} is saved in {folder}, but since then {changes}: undo that, choose "
                 "another output, or pass overwrite=True to do the work again"
+            )
+        if result._repair and not result._repair.startswith(f"{result._content} "):
+            raise JobFailed(
+                f"step {number} was damaged, and has given other pairs when it was done again. Put "
+                "back any files that it used as they were. Then remove the folders of this and all "
+                f"later steps from {self._state}, and run the script again"
             )
         if identity.changes_from(result):
             self._step_of_other_salt = number
@@ -227,19 +233,28 @@ class Job:
             warn(f"step {len(self._results) + 1} no longer holds, since {changes}")
         return not changes
 
-    def _repair_of(self, folder: str, identity: Identity) -> tuple[str | None, bool]:
+    def _repair_of(self, folder: str, identity: Identity, lives: Lives) -> tuple[str | None, bool]:
         """The step's `REPAIR` setting, and whether that is new because the saved step is damaged.
 
-        The engine then does the step again, once two hosts ask for that.
+        The engine then does the step again, once two hosts ask for that. The setting starts with the
+        content that the step must have.
         """
         try:
             saved = Result(folder, is_step=True)
         except (FileNotFoundError, ValueError):
             return None, False
-        if identity.changes_from(saved) or not saved._confirm_damage():
+        if identity.changes_from(saved):
+            return None, False
+        if not saved._confirm_damage():
             return saved._repair, False
+        if rewritten := lives.rewritten_later():
+            raise JobFailed(
+                f"{folder} is damaged, and is not done again, since a later step has rewritten "
+                f"{min(rewritten)}. Put such files back as they were, remove the folders of this "
+                f"and all later steps from {self._state}, and run the script again"
+            )
         warn(f"{folder} is damaged, so that step is done again")
-        return digest([saved._list, saved._repair]), True
+        return f"{saved._content} {digest([saved._list, saved._repair])}", True
 
     def _launch(
         self,

@@ -89,6 +89,10 @@ class Lives:
         """By any step."""
         return path in self._rewriters
 
+    def rewritten_later(self) -> list[str]:
+        """The files that later steps have written or removed, and that were there before them."""
+        return [path for path, steps in self._rewriters.items() if max(map(int, steps)) > self._step]
+
     def is_rewritten_later(self, path: str, date: int | None) -> bool:
         """Whether a change comes of a later step, and so leaves this one's result as it is.
 

@@ -94,7 +94,10 @@ class Result:
                 list(self._records(*stretch))
             else:
                 _engine.verify(Path(self._folder))
-        except JobFailed:
+        except JobFailed as error:
+            # An error of storage says nothing of what is stored.
+            if isinstance(error.__cause__, OSError):
+                raise error.__cause__ from None
             return True
         except FileNotFoundError:
             # Another host has found the step sound.

@@ -404,6 +404,63 @@ def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, 
         os.system("rm -r out out.state/step-2 out.state/step-2.state")
 
 
+def found_damaged(run, first, later):
+    """Returns a script whose first step has `AAAA` in its pairs, and has just been found damaged."""
+    script = f"""
+        with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
+            first = job.run({first})
+            job.run([0], map=lambda n: [(0, open({later}, "w").write("new"))])
+            if not os.path.exists("go"): sys.exit(3)
+            print(list(first))
+    """
+    Path("d").mkdir()
+    Path("d/0").write_text("old")
+    run(script, status=3)
+    Path("go").touch()
+    part = Path("out.state/step-1/part-00000")
+    part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+    assert "is damaged" in run(script, status=1)
+    return script
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        "['d/0'], map=lambda path: [('AAAA', open(path).read())]",
+        "[0], map=lambda n: [('AAAA', open('d/%d' % n, 'w').write('one'))]",
+    ],
+)
+def test_a_damaged_step_is_not_done_again_once_a_later_one_has_rewritten_a_file(run, first):
+    script = found_damaged(run, first, "'d/%d' % n")
+    assert "a later step has rewritten" in run(script, status=1)
+    assert Path("d/0").read_text() == "new"
+
+
+def test_a_damaged_step_must_give_the_same_pairs_again(run):
+    first = "[0], map=lambda n: [('AAAA', len(os.listdir('d%s' % '')))]"
+    script = found_damaged(run, first, "'d/new%d' % n")
+    assert "has given other pairs" in run(script, status=1)
+    run(script, status=1)
+    assert "[('BBBB', 2)]" in run(script.replace("AAAA", "BBBB"), "overwrite")
+
+
+def test_an_error_of_storage_does_not_confirm_damage(run):
+    script = found_damaged(run, "[0], map=lambda n: [('AAAA', n)]", "'new%d' % n")
+    part = Path("out.state/step-1/part-00000")
+    part.write_bytes(part.read_bytes().replace(b"AAAE", b"AAAA"))
+    Path("sitecustomize.py").write_text(
+        "import sys\n"
+        "errors = [OSError(5, 'Input/output error')]\n"
+        "def hook(event, arguments):\n"
+        "    if errors and event == 'open' and str(arguments[0]).endswith('step-1/part-00000'):\n"
+        "        raise errors.pop()\n"
+        "sys.addaudithook(hook)\n"
+    )
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", os.getcwd(), prepend=":")
+        assert "step 1 is reused" in run(script)
+
+
 @pytest.mark.xfail(strict=True, raises=GaveUp, reason="the script cannot go back to the step")
 def test_a_damaged_step_is_done_again(start, run):
     script = """

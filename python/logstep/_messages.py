@@ -1,19 +1,22 @@
 """Where the user's source reads a variable of the environment only to put it in a message.
 
 The name of a launch may be logged, and differs in the next. A *message* is what goes to `logging`, to
-stdout or stderr, or to the end of a file that is opened there for appending.
+stdout or stderr, or to the end of a file that is opened there for appending, and is called a log.
 """
 
 from __future__ import annotations
 
 import ast
+import re
 import warnings
 from functools import lru_cache
 from typing import Any
 
 _LEVELS = "debug", "info", "warn", "warning", "error", "exception", "critical"
 # By these a local variable can be read without its name.
-_PEEKS = "locals", "vars", "eval", "exec"
+_PEEKS = "locals", "vars", "eval", "exec", "query", "evaluate", "f_locals"
+# As in `run.log`, `LOG_FILE` or `taskLog`, but not in `orthologs`.
+_LOG = re.compile("(?<![a-z])log|Log|(?<![A-Z])LOG")
 
 
 @lru_cache(maxsize=None)
@@ -29,11 +32,13 @@ def literal_reads(source: bytes) -> dict[tuple[int, str], bool]:
         for child in ast.iter_child_nodes(node):
             child.parent = node  # type: ignore[attr-defined]
     reads: dict[tuple[int, str], bool] = {}
+    # What is printed may then be a result.
+    is_captured = any(_name(it) in ("redirect_stdout", "redirect_stderr") for it in nodes)
     for node in nodes:
         if name := _variable_read_by(node):
             is_shown = _is_only_shown(node) or _is_kept_only_to_be_shown(node)
             for line in range(node.lineno, node.end_lineno + 1):
-                reads[line, name] = is_shown and reads.get((line, name), True)
+                reads[line, name] = is_shown and not is_captured and reads.get((line, name), True)
     return reads
 
 
@@ -92,7 +97,10 @@ def _is_message(call: ast.Call) -> bool:
 def _is_log(file: Any) -> bool:
     if isinstance(file, ast.Call):
         modes = [it.value for it in file.keywords if it.arg == "mode"] or file.args[-1:]
-        return _name(file.func) == "open" and [getattr(it, "value", None) for it in modes] == ["a"]
+        appends = [getattr(it, "value", None) for it in modes] == ["a"]
+        texts = (getattr(it, "value", None) for it in ast.walk(file))
+        words = [*map(_name, ast.walk(file)), *(it for it in texts if type(it) is str)]
+        return _name(file.func) == "open" and appends and any(map(_LOG.search, words))
     if isinstance(file, ast.Name):
         block = file
         while block := getattr(block, "parent", None):

@@ -291,7 +291,7 @@ class Opened:
                     # A new file is never taken for an input, by its date.
                     continue
                 earlier = self._in_call.get(path)
-                if how == _GIVEN and earlier == UPDATED:
+                if how == _GIVEN and earlier in (UPDATED, _LISTED):
                     continue
                 if how != READ and earlier != WRITTEN or not earlier:
                     self._in_call[path] = how
@@ -450,7 +450,7 @@ def _report_encoded_paths() -> None:
                 sys.audit(_USED, path)
         return path
 
-    os.fspath = reporting
+    _put_in_os("fspath", reporting)
 
 
 def _report_sizes() -> None:
@@ -466,9 +466,15 @@ def _report_sizes() -> None:
             sys.audit(_USED, path)
         return status
 
-    os.stat = reporting
+    _put_in_os("stat", reporting)
     for functions in os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks:
         functions.add(reporting)
+
+
+def _put_in_os(name: str, function: Callable[..., Any]) -> None:
+    """So that it pickles, as the original does for `pool.map(os.stat, paths)`."""
+    function.__module__, function.__name__, function.__qualname__ = "os", name, name
+    setattr(os, name, function)
 
 
 def _shell_command(event: str, arguments: tuple[Any, ...]) -> str:

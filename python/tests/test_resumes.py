@@ -146,6 +146,7 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("os.stat('d/%d' % 0).st_size", "d/0"),
         ("__import__('pathlib').Path('d/%d' % 0).stat().st_size", "d/0"),
         ("os.listdir('d%s' % '')", "d/new"),
+        ("[os.listdir('d%s' % ''), os.stat('d%s' % '').st_mode]", "d/new"),
         ("read('d/%s' % 'new')", "d/new"),
     ],
 )
@@ -225,6 +226,9 @@ def test_a_change_in_a_variable_that_a_function_has_read_is_refused(run, use, mo
         ("k = os.environ['K']\n return '{k}'.format(**locals())", 1),
         ("with open('made', 'w') as it: print(os.environ['K'], file=it)", 1),
         ("print(os.putenv('J', os.environ['K']))", 1),
+        ("with open('catalog.ini', 'a') as it: it.write(os.environ['K'])", 1),
+        ("import pandas\n k = os.environ['K']\n pandas.DataFrame({'a': ['x']}).query('a == @k')", 1),
+        ("with __import__('contextlib').redirect_stdout(sys.stderr): print(os.environ['K'])", 1),
     ],
 )
 def test_a_variable_may_differ_if_it_only_goes_into_messages(run, work, status, monkeypatch):
@@ -315,6 +319,17 @@ def f(n):
     write("d/0", "old")
     stop_edit_and_resume(run, script, lambda: None, 0)
     assert "is reused" in run(script + HALF)
+
+
+def test_a_function_may_pickle_what_workers_wrap(run):
+    script = """
+        import pickle
+        def f(n):
+            yield n, [pickle.loads(pickle.dumps(it)) is it for it in (os.stat, os.fspath)]
+        with logstep.Job("out", threads=1) as job:
+            print(list(job.run([0], map=f)))
+    """
+    assert run(script).startswith("[(0, [True, True])]")
 
 
 def test_variables_that_differ_in_each_launch_do_not_stop_a_resume(run):

@@ -97,6 +97,14 @@ class Output:
                 f"{self._path} is from another run, with another result: remove it, or pass "
                 "overwrite=True, and run this script again"
             )
+        if last._repair and published._list != last._list:
+            # It may consist of links to the files that were damaged.
+            try:
+                _engine.verify(self._path)
+            except JobFailed as error:
+                raise JobFailed(
+                    f"{error}\nIf {self._path} is damaged too, remove it, and run the script again"
+                ) from None
         self._runs.note_finished(run, launch)
         self._empty_graves()
         if place.is_first or was_due:

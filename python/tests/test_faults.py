@@ -444,6 +444,20 @@ def test_a_damaged_step_must_give_the_same_pairs_again(run):
     assert "[('BBBB', 2)]" in run(script.replace("AAAA", "BBBB"), "overwrite")
 
 
+def test_a_repair_does_not_pass_an_output_that_has_the_same_damage(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            print(list(job.run([0], map=lambda n: [(n, "AAAA")])))
+    """
+    run(script)
+    for part in Path("out/part-00000"), Path("out.state/step-1/part-00000"):
+        part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+    run(script, status=1)
+    assert "out is damaged too" in run(script, status=1)
+    os.system("rm -r out")
+    assert "is reused" in run(script) and b"AAAA" in Path("out/part-00000").read_bytes()
+
+
 def test_an_error_of_storage_does_not_confirm_damage(run):
     script = found_damaged(run, "[0], map=lambda n: [('AAAA', n)]", "'new%d' % n")
     part = Path("out.state/step-1/part-00000")

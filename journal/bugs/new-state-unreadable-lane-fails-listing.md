@@ -6,7 +6,8 @@
 
 **Fix.** Such reads are repeated for four seconds. With `--keep-going`, the lane is then listed without excerpts, and fails its own task. The listing still fails
 if no lane of the batch can be read, as on a bad mount, or if saved work has read that lane and it has to be compared.
+Hosts compare excerpts only if both have read all of the source's. At first they always did, so one host of two that could not read a lane stopped the job.
 
-**Test.** `views::a_lane_that_cannot_be_read_fails_only_its_own_task_if_the_job_keeps_going`.
+**Test.** `views::a_lane_that_cannot_be_read_fails_only_its_own_task_if_the_job_keeps_going` and the one after it.
 
-**Cost.** Four seconds for each 1,024 lanes that have such a one. With `--keep-going`, a host that alone cannot read a lane is outvoted, and of two hosts that stops the job.
+**Cost.** Four seconds for each 1,024 lanes that have such a one. A listing has nine more bytes. Should the lane's task succeed after all, a resume knows that lane only by its name, size and date.

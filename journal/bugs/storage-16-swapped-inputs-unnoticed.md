@@ -7,7 +7,7 @@
 **Open.** Swaps are mended, and edits in part. Every input's version has a checksum of its first, middle and last 4 KiB, which survives `chmod` and
 `cp -p`. A listing stores it with a hash of the inode's number and change time, and a later one reads only the lanes where those differ
 (`listing/excerpts`). `stream` takes a checksum of all of a file that has up to 1 MiB, or that planning reads anyway: with `--task-lines`, or if it
-is compressed. What remains is an edit elsewhere in a lane, a shared file or a large plain file. A rule that needs no checksum was built for lanes, and taken out: the same
+is compressed. What remains is an edit elsewhere in a lane, a shared file or a large plain file, and any in a lane that [could not be read as it was listed](new-state-unreadable-lane-fails-listing.md). A rule that needs no checksum was built for lanes, and taken out: the same
 inode, mode and owner with a new change time counted as an edit. It caught one of three hidden edits, and missed a file that was replaced or had its mode changed too. It refused five of
 six harmless things, for which the only way out discards saved work: a `chmod` that changes nothing, `cp -p` onto the file, a move there and back, a hard link that comes and goes, and an extended attribute.
 `cp -p` of the same bytes and of edited ones leave the same inode, so only a checksum of all the old bytes tells them apart. Planning cannot read a petabyte for that. Tasks

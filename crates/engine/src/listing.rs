@@ -67,10 +67,14 @@ fn list_closely(
     mut add: impl FnMut(Range<u64>, Item, Option<Error>) -> Result<()>,
 ) -> Result<Totals> {
     let mut totals = Totals::default();
-    let mut number = |mut item, unread| match count_in(&mut totals, source, &mut item)? {
-        Some(tasks) => add(tasks, item, unread),
-        None => Ok(()),
-    };
+    let mut number =
+        |mut item, unread: Option<Error>| match count_in(&mut totals, source, &mut item)? {
+            Some(tasks) => {
+                totals.lacks_excerpts |= unread.is_some();
+                add(tasks, item, unread)
+            }
+            None => Ok(()),
+        };
     panics::catch("list", || known.list(job, source.1, &mut number))?;
     Ok(totals)
 }
@@ -91,11 +95,14 @@ fn count_in(
     }
     // Hosts and launches compare the digest, and may differ in this.
     let identity = item.identity.take();
+    let excerpts = std::mem::take(&mut item.excerpts);
     *totals = Totals {
         tasks: totals.tasks + item.tasks,
         bytes: totals.bytes.saturating_add(item.bytes()),
         digest: xxh3_64_with_seed(&postcard::to_stdvec(item)?, totals.digest),
+        excerpts: xxh3_64_with_seed(&postcard::to_stdvec(&excerpts)?, totals.excerpts),
+        lacks_excerpts: totals.lacks_excerpts,
     };
-    item.identity = identity;
+    (item.identity, item.excerpts) = (identity, excerpts);
     Ok(Some(tasks))
 }

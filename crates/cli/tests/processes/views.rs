@@ -790,6 +790,18 @@ fn a_lane_that_cannot_be_read_fails_only_its_own_task_if_the_job_keeps_going() {
     assert_eq!(job.reported("tasks_run"), 1.0);
 }
 
+#[test]
+fn one_of_two_hosts_that_cannot_read_a_lane_does_not_stop_a_job_that_keeps_going() {
+    let (job, _data) = large_patterns();
+    let list = format!("{} --threads 1 --start-wait 5m --keep-going", Job::loopback_hosts(2));
+    // So many tries does its listing make.
+    let calls = Calls { numbers: 1..=5, ..Calls::all("*read*", "*A/1.fq") };
+    let sick = job.start_faulty(calls, Fault::Error(Errno::IO), &format!("{list} --host-index 1"));
+    for host in [job.start(&format!("{list} --host-index 0")), sick] {
+        host.wait().assert_success();
+    }
+}
+
 /// Whether a resume refuses an edit that keeps the size, the date, the middle and both ends of an input
 /// of so many `lines`.
 pub fn is_hidden_edit_refused(lines: u32, options: &str) -> bool {

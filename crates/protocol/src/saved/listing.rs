@@ -42,8 +42,12 @@ pub struct Totals {
     pub tasks: u64,
     /// The size of their files.
     pub bytes: u64,
-    /// Changes if any item does.
+    /// Changes if any item does, but for its excerpts.
     pub digest: u64,
+    /// Changes if those do.
+    pub excerpts: u64,
+    /// Whether some of them could not be read.
+    pub lacks_excerpts: bool,
 }
 
 /// Names one attempt at listing some sources, and the file that it may begin.
@@ -89,6 +93,14 @@ impl Listing {
     pub fn task_range(&self) -> Range<u64> {
         let reserved = reserved_for(self.source);
         reserved.start..reserved.start + self.totals.tasks.min(Source::MAX_TASKS)
+    }
+}
+
+impl Totals {
+    /// Whether two hosts have found the same. A file that one of them cannot read is no difference.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.tasks, self.bytes, self.digest) == (other.tasks, other.bytes, other.digest)
+            && (self.excerpts == other.excerpts || self.lacks_excerpts || other.lacks_excerpts)
     }
 }
 

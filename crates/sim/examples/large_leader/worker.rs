@@ -153,7 +153,8 @@ impl Worker {
             let first = reserved_for(source).start;
             let sequence = self.options.width().map(|width| (first..first + tasks, width));
             let sequences = Sequences::summary(sequence.as_slice(), SEQUENCE_RANGES);
-            let totals = Totals { tasks, bytes: 1 << 40, digest: fastrand::u64(..) };
+            let totals =
+                Totals { tasks, bytes: 1 << 40, digest: fastrand::u64(..), ..Totals::default() };
             let (launch, batch, directory) = (LAUNCH, batch.id, extent());
             Listing {
                 source,

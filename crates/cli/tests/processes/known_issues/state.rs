@@ -1,3 +1,5 @@
+use rustix::fs::{FlockOperation, fcntl_lock};
+
 use crate::{
     harness::{
         Signal,
@@ -34,6 +36,21 @@ fn a_job_that_is_paused_on_a_mount_without_locks_is_not_overwritten() {
     job.set("--map", "sed s/^/new/");
     let _ = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
     assert!(!job.output().exists(), "a job that was only paused has been overwritten");
+}
+
+#[test]
+#[should_panic(expected = "a dead job could not be overwritten")]
+fn a_job_whose_lock_has_outlived_it_is_overwritten() {
+    assert!(machine::have_root(), "a dead job could not be overwritten, but it takes root to show");
+    let mut job = job("old");
+    start_locking(&job, 1).remove(0).kill();
+    // This process stands for a server that keeps the lock of a machine that has crashed.
+    let lock = std::fs::File::open(job.path("out.state/plans/lock")).unwrap();
+    fcntl_lock(&lock, FlockOperation::LockShared).unwrap();
+    job.set("--map", "sed s/^/new/");
+    let exit = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
+    assert!(!exit.stderr.contains("still holds a lock"), "a dead job could not be overwritten");
+    exit.assert_success();
 }
 
 #[test]

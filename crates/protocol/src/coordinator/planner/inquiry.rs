@@ -111,7 +111,10 @@ impl Inquiry {
         let Purpose::Inspect { committed, controls } = &mut self.purpose else { return true };
         let was_heard = |at: &mut usize| committed.mounts.contains(&members.hosts()[*at].mounts);
         controls.extend(self.unheard.extract_if(.., was_heard));
-        !self.unheard.is_empty()
+        let has_new_mounts = !self.unheard.is_empty();
+        // Should a host with new mounts take a slow control's place, that one is still heard.
+        self.unheard.extend(controls.first());
+        has_new_mounts
     }
 
     /// Notes that a host is being asked, and says whether it is as an envoy.
@@ -170,14 +173,20 @@ impl Inquiry {
         }
     }
 
-    /// Those whose mounts no voter has, if the vote has a winner.
+    /// Those whose mounts no voter has, if the vote has come to something.
     fn envoys_wanted<'m>(&self, members: &'m Members) -> impl Iterator<Item = &'m MemberHost> {
-        self.unheard.iter().map(|&at| &members.hosts()[at]).filter(|envoy| {
+        let has_result = match self.purpose {
+            Purpose::Inspect { .. } => !self.ballot.votes().is_empty(),
+            _ => self.ballot.winner().is_some(),
+        };
+        // One that was asked to vote, and has not, is left to an inspection. None follows a review.
+        let is_last_chance = self.is_review() && usize::from(self.stalls) < TRIES;
+        self.unheard.iter().map(|&at| &members.hosts()[at]).filter(move |envoy| {
             let is_alike = |(voter, _): &(_, _)| self.mounts.get(voter) == Some(&envoy.mounts);
             let was_asked_to_vote =
                 self.asked.contains(&envoy.address) && !self.envoys.contains_key(&envoy.address);
-            self.ballot.winner().is_some()
-                && !was_asked_to_vote
+            has_result
+                && (is_last_chance || !was_asked_to_vote)
                 && !self.ballot.has_voted(&envoy.address)
                 && !self.ballot.votes().iter().any(is_alike)
         })
@@ -216,6 +225,8 @@ impl Inquiry {
         let support = winner.map_or(0, |(_, found)| self.ballot.support(found));
         let is_as_committed = |(_, found): &&(_, Found)| !self.is_review() || *found == votes[0].1;
         let winner = winner.filter(is_as_committed).filter(|(_, it)| !self.is_contested(it));
+        // Only the first of a review's listings has been written.
+        let winner = winner.map(|it| if self.is_review() { &votes[0] } else { it });
         match (winner, self.failures.last()) {
             (_, Some((_, message))) if self.failed_hosts() > support => Err(message.clone()),
             (Some((lister, found)), _) => {
@@ -300,7 +311,7 @@ impl Inquiry {
     fn what_differs(&self) -> String {
         let votes = self.ballot.votes();
         let pairs = self.findings().flat_map(|(_, found)| found.0.iter().zip(&votes[0].1.0));
-        let odd = pairs.filter(|(one, other)| one.totals != other.totals);
+        let odd = pairs.filter(|(one, other)| !one.totals.is_like(&other.totals));
         let source = odd.map(|(listing, _)| u64::from(listing.source)).min();
         let source = source.or(self.sources.first()).unwrap_or(0);
         format!("set number {} of the inputs", source + 1)
@@ -323,7 +334,8 @@ impl Inquiry {
 
 impl PartialEq for Found {
     fn eq(&self, other: &Self) -> bool {
-        self.0.iter().map(|it| it.totals).eq(other.0.iter().map(|it| it.totals))
+        self.0.len() == other.0.len()
+            && self.0.iter().zip(&other.0).all(|(ours, theirs)| ours.totals.is_like(&theirs.totals))
     }
 }
 
@@ -333,7 +345,7 @@ impl std::fmt::Display for Found {
         for Listing { totals, .. } in &self.0 {
             tasks = tasks.saturating_add(totals.tasks);
             bytes = bytes.saturating_add(totals.bytes);
-            digest ^= totals.digest as u32;
+            digest ^= (totals.digest ^ totals.excerpts) as u32;
         }
         write!(f, "input files of {bytes} bytes in {tasks} tasks ({digest:08x})")
     }

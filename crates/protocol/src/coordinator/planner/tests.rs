@@ -369,3 +369,55 @@ fn an_envoy_that_fails_once_is_asked_again() {
         bench.commit();
     }
 }
+
+/// Sources take so long to list that another host is asked, and each host answers in its turn: the
+/// `prompt` ones first. The `blind` ranks find three tasks in each source, and the others five.
+fn list_slowly(mut bench: Bench, prompt: &[u32], blind: &[u32]) -> Result<(), String> {
+    let mut batches = bench.batches();
+    bench.now += 5 * OVERDUE;
+    while bench.planner.sources_left() > 0 {
+        batches.extend(bench.batches());
+        batches.sort_by_key(|(rank, _)| !prompt.contains(&rank.0));
+        let (rank, batch) = batches.remove(0);
+        bench.find(&batch, if blind.contains(&rank.0) { 3 } else { 5 })?;
+    }
+    Ok(())
+}
+
+/// Some blind `listers` have listed the only source. Of the `hosts` since, the last has other mounts.
+fn joined_for_one_source(listers: u64, hosts: u64) -> Bench {
+    let plan = Plan { sources: vec![Source::default()], ..Plan::new(reserved_for(1).start) };
+    let mut bench = Bench::on(listers, Ledger::new(1, Shape::of(&plan).unwrap()));
+    bench.list_all(&[0, 1]).unwrap();
+    Bench::with_odd_mounts(hosts, &[hosts - 1], bench.ledger)
+}
+
+#[test]
+fn a_host_with_other_mounts_is_heard_though_it_was_asked_in_the_place_of_a_slow_one() {
+    for (listers, hosts, blind) in [(2, 2, &[0][..]), (1, 3, &[0, 1])] {
+        let outcome = list_slowly(joined_for_one_source(listers, hosts), blind, blind);
+        assert!(outcome.is_err(), "its lanes are lost");
+    }
+}
+
+#[test]
+fn and_if_it_answers_first_the_slow_one_still_shows_that_lanes_have_been_added() {
+    assert_eq!(list_slowly(joined_for_one_source(2, 2), &[1], &[]), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "its lanes are lost")]
+fn a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while() {
+    let (mut bench, mut hung) = (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), Vec::new());
+    while bench.planner.sources_left() > 0 && bench.now < 100 * OVERDUE {
+        for (rank, batch) in bench.batches() {
+            match rank {
+                Rank(3) => hung.push(batch),
+                _ => drop(bench.find(&batch, 3).unwrap()),
+            }
+        }
+        bench.now += OVERDUE;
+        bench.commit();
+    }
+    assert!(hung.iter().any(|batch| bench.find(batch, 5).is_err()), "its lanes are lost");
+}

@@ -1,0 +1,13 @@
+# A host with new mounts passed for heard if a listing was slow
+
+**Showed.** In a test of the planner, a host joined that found more lanes than had been listed, and a source took over 20 s to list.
+The job went on without those lanes. If that host answered first instead, lanes that had only been added meanwhile stopped the job.
+
+**Cause.** It came with [the second listing for a late table of mounts](new-launch-all-who-are-asked-lack-a-mount.md). The new host was asked in the place
+of the slow one, and the first of the two answers ended the inquiry. The same held for the review of what one host had listed alone.
+
+**Fix.** Both are waited for, as envoys are.
+
+**Test.** `planner::tests::a_host_with_other_mounts_is_heard_though_it_was_asked_in_the_place_of_a_slow_one` and the one after it.
+
+**Cost.** The output waits for the slower of the two, until it is given up as an envoy would be.

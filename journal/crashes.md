@@ -23,7 +23,7 @@ library reserves 64 MiB of address space for each of its arenas, of which we all
 
 A process cannot recover from a failed allocation, so the need is estimated beforehand: twice the budget, the shared files,
 128 MiB for the program, 16 MiB a thread, and an eighth of the limit for arenas. For `ulimit -u` we count the user's threads,
-and allow ten for each worker, since it and a reducer may each run a short pipeline. Defaults shrink to fit, and explicit
+and allow twelve for each worker, since it and a reducer may each run a short pipeline. Defaults shrink to fit, and explicit
 options that do not fit are refused with the limit that would do. The estimates are generous, so some jobs are refused that
 would have run.
 

@@ -23,11 +23,12 @@ const THREAD_BYTES: u64 = 16 * MIB;
 /// The threads of a host's command, including those that plan and load the shared files.
 const HOST_THREADS: u64 = 32;
 
-/// The threads of a node that neither map nor reduce.
-const NODE_THREADS: u64 = 8;
+/// The threads of a node that neither map nor reduce, and the one in its host that waits for it.
+const NODE_THREADS: u64 = 10;
 
-/// A worker, a reducer beside it, and the shell and short pipeline that each of them may run.
-const WORKER_THREADS: u64 = 10;
+/// A worker, a reducer beside it, the shell and short pipeline that each of them may run, and the
+/// thread that waits for each shell.
+const WORKER_THREADS: u64 = 12;
 
 /// The limits that this process passes on to its nodes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -117,6 +118,12 @@ fn user_threads() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_worker_has_room_for_two_calls_of_four_processes_and_their_waiting_threads() {
+        let limits = Ulimits { address_space: None, threads: Some((4096, 0)) };
+        assert!(u64::from(limits.max_threads(1)) * 2 * (1 + 4 + 1) <= 4096);
+    }
 
     #[test]
     fn what_is_fitted_to_a_limit_passes_the_check() {

@@ -222,15 +222,20 @@ fn so_is_one_that_cannot_see_the_input_even_if_it_would_plan() {
 #[test]
 fn so_is_one_that_loses_a_shared_file_while_the_others_cannot_write() {
     let job = Job::numbered(6, "", "").args(["--share", "table"]);
-    // Large enough that every host reads a slice.
-    job.sh("truncate -s 64M table");
+    // The sound host's reading is held up, or it might leave nothing for the other to read.
+    job.sh("truncate -s 64M table; ln -s table R1; touch hold");
     let list = Job::loopback_hosts(2);
     let options = |index| format!("{list} --host-index {index} --threads 1 --start-wait 5m");
-    let (writes, full) = (Calls::all("pwrite64", "*.probe"), Fault::Error(Errno::NOSPC));
-    let sound = job.start_faulty(writes, full, &options(0));
+    let preloads = ["file_faults", "held_reads"].map(|name| job.preload(name));
+    let preload = preloads.join(":").replace(":LD_PRELOAD=", ":");
+    let full = "FAULT_LOG=writes FAULT_CALL=pwrite64 FAULT_PATH=*.probe FAULT_FIRST=1 FAULT_LAST=999999 FAULT=28";
+    let wrapper = Vec::from_iter(["env", &preload].into_iter().chain(full.split(' ')));
+    let sound = job.start_under(&wrapper, &options(0));
     // It still finds the file as it plans.
     let opens = Calls { name: "open64", path: "*table", numbers: 3..=1000 };
     let _sick = job.start_faulty(opens, Fault::Error(Errno::NOENT), &options(1));
+    wait_until("it has missed the file", || job.matching_calls() > 2);
+    job.sh("rm hold");
     job.finish([sound]);
     job.assert_excluded(1, "unlike other hosts");
 }

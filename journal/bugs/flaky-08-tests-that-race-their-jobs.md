@@ -18,6 +18,7 @@
 | `large_files::a_job_resumes…` | The job could end before the kill (never seen to fail) | Its reads are held in the middle of the file |
 | `examples::ten_million_tasks…` | The same | Its parts are held |
 | `sick_hosts::some_seconds…` | The outage lasted until the test's thread woke, and might begin after the last task (never seen to fail) | The tasks time it, and the last fifty wait for it |
+| `sick_hosts::so_is_one_that_loses_a_shared_file…` | The sound host could read the whole file before the other had missed it: 1 run of 289 | Its reading is held until then |
 | The engine's `shared::tests` | Two forbade any second reading, which the design wants once a reader straggles. One failed at a load of 100 | They are as strict, and give hosts an hour's patience. Beyond a minute, that now also widens the margin for a straggler. So does `answers::shared_files_reach…` |
 | `launchers::*` | Two runs of the tests could draw the same ports. One test left its `srun` behind | Ports are reserved, and `srun` is dropped with the test |
 

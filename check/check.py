@@ -49,6 +49,8 @@ def main():
     parser.add_argument("--port", type=int, default=27000, help="the first of ten ports")
     parser.add_argument("--faults", choices=faults.SPECIAL, help="default: all the usual ones")
     parser.add_argument("--workload", choices=schedule.WORKLOADS, help="default: Stream or Call")
+    # Gains a check on a real NFS client; nothing was timed. Off, because it works only in that
+    # guest. nfs.sh turns it on. See journal/independent-check.md.
     parser.add_argument("--nfs", action="store_true", help="for nfs.sh, inside its guest")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD", help="run nothing")
     options = parser.parse_args()

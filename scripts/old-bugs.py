@@ -113,6 +113,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant [default: all]")
     parser.add_argument("--seeds", type=int, default=20_000, help="the most to run for each")
+    # Gains a build for each bug; that was not timed. Off, because it shows no bug being caught.
+    # `make test` turns it on. See journal/fault-tests.md.
     parser.add_argument("--dry-run", action="store_true", help="only check that each still fits the code")
     options = parser.parse_args()
     names = options.names or bugs

@@ -24,6 +24,8 @@ def parser(name, description):
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = options.add_argument
+    # Gains time, which was not measured. Off, because its figures mean little. Turn it on to see
+    # that a benchmark still runs. No journal entry is about it.
     add("--small", action="store_true", help="a quick try, whose results stay in --work")
     add("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
     add("--repeats", type=int, default=3, help="timed runs of each contender (default: 3)")

@@ -70,6 +70,9 @@ pub trait Job: Send + Sync + 'static {
         false
     }
 
+    // Gains files that no second attempt spoils. Off, because a hung host then costs a minute or
+    // more, and most Rust jobs only emit pairs. Turn it on if `map` writes anything else. See
+    // journal/bugs/jobs-05-stream-second-attempt-spoils-file.md.
     /// Whether a map task may write files of its own. No second attempt is then started beside a
     /// slow one. Instead, an attempt fails if its [`CpuWatch`] finds it idle for long, or if it takes
     /// far too long.

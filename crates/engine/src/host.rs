@@ -189,6 +189,9 @@ fn failure(error: &anyhow::Error) -> Ending {
 
 /// `LOGSTEP_LOG` is a level, or a list such as `logstep_engine::host=debug`.
 fn trace_if_asked() {
+    // Gains the engine's own account of what it does, at a cost that was not measured. Off, because
+    // that would bury the lines that users need. Set it to look into a job that seems stuck. No
+    // journal entry is about it.
     let filter = std::env::var("LOGSTEP_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
     if let Some(filter) = filter {
         let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);

@@ -36,6 +36,9 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "NAME", conflicts_with = "hosts")]
     pub interface: Option<String>,
 
+    // Gains an answer that owes nothing to the network or to recovery; no gain in time was
+    // measured. Off, because it has no checkpoints and no memory budget. Turn it on to check a
+    // small job's answer. See journal/fault-tests.md.
     /// The reference run: one process, with no network, phases or recovery
     #[arg(long)]
     pub serial: bool,
@@ -67,14 +70,24 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_silence)]
     pub suspect_after: Duration,
 
+    // Gains an end to a task that spins for ever; that was not measured. Off, because no one limit
+    // suits all jobs, and too low a one fails sound work. Set it if you know how long a task can
+    // take. See journal/bugs/new-control-every-thread-hangs.md.
     /// An attempt at a map or a reduce that takes longer has failed [default: none]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub task_timeout: Option<Duration>,
 
+    // Gains the names of all bad inputs in one run, in place of a run for each; that was not
+    // measured. Off, because the job then holds the cluster long after it is sure to fail. Turn it
+    // on for a first run over inputs that nobody has checked. See
+    // journal/bugs/control-12-keep-going-memory.md.
     /// When a task has failed for good, do and save all other work, then name every such task
     #[arg(long)]
     pub keep_going: bool,
 
+    // Gains the saved work that an edit has not touched; that was not measured. Off, because it
+    // discards work and replaces an output, which a mistyped command must not. Turn it on after a
+    // deliberate change, and under a workflow manager. See journal/overwrite.md.
     /// If the job has changed or its output was removed, do again what no longer holds
     ///
     /// With nothing changed, this only resumes. But a finished job of your own commands runs again,
@@ -89,6 +102,9 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub start_wait: Duration,
 
+    // Gains the wait for a lost host in each later step: an empty step took 0.05 to 0.06 s, against
+    // 2.1 to 2.3. Off, because a single job has no later step. The Python module sets it, and users
+    // need not. See journal/launchers.md.
     /// A file of this host's own, empty at first, in which a script's jobs pass on the list of hosts
     #[arg(long, value_name = "FILE", hide = true)]
     pub series: Option<PathBuf>,
@@ -97,10 +113,15 @@ pub struct ClusterOptions {
     #[arg(skip)]
     pub per_task_options: &'static [&'static str],
 
+    // Gains a forecast of storage's traffic, which was between 20% under and 8% over in the runs
+    // recorded. Off, because no work is done. Turn it on before you ask for a large allocation. See
+    // journal/dry-run.md.
     /// Check the inputs and the file system, print the plan, and run nothing
     #[arg(long)]
     pub dry_run: bool,
 
+    // Gains a shorter log, and no measured time. Off, because the lines say what is saved. Turn it
+    // on where a script reads stderr. No journal entry is about it.
     /// Print errors only
     #[arg(long, short)]
     pub quiet: bool,

@@ -27,6 +27,8 @@ enum Cli {
         hosts: u32,
         #[arg(long, default_value_t = 0)]
         seed: u64,
+        // Gains the events behind a result; nothing was measured. Off, because many hosts print too
+        // much. Turn it on to look into one run. See journal/membership.md.
         /// Print what happens
         #[arg(long)]
         trace: bool,

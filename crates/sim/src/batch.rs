@@ -26,9 +26,15 @@ use crate::{
 /// What to do beside running the seeds.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Options {
+    // Gains the proof that seeds replay, as 2,000 of 2,000 did at 90b27d2. Off, because it runs
+    // everything twice. Turn it on after adding a source of time or chance. See
+    // journal/simulator.md.
     /// Run each seed twice, and fail it unless both runs have the same fingerprint
     #[arg(long)]
     twice: bool,
+    // Gains the time of the remaining seeds; that was not measured. Off, because a sweep should
+    // count all its failures. Turn it on when one is enough, as for a planted bug. See
+    // journal/simulator.md.
     /// Start no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,

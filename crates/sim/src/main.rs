@@ -48,6 +48,9 @@ enum Cli {
     /// Run one seed, and print its faults and what the hosts say
     Replay {
         seed: u64,
+        // These three only change what is printed, and no gain was measured. They are off because
+        // the faults and the hosts' words explain most seeds. Turn on `calls` or `log` when they do
+        // not, and `quiet` in scripts. See journal/simulator.md.
         /// Print every call to storage and into the job too
         #[arg(long)]
         calls: bool,

@@ -50,6 +50,9 @@ enum Benchmark {
         /// A file on shared storage
         file: PathBuf,
 
+        // Gains nothing but the figure to compare with: on 16 hosts it took 16 times one host's
+        // read. Off, because jobs never load a file that way. Turn it on to see what the allgather
+        // saves on your storage. See journal/allgather.md.
         /// For comparison, have every node read the whole file instead
         #[arg(long)]
         every_node_reads: bool,

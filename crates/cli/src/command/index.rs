@@ -21,11 +21,17 @@ pub struct Args {
     #[arg(value_name = "REF.fa")]
     reference: PathBuf,
 
+    // Gains memory: 7.0 GB a host for a human genome, against 8.7. Off, because jobs take about
+    // seven times the CPU. Turn it on for reads of over 256 bases, which the fast path does not
+    // take. See journal/campaign.md and docs/reference.md.
     /// Leave out the seed table, for hosts that are short of memory. The index takes 2.3 bytes a
     /// base instead of 2.8, jobs are many times slower, and a few calls differ
     #[arg(long)]
     no_fast_path: bool,
 
+    // Gains an index that is 45% smaller, with as few errors (1,500 against 1,494 in HLA). Off,
+    // because reads under 50 or over 256 bases, and ALT contigs, need those tables. Turn it on if
+    // you have none of these. See journal/divergent-haplotypes.md.
     /// Leave out minibwa's tables. The index takes 1.5 bytes a base instead of 2.8, and is built
     /// sooner. It suits reads of 50 to 256 bases
     #[arg(long, conflicts_with = "no_fast_path")]

@@ -12,6 +12,8 @@ pub struct Args {
     #[command(flatten)]
     options: score::Options,
 
+    // Gains a form that programs can read, and no measured time. Off, because people read the
+    // table. Turn it on in scripts. No journal entry is about it.
     /// Print one line of JSON in place of the table
     #[arg(long)]
     json: bool,

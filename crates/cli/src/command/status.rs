@@ -28,10 +28,15 @@ pub struct Args {
     #[arg(value_name = "STATE_DIR")]
     state: PathBuf,
 
+    // Gains a form that programs can read, and no measured time. Off, because people read the
+    // table. Turn it on in scripts. No journal entry is about it.
     /// Print one line of JSON in place of the table
     #[arg(long)]
     json: bool,
 
+    // Gains the rate and the time left, which take more than one look; nothing was measured. Off,
+    // because the command then lasts as long as the job. Turn it on at a terminal. No journal entry
+    // is about it.
     /// Keep showing it, with the rate and the time left, until the job is no longer running
     #[arg(long)]
     watch: bool,

@@ -41,6 +41,9 @@ pub struct Args {
     #[arg(long, value_name = "CMD")]
     map: Option<String>,
 
+    // Gains a smaller shuffle; that was not measured. Off, because logstep cannot know whether
+    // reducing in two steps gives the same answer. Give it for sums, counts and the like. It has no
+    // journal entry: see docs/streaming.md.
     /// Shrinks each task's sorted lines before they travel
     #[arg(long, value_name = "CMD")]
     combine: Option<String>,
@@ -57,10 +60,16 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = parse_task_size)]
     task_size: Option<NonZeroU64>,
 
+    // Gains records that are never cut in two, and no measured time. Off, because planning must
+    // then read all the input, and not just a little of each file. Give it for records of several
+    // lines. See journal/stream-pipes.md.
     /// Lines for each task, counted from the start of each file. Keeps records such as FASTQ's whole
     #[arg(long, value_name = "N", conflicts_with = "task_size")]
     task_lines: Option<NonZeroU64>,
 
+    // Gains inputs that are not lines, and no measured time. Off, because a large file is then the
+    // work of one thread. Turn it on for images and other binary files. It has no journal entry:
+    // see docs/streaming.md.
     /// Make each file one task, and pass its bytes as they are. Its path is in $LOGSTEP_INPUT
     #[arg(long, conflicts_with_all = ["task_size", "task_lines"])]
     whole_files: bool,

@@ -10,8 +10,14 @@ pub enum Radix {
     /// Whatever is quickest for each exchange, within the limits on peers and memory.
     #[default]
     Auto,
+    // Gains speed once a pair of 128 nodes exchanges about 16 KiB or more. Off, because it needs a
+    // link to every node, and `Auto` already goes direct where that wins and fits. Choose it only
+    // to compare. See journal/shuffle.md.
     /// One round, and a link between every two nodes.
     Direct,
+    // Gains on many hosts of many nodes: 4.8 s against 8.7 on 125 of 64. Off, because it loses
+    // where hosts are few, and `Auto` already weighs it. Choose it to try it where `Auto` leaves it
+    // out, as on 1,000 hosts of 8, which was not measured. See journal/gateways.md.
     /// Inside the host, once across the network, and inside the host again.
     Gateways,
     /// A radix for each round, the last repeated as often as needed. If the first of several is

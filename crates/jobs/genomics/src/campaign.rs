@@ -66,6 +66,10 @@ pub enum Caller {
     /// Genotypes all samples jointly, and needs nothing installed
     #[default]
     Builtin,
+    // Gains calls by a tool that others know, and no accuracy: 71.7% of 25 people's non-reference
+    // genotypes agreed with GotCloud's, against the built-in caller's 72.0%. Off, because every
+    // node needs bcftools. Choose it to match an existing pipeline. See
+    // journal/joint-genotyping.md.
     /// Runs `bcftools mpileup` on each sample and `bcftools call` on all; every node needs it on its PATH
     Bcftools,
 }

@@ -13,10 +13,17 @@ pub struct Options {
     #[arg(long, value_enum, default_value_t)]
     pub caller: Caller,
 
+    // Gains the depth of amplicons, whose reads all look like duplicates; the effect on errors was
+    // not measured. Off, because in other libraries the copies of one molecule would count as so
+    // many witnesses. Turn it on for amplicon panels. It has no journal entry of its own:
+    // journal/cram.md says how duplicates are found.
     /// Count pairs with the same two ends as different molecules. Amplicon panels need this
     #[arg(long)]
     pub keep_duplicates: bool,
 
+    // Gains a VCF without the thinly covered calls outside a panel; no gain in time was measured.
+    // Off, because only the user knows the intervals. Give it for exomes and panels. It has no
+    // journal entry of its own: see docs/calling.md.
     /// Call only the variants whose position is in these intervals, with no padding
     #[arg(long, value_name = "BED")]
     pub targets: Option<PathBuf>,
@@ -26,6 +33,10 @@ pub struct Options {
     #[arg(long, value_name = "BED")]
     pub par: Option<PathBuf>,
 
+    // Gains the reads, for other tools, in 0.17 to 0.42 of the gzip input's size. Off, because it
+    // triples the time where cores are the limit, and takes 1.23 to 1.45 times as long where
+    // storage is. Turn it on to call structural variants or to look at reads. See journal/cram.md
+    // and journal/dry-run.md.
     /// Also keep every read, sorted and indexed, in samples/NAME.cram
     #[arg(long)]
     pub cram: bool,
@@ -35,10 +46,17 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", value_parser = parse_task_size)]
     pub task_size: Option<NonZeroU64>,
 
+    // Gains files that other cohorts' tools can join: Hail's genotypes from them were ours at
+    // 99.8%. Off, because they add a few percent of the input's size, and a time that was not
+    // measured. Turn it on to join samples that were called elsewhere. See journal/reuse.md and
+    // journal/cram.md.
     /// Also write each sample's gVCF, in GATK's conventions, to samples/NAME.g.vcf.gz
     #[arg(long)]
     pub gvcf: bool,
 
+    // Gains nearly all the CPU time of the old samples: 2.4 to 2.7 s against 35 to 43, for 1,001
+    // patients over 100 kb. Off, because only the user can name an earlier output, and vouch for
+    // it. Give it when you add patients to a cohort. See journal/reuse.md.
     /// Take each sample that has the same files from the evidence of this earlier output, even if
     /// the files are gone. The sheet still lists the whole cohort. May be given more than once
     #[arg(long, value_name = "OLD_OUT")]

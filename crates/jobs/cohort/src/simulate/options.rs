@@ -34,6 +34,9 @@ pub struct Options {
     #[arg(long, value_name = "SHARE", default_value_t = 0.01, value_parser = parse_share)]
     pub hot_fraction: f64,
 
+    // Gains a fair comparison of a skewed cohort with an even one, and no measured time. Off,
+    // because it thins the rest of the genome below the depth that was asked for. Turn it on to
+    // time skew, as bench/skew does. See journal/skew.md.
     /// Take the hot region's reads from the rest, so that --skew leaves their number unchanged
     #[arg(long)]
     pub same_total: bool,

@@ -5,17 +5,18 @@
 **Cause.** Only a missing, short or changed file counted as damaged. An error was a failed step, and no launch remembered it.
 
 **Fix.** A read of saved work that keeps failing for four seconds, while a sample of the job's other files can be read between the tries, is the flaw `Unreadable`.
-Witnesses confirm it like any other, and a sealed folder is withdrawn for it. If other files fail too, it stays an error and nothing is discarded. So does the ninth unreadable
-file of an epoch, since a part of the storage may be down. An outage of many files may also end when only the first few have been tried. So even a lone host looks again, and nothing unreadable
+Witnesses confirm it like any other, and a sealed folder is withdrawn for it. If other files fail too, it stays an error and nothing is discarded. More than eight unreadable
+files are an outage, since a part of the storage may be down. Readers may meet them one by one, so before its last try a reader takes a census: a byte of up to 4,096 files in each of the job's folders.
+A node that joins a file also reads on after the first damaged part, and the leader counts all that an epoch reports. An outage of many files may also end when only the first few have been tried. So even a lone host looks again, and nothing unreadable
 is discarded if another reported file has come back. The last check, which has no witnesses, reads a few unreadable files again, and takes more than eight for a failure of storage.
 One host's word withdraws the folder, but the next takes over its linked files, whose damage then needs witnesses, and its sound joined ones.
 
 **Open.** No fix can both make all damage good and discard nothing in an outage. Take a run in which one file fails, or hangs, for good, and one in which it comes back just after the job has given it up.
 Up to then every call has the same answer, however long the job has waited. The first run must do the work again, and the second must not. So errors and hangs each err to one side.
-An outage that hides at most eight files through both looks has their work done again, which for a part may be every map task. So have the first eight of a larger one, if they are met one by one, as are the parts in one node's stretch of a joined file. That could be mended, by reading on after the first, and has not been tried.
+An outage that hides at most eight files through both looks has their work done again, which for a part may be every map task. So have up to eight of a larger one that is met one by one, if the census sees at most eight: it hides under one in 500 of a large job's files, or only stretches of them.
 A read that hangs is a stall, and no damage, since a file server keeps sound files locked for minutes: a client that retries for ever must be told to give up, or the file deleted.
 
-**Test.** `unreadable.rs` among the process tests, `many_unreadable_files_are_an_outage_and_many_missing_ones_are_not`, `an_unreadable_file_is_kept_if_it_or_another_can_be_read_again`
-and `many_unreadable_files_are_no_damage_to_the_last_check`. Expected to fail: `an_outage_of_one_file_discards_nothing`, `damaged_sections_of_one_nodes_stretch_are_reported_together` and `a_part_whose_read_hangs_is_made_again`.
+**Test.** `unreadable.rs` among the process tests, `many_unreadable_files_are_an_outage_and_many_missing_ones_are_not`, `an_unreadable_file_is_kept_if_it_or_another_can_be_read_again`,
+`damaged_sections_of_one_nodes_stretch_are_reported_together` and `many_unreadable_files_are_no_damage_to_the_last_check`. Expected to fail: `an_outage_of_one_file_discards_nothing` and `a_part_whose_read_hangs_is_made_again`.
 
-**Cost.** Each unreadable file holds up its reader for four seconds at each look, so an outage of many is slow to be reported. Messages between nodes have a new flaw. No stored format changes.
+**Cost.** Each unreadable file holds up its reader for four seconds and a census at each look. Nine files that are really lost stop the job until they are deleted, even if it would not have read them. Messages between nodes have a new flaw. No stored format changes.

@@ -18,9 +18,8 @@ use logstep_store::{
 /// What the system said, however the store or the job has passed that on.
 pub fn system_errors(error: &Error) -> impl Iterator<Item = &io::Error> {
     error.chain().filter_map(|link| match (store_error(link), link.downcast_ref()) {
-        (Some(run::Error::Io { cause, .. }), _) | (_, Some(LogError::Io { cause, .. })) => {
-            Some(cause)
-        }
+        (Some(run::Error::Io { cause, .. } | run::Error::Outage { cause, .. }), _)
+        | (_, Some(LogError::Io { cause, .. })) => Some(cause),
         _ => link.downcast_ref(),
     })
 }

@@ -207,6 +207,11 @@ impl Anchor {
         let _ = self.0.confinement.set(Confinement { path: folder, open, held: Mutex::default() });
     }
 
+    /// Whether the home is not itself the job's.
+    pub(crate) fn is_confined(&self) -> bool {
+        self.0.confinement.get().is_some()
+    }
+
     /// Fails if a `file` that has just been opened at `path` is not in the job's own folder. Whoever can
     /// write beside that can rename it, and put a folder of their own in its place.
     pub fn check_holds(&self, path: &Path, file: &File) -> io::Result<()> {

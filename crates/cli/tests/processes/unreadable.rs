@@ -70,6 +70,29 @@ fn an_outage_of_all_parts_discards_nothing() {
     assert_eq!(job.attempts().len(), attempts);
 }
 
+/// Nobody has a reason to read the packs, until the part has been given up.
+#[test]
+fn an_outage_whose_files_are_met_one_by_one_discards_nothing() {
+    let job = Job::paced(&data::keyed(2 * MIB, |line, _| line.to_string()), 10).unbatched();
+    job.allow(0);
+    let (last_step, saving) =
+        (Calls::first("linkat", "*.staging/*"), "--nodes 1 --save-every 100ms");
+    let host = job.start_faulty(last_step, Fault::Kill, &format!("{saving} --threads 1"));
+    for tasks in 0..8 {
+        job.allow(tasks + 1);
+        job.await_saved_over(tasks);
+    }
+    job.allow_all();
+    let _killed = host.wait();
+    job.sh("rm ran reducing");
+    let hidden = format!("@({}|*.pack)", one_of(&job, "out/*/*/*.part"));
+    let host = job.start_faulty(Calls::all("pread64", &hidden), Fault::Error(Errno::IO), OPTIONS);
+    let exit = host.wait();
+    job.finish([job.start(OPTIONS)]);
+    assert!(job.attempts().is_empty() && !job.path("reducing").exists(), "saved work was lost");
+    exit.assert_refused(&["cannot read", "at least 8 other saved files"]);
+}
+
 /// A joined file's parts are gone by then, so a withdrawal may cost saved work.
 #[test]
 fn an_outage_that_ends_during_the_last_check_withdraws_nothing() {

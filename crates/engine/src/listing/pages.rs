@@ -152,7 +152,9 @@ fn each_of<I: IntoIterator>(all: Result<I>) -> impl Iterator<Item = Result<I::It
 /// leader can repair, but the next launch makes a new one.
 fn unreadable(error: Error) -> anyhow::Error {
     match error {
-        Error::Io { .. } => anyhow::Error::new(error).context("cannot read the list of inputs"),
+        Error::Io { .. } | Error::Outage { .. } => {
+            anyhow::Error::new(error).context("cannot read the list of inputs")
+        }
         _ => anyhow::anyhow!(
             "cannot read the list of inputs: {error}; check this host's mount, and run the job again"
         ),

@@ -335,17 +335,17 @@ fn assemble(
         if cx.is_cancelled() { Err(run::Error::Cancelled) } else { Ok(()) }
     };
     let run = |(_, op): &(_, AssemblyOp)| {
-        cx.check_wanted()?;
-        anyhow::Ok(assembly::run(op.clone(), &site, &progress)?)
+        progress().map_err(|cancelled| vec![cancelled])?;
+        assembly::run(op.clone(), &site, &progress)
     };
     let (mut assembled, mut errors) = (Vec::new(), Vec::new());
     for done in parallel::map_on(runtime.node_state.budget.threads, assembly, run) {
         match done {
             Ok(content) => assembled.push(content),
-            Err(error) => errors.push(error),
+            Err(more) => errors.extend(more),
         }
     }
-    if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(Trouble::Errors(errors)) }
+    if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(errors.into()) }
 }
 
 /// Gives this host's opinion of files that have been reported as damaged.

@@ -14,7 +14,7 @@ use logstep_protocol::{
     saved::files::{AppendedFile, Body, Content, InPack},
 };
 use logstep_store::{
-    run::{Appender, Error, Extent, Flaw, Folder},
+    run::{Error, Extent, Flaw, Folder, MAX_UNREADABLE},
     storage::{patiently, refresh},
     sum::{Sum, Summer},
 };
@@ -41,6 +41,9 @@ pub struct Site<'a> {
 
 /// Is called as a large file is read, and fails if the reading is no longer wanted.
 pub type Progress<'a> = &'a dyn Fn() -> Result<(), Error>;
+
+/// Takes the bytes of a copy.
+type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Error>;
 
 const BATCH_BYTES: u64 = 4 << 20;
 
@@ -120,8 +123,42 @@ pub fn copies(
     stretches.into_iter().zip(0..).map(copy).collect()
 }
 
-/// Does an operation, and gives what it has put in the staging folder, or found there.
-pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
+/// Does an operation, and gives what it has put in the staging folder, or found there. It fails
+/// with an error for each damaged part.
+pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Vec<Error>> {
+    carry_out(op.clone(), site, progress).map_err(|error| match (op, error) {
+        (AssemblyOp::Copy { sources, .. }, first @ Error::Damaged { .. }) => {
+            read_on(first, &sources, site.folders, progress)
+        }
+        (_, error) => vec![error],
+    })
+}
+
+/// Finds the other damaged files among the sources of a copy. So one repair covers all, and an outage
+/// shows by how many it hides.
+fn read_on(
+    first: Error,
+    sources: &[(Body, Range<u64>)],
+    folders: &Folders,
+    progress: Progress,
+) -> Vec<Error> {
+    let mut errors = vec![first];
+    for in_one_file in sources.chunk_by(|(a, _), (b, _)| a.file() == b.file()) {
+        let file = folders.path_of(in_one_file[0].0.file());
+        if errors.iter().any(|it| matches!(it, Error::Damaged { path, .. } if *path == file)) {
+            continue;
+        }
+        errors.extend(copy(in_one_file, true, folders, &mut |_| progress(), progress).err());
+        let may_pass = |it: &&Error| matches!(it, Error::Damaged { flaw, .. } if flaw.may_pass());
+        let is_outage = errors.iter().filter(may_pass).count() > MAX_UNREADABLE;
+        if is_outage || !matches!(errors.last(), Some(Error::Damaged { .. })) {
+            break;
+        }
+    }
+    errors
+}
+
+fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
     let Site { folders, staging, bookmarks, launch } = site;
     match op {
         AssemblyOp::Link { part, name, date } => {
@@ -141,12 +178,14 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
         }
         AssemblyOp::Copy { name, offset, sources, is_thorough } => {
             let file = staging.write_from(name.clone(), offset)?;
-            let sum = match copy(&sources, is_thorough, folders, &file, progress) {
+            let mut writer = Writer::<_, Summer>::new(&file, 1 << 20);
+            let copied = copy(&sources, is_thorough, folders, &mut |it| writer.push(it), progress);
+            let sum = match copied.and_then(|()| writer.finish()) {
                 // The leader takes this for a wrong sum, and has all such files tried again together.
                 Err(Error::Damaged { .. }) if !is_thorough => {
                     Sum { bytes: sources.iter().map(|(_, it)| it.end - it.start).sum(), crc: 0 }
                 }
-                copied => copied?,
+                copied => copied?.sum(),
             };
             file.sync()?;
             Ok(Content { file: name, offset, sum })
@@ -206,21 +245,20 @@ fn copy(
     sources: &[(Body, Range<u64>)],
     is_thorough: bool,
     folders: &Folders,
-    file: &Appender,
+    out: Sink,
     progress: Progress,
-) -> Result<Sum, Error> {
-    let (mut writer, mut packed) = (Writer::new(file, 1 << 20), Vec::new());
+) -> Result<(), Error> {
+    let mut packed = Vec::new();
     for (body, wanted) in sources {
         match body {
             Body::Packed { table, .. } => packed.push((table.clone(), wanted.clone())),
             Body::File(part) => {
-                copy_packed(&std::mem::take(&mut packed), folders, &mut writer)?;
-                copy_file(part, wanted, is_thorough, folders, &mut writer, progress)?;
+                copy_packed(&std::mem::take(&mut packed), folders, out)?;
+                copy_file(part, wanted, is_thorough, folders, out, progress)?;
             }
         }
     }
-    copy_packed(&packed, folders, &mut writer)?;
-    Ok(writer.finish()?.sum())
+    copy_packed(&packed, folders, out)
 }
 
 fn copy_file(
@@ -228,12 +266,12 @@ fn copy_file(
     wanted: &Range<u64>,
     is_thorough: bool,
     folders: &Folders,
-    out: &mut Writer<&Appender, Summer>,
+    out: Sink,
     progress: Progress,
 ) -> Result<(), Error> {
     let file = folders.of(&part.file).open(&part.file)?;
     if !is_thorough && *wanted != (0..part.sum.bytes) {
-        let copy = |bytes: &[u8]| progress().and_then(|()| out.push(bytes));
+        let copy = |bytes: &[u8]| progress().and_then(|()| out(bytes));
         return file.stream(wanted.clone(), copy).map(drop);
     }
     let mut start = 0;
@@ -241,17 +279,13 @@ fn copy_file(
         progress()?;
         let within = packs::overlap(wanted, start, bytes.len() as u64);
         start += bytes.len() as u64;
-        out.push(&bytes[within])
+        out(&bytes[within])
     })
 }
 
 /// A large cluster leaves thousands of small parts, so several packs are read at once. Neighbouring
 /// parts are often in the same pack, which one thread then reads.
-fn copy_packed(
-    parts: &[(InPack, Range<u64>)],
-    folders: &Folders,
-    out: &mut Writer<&Appender, Summer>,
-) -> Result<(), Error> {
+fn copy_packed(parts: &[(InPack, Range<u64>)], folders: &Folders, out: Sink) -> Result<(), Error> {
     let by_pack: Vec<_> = parts.chunk_by(|(a, _), (b, _)| a.pack == b.pack).collect();
     let located = parallel::map(&by_pack, |parts| {
         let (mut packs, mut slices) = (PackReader::new(folders), Vec::new());
@@ -270,7 +304,7 @@ fn copy_packed(
             slices.iter().map(|it| packs.read(it.pack, it.extent)).collect::<Vec<_>>()
         });
         for (slice, bytes) in batch.iter().zip(read.into_iter().flatten()) {
-            out.push(&bytes?[slice.wanted.clone()])?;
+            out(&bytes?[slice.wanted.clone()])?;
         }
     }
     Ok(())

@@ -163,10 +163,7 @@ pub fn inspect(
                 _ => plainly(file, stretch),
             }
         });
-        let errors = errors.context(
-            "many files of the finished output cannot be read: have the storage checked, delete any \
-             that are lost for good, then run the same command again",
-        )?;
+        let errors = errors.context("many files of the finished output cannot be read")?;
         // Or the next assembly would link the same bytes unread.
         errors.iter().for_each(|(name, _)| bookmarks.remove(name, list.0[*name]));
         errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
@@ -246,7 +243,7 @@ fn read_past_outage<'l>(
         .partition(|(_, error)| matches!(error, Error::Damaged { flaw, .. } if flaw.may_pass()));
     if let Some((name, _)) = unreadable.get(MAX_UNREADABLE) {
         let cause = std::io::Error::from_raw_os_error(EIO);
-        return Err(Error::Io { action: "read", path: folder.path_of(name), cause });
+        return Err(Error::Outage { path: folder.path_of(name), cause });
     }
     let is_unreadable = |file: &(&String, &Sum)| unreadable.iter().any(|it| it.0 == file.0);
     errors.extend(read(
@@ -394,7 +391,7 @@ mod tests {
         let files = Vec::from_iter(names.iter().map(|name| (name, &sum)));
         let flaw = Flaw::Unreadable { offset: 0, bytes: 1 };
         let refuse = |file: &Reader, _| Err(folder.damaged(file.name(), flaw));
-        assert!(matches!(read_past_outage(&files, &folder, refuse), Err(Error::Io { .. })));
+        assert!(matches!(read_past_outage(&files, &folder, refuse), Err(Error::Outage { .. })));
         assert_eq!(read_past_outage(&files[1..], &folder, refuse).unwrap().len(), MAX_UNREADABLE);
     }
 

@@ -168,7 +168,9 @@ fn find_damage(state: &Anchor, sealed: &Sealed) -> Result<Option<Error>> {
     match whole {
         // The user is free to move a finished output away, even while a late host is checking it.
         Err(_) if !is_at_output()? => Ok(None),
-        Err(Error::Io { path, cause, .. }) => Err(cause).context(unreadable(&path)),
+        Err(Error::Io { path, cause, .. } | Error::Outage { path, cause }) => {
+            Err(cause).context(unreadable(&path))
+        }
         whole => Ok(whole.err()),
     }
 }

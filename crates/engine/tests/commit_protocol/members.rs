@@ -159,7 +159,7 @@ impl Members {
         let staging = self.folders.out.child(&staging_name(self.epoch, write_id, self.launch));
         let bookmarks = Bookmarks::new(STATE.as_ref());
         let site = Site { folders: &self.folders, staging: staging.clone(), bookmarks, launch: 0 };
-        match assembly::run(op, &site, &|| Ok(())) {
+        match assembly::run(op, &site, &|| Ok(())).map_err(|mut errors| errors.remove(0)) {
             Ok(content) => {
                 if mem::replace(&mut self.trouble, Trouble::None) == Trouble::Damage {
                     let bytes = vec![0; content.sum.bytes as usize];

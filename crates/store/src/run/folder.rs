@@ -46,6 +46,19 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// So many files cannot be read that they may well come back, and none is to be given up.
+    #[error(
+        "cannot read {} and at least {} other saved files ({cause}): have the storage checked, delete \
+         any that are lost for good, then run the same command again",
+        path.display(),
+        rot::MAX_UNREADABLE
+    )]
+    Outage {
+        /// The one that was wanted.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
     /// The file is missing, or not what was written. Its content must be computed again.
     #[error("{} is damaged: {flaw}", path.display())]
     Damaged {
@@ -403,6 +416,18 @@ impl Folder {
         rot::are_others_readable(&self.path_of(name), &[root, &self.anchor.home().join("log")])
     }
 
+    /// Whether so many of the job's files cannot be read that a part of the storage may be down.
+    fn hides_many_with(&self, name: &str) -> bool {
+        let own = self.marker.as_deref().and_then(Path::parent);
+        let mut roots = Vec::from_iter(own.map(Path::to_owned));
+        if !self.anchor.is_confined() {
+            let beside = fs::read_dir(self.anchor.home()).into_iter().flatten().flatten();
+            let is_marked = |path: &PathBuf| Some(&**path) != own && fs::exists(path.join(MARKER));
+            roots.extend(beside.map(|entry| entry.path()).filter(is_marked));
+        }
+        rot::is_one_of_many(&self.path_of(name), &roots)
+    }
+
     fn failed<'a>(
         &'a self,
         action: &'static str,
@@ -554,7 +579,7 @@ impl Reader {
     /// Reads bytes that the caller will check.
     pub fn fill(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
         self.folder.traffic.read.fetch_add(bytes.len() as u64, Relaxed);
-        let (count, mut pauses) = (bytes.len() as u64, UNSEEN.pauses());
+        let (count, mut pauses) = (bytes.len() as u64, UNSEEN.pauses().peekable());
         let flaw = loop {
             let Err(cause) = self.file.read_exact_at(bytes, offset) else { return Ok(()) };
             if cause.kind() == io::ErrorKind::UnexpectedEof {
@@ -563,9 +588,13 @@ impl Reader {
             if !(rot::may_cause(&cause) && self.folder.serves_others_than(&self.name)) {
                 return Err(self.folder.failed("read", &self.name)(cause));
             }
-            match pauses.next() {
-                Some(pause) => thread::sleep(pause),
-                None => break Flaw::Unreadable { offset, bytes: count },
+            let Some(pause) = pauses.next() else {
+                break Flaw::Unreadable { offset, bytes: count };
+            };
+            thread::sleep(pause);
+            // This comes before the last try, so that an outage which ends meanwhile costs nothing.
+            if pauses.peek().is_none() && self.folder.hides_many_with(&self.name) {
+                return Err(Error::Outage { path: self.folder.path_of(&self.name), cause });
             }
         };
         Err(self.folder.damaged(&self.name, flaw))

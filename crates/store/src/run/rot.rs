@@ -4,19 +4,27 @@
 //! that it gives in an outage. What differs is that other files can still be read.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::{Path, PathBuf},
 };
 
-use logstep_io::fs::{self, Advice, File};
+use logstep_io::{
+    fs::{self, Advice, File},
+    thread,
+};
 
 use crate::storage::is_io_error;
 
 /// More unreadable files than these are taken for an outage of a part of the storage.
 pub const MAX_UNREADABLE: usize = 8;
 
-/// How many other files are tried.
+/// How many other files are tried after each failed read.
 const SAMPLE: usize = 8;
+
+/// How many files of each folder are tried before one is given up, and on how many threads.
+const CENSUS: usize = 4096;
+const THREADS: usize = 16;
 
 /// Whether a bad block is answered with this error: by most file systems, by MooseFS, or by those
 /// that name a wrong checksum or a corrupt structure.
@@ -46,19 +54,39 @@ pub fn are_others_readable(suspect: &Path, roots: &[&Path]) -> bool {
     failed <= 1 && read > failed
 }
 
+/// Whether too many files below `roots` cannot be read, with the `suspect`. Readers may meet them one
+/// by one, and would give up the first few before the outage showed.
+pub fn is_one_of_many(suspect: &Path, roots: &[PathBuf]) -> bool {
+    let others = roots.iter().flat_map(|root| files_below(root.clone()).take(CENSUS));
+    let others = Vec::from_iter(others.filter(|path| path != suspect));
+    // A file may have several names.
+    let identify = |path: &Path| {
+        fs::symlink_metadata(path).map(|found| found.identity.0).map_err(|_| path.to_owned())
+    };
+    let mut unreadable = BTreeSet::from([identify(suspect)]);
+    let is_unreadable = |path: &PathBuf| read_a_byte(path).is_err_and(|error| may_cause(&error));
+    others.chunks(THREADS).any(|paths| {
+        let failed = paths.iter().zip(thread::each(paths, is_unreadable)).filter(|it| it.1);
+        unreadable.extend(failed.map(|(path, _)| identify(path)));
+        unreadable.len() > MAX_UNREADABLE
+    })
+}
+
+/// What cannot be described counts as a file, since an outage may hide its size too.
 fn files_below(path: PathBuf) -> Box<dyn Iterator<Item = PathBuf>> {
     match fs::symlink_metadata(&path) {
-        Ok(found) if found.is_file() => Box::new([path].into_iter()),
         Ok(found) if found.is_dir() => {
             let entries = fs::read_dir(path).into_iter().flatten().map_while(Result::ok);
             Box::new(entries.flat_map(|entry| files_below(entry.path())))
         }
-        _ => Box::new(std::iter::empty()),
+        Ok(found) if !found.is_file() => Box::new(std::iter::empty()),
+        _ => Box::new([path].into_iter()),
     }
 }
 
+/// It is the middle one, since some file systems keep the start of a file with its name.
 fn read_a_byte(path: &Path) -> io::Result<usize> {
     let file = File::open(path)?;
     file.advise(None, Advice::DontNeed);
-    file.read_at(&mut [0], 0)
+    file.read_at(&mut [0], file.metadata()?.bytes / 2)
 }

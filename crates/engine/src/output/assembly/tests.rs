@@ -25,6 +25,7 @@ impl Bench {
     fn run(&self, op: AssemblyOp) -> Result<Content, Error> {
         let (staging, bookmarks) = (self.staging.clone(), Bookmarks::new(self.dir.path()));
         run(op, &Site { folders: &self.folders, staging, bookmarks, launch: 1 }, &|| Ok(()))
+            .map_err(|mut errors| errors.remove(0))
     }
 }
 

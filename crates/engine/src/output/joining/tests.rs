@@ -88,7 +88,7 @@ impl Epoch<'_> {
     }
 
     /// Does at most so many rounds, and says whether that was all.
-    fn run(&mut self, rounds: usize) -> Result<bool, Error> {
+    fn run(&mut self, rounds: usize) -> Result<bool, Vec<Error>> {
         for _ in 0..rounds {
             let Some(ops) = self.next_round() else { return Ok(true) };
             for op in ops {
@@ -210,7 +210,9 @@ fn nodes_share_a_section_and_yet_damage_in_it_is_found() {
     fs::remove_file(&bench.kept()[0]).unwrap();
     bench.folders.runs.write_from(section.file.clone(), 5).unwrap().append(b"damage").unwrap();
     let found = bench.epoch(1, 2).run(100);
-    assert!(matches!(found, Err(Error::Damaged { path, .. }) if path.ends_with(&section.file)));
+    assert!(
+        matches!(&found.unwrap_err()[..], [Error::Damaged { path, .. }] if path.ends_with(&section.file))
+    );
     assert!(bench.kept().is_empty());
 }
 
@@ -226,7 +228,7 @@ fn damaged_sections_of_many_rounds_are_reported_together() {
         for op in epoch.next_round().unwrap() {
             match assembly::run(op, &epoch.site, &|| Ok(())) {
                 Ok(answer) => epoch.answers.push(answer),
-                Err(error) => errors.push(error),
+                Err(more) => errors.extend(more),
             }
         }
     }
@@ -251,9 +253,7 @@ fn epochs_too_short_for_one_file_join_it_between_them() {
     assert!(is_joined, "each epoch joins it from the first byte");
 }
 
-/// A known issue: an outage that is met so is taken for damage.
 #[test]
-#[should_panic(expected = "they are met one by one")]
 fn damaged_sections_of_one_nodes_stretch_are_reported_together() {
     let bench = Bench::new(1, [MIB; 2]);
     let sections = bench.files[0].iter().map(|it| bench.folders.runs.path_of(it.file()));
@@ -262,5 +262,5 @@ fn damaged_sections_of_one_nodes_stretch_are_reported_together() {
     let ops =
         Recipe { is_thorough: true, ..Recipe::new("0".into(), bench.files[0].clone()) }.copies(1);
     let errors = ops.into_iter().filter_map(|op| assembly::run(op, &epoch.site, &|| Ok(())).err());
-    assert_eq!(errors.count(), 2, "they are met one by one");
+    assert_eq!(errors.flatten().count(), 2, "they are met one by one");
 }

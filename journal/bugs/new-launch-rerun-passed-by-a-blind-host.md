@@ -1,13 +1,16 @@
-# A finished job is taken to be up to date, if the host that checks it cannot see the change
+# A finished job was taken to be up to date, if the host that checked it could not see the change
 
 **Showed.** A file was added to the input folder of a finished `stream` job, on a mount that one of two hosts lacked. That host was the first to run the
 command again. Both exited 0 and left the old output, though the second could see the new file. It gave only the usual warning that the output is the earlier one.
 
-**Cause.** One host checks a finished job's inputs for all (`launch/rerun.rs`). A refusal gets a second opinion, but a pass does not.
+**Cause.** One host checked a finished job's inputs for all (`launch/rerun.rs`). A refusal got a second opinion, but a pass did not.
 
-**Open.** No fix has been tried. A pass could name its host's table of mounts. One host for each other table would then look for new or edited inputs, as
-excluded hosts do in `check_visible_inputs`. That needs a limit on the number of tables, or a cluster whose hosts all differ would list every lane on each.
+**Fix.** The hosts that take another's pass share a second look, one for each table of mounts, the passer's too. It refuses an input that is new or edited,
+and the hosts with that table exit 1, or do the work again under `--overwrite`. What it cannot find or read says nothing. Only the first eight tables get one, or a cluster whose
+hosts all differ would list every lane on each. The host that passed still exits 0, as [one that is alone](new-launch-all-who-are-asked-lack-a-mount.md) must.
 
-**Test.** Expected to fail: `known_issues::launching::a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount`.
+**Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the two after it, in `crates/cli/tests/processes/views.rs`.
+`rerun::tests::a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts`.
 
-**Cost.** None. The same command on one sound host checks the inputs there.
+**Cost.** The rerun of a finished job on several hosts takes up to twice as long, and lists the inputs two to nine times in place of once. A host whose
+own look hangs waits for its storage, as the first always did.

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Checksum, FileStamp, Input, Plan, Setting};
+use logstep_api::{Checksum, FileStamp, Input, Plan, Setting, Source};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{FolderMark, Launch, OldOutput, Sealed, SharedFile, Sight},
@@ -34,7 +34,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::{
     overwrite::{Discard, History, Unconfirmed},
     panel::{Finding, Panel, Question},
-    rerun::Errand,
+    rerun::{Errand, Tick},
 };
 use crate::{
     JobSpec,
@@ -469,9 +469,22 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
         return Ok(());
     }
     let check = || check_is_unchanged(spec, launch, &CommitLog::open(&spec.state, "checker"));
-    match logstep_launcher::host_number(&spec.options) {
-        Some(host) => rerun::check_once(&spec.state, Errand::CheckInputs, host, check),
-        None => check(),
+    share_check(spec, launch, Errand::CheckInputs, check)
+}
+
+/// Has one host make a `check` of a finished `launch` for all. If it passes the inputs, others look for
+/// what it may have missed for want of a mount.
+fn share_check(
+    spec: &JobSpec,
+    launch: &Launch,
+    errand: Errand,
+    check: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
+    match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
+        (Some(pass), Errand::CheckInputs) => pass
+            .look_again(|tick| check_visible_items(spec, &check_visible_plan(spec, launch)?, tick)),
+        _ => Ok(()),
     }
 }
 
@@ -479,26 +492,37 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
 /// since it may lack a mount. But no missing mount adds an input, or changes one.
 ///
 /// `tick` is called as it gets on.
-pub fn check_visible_inputs(
-    spec: &JobSpec,
-    launch: &Launch,
-    tick: &(dyn Fn() + Sync),
-) -> Result<()> {
-    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(()) };
+pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    let sources = check_visible_plan(spec, launch)?;
+    let check = |tick: Tick| check_visible_items(spec, &sources, tick);
+    match logstep_launcher::host_number(&spec.options) {
+        Some(host) if !sources.is_empty() => {
+            rerun::check_once_for_excluded(&spec.state, host, tick, check)
+        }
+        _ => check(tick),
+    }
+}
+
+/// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources.
+fn check_visible_plan(spec: &JobSpec, launch: &Launch) -> Result<Vec<Source>> {
+    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(Vec::new()) };
     if let Ok(old) = plans::read_dependencies(state, launch.id) {
         refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
     }
-    let (sources, commit_log) = (&new.plan.sources, CommitLog::open(state, "checker"));
-    let check = |tick: &(dyn Fn() + Sync)| match (|| commit_log.ledger(commit_log.count()?))() {
+    Ok(new.plan.sources)
+}
+
+/// The same for the files of those sources.
+fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result<()> {
+    if sources.is_empty() {
+        return Ok(());
+    }
+    let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
+    match (|| commit_log.ledger(commit_log.count()?))() {
         Ok(Some(saved)) => {
             refuse(state, checks::new_or_edited(&*spec.job, sources, (&saved, state), tick))
         }
         _ => Ok(()),
-    };
-    match logstep_launcher::host_number(&spec.options) {
-        _ if sources.is_empty() => Ok(()),
-        Some(host) => rerun::check_once_for_excluded(state, host, tick, check),
-        None => check(tick),
     }
 }
 
@@ -586,7 +610,7 @@ pub fn finish(
     // Keep the result of publishing out of the check's result. That is shared with other hosts as a
     // verdict on the inputs, and a failure to publish may be temporary.
     let mut fate = None;
-    let mut check_and_publish = || {
+    let check_and_publish = || {
         if !has_taken_part {
             check_is_unchanged(spec, launch, &commit_log)?;
         }
@@ -603,10 +627,7 @@ pub fn finish(
     check_settings(spec, launch)?;
     // Hosts take turns even if they only publish, since the last check may read the whole output.
     let errand = if has_taken_part { Errand::Publish(launch.id) } else { Errand::CheckInputs };
-    match logstep_launcher::host_number(&spec.options) {
-        Some(host) => rerun::check_once(state, errand, host, check_and_publish)?,
-        None => check_and_publish()?,
-    }
+    share_check(spec, launch, errand, check_and_publish)?;
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.
     let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {

@@ -15,7 +15,7 @@ use logstep_collective::view::Mounts;
 const QUORUM: usize = 3;
 
 /// Only so many sets of mounts, the commonest, have an envoy.
-const MOST_ENVOYS: usize = 8;
+pub const MOST_ENVOYS: usize = 8;
 
 /// The hosts that may be asked.
 pub struct Electorate {

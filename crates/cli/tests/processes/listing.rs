@@ -100,7 +100,8 @@ fn the_hosts_of_a_rerun_share_one_check_and_all_refuse_a_changed_input() {
     let list = Job::loopback_hosts(6);
     let rerun = || (0..6).map(|index| job.start(&format!("{list} --host-index {index}")));
     job.finish(rerun());
-    assert_eq!(job.sh("find out.state/reruns -name verdict").lines().count(), 1);
+    // The check, and one second look.
+    assert_eq!(job.sh("find out.state/reruns -name verdict").lines().count(), 2);
     job.sh("echo b >>in0");
     rerun().collect::<Vec<_>>().into_iter().for_each(|host| host.wait().assert_refused(&["in0"]));
 }

@@ -695,7 +695,7 @@ fn lanes_that_it_finds_unchanged_do_not_fail_it() {
 /// Waits until a host has checked the inputs of a finished job. Its verdict then stays fresh, however
 /// late the next host starts.
 pub fn await_verdict(job: &Job) {
-    let find = "find results/out.state -name verdict -print -exec touch -d tomorrow {} + || true";
+    let find = "find . -name verdict -print -exec touch -d tomorrow {} + || true";
     wait_until("a host has checked the inputs", || !job.sh(find).is_empty());
 }
 
@@ -715,6 +715,61 @@ fn a_host_that_has_found_a_finished_job_changed_does_not_yield_to_one_with_the_o
             ["unshare", "--mount", "sh", "-c", r#"mount --bind old in && exec "$@""#, "sh"];
         let _stale = job.start_under(&wrapper, &format!("{list} --host-index 1")).wait();
         sound.wait().assert_refused(&["the job has changed", "in/b/"]);
+    }
+}
+
+#[test]
+fn a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount() {
+    if !machine::have_root() {
+        return;
+    }
+    // The second time, the hosts' tables of mounts are equal.
+    for sound in ["true", "mount --bind in/c in/c"] {
+        let job = two_folders("cat");
+        job.sh("mkdir in/c empty");
+        job.run("").assert_success();
+        job.sh("seq 50 59 >in/c/1");
+        let list = Job::loopback_hosts(4);
+        let start = |index, mount| {
+            let script = format!("{mount} && exec \"$@\"");
+            let options = format!("{list} --host-index {index}");
+            job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], &options)
+        };
+        let _blind = start(0, "mount --bind empty in/c");
+        await_verdict(&job);
+        for host in [1, 2, 3].map(|index| start(index, sound)) {
+            host.wait().assert_refused(&["in/c/1 is a new input"]);
+        }
+    }
+}
+
+#[test]
+fn so_is_a_new_lane_which_the_other_hosts_then_call_if_they_are_to_overwrite() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    job.sh("mv data/run2 data/later; mkdir data/run2");
+    job.run("").assert_success();
+    job.sh("mv data/later/* data/run2");
+    let list = format!("{} --threads 1 --start-wait 5s --overwrite", Job::loopback_hosts(3));
+    let blind = start_without(&job, "data/run2", &format!("{list} --host-index 0"));
+    blind.wait().assert_success();
+    await_verdict(&job);
+    job.finish([1, 2].map(|index| job.start(&format!("{list} --host-index {index}"))));
+}
+
+#[test]
+fn but_a_later_host_that_only_lacks_inputs_takes_the_first_ones_word() {
+    if !machine::have_root() {
+        return;
+    }
+    for hidden in ["in", "in/b"] {
+        let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
+        job.run("").assert_success();
+        job.run(&format!("{list} --host-index 0")).assert_success();
+        await_verdict(&job);
+        job.finish([start_without(&job, hidden, &format!("{list} --host-index 1"))]);
     }
 }
 

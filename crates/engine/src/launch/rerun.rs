@@ -6,6 +6,9 @@
 //!
 //! A host leaves a file in the round that it joins, its *signature*, and never joins a round twice.
 //! So a second run of the command gets a new check, however soon it follows the first.
+//!
+//! No one host's verdict stands for all. A refusal gets a second opinion. A pass may come of a missing
+//! mount, so the other hosts share a [second look](Pass::look_again) with those that have their mounts.
 
 use std::{
     io,
@@ -15,6 +18,7 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use logstep_io::{fs, process, sync::Mutex, thread, time::Instant};
+use logstep_protocol::ballot::MOST_ENVOYS;
 use logstep_store::storage::{refresh, replace};
 use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, ROUND, VERDICT_LIFE};
 use serde::{Deserialize, Serialize};
@@ -64,26 +68,35 @@ struct Rounds<'a> {
 
 /// What is left for a host to do.
 enum Turn {
-    Accept(Verdict),
+    /// Take the verdict of the round with this number.
+    Accept(u64, Verdict),
     /// Make the check for this round, after so many refusals.
-    Check {
-        round: u64,
-        refusals: u8,
-    },
+    Check { round: u64, refusals: u8 },
 }
 
-/// Gives the result of `check`, as made by host number `host` or by another of the same run.
+/// Is called as a long check gets on.
+pub type Tick<'a> = &'a (dyn Fn() + Sync);
+
+/// Another host's word that a check has passed.
+pub struct Pass {
+    /// The folder of its round.
+    round: PathBuf,
+    /// The host that has taken it.
+    host: u64,
+}
+
+/// Gives the result of `check`, as made by host number `host`, or else the pass of another of the same run.
 pub fn check_once(
     state: &Path,
     errand: Errand,
     host: u64,
     check: impl FnOnce() -> Result<()>,
-) -> Result<()> {
+) -> Result<Option<Pass>> {
     let folder = match errand {
         Errand::CheckInputs => folder_of(state, command_digest()),
         Errand::Publish(launch) => folder_of(state, launch),
     };
-    take_turn(&Rounds { progress: &|| last_check::progress(state), folder, host }, check)
+    take_turn(&Rounds { progress: &|| last_check::progress(state), folder, host }, |_| check())
 }
 
 /// As [`check_once`], for the excluded hosts that have this one's mounts. `check` calls its argument as
@@ -91,11 +104,45 @@ pub fn check_once(
 pub fn check_once_for_excluded(
     state: &Path,
     host: u64,
-    tick: &(dyn Fn() + Sync),
-    check: impl FnOnce(&(dyn Fn() + Sync)) -> Result<()>,
+    tick: Tick,
+    check: impl FnOnce(Tick) -> Result<()>,
 ) -> Result<()> {
-    let mounts = fs::mounts().join("\n");
-    let folder = folder_of(state, xxh3_64_with_seed(mounts.as_bytes(), command_digest()));
+    let folder = folder_of(state, with_own_mounts(command_digest()));
+    take_ticking_turn(folder, host, tick, |_, tick| check(tick))
+}
+
+impl Pass {
+    /// Gives the result of `look`, as made by one of the hosts that have taken this pass and have this
+    /// one's mounts. Only the first few sets of mounts get a look, since every host may have its own.
+    pub fn look_again(&self, look: impl FnOnce(Tick) -> Result<()>) -> Result<()> {
+        self.look_again_for(with_own_mounts(0), look)
+    }
+
+    fn look_again_for(&self, mounts: u64, look: impl FnOnce(Tick) -> Result<()>) -> Result<()> {
+        let is_taken = |place: usize| {
+            let made = fs::File::create_new(self.round.join(format!("envoy-{place}")));
+            made.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
+        };
+        let folder = self.round.join(format!("{mounts:016x}"));
+        // A later round goes on with what the first has begun, and needs no place of its own.
+        take_ticking_turn(folder, self.host, &|| {}, |round, tick| match round {
+            Some(1) if (0..MOST_ENVOYS).all(is_taken) => Ok(()),
+            _ => look(tick),
+        })
+    }
+}
+
+fn with_own_mounts(seed: u64) -> u64 {
+    xxh3_64_with_seed(fs::mounts().join("\n").as_bytes(), seed)
+}
+
+/// As [`take_turn`], for a check that shows how it gets on. That calls `tick` on each host that waits.
+fn take_ticking_turn(
+    folder: PathBuf,
+    host: u64,
+    tick: Tick,
+    check: impl FnOnce(Option<u64>, Tick) -> Result<()>,
+) -> Result<()> {
     let (sign, seen, shown) = (folder.join("progress"), Mutex::new(None), Mutex::new(None));
     let progress = &|| {
         let now = fs::read(&sign).ok()?;
@@ -113,21 +160,27 @@ pub fn check_once_for_excluded(
             let _ = fs::write(&sign, fastrand::u64(..).to_le_bytes());
         }
     };
-    take_turn(&Rounds { progress, folder, host }, || check(&show))
+    take_turn(&Rounds { progress, folder, host }, |round| check(round, &show)).map(drop)
 }
 
 fn folder_of(state: &Path, name: u64) -> PathBuf {
     state.join(RERUNS).join(format!("{name:016x}"))
 }
 
-fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<()> {
+/// `check` is told the number of its round, if it has one.
+fn take_turn(
+    rounds: &Rounds,
+    check: impl FnOnce(Option<u64>) -> Result<()>,
+) -> Result<Option<Pass>> {
     match rounds.await_turn() {
-        Ok(Turn::Accept(Verdict::Passed)) => Ok(()),
-        Ok(Turn::Accept(Verdict::Refused { message, .. })) => Err(anyhow!(message)),
+        Ok(Turn::Accept(round, Verdict::Passed)) => {
+            Ok(Some(Pass { round: rounds.path(round), host: rounds.host }))
+        }
+        Ok(Turn::Accept(_, Verdict::Refused { message, .. })) => Err(anyhow!(message)),
         Ok(Turn::Check { round, refusals }) => {
-            let result = check();
+            let result = check(Some(round)).map(|()| None);
             let verdict = match &result {
-                Ok(()) => Verdict::Passed,
+                Ok(_) => Verdict::Passed,
                 // A storage failure says nothing about the inputs and may pass, so do not record it
                 // as a verdict.
                 Err(error) if is_storage_failure(error) => return result,
@@ -142,7 +195,7 @@ fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<()> 
             result
         }
         // The state folder of a finished job may well be read-only.
-        Err(_) => check(),
+        Err(_) => check(None).map(|()| None),
     }
 }
 
@@ -156,14 +209,14 @@ impl Rounds<'_> {
         }
         loop {
             match self.await_verdict(&mut joined, PATIENCE.after(overdue)) {
-                Some(Verdict::Refused { hosts, by, .. }) if hosts < REFUSERS => {
+                Some((_, Verdict::Refused { hosts, by, .. })) if hosts < REFUSERS => {
                     (refusals, refuser) = (hosts, Some(by));
                     // Another host is already giving the second opinion.
                     if joined.contains(&latest) {
                         continue;
                     }
                 }
-                Some(verdict) => return Ok(Turn::Accept(verdict)),
+                Some((round, verdict)) => return Ok(Turn::Accept(round, verdict)),
                 None if joined.is_empty() => {}
                 None => overdue += 1,
             }
@@ -190,7 +243,7 @@ impl Rounds<'_> {
 
     /// The first verdict of any round that is `joined`, which it then leaves. `patience` starts
     /// afresh whenever a check has advanced.
-    fn await_verdict(&self, joined: &mut Vec<u64>, patience: Duration) -> Option<Verdict> {
+    fn await_verdict(&self, joined: &mut Vec<u64>, patience: Duration) -> Option<(u64, Verdict)> {
         let began = Instant::now();
         let (mut progress, mut advanced) = (None, began);
         while !joined.is_empty() {
@@ -199,7 +252,7 @@ impl Rounds<'_> {
                 let bytes = fs::read(self.path(round).join("verdict")).unwrap_or_default();
                 if let Ok(verdict) = postcard::from_bytes(&bytes) {
                     joined.remove(place);
-                    return Some(verdict);
+                    return Some((round, verdict));
                 }
             }
             let now = (self.progress)();
@@ -295,6 +348,20 @@ mod tests {
     }
 
     #[test]
+    fn a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts() {
+        let state = tempfile::tempdir().unwrap();
+        for (sets, expected) in [(1, 1), (3, 3), (50, MOST_ENVOYS as u32), (1, 1)] {
+            let looks = AtomicU32::new(0);
+            parallel::each(0..50, |host| {
+                let pass = check_once(state.path(), Errand::CheckInputs, host, || Ok(())).unwrap();
+                let look = |_: Tick| Ok(_ = looks.fetch_add(1, Relaxed));
+                pass.map(|pass| pass.look_again_for(host % sets, look).unwrap())
+            });
+            assert_eq!(looks.into_inner(), expected);
+        }
+    }
+
+    #[test]
     fn a_verdict_is_awaited_for_as_long_as_the_last_check_advances() {
         let (state, looks) = (tempfile::tempdir().unwrap(), AtomicU32::new(0));
         let progress = &|| Some(vec![looks.fetch_add(1, Relaxed).min(4) as u8]);
@@ -338,7 +405,7 @@ mod tests {
             None
         };
         fs::create_dir(others.path(1)).unwrap();
-        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(Verdict::Passed))));
+        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(_, Verdict::Passed))));
         assert_eq!(looks.load(Relaxed), 1);
     }
 
@@ -359,7 +426,7 @@ mod tests {
             None
         };
         fs::create_dir(others.path(1)).unwrap();
-        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(Verdict::Passed))));
+        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(_, Verdict::Passed))));
     }
 
     #[test]

@@ -62,20 +62,3 @@ fn a_host_that_lacks_some_inputs_of_a_finished_job_exits_as_the_others_do() {
     assert!(!exit.stderr.contains("is no longer an input"), "it has refused the finished job");
     exit.assert_success();
 }
-
-#[test]
-#[should_panic(expected = "it has taken the old output for the answer")]
-fn a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount() {
-    let reason = "it has taken the old output for the answer";
-    assert!(machine::have_root(), "{reason}, but it takes root to show");
-    let job = two_folders("cat");
-    job.sh("mkdir in/c");
-    job.run("").assert_success();
-    job.sh("seq 50 59 >in/c/1");
-    let list = Job::loopback_hosts(2);
-    let _blind = start_without(&job, "in/c", &format!("{list} --host-index 0"));
-    await_verdict(&job);
-    let exit = start_without(&job, "", &format!("{list} --host-index 1")).wait();
-    assert!(!exit.status.success(), "{reason}");
-    exit.assert_refused(&["in/c/1 is a new input"]);
-}

@@ -1,14 +1,17 @@
-# The clean-up of a finished job fails the run that overwrites it
+# The clean-up of a finished job failed the run that overwrote it
 
-**Showed.** The model checker found it. A job's output was in place, and its leader was still clearing up when `--overwrite` began. The new run
+**Showed.** A job's output was in place, and its leader was still clearing up when `--overwrite` began. The new run
 failed, since `runs` "has been removed". The old output stayed, and the same command finished the job.
 
-**Cause.** Both use the same folders. The clean-up spares a later epoch's files, but removed a folder that had none yet.
+**Found by.** The model checker.
 
-**Open.** It now removes a folder only while its own seal ends the log. What remains is a removal between the new run's making of the folders and its
-first record, or by a process that is paused just after that look. To end it, each run's marker needs a name of its own, which every reader must then know.
+**Cause.** Both use the same folders. The clean-up spares a later epoch's files, but removed a folder that had none yet. A look at the log before
+each removal only narrowed the window.
 
-**Test.** `state_folder::a_slow_clean_up_leaves_the_folders_to_the_run_that_overwrites_its_job`. Expected to fail:
-`known_issues::state::a_clean_up_that_is_paused_at_a_marker_does_not_fail_the_run_that_overwrites_its_job`.
+**Fix.** A folder's marker is itself a folder, and a run that overwrites a finished job puts a *lease* in it: an empty file named after the next epoch. A clean-up deletes
+the leases up to its own epoch, and then removes the marker and the folder only if they are empty. The file system decides that, however late it is asked. If
+the removal comes before the lease, the new run makes the folder again. Readers still look for the marker alone, so none needs the lease's name.
 
-**Cost.** A look at the end of the log for each of four folders.
+**Test.** `state_folder::a_slow_clean_up_leaves_the_folders_to_the_run_that_overwrites_its_job`, and the two tests after it.
+
+**Cost.** Four empty files for each such run. If it is given up before its first record, the empty folders stay until the job next finishes.

@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Checksum, FileStamp, Input, Plan, Setting, Source};
+use logstep_collective::view::Epoch;
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{FolderMark, Launch, OldOutput, Sealed, SharedFile, Sight},
@@ -131,6 +132,8 @@ struct Survey {
     replaces: Option<OldOutput>,
     /// The state folder that the last launch ran in.
     last_mark: Option<FolderMark>,
+    /// The epoch that has finished the job, if one has.
+    sealed: Option<Epoch>,
     /// See [`out_folder`].
     out: PathBuf,
     preview: Preview,
@@ -148,14 +151,14 @@ pub fn prepare(
     let question = Question::Launch { command: command_of(spec)?, records, overwrites };
     let (survey, votes) =
         panel.settle(&question, None, || survey(spec, anchor, records, overwrites.is_some()))?;
-    let Survey { planned, discard, replaces, last_mark, out, preview } = survey;
+    let Survey { planned, discard, replaces, last_mark, sealed, out, preview } = survey;
     let mounts = std::mem::take(&mut panel.heard);
     panel.asks_envoys = false;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
         ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
     }
-    Folders::new(anchor, &out, Arc::default()).create()?;
+    Folders::new(anchor, &out, Arc::default()).create_after(sealed)?;
     let state_mark = mark_of(anchor);
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));
     // A copy of the state folder has the same secret and the same log.
@@ -228,8 +231,8 @@ pub fn prepare_to_overwrite(
     anchor: &Anchor,
     records: u64,
 ) -> Result<(RangeSet, Option<OldOutput>)> {
-    let (Survey { discard, replaces, out, .. }, _) = survey(spec, anchor, records, true)?;
-    Folders::new(anchor, &out, Arc::default()).create()?;
+    let (Survey { discard, replaces, sealed, out, .. }, _) = survey(spec, anchor, records, true)?;
+    Folders::new(anchor, &out, Arc::default()).create_after(sealed)?;
     Ok((discard.map(|it| it.tasks).unwrap_or_default(), replaces))
 }
 
@@ -443,8 +446,9 @@ fn survey(
         }
     };
     let sight = planned.sight(spec, &out, discard.as_ref())?;
+    let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
     let (replaces, last_mark) = (history.old_output, history.state_mark);
-    Ok((Survey { planned, discard, replaces, last_mark, out, preview }, sight))
+    Ok((Survey { planned, discard, replaces, last_mark, sealed, out, preview }, sight))
 }
 
 /// Refuses to take part in a running launch that was given other inputs.

@@ -275,7 +275,7 @@ fn a_manifest_that_is_made_during_the_last_clean_up_is_deleted() {
 }
 
 /// Whether `--overwrite` succeeds, though the old job's clean-up goes on from one of these `calls` meanwhile.
-pub fn survives_a_clean_up_held_at(calls: Calls) -> bool {
+fn survives_a_clean_up_held_at(calls: Calls) -> bool {
     let mut job = job("old");
     job.write("hold", "");
     let number = *calls.numbers.start();
@@ -294,6 +294,35 @@ pub fn survives_a_clean_up_held_at(calls: Calls) -> bool {
 #[test]
 fn a_slow_clean_up_leaves_the_folders_to_the_run_that_overwrites_its_job() {
     assert!(survives_a_clean_up_held_at(Calls::first("rmdir", "*/listings")));
+}
+
+#[test]
+fn a_clean_up_that_is_paused_at_a_marker_does_not_fail_the_run_that_overwrites_its_job() {
+    // The first is that of the listings, which this job does not use.
+    for number in 2..=4 {
+        let calls =
+            Calls { numbers: number..=number, ..Calls::all("@(unlink|rmdir)", "*/.logstep") };
+        assert!(survives_a_clean_up_held_at(calls), "the new run has lost a folder");
+    }
+}
+
+/// The test stands for a clean-up that goes on between the new run's making of a marker and its lease.
+#[test]
+fn folders_that_a_clean_up_removes_as_they_are_made_are_made_again() {
+    let elsewhere = TempDir::new_in("/dev/shm").unwrap();
+    for (state, out) in [("out.state", "out.state/out"), (path_of(&elsewhere), ".out.logstep-*")] {
+        let (mut job, options) = (job("old"), format!("{ONE} --state {state}"));
+        job.finish([job.start(&options)]);
+        change(&mut job, "new");
+        job.write("hold", "");
+        let lease = format!("*/{out}/.logstep/*");
+        let options = format!("{options} --overwrite");
+        let new = job.start_faulty(Calls::first("open64", &lease), Fault::Hold, &options);
+        wait_until("it has made the marker", || job.matching_calls() > 0);
+        job.sh(&format!("rmdir {out}/.logstep {out}; rm hold"));
+        job.finish([new]);
+        job.sh(&format!("test ! -e {state}/runs -a ! -e {state}/manifests"));
+    }
 }
 
 #[test]

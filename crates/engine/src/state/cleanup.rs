@@ -183,14 +183,16 @@ fn clear(pinned: &Pinned, root: &Path, last: Epoch) -> bool {
     }
 }
 
-/// Removes a folder that holds only its marker, unless a launch with `--overwrite` is about to use it.
+/// Removes a folder that holds only its marker, unless a launch with `--overwrite` has a later lease
+/// in that.
 fn remove_empty(pinned: &Pinned, root: &Path, last: Epoch) -> io::Result<()> {
-    if !pinned.owns_entries_of(root)
-        || pinned.last_seal().is_none_or(|it| epoch_of_seal(&it) != last)
-    {
+    let marker = root.join(MARKER);
+    let leases = leftovers(&marker, |name| is_made_by(name, last));
+    if !pinned.owns_entries_of(root) {
         return Ok(());
     }
-    let _ = fs::remove_file(root.join(MARKER));
+    delete_all(&leases);
+    let _ = fs::remove_dir(marker);
     pinned.remove_root(root)
 }
 

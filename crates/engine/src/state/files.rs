@@ -23,18 +23,23 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use logstep_api::parallel;
 use logstep_collective::view::{Epoch, HostId};
-use logstep_io::fs::{self, Metadata};
+use logstep_io::{
+    fs::{self, Metadata},
+    thread,
+};
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     run::{Folder, MARKER, Traffic},
     storage::patiently,
 };
+use logstep_timing::UNSEEN;
 
 use super::ownership;
+use crate::errors::{is_not_found, is_trouble};
 
 /// The extension of a staging folder that was found damaged after its seal.
 pub(crate) const WITHDRAWN: &str = "withdrawn";
@@ -108,14 +113,33 @@ impl Folders {
     /// that it can still plan the job for the others. Its nodes will meet the wrong mount, and have it
     /// excluded.
     pub fn create(&self) -> Result<()> {
-        if !self.out.path().starts_with(self.runs.anchor().home()) {
-            ownership::claim(self.out.path())?;
-        }
-        self.all().into_iter().try_for_each(|folder| match folder.make() {
-            Err(error) if WrongMount::of(&error).is_some() && folder.is_on_shared_storage() => {
-                Ok(())
+        self.create_after(None)
+    }
+
+    /// The same for a launch that overwrites a job which was `sealed` in that epoch, if any. That job's
+    /// clean-up may still be at work, so each folder gets a lease in the name of the next epoch.
+    pub fn create_after(&self, sealed: Option<Epoch>) -> Result<()> {
+        let lease = sealed.map(|Epoch(last)| (last + 1).to_string());
+        let make = |folder: &Folder| {
+            if !folder.path().starts_with(self.runs.anchor().home()) {
+                ownership::claim(folder.path())?;
             }
-            made => made.with_context(|| format!("cannot create {}", folder.path().display())),
+            match folder.make(lease.as_deref()) {
+                Err(error) if WrongMount::of(&error).is_some() && folder.is_on_shared_storage() => {
+                    Ok(())
+                }
+                made => made.with_context(|| format!("cannot create {}", folder.path().display())),
+            }
+        };
+        let was_removed = |it: &Error| lease.is_some() && (is_not_found(it) || is_trouble(it));
+        self.all().into_iter().try_for_each(|folder| {
+            for pause in UNSEEN.pauses() {
+                match make(folder) {
+                    Err(error) if was_removed(&error) => thread::sleep(pause),
+                    made => return made,
+                }
+            }
+            make(folder)
         })
     }
 

@@ -14,7 +14,6 @@ use std::{
 };
 
 use logstep_io::fs::{self, File};
-use logstep_protocol::message::record::Sealed;
 use logstep_store::storage::patiently;
 
 use super::{
@@ -81,11 +80,6 @@ impl<'a> Pinned<'a> {
     /// Whether the state folder still holds this log.
     pub fn is_current(&self) -> bool {
         self.commit_log.check_id(1).is_ok()
-    }
-
-    /// The seal that ends the log, if that can be read and one does.
-    pub fn last_seal(&self) -> Option<Sealed> {
-        self.commit_log.last_seal().ok().flatten()
     }
 
     /// Removes one of the folders themselves, if it is empty.

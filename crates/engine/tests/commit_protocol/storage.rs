@@ -95,7 +95,7 @@ impl Storage {
     pub fn new() -> Self {
         let folders = ["/", STATE, LISTINGS].map(|folder| (Path::new(folder).into(), None));
         let mut names = BTreeMap::from(folders);
-        names.insert(Path::new(LISTINGS).join(MARKER).into(), Some(Bytes::default()));
+        names.insert(Path::new(LISTINGS).join(MARKER).into(), None);
         Self { names, clean_ups: BTreeSet::new(), recoveries: BTreeSet::new() }
     }
 

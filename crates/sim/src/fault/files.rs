@@ -55,7 +55,9 @@ pub fn damage() {
     let mut files = unchecked_files();
     files.retain(|file| {
         let is_work = ["runs", "out"].iter().any(|it| file.starts_with(Path::new(STATE).join(it)));
-        is_work && !file.ends_with(MARKER) && file.extension().is_none_or(|it| it != "leaving")
+        is_work
+            && !file.iter().any(|it| it == MARKER)
+            && file.extension().is_none_or(|it| it != "leaving")
     });
     // A power cut may bring back a part's first name, though its bytes are an old output's by now.
     files.retain(|file| server(|server| server.hard_links(file, OUTPUT.as_ref()).is_empty()));

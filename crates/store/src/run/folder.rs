@@ -29,8 +29,8 @@ use crate::{
 /// The most levels of subfolders in a [nested](Folder::nested) folder.
 const NESTING: usize = 2;
 
-/// An empty file in each [marked](Folder::marked) folder. A host that sees the folder and not this
-/// is no judge of what else is missing there.
+/// A subfolder of each [marked](Folder::marked) folder. A host that sees the folder and not this
+/// is no judge of what else is missing there. It holds nothing but [leases](Folder::make).
 pub const MARKER: &str = ".logstep";
 
 /// Why a run could not be read or written.
@@ -252,10 +252,22 @@ impl Folder {
         Self { anchor, marker: Some(path.join(MARKER).into()), ..Self::new(path, traffic) }
     }
 
-    /// Makes the folder and its marker durably, unless they exist.
-    pub fn make(&self) -> io::Result<()> {
-        fs::create_dir_all(&self.path)?;
-        self.marker.as_deref().map(open_to_write).transpose()?;
+    /// Makes the folder and its marker durably, unless they exist. A [confined](Anchor::confine) folder
+    /// is for the caller to make.
+    ///
+    /// A `lease` names an empty file in the marker. While that is there neither can be removed, however
+    /// late another process tries. This fails with "not found" if such a removal comes first.
+    pub fn make(&self, lease: Option<&str>) -> io::Result<()> {
+        if !self.anchor.is_confined() {
+            fs::create_dir_all(&self.path)?;
+        }
+        if let Some(marker) = &self.marker {
+            match fs::create_dir(marker) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                created => created?,
+            }
+            lease.map(|name| open_below(&marker.join(name), 0)).transpose()?;
+        }
         self.anchor.sync_dir(&self.path)?;
         self.anchor.sync_dir(self.anchor.home())
     }

@@ -7,7 +7,6 @@ use crate::{
         machine, wait_until,
     },
     publishing::{ON_ANOTHER_MACHINE, job, start_locking},
-    state_folder::survives_a_clean_up_held_at,
 };
 
 #[test]
@@ -51,12 +50,4 @@ fn a_job_whose_lock_has_outlived_it_is_overwritten() {
     let exit = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
     assert!(!exit.stderr.contains("still holds a lock"), "a dead job could not be overwritten");
     exit.assert_success();
-}
-
-#[test]
-#[should_panic(expected = "the new run has lost a folder")]
-fn a_clean_up_that_is_paused_at_a_marker_does_not_fail_the_run_that_overwrites_its_job() {
-    // The first is that of the listings, which this job does not use.
-    let calls = Calls { numbers: 2..=2, ..Calls::all("unlink", "*/.logstep") };
-    assert!(survives_a_clean_up_held_at(calls), "the new run has lost a folder");
 }

@@ -8,25 +8,29 @@ checked its plan. The output lacked those files. The hosts that made it exited 0
 **Fix.** Each host tells the others a digest of its table of mounts, which costs the file server nothing. Those with the
 commonest table vote. Then one host is asked for each other table, on the plan and on every listing. If it finds less, it
 is excluded. If it finds more, nobody can tell a missing mount from one too many, so the job stops and names both views.
-A host that joins with a table that nobody had checks the plan beside the work, as those do that join a lone planner. The
-output waits for either check, for `--suspect-after` at most.
+A host that joins with a table that nobody had checks the plan beside the work, as those do that join a lone planner.
 A listing records the tables that were heard on it. One host for any other table lists the source again beside the work, and the output
 waits for that. So a table is heard though it comes late, or its first host has failed. The job stops if that host finds more than the listing
 has, and more than a host with a recorded table finds now, so lanes that are added meanwhile do not stop it.
 A host that refuses saved work says how many inputs it finds, and is not outvoted if they are more.
+An envoy that hangs or crawls gets a last call for each source that it has missed, which runs beside the work for as long as it takes.
+The output waits for those, for a check of the plan, and for a host with new mounts that has applied to join, which is then let in. All those
+waits together last 30 s at most, or `--suspect-after` if that is longer (`host/latecomers`). The job then goes on with a warning.
+A host with new mounts that has yet to check the plan by then looks for new inputs as it ends, and exits 1 if it finds one.
 
 **Open.** A host that is alone from start to end cannot know. In one run its folder is empty and the other hosts are dead,
 and it must finish. In another it lacks a mount and the others have yet to start. It sees the same in both.
-The same goes for several hosts, if the only sound one has yet to be let in, or [hangs or crawls](new-launch-one-host-sets-the-pace-of-listing.md).
+The same goes for several hosts, if the only sound one has yet to speak, or hangs for longer than the output waits: no wait tells it from one that hangs for good.
 Equal tables can hide different folders, as when a mount is lost after its host has started, or an automounter fails.
 A host that finds more then looks like one with a stale copy, which must not end the job, so it is excluded and named.
 
 **Test.** `most_hosts_cannot_outvote_one_with_other_mounts_that_finds_more`, the one after it,
-`nor_with_that_of_most_hosts` and the two after it, `but_the_output_waits_a_while_for_that_check` and the one after that, in `crates/cli/tests/processes/views.rs`.
-`planner::tests::a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more` and the two after it. Expected to fail:
-`known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the two after it, and `planner::tests::a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while`.
+`nor_with_that_of_most_hosts` and the two after it, `but_the_output_waits_a_while_for_that_check` and the three after that, in `crates/cli/tests/processes/views.rs`.
+`planner::tests::a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more` and the two after it,
+and `a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while` with the two after that. Expected to fail:
+`known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the two after it.
 
 **Cost.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest
 tables lists every source once before its tasks are dealt, even if only one host has it. A table that comes later costs two more listings of each. One host with a mount of its own that
 adds inputs now stops the job. A view has four more bytes for each host, and a listing for each table.
-A changed lane is refused only once its whole source has been listed.
+A changed lane is refused only once its whole source has been listed. A hung host with mounts of its own delays the output by 30 s, and a sound one that comes last costs an epoch.

@@ -11,4 +11,4 @@ its mounts then takes its place. If no table is shared by an eighth of the hosts
 
 **Test.** `planner::tests::nor_is_one_that_is_always_just_in_time`, and `ballot::tests::all_hosts_take_turns_if_each_has_its_own_mounts`.
 
-**Cost.** What only that slow host sees is not heard. A sound host with a table of its own still lists every source, at most four batches at a time on each node.
+**Cost.** That slow host is heard only [beside the work](new-launch-all-who-are-asked-lack-a-mount.md), until the output is made. A sound host with a table of its own still lists every source, at most four batches at a time on each node.

@@ -383,6 +383,13 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         matches!(&self.role, Role::Member(member) if member.is_epoch_due())
     }
 
+    /// The hosts that have lately asked to join, whether or not they are ready to.
+    pub fn applicants(&self) -> impl Iterator<Item = &Host> {
+        let HostState { roll, timing, now, .. } = &self.host_state;
+        let applicants = roll.is_open(*now, timing).then(|| roll.able_applicants());
+        applicants.into_iter().flatten().map(|(_, says)| &says.host)
+    }
+
     /// Which member accuses which of what, by their places in the view. It is for the debug log.
     pub fn accusations(&self) -> Vec<impl std::fmt::Debug + use<O, E>> {
         self.host_state.roll.accusations().collect()

@@ -14,6 +14,7 @@ mod event_loop;
 mod files;
 mod fitness;
 mod host_names;
+mod latecomers;
 pub mod messages;
 mod namesakes;
 mod nodes;

@@ -107,7 +107,9 @@ impl Shift {
         let is_busy = self.ticks % TICKS_PER_PHASE > 5;
         let (progress, admission) =
             (Progress::default(), if is_busy { Admission::Closed } else { Admission::Open });
-        world.tell_host(self.pid, ToHost::Progress { progress, log_len: self.log_len, admission });
+        let (log_len, is_output_held) = (self.log_len, false);
+        world
+            .tell_host(self.pid, ToHost::Progress { progress, log_len, admission, is_output_held });
         match self.next_record(world) {
             Some(record) => self.commit(world, log, record),
             None => self.wait(world),

@@ -322,9 +322,7 @@ impl Coordinator {
             _ if loading > 0 => format!("{loading} nodes wait for the shared files"),
             Some(activity) => activity,
             None if self.saves.is_under_way() || !self.commits.is_settled() => "saving".to_owned(),
-            None if self.awaits_check_of_plan() => {
-                "waiting for a host to check the plan".to_owned()
-            }
+            None if self.is_output_held() => "waiting for a host to check the plan".to_owned(),
             None => self.map.describe(&self.members),
         };
         let done_tasks = self.announced.saved_tasks + self.map.scheduler.held().len();
@@ -336,6 +334,8 @@ impl Coordinator {
     pub fn admission(&self, now: Duration) -> Admission {
         if self.is_busy() {
             Admission::Closed
+        } else if self.is_output_held() && self.health.host_status.has_unheard_applicant {
+            Admission::Open
         } else if now < ADMISSIONS || self.map.is_nearly_done() {
             Admission::OnlyMany
         } else {
@@ -343,13 +343,21 @@ impl Coordinator {
         }
     }
 
+    /// Whether the output waits only for a host that may yet find inputs which the job has missed.
+    pub fn is_output_held(&self) -> bool {
+        let HostStatus { has_unheard_applicant, is_out_of_patience, .. } = self.health.host_status;
+        // A silent node may be one that would say that its host checks the plan.
+        let is_checking_plan = self.levels.is_checking_plan || self.levels.silent > 0;
+        (is_checking_plan || has_unheard_applicant || self.map.awaits_an_envoy())
+            && !is_out_of_patience
+            && matches!(self.activity, Activity::Idle)
+            && self.ledger.is_finished()
+            && self.map.is_listed()
+    }
+
     /// Whether a new epoch now would throw away costly work, such as a shuffle.
     fn is_busy(&self) -> bool {
         !matches!(self.activity, Activity::Idle) || !self.commits.is_settled()
-    }
-
-    fn awaits_check_of_plan(&self) -> bool {
-        self.levels.is_checking_plan && self.ledger.is_finished()
     }
 
     fn is_stopping(&self) -> bool {

@@ -426,6 +426,55 @@ fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_i
     }
 }
 
+/// Two hosts of three lack `in/b`, and are about to finish. The third has started before they planned,
+/// and now applies to join, but cannot load the shared files for as long as there is a file `hold`.
+fn with_a_sound_applicant(options: &str) -> (Job, [Host; 3]) {
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let list = format!("{} --threads 1 {options}", Job::loopback_hosts(3));
+    job.write("hold", "");
+    let (calls, options) =
+        (Calls::all("mkdir", "*/logstep-shared-*"), format!("{list} --host-index 2"));
+    let third = job.start_faulty(calls, Fault::Hold, &format!("{options} --start-wait 5m"));
+    wait_until("it has started", || !third.nodes().is_empty());
+    third.signal_all(Signal::STOP);
+    let options = |index| format!("{list} --host-index {index} --start-wait 2s");
+    let [first, second] = [0, 1].map(|index| start_without(&job, "in/b", &options(index)));
+    wait_until("they map", || job.path("mapping").exists() && job.count("live_nodes") == 2);
+    third.signal_all(Signal::CONT);
+    wait_until("it loads the shared files", || job.matching_calls() > 0);
+    job.write("go", "");
+    (job, [first, second, third])
+}
+
+#[test]
+fn the_output_waits_for_a_host_with_other_mounts_that_has_yet_to_be_let_in() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, mut hosts) = with_a_sound_applicant("--suspect-after 5m");
+    wait_until("the work is done", || {
+        hosts[0].has_exited() || job.status().to_string().contains("to check the plan")
+    });
+    job.sh("rm hold");
+    for host in hosts {
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+    }
+    job.assert_no_output();
+}
+
+#[test]
+fn but_not_for_ever_and_that_host_then_names_what_the_output_lacks() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, [first, second, third]) = with_a_sound_applicant("");
+    for host in [first, second] {
+        host.wait().assert_success();
+    }
+    job.sh("grep -q 'waits no longer for a host' host-*.log; rm hold");
+    third.wait().assert_refused(&["in/b/1 is a new input"]);
+}
+
 #[test]
 fn a_host_whose_writes_hang_as_it_plans_leaves_the_launch_to_the_next() {
     let job = two_folders("cat");

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
     membership::{Action, Config, LinkEvent, Local, LogStatus, Membership, Reply, Seat},
-    view::{Epoch, HostId, Trial},
+    view::{Epoch, HostId, Mounts, Trial},
 };
 use logstep_io::{
     process::{self, Signal, Signals},
@@ -33,7 +33,7 @@ use logstep_store::{
     anchor::{Anchor, WrongMount},
     storage::refresh,
 };
-use logstep_timing::{FAREWELL, OVERDUE, SECOND_OPINION, STORAGE_WAIT};
+use logstep_timing::{FAREWELL, SECOND_OPINION, STORAGE_WAIT};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -49,6 +49,7 @@ use super::{
     files::Files,
     fitness::{Fitness, Stake},
     host_names::HostNames,
+    latecomers::Latecomers,
     messages::{Ending, NodeConfig, ToHost, ToNode},
     namesakes::Namesakes,
     nodes::Nodes,
@@ -70,11 +71,15 @@ use crate::{
 /// So many of the most senior members check a launch that one host has planned alone.
 const SECONDERS: usize = 3;
 
+const UNHEARD: &str = "warning: the output waits no longer for a host that has yet to check the \
+    inputs. If only that host has some of them mounted, they are left out";
+
 pub(super) struct EventLoop {
     workload: Arc<dyn Workload>,
     id: HostId,
     seat: Seat,
     address: SocketAddr,
+    mounts: Mounts,
     /// The state folder, as this host first found it.
     state: Anchor,
     /// Whether the roster names other hosts too.
@@ -92,10 +97,9 @@ pub(super) struct EventLoop {
     last_reached: Instant,
     /// The launch whose plan this host has checked, or is checking, since it was last let in.
     seconded: Option<u64>,
-    /// Set while it checks. The output waits for that, but not for a host whose look hangs.
-    holds_output_until: Option<Instant>,
     /// The launch whose plan it has found right.
     confirmed: Option<u64>,
+    latecomers: Latecomers,
     witness: Arc<Witness>,
     sender: Events,
     reap_lock: ReapLock,
@@ -136,7 +140,7 @@ impl EventLoop {
         let console = Console::start(workload.options().quiet, recorder.clone())?;
         let supervisor = Supervisor::start(sender.clone(), reap_lock.clone(), recorder.clone())?;
         let roster = Arc::clone(&config.roster);
-        let address = config.host.address;
+        let (address, mounts) = (config.host.address, config.host.mounts);
         let witness = log_client.start_witness(endpoint.clone());
         let launched_before = log_status.opening.as_ref().map(|it| it.opening.launch.id);
         let state = log_client.anchor.clone();
@@ -146,6 +150,7 @@ impl EventLoop {
             id,
             seat,
             address,
+            mounts,
             state: log_client.anchor.clone(),
             has_company: node_config.has_company,
             started,
@@ -156,8 +161,8 @@ impl EventLoop {
             is_blind: log_client.is_blind,
             last_reached: started,
             seconded: None,
-            holds_output_until: None,
             confirmed: None,
+            latecomers: Latecomers::new(patience),
             witness: Arc::clone(&witness),
             sender: sender.clone(),
             reap_lock,
@@ -252,7 +257,11 @@ impl EventLoop {
         // If half of the hosts have been excluded, those that are left may have the wrong mount. Of
         // only two, both have voted on the plan.
         let is_outnumbered = view.excluded.len() >= view.hosts.len().max(2);
-        let doubts_inputs = is_late || is_unconfirmed;
+        // The output has not waited for this host, which may be the only one with some mount.
+        let is_unheard = !launch.mounts.contains(&self.mounts)
+            && (self.is_checking_plan()
+                || self.entered.is_none() && !self.fitness.is_on_probation());
+        let doubts_inputs = is_late || is_unconfirmed || is_unheard;
         let doubts_output = is_unconfirmed || is_outnumbered;
         if !doubts_inputs && !doubts_output {
             return Ok(());
@@ -260,6 +269,7 @@ impl EventLoop {
         // A command that has just started may have been excluded for an earlier one at its address.
         let is_unfit =
             self.is_blind || self.fitness.is_on_probation() && (self.entered.is_some() || !is_late);
+        let may_lack_inputs = is_unfit || !is_late && !is_unconfirmed;
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
         let state = self.state.clone();
         let has_advanced = Arc::new(AtomicBool::new(false));
@@ -269,13 +279,13 @@ impl EventLoop {
             if doubts_output {
                 workload.check_output_shows(&state, &epoch.launch)?;
             }
-            reap_lock.hold(|| match (doubts_inputs, is_unfit) {
+            reap_lock.hold(|| match (doubts_inputs, may_lack_inputs) {
                 (false, _) => Ok(()),
                 (true, false) => workload.check_inputs(&epoch.launch),
                 (true, true) => workload.check_visible_inputs(&epoch.launch, &tick),
             })
         });
-        if doubts_inputs && !is_unfit {
+        if doubts_inputs && !may_lack_inputs {
             return check.await?;
         }
         loop {
@@ -398,7 +408,7 @@ impl EventLoop {
                 self.membership.handle_reply(now, Reply::Looked(None));
             }
             Event::Seconded(launch) => {
-                (self.confirmed, self.holds_output_until) = (Some(launch), None);
+                self.confirmed = Some(launch);
                 self.tell_status();
             }
             Event::NotSeconded(launch, error)
@@ -410,7 +420,7 @@ impl EventLoop {
                         self.resign_until(Trial::Plan, error)?
                     }
                     // It checks again in its next epoch.
-                    _ => (self.seconded, self.holds_output_until) = (None, None),
+                    _ => self.seconded = None,
                 }
             }
             Event::NotSeconded(..) => {}
@@ -445,11 +455,21 @@ impl EventLoop {
         Ok(Reply::Looked(None))
     }
 
+    fn is_checking_plan(&self) -> bool {
+        self.seconded.is_some() && self.seconded != self.confirmed
+    }
+
     fn tell_status(&mut self) {
+        if let Some(epoch) = self.latest_epoch().filter(|_| self.progress_reporter.is_leading()) {
+            let (applicants, now) = (self.membership.applicants(), self.started.elapsed());
+            self.latecomers.handle_applicants(applicants, &epoch, now);
+        }
         self.nodes.tell_status(HostStatus {
             is_epoch_due: self.membership.is_epoch_due(),
             is_storage_stalled: self.membership.is_storage_stalled(),
-            is_checking_plan: self.holds_output_until.is_some_and(|until| Instant::now() < until),
+            is_checking_plan: self.is_checking_plan(),
+            has_unheard_applicant: self.latecomers.has_applicant(),
+            is_out_of_patience: self.latecomers.is_out_of_patience(),
             loaded_percent: self.files.loaded_percent(),
         });
     }
@@ -532,7 +552,10 @@ impl EventLoop {
             }
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Fenced => self.tell(Local::Fenced),
-            ToHost::Progress { progress, log_len, admission } => {
+            ToHost::Progress { progress, log_len, admission, is_output_held } => {
+                if self.latecomers.handle_leader(is_output_held, self.started.elapsed()) {
+                    self.console.warn(UNHEARD.into());
+                }
                 self.recorder.report(false);
                 self.progress_reporter.handle_progress(progress, log_len);
                 self.tell(Local::Admission(admission));
@@ -682,10 +705,10 @@ impl EventLoop {
             if self.owes_an_opinion(&opening, index) {
                 self.second(&opening);
             }
-            self.tell_status();
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
             }
+            self.tell_status();
             let presence = || Presence::of(self.workload.state(), &opening);
             self.storage_threads.hold((index < presence::HOLDERS).then(presence));
         }
@@ -723,8 +746,6 @@ impl EventLoop {
         if self.seconded.replace(id) == Some(id) {
             return;
         }
-        let patience = self.workload.options().suspect_after.max(2 * OVERDUE);
-        self.holds_output_until = Some(Instant::now() + patience);
         let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
         detached(move || {
             let hosts = epoch.view.hosts.iter().map(|host| (host.address, host.mounts)).collect();

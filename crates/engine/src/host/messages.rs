@@ -168,6 +168,8 @@ pub enum ToHost {
         log_len: u64,
         /// Whether hosts may join now.
         admission: Admission,
+        /// Whether the output waits for a host to check the inputs.
+        is_output_held: bool,
     },
     /// The launch is over, and every host is to exit. Normally the leader says so, after it has
     /// written the record.

@@ -261,6 +261,7 @@ impl Leading {
             progress,
             log_len: self.log_len,
             admission,
+            is_output_held: self.coordinator.is_output_held(),
         });
     }
 }

@@ -115,8 +115,9 @@ impl Coordinator {
                 self.commits.push(change);
             }
             Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
-            Activity::Idle if self.awaits_check_of_plan() => {}
+            Activity::Idle if self.is_output_held() => {}
             Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => {
+                self.map.give_up_envoys();
                 let write_id = self.next.write_id.advance();
                 self.commits.request(Effect::PrepareOutput { write_id });
                 self.activity = Activity::Staging(write_id);

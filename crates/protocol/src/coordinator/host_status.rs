@@ -13,6 +13,11 @@ pub struct HostStatus {
     pub is_storage_stalled: bool,
     /// Whether it is checking the plan, so that the output is to wait.
     pub is_checking_plan: bool,
+    /// Whether a host waits to join that could see inputs which the members do not. The output waits
+    /// for that too.
+    pub has_unheard_applicant: bool,
+    /// Whether the output has waited long enough for all such hosts.
+    pub is_out_of_patience: bool,
     /// How much of the shared files it has, until they are loaded.
     pub loaded_percent: Option<u8>,
 }

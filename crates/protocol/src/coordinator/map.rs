@@ -93,6 +93,16 @@ impl Map {
         self.planner.sources_left() == 0
     }
 
+    /// See [`Planner::awaits_an_envoy`].
+    pub fn awaits_an_envoy(&self) -> bool {
+        self.planner.awaits_an_envoy()
+    }
+
+    /// See [`Planner::give_up_envoys`].
+    pub fn give_up_envoys(&mut self) {
+        self.planner.give_up_envoys();
+    }
+
     /// Whether every task has been dealt.
     pub fn is_nearly_done(&self) -> bool {
         self.is_listed() && self.scheduler.pending().is_empty()

@@ -3,6 +3,9 @@
 //! Every launch lists every source, which is how it finds an input that is missing or has changed.
 //! A listing is committed once several hosts have found the same, unless only one is there. A source's
 //! tasks are dealt from then on, whatever the others do.
+//!
+//! An envoy that hangs or crawls holds up no listing. Once all are done, it gets a *last call* for each
+//! that it has missed. That takes as long as it takes, beside the work, until the output is made.
 
 mod inquiry;
 #[cfg(test)]
@@ -61,6 +64,8 @@ pub struct Planner {
     mounts: Vec<Mounts>,
     /// Committed listings on which some of those have not been heard.
     uninspected: Vec<Listing>,
+    /// Those that are due a last call.
+    missed: Vec<Listing>,
     /// By their first source.
     inquiries: BTreeMap<u64, Inquiry>,
     attempts: BTreeMap<u32, Attempt>,
@@ -103,7 +108,15 @@ struct Attempt {
     /// How many attempts of the inquiry had been overdue before it.
     stalls: u8,
     is_overdue: bool,
-    is_envoy: bool,
+    role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Voter,
+    Envoy,
+    /// An envoy at its last call, which is never overdue.
+    LateEnvoy,
 }
 
 impl Planner {
@@ -117,6 +130,7 @@ impl Planner {
         Self {
             mounts: envoys.into_iter().map(|at| members.hosts()[at].mounts).collect(),
             uninspected: Vec::new(),
+            missed: Vec::new(),
             envoy_times: BTreeMap::new(),
             waiting: sources.clone(),
             unfound: sources.clone(),
@@ -152,10 +166,24 @@ impl Planner {
 
     /// How many sources this launch has yet to list, or to have a second host list.
     pub fn sources_left(&self) -> u64 {
-        let reviews = self.inquiries.values().filter(|inquiry| inquiry.is_review()).count();
+        let reviews = self.inquiries.values().filter(|it| it.is_review() && !it.is_last_call());
+        let reviews = reviews.count();
         let again = self.unseconded.len() + self.uninspected.len() + reviews;
         let left = self.uncommitted.len() + again as u64;
         left.max(self.has_failed.into())
+    }
+
+    /// Whether some last call has yet to be answered.
+    pub fn awaits_an_envoy(&self) -> bool {
+        !self.missed.is_empty() || self.inquiries.values().any(Inquiry::is_last_call)
+    }
+
+    /// Ends the last calls, since nothing may be committed once the output is being made.
+    pub fn give_up_envoys(&mut self) {
+        assert_eq!(self.sources_left(), 0, "the output is made before all sources are listed");
+        self.missed.clear();
+        self.inquiries.clear();
+        self.attempts.clear();
     }
 
     /// The task numbers that are not `done`, including those of sources that are still to be
@@ -179,11 +207,8 @@ impl Planner {
         self.sequences.extend(new.iter().map(|listing| &listing.sequences));
         // A review has envoys too.
         let reviewed = BTreeSet::from_iter(self.unseconded.iter().map(|(_, it)| it.source));
-        let lacks_an_envoy = |listing: &&Listing| {
-            self.mounts.iter().any(|it| !listing.mounts.contains(it))
-                && !reviewed.contains(&listing.source)
-        };
-        self.uninspected.extend(new.iter().filter(lacks_an_envoy).cloned());
+        let is_due = |it: &&Listing| lacks_any(it, &self.mounts) && !reviewed.contains(&it.source);
+        self.uninspected.extend(new.iter().filter(is_due).cloned());
         new
     }
 
@@ -203,9 +228,12 @@ impl Planner {
             // Stop waiting for its other attempts, which may have hung.
             self.attempts.retain(|_, attempt| attempt.inquiry != key);
             let silent = inquiry.silent_host(members).map(|host| (host, SILENT.to_owned()));
+            let may_call_again = inquiry.is_review() && !inquiry.is_last_call();
             let Conclusion { listings, dissenters } = inquiry.conclude().inspect_err(|_| {
                 self.has_failed = true;
             })?;
+            let is_missed = |it: &&Listing| may_call_again && lacks_any(it, &self.mounts);
+            self.missed.extend(listings.iter().filter(is_missed).cloned());
             self.unfound.remove(&sources_of(&listings));
             let Experience { sources, tasks, .. } = &mut self.experience;
             *sources += listings.len() as u64;
@@ -224,12 +252,12 @@ impl Planner {
         let Some(attempt) = self.attempts.remove(&result.id.serial) else { return };
         let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry) else { return };
         let took = now - attempt.since;
-        if result.listings.is_ok() && !attempt.is_envoy {
+        if result.listings.is_ok() && attempt.role == Role::Voter {
             self.experience.longest = self.experience.longest.max(Some(took));
             inquiry.longest_vote = inquiry.longest_vote.max(took);
         }
         inquiry.handle_answer(attempt.host, result.listings, members);
-        if attempt.is_envoy {
+        if attempt.role == Role::Envoy {
             let (own, voters) = self.envoy_times.entry(attempt.host).or_default();
             (*own, *voters) = (*own + took, *voters + inquiry.longest_vote);
             if *own > SLOWEST_ENVOY * (*voters + OVERDUE) {
@@ -260,7 +288,7 @@ impl Planner {
         members: &Members,
         now: Duration,
     ) -> Vec<(Rank, Batch)> {
-        if self.sources_left() == 0 {
+        if self.sources_left() == 0 && !self.awaits_an_envoy() {
             return Vec::new();
         }
         let a_node = (members.threads() / u64::from(members.nodes().max(1))).clamp(2, 4) as usize;
@@ -285,6 +313,11 @@ impl Planner {
                 batches.push((rank, Batch { id, sources: sources.collect(), is_review }));
                 // Nobody takes an envoy's place, so it is given longer.
                 let stalls = inquiry.stalls.max(is_envoy.into());
+                let role = match is_envoy {
+                    false => Role::Voter,
+                    true if inquiry.is_last_call() => Role::LateEnvoy,
+                    true => Role::Envoy,
+                };
                 let attempt = Attempt {
                     inquiry: key,
                     host,
@@ -292,7 +325,7 @@ impl Planner {
                     since: now,
                     stalls,
                     is_overdue: false,
-                    is_envoy,
+                    role,
                 };
                 self.attempts.insert(self.next_serial, attempt);
                 self.next_serial += 1;
@@ -306,9 +339,10 @@ impl Planner {
         let first = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
         let patience = Backoff { first, factor: 4, limit: FOR_EVER };
         let mut envoys = Vec::new();
-        for attempt in self.attempts.values_mut().filter(|attempt| !attempt.is_overdue) {
+        let may_become_so = |it: &&mut Attempt| !it.is_overdue && it.role != Role::LateEnvoy;
+        for attempt in self.attempts.values_mut().filter(may_become_so) {
             attempt.is_overdue = now - attempt.since > patience.after(attempt.stalls.into());
-            if attempt.is_overdue && attempt.is_envoy {
+            if attempt.is_overdue && attempt.role == Role::Envoy {
                 envoys.push(attempt.host);
             } else if attempt.is_overdue
                 && let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry)
@@ -336,12 +370,17 @@ impl Planner {
                 Inquiry::new(sources, self.next_host % members.hosts().len())
             } else if let Some((host, listing)) = self.unseconded.pop() {
                 Inquiry::review(host, listing)
+            } else if let Some(listing) = self.uninspected.pop() {
+                Inquiry::inspection(listing)
+            } else if self.sources_left() == 0 {
+                Inquiry::last_call(self.missed.pop()?)
             } else {
-                Inquiry::inspection(self.uninspected.pop()?)
+                return None;
             };
             if inquiry.choose_envoys(members, &self.stalled_envoys) {
                 break inquiry;
             }
+            self.missed.extend(inquiry.into_missed());
         };
         self.next_host += 1;
         let key = inquiry.sources.first()?;
@@ -380,6 +419,10 @@ impl Planner {
         self.waiting.remove(&taken);
         (!taken.is_empty()).then_some(taken)
     }
+}
+
+fn lacks_any(listing: &Listing, mounts: &[Mounts]) -> bool {
+    mounts.iter().any(|it| !listing.mounts.contains(it))
 }
 
 fn sources_of(listings: &[Listing]) -> RangeSet {

@@ -32,6 +32,8 @@ pub struct Inquiry {
     asked: Vec<SocketAddr>,
     /// The mounts of those hosts.
     mounts: BTreeMap<SocketAddr, Mounts>,
+    /// Those that have answered, if only with a failure.
+    answered: BTreeSet<SocketAddr>,
     failures: Vec<(SocketAddr, String)>,
     /// The places of the envoys that have not answered. They are asked once the vote is over.
     unheard: Vec<usize>,
@@ -49,8 +51,8 @@ enum Purpose {
     Review,
     /// To hear envoys that were not heard on this committed listing. One other host lists first, to show
     /// how long that takes and what has been added since. It is one of the `controls`, if possible: the
-    /// places of hosts whose mounts were heard.
-    Inspect { committed: Box<Listing>, controls: Vec<usize> },
+    /// places of hosts whose mounts were heard. A last call asks even envoys that have stalled.
+    Inspect { committed: Box<Listing>, controls: Vec<usize>, is_last_call: bool },
 }
 
 /// What an inquiry has come to.
@@ -65,7 +67,7 @@ struct Found(Vec<Listing>);
 
 impl Inquiry {
     pub fn new(sources: RangeSet, first: usize) -> Self {
-        let (ballot, asked, mounts, failures, unheard, envoys) = Default::default();
+        let (ballot, asked, mounts, answered, failures, unheard, envoys) = Default::default();
         Self {
             sources,
             first,
@@ -73,6 +75,7 @@ impl Inquiry {
             purpose: Purpose::List,
             asked,
             mounts,
+            answered,
             failures,
             unheard,
             envoys,
@@ -90,8 +93,29 @@ impl Inquiry {
 
     /// For a listing on which some host's mounts have not been heard.
     pub fn inspection(committed: Listing) -> Self {
+        Self::inspecting(committed, false)
+    }
+
+    /// For one that still lacks some after that.
+    pub fn last_call(committed: Listing) -> Self {
+        Self::inspecting(committed, true)
+    }
+
+    fn inspecting(committed: Listing, is_last_call: bool) -> Self {
         let (source, committed) = (committed.source, Box::new(committed));
-        Self::of_source(source, Purpose::Inspect { committed, controls: Vec::new() })
+        Self::of_source(source, Purpose::Inspect { committed, controls: Vec::new(), is_last_call })
+    }
+
+    pub fn is_last_call(&self) -> bool {
+        matches!(self.purpose, Purpose::Inspect { is_last_call: true, .. })
+    }
+
+    /// Gives up an inspection that has no envoy to ask. Its listing is then due a last call.
+    pub fn into_missed(self) -> Option<Listing> {
+        match self.purpose {
+            Purpose::Inspect { committed, is_last_call: false, .. } => Some(*committed),
+            _ => None,
+        }
     }
 
     fn of_source(source: u32, purpose: Purpose) -> Self {
@@ -108,7 +132,13 @@ impl Inquiry {
     pub fn choose_envoys(&mut self, members: &Members, stalled: &BTreeSet<SocketAddr>) -> bool {
         let may_be_asked = |at: usize| !stalled.contains(&members.hosts()[at].address);
         self.unheard = members.electorate().envoys(self.first, may_be_asked);
-        let Purpose::Inspect { committed, controls } = &mut self.purpose else { return true };
+        if self.is_last_call() {
+            let mounts_at = |at: usize| members.hosts()[at].mounts;
+            let chosen = Vec::from_iter(self.unheard.iter().map(|&at| mounts_at(at)));
+            let has_none = |at| !chosen.contains(&mounts_at(at));
+            self.unheard.extend(members.electorate().envoys(self.first, has_none));
+        }
+        let Purpose::Inspect { committed, controls, .. } = &mut self.purpose else { return true };
         let was_heard = |at: &mut usize| committed.mounts.contains(&members.hosts()[*at].mounts);
         controls.extend(self.unheard.extract_if(.., was_heard));
         let has_new_mounts = !self.unheard.is_empty();
@@ -133,6 +163,7 @@ impl Inquiry {
         listings: Result<Vec<Listing>, String>,
         members: &Members,
     ) {
+        self.answered.insert(host);
         match (self.envoys.get_mut(&host), listings) {
             (Some(found), listings) => {
                 *found = listings.ok().map(Found);
@@ -257,7 +288,7 @@ impl Inquiry {
             return Err(self.describe_dispute(&format!("\n  as it was listed earlier: {earlier}")));
         }
         // Those that have failed count too, or every epoch would ask them again.
-        let mounts = self.add_mounts(committed, self.asked.iter().copied());
+        let mounts = self.add_mounts(committed, self.answered.iter().copied());
         Ok(Conclusion {
             listings: vec![Listing { mounts, ..committed.clone() }],
             dissenters: vec![],

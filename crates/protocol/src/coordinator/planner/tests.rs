@@ -405,11 +405,10 @@ fn and_if_it_answers_first_the_slow_one_still_shows_that_lanes_have_been_added()
     assert_eq!(list_slowly(joined_for_one_source(2, 2), &[1], &[]), Ok(()));
 }
 
-#[test]
-#[should_panic(expected = "its lanes are lost")]
-fn a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while() {
-    let (mut bench, mut hung) = (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), Vec::new());
-    while bench.planner.sources_left() > 0 && bench.now < 100 * OVERDUE {
+/// Runs for a long time, while the last of four hosts hangs. Gives the batches that it has been sent.
+fn hang(bench: &mut Bench) -> Vec<Batch> {
+    let mut hung = Vec::new();
+    while bench.now < 100 * OVERDUE {
         for (rank, batch) in bench.batches() {
             match rank {
                 Rank(3) => hung.push(batch),
@@ -419,5 +418,38 @@ fn a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while() {
         bench.now += OVERDUE;
         bench.commit();
     }
-    assert!(hung.iter().any(|batch| bench.find(batch, 5).is_err()), "its lanes are lost");
+    hung
+}
+
+#[test]
+fn a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while() {
+    // It is there from the start, or it joins.
+    for ledger in [Bench::new().ledger, joined_after(&[0, 1]).ledger] {
+        let mut bench = Bench::with_odd_mounts(4, &[3], ledger);
+        let hung = hang(&mut bench);
+        assert!(bench.planner.awaits_an_envoy() && bench.planner.sources_left() == 0);
+        assert!(hung.iter().any(|batch| bench.find(batch, 5).is_err()), "its lanes are lost");
+    }
+}
+
+#[test]
+fn if_it_then_finds_the_same_it_is_not_asked_again() {
+    let mut bench = Bench::with_odd_mounts(4, &[3], Bench::new().ledger);
+    let hung = hang(&mut bench);
+    assert_eq!(hung.len(), 4, "two batches, and two last calls");
+    hung.iter().for_each(|batch| drop(bench.find(batch, 3).unwrap()));
+    while bench.planner.awaits_an_envoy() {
+        bench.batches().iter().for_each(|(_, batch)| drop(bench.find(batch, 3).unwrap()));
+    }
+    assert_eq!(Bench::with_odd_mounts(4, &[3], bench.ledger).planner.sources_left(), 0);
+}
+
+#[test]
+fn nothing_comes_of_its_answer_once_the_output_is_being_made() {
+    let mut bench = Bench::with_odd_mounts(4, &[3], Bench::new().ledger);
+    let hung = hang(&mut bench);
+    bench.planner.give_up_envoys();
+    let results = hung.iter().map(|batch| bench.result(batch, 3)).collect();
+    bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
+    assert!(bench.batches().is_empty() && bench.planner.poll_commit(bench.now).is_none());
 }

@@ -397,7 +397,7 @@ fn survey(
     // In a folder that is not the shared one, the log would seem empty.
     anchor.find(state)?;
     let commit_log = CommitLog::anchored(anchor, "planner");
-    commit_log.count_without_gap()?;
+    commit_log.check_has_no_gap(records)?;
     let mut history = History::read(&commit_log, records)?;
     // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
     if let Some((_, sealed)) = &history.finished

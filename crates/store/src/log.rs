@@ -133,24 +133,22 @@ impl Log {
         }
     }
 
-    /// As [`Self::len`], but it also lists the log's last folder. So it does not take a gap for the end.
-    pub fn len_without_gap(&self) -> Result<u64, LogError> {
-        let len = self.len(0)?;
+    /// Fails if a log that was found to have `len` records goes on after a missing one. A search for the
+    /// end may stop at such a gap, or pass over it, depending on where it begins.
+    pub fn check_has_no_gap_from(&self, len: u64) -> Result<(), LogError> {
         let (end, next) = (self.path(len), self.path(len + protocol::RECORDS_A_FOLDER));
         for folder in [end.parent(), next.parent()].into_iter().flatten() {
             let last = patiently(|| last_record_in(folder))
                 .map_err(|cause| LogError::Io { path: folder.to_owned(), cause })?;
             // The log may also have grown meanwhile.
-            if let Some(last) = last.filter(|&last| last > len) {
-                let is_there = |position| self.len(position).map(|len| len > position);
-                for position in len..last {
-                    if until_seen(|| is_there(position).map(|it| it.then_some(())))?.is_none() {
-                        return Err(LogError::Gap { path: self.path(position) });
-                    }
+            let is_there = |position| self.len(position).map(|len| len > position);
+            for position in len..last.unwrap_or(0) {
+                if until_seen(|| is_there(position).map(|it| it.then_some(())))?.is_none() {
+                    return Err(LogError::Gap { path: self.path(position) });
                 }
             }
         }
-        Ok(len)
+        Ok(())
     }
 
     /// The state folder that it lies in.

@@ -376,3 +376,27 @@ fn a_gap_in_the_log_is_refused_by_name() {
     job.finish([job.start(ONE)]);
     assert_eq!(job.attempts(), [5]);
 }
+
+/// A host's search for the log's end begins where the heartbeat says, and so meets other records than a
+/// search from the start.
+#[test]
+fn no_gap_in_the_log_is_filled_whatever_the_heartbeat_says() {
+    let job = Job::numbered(6, "[ ! -e fail-$LOGSTEP_TASK ] || exit", "");
+    job.sh("touch fail-2 fail-3 fail-4 fail-5");
+    let first = job.start("--threads 1 --keep-going");
+    wait_until("it leads", || job.state().join("heartbeat").exists());
+    job.sh("cp out.state/heartbeat early");
+    first.wait().assert_refused(&["task 5"]);
+    for mended in 2..5 {
+        job.sh(&format!("rm fail-{mended}"));
+        job.run("--threads 1 --keep-going").assert_refused(&["task 5"]);
+    }
+    job.sh("mv out.state whole; test -e whole/log/0000000008");
+    for record in 3..=5 {
+        let record = format!("out.state/log/{record:010}");
+        job.sh("rm -rf out.state; cp -a whole out.state; cp early out.state/heartbeat");
+        job.sh(&format!("rm {record}"));
+        let _ = job.run(ONE);
+        assert!(!job.path(&record).exists(), "{record} was written again");
+    }
+}

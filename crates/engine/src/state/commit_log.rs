@@ -52,9 +52,10 @@ impl CommitLog {
         Ok(self.0.len(0)?)
     }
 
-    /// As [`Self::count`], but refuses a log that goes on after a missing record.
-    pub fn count_without_gap(&self) -> Result<u64> {
-        Ok(self.0.len_without_gap()?)
+    /// Refuses a log that goes on after a missing record, where a host has found so many `records`, or
+    /// where [`Self::count`] stops.
+    pub fn check_has_no_gap(&self, records: u64) -> Result<()> {
+        Ok(self.0.check_has_no_gap_from(records.min(self.count()?))?)
     }
 
     /// Reads a record that is known to have been written.

@@ -353,6 +353,28 @@ fn a_leader_that_alone_cannot_use_one_folder_is_excluded_and_exits_with_the_othe
 }
 
 #[test]
+fn an_excluded_host_that_cannot_use_a_sealed_folder_waits_for_the_others_to_publish_it() {
+    let job = Job::numbered(40, &format!("{}; sleep 0.05", on_host(1, MISSING_LIBRARY)), "");
+    let list = format!("{} --threads 1 --suspect-after 2s", Job::loopback_hosts(2));
+    job.write("hold", "");
+    let (rename, sound) = (Calls::first("rename", "*.staging"), format!("{list} --host-index 0"));
+    let sound = job.start_faulty_under(&["env", "HOST=0"], rename, Fault::Hold, &sound);
+    // Its calls are counted apart from the other host's.
+    let log = format!("FAULT_LOG={}", job.path("sick.log").display());
+    let faults = "FAULT_CALL=open64 FAULT_PATH=*.withdrawn FAULT_FIRST=1 FAULT_LAST=999999 FAULT=5";
+    let preload = job.preload("file_faults");
+    let wrapper =
+        Vec::from_iter(["env", "HOST=1", &preload, &log].into_iter().chain(faults.split(' ')));
+    job.write("sick.log", "");
+    let mut sick = job.start_under(&wrapper, &format!("{list} --host-index 1"));
+    // A look is tried five times.
+    wait_until("it looks again", || sick.has_exited() || job.sh("cat sick.log").len() > 5);
+    job.sh("rm hold");
+    job.finish([sound, sick]);
+    job.assert_excluded(1, "libhts.so");
+}
+
+#[test]
 fn a_host_that_can_sync_nothing_from_the_start_exits_with_the_others() {
     let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(3));
     let options = |index| format!("{hosts} --host-index {index} --threads 1 --start-wait 5m");

@@ -407,6 +407,10 @@ impl EventLoop {
                 self.tell(Local::StepDown(failure(&error)));
                 self.membership.handle_reply(now, Reply::Looked(None));
             }
+            // The members are at it too, and will say how the job ends.
+            Event::Unpublished(_) if self.membership.reaches_a_member() => {
+                self.membership.handle_reply(now, Reply::Looked(None));
+            }
             Event::Seconded(launch) => {
                 self.confirmed = Some(launch);
                 self.tell_status();

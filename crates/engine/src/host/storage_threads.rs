@@ -175,7 +175,7 @@ impl StorageThreads {
                     Event::Reply(Reply::Looked(None))
                 }
                 Err(error) if is_log_unusable(&error) => Event::LogUnusable { error, is_proposal },
-                Err(error) if error.is::<Unpublished>() => Event::Unpublished(error),
+                Err(error) if log_client.leaves_unpublished(&error) => Event::Unpublished(error),
                 Err(error) => Event::Fatal(error),
             });
         })?;
@@ -283,6 +283,11 @@ impl LogClient {
         let heartbeat = self.heartbeat()?;
         block_on(self.epoch_log.look(heartbeat.as_ref()))?;
         Ok(heartbeat)
+    }
+
+    /// Whether an error has kept this host from finishing a sealed job that another host may finish.
+    fn leaves_unpublished(&self, error: &Error) -> bool {
+        error.is::<Unpublished>() || self.epoch_log.sealed().is_some() && may_come_of_a_mount(error)
     }
 
     /// Once this host has been a member, it knows which launch is its own.

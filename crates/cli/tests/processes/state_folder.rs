@@ -264,6 +264,16 @@ fn a_rerun_deletes_nothing_in_a_hidden_folder_that_another_account_has_made() {
 }
 
 #[test]
+fn a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder() {
+    let (job, elsewhere) = (job("old"), TempDir::new_in("/dev/shm").unwrap());
+    let options = format!("{ONE} --state {}", path_of(&elsewhere));
+    let _ = job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, &options).wait();
+    job.sh("rm -r .out.logstep-*/.logstep");
+    job.finish([job.start(&options)]);
+    assert_eq!(job.attempts().len(), 1);
+}
+
+#[test]
 fn a_manifest_that_is_made_during_the_last_clean_up_is_deleted() {
     let job = job("old");
     job.write("hold", "");

@@ -8,7 +8,6 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 import sysconfig
 import time
 from functools import lru_cache
@@ -16,7 +15,7 @@ from pathlib import Path
 from typing import Any, Iterable, NamedTuple
 
 from . import _stops
-from ._errors import JobFailed
+from ._errors import JobFailed, say
 
 # A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
 _QUIET_SECONDS = 2
@@ -111,7 +110,7 @@ def _ask(*arguments: str | Path, lines: Iterable[str] = ()) -> bytes:
     said = answer.stderr.decode(errors="replace")
     if answer.returncode != 0:
         raise JobFailed(said.strip() or f"`logstep {arguments[0]}` gave {answer.returncode}")
-    sys.stderr.write(said)
+    say(said)
     return answer.stdout
 
 
@@ -150,7 +149,7 @@ def _run_engine(arguments: list[str]) -> None:
                     line.startswith(b"logstep: warning:")
                     or time.monotonic() > started + _QUIET_SECONDS
                 ):
-                    print(said[-1], end="", file=sys.stderr)
+                    say(said[-1])
             status = engine.wait()
     if status == _stops.STOPPED or is_stopped:
         _stops.stop()

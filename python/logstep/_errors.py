@@ -1,7 +1,8 @@
 """What a job raises, and what it warns of."""
 
+import os
 import sys
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Iterator
 
 
@@ -20,5 +21,18 @@ def reporting_storage() -> Iterator[None]:
         raise JobFailed(f"{error}: check this host's mounts, and run the script again") from error
 
 
+def say(text: str) -> None:
+    """Writes to stderr. If that lies on a full disk, the text is lost and the job goes on."""
+    with suppress(OSError):
+        if sys.stderr is not sys.__stderr__:
+            sys.stderr.write(text)
+        elif sys.stderr is not None:
+            # What a failed write leaves in the buffer would change the script's exit status.
+            sys.stderr.flush()
+            unwritten = text.encode(sys.stderr.encoding, "backslashreplace")
+            while unwritten:
+                unwritten = unwritten[os.write(sys.stderr.fileno(), unwritten) :]
+
+
 def warn(message: str) -> None:
-    sys.stderr.write(f"logstep: warning: {message}\n")
+    say(f"logstep: warning: {message}\n")

@@ -4,14 +4,13 @@ from __future__ import annotations
 
 import atexit
 import os
-import sys
 from functools import cached_property, partial
 from typing import Any, Callable, Iterable
 
 from . import _engine, _salt, _script_reads, _stops
 from ._calls import Step
 from ._dispatcher import workers
-from ._errors import JobFailed, reporting_storage, warn
+from ._errors import JobFailed, reporting_storage, say, warn
 from ._fingerprint import texts_in
 from ._identity import EARLIER, RUN, Identity
 from ._inherited import refuse_lost_pools
@@ -206,7 +205,7 @@ class Job:
         if identity.changes_from(result):
             self._step_of_other_salt = number
         if is_saved:
-            print(f"logstep: step {number} is reused from {folder}", file=sys.stderr)
+            say(f"logstep: step {number} is reused from {folder}\n")
         self._results.append(result)
         self._lives = lives
         lives.mark_between_steps(True)

@@ -5,10 +5,11 @@ from __future__ import annotations
 import atexit
 import os
 import signal
-import sys
 import threading
 from contextlib import contextmanager
 from typing import Any, Callable, Iterator, NoReturn
+
+from ._errors import say
 
 SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
 # The exit status of a job that has saved its work and stopped.
@@ -20,7 +21,7 @@ _is_requested = False
 
 
 def stop() -> NoReturn:
-    print("logstep: stopped; run the script again to go on", file=sys.stderr)
+    say("logstep: stopped; run the script again to go on\n")
     raise SystemExit(STOPPED)
 
 

@@ -17,6 +17,7 @@ pub mod ulimits;
 
 use std::{
     collections::HashSet,
+    io::Write as _,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     process::ExitCode,
@@ -272,7 +273,9 @@ fn launched(options: &ClusterOptions) -> Option<LauncherRank> {
 /// A batch script runs on the first host of its allocation alone.
 fn warn_of_idle_hosts() {
     if let Some(hosts @ 2..) = allocated_hosts() {
-        eprintln!(
+        // A warning that cannot be written fails nothing.
+        let _ = writeln!(
+            std::io::stderr(),
             "logstep: warning: Slurm has allocated {hosts} hosts, but this job runs on {} alone: \
              start it with srun",
             machine_name()

@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode, time::Instant};
 
 use anyhow::Result;
 use logstep_align::{IndexKind, builder};
+use logstep_engine::job::print_line;
 use logstep_genomics::index::{self, Progress};
 
 /// Write the index that `call` needs, beside the reference
@@ -53,25 +54,29 @@ impl Args {
             &mut |progress| match progress {
                 Progress::Sized { bases, kind } => {
                     if kind != wanted {
-                        eprintln!(
+                        print_line(&format!(
                             "logstep: warning: {reference} is too large for the fast path, so jobs will be slower"
-                        );
+                        ));
                     }
                     let [memory, index] =
                         [builder::memory_bytes(bases), builder::index_bytes(bases, kind)].map(size);
-                    eprintln!(
+                    print_line(&format!(
                         "{reference} has {bases} bases: indexing needs about {memory} of memory, and writes about {index}"
-                    );
+                    ));
                 }
                 Progress::Step(step, done) if done == 1.0 || last_line.elapsed().as_secs() >= 5 => {
                     last_line = Instant::now();
-                    eprintln!("{:>5} s  {step}: {:.0}%", started.elapsed().as_secs(), 100.0 * done);
+                    print_line(&format!(
+                        "{:>5} s  {step}: {:.0}%",
+                        started.elapsed().as_secs(),
+                        100.0 * done
+                    ));
                 }
                 Progress::Step(..) => {}
             },
         )?;
         let (bases, index) = (manifest.bases, size(manifest.file_bytes.iter().sum()));
-        eprintln!("{reference} is indexed: {bases} bases, in an index of {index}");
+        print_line(&format!("{reference} is indexed: {bases} bases, in an index of {index}"));
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_engine::ownership;
+use logstep_engine::{job::print_line, ownership};
 use logstep_io::fs::{self, FileKind};
 
 /// Act on a folder of a Python script's
@@ -42,7 +42,10 @@ impl Args {
                     match fs::remove_below(&folder, name, FileKind::File) {
                         Err(error) if error.kind() != ErrorKind::NotFound => {
                             let path = folder.join(name);
-                            eprintln!("logstep: warning: {} is kept: {error}", path.display());
+                            print_line(&format!(
+                                "logstep: warning: {} is kept: {error}",
+                                path.display()
+                            ));
                         }
                         _ => {}
                     }

@@ -1,6 +1,10 @@
 //! `logstep verify`
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    io::{self, Write as _},
+    path::PathBuf,
+    process::ExitCode,
+};
 
 use anyhow::{Result, ensure};
 use logstep_engine::Verification;
@@ -24,7 +28,9 @@ impl Args {
         problems.iter().for_each(|problem| print_line(&format!("logstep: {problem}")));
         let output = self.output.display();
         ensure!(problems.is_empty(), "{output} is not as it was committed");
-        println!("{output} is as it was committed: {files} files, {bytes} bytes");
+        // The status is the verdict, even if this cannot be written.
+        let _ =
+            writeln!(io::stdout(), "{output} is as it was committed: {files} files, {bytes} bytes");
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use crate::harness::Job;
+use crate::{harness::Job, python::PYTHON};
 
 #[test]
 fn alt_contigs_need_a_list_and_a_finished_job_notices_a_new_one() {
@@ -27,6 +27,27 @@ fn alt_contigs_need_a_list_and_a_finished_job_notices_a_new_one() {
     assert!(!listed.stderr.contains("ref.fa.alt"), "{}", listed.stderr);
     job.sh("gzip -dc out/cohort.vcf.gz | grep -v '^#' | cut -f1,2,4,5 >calls");
     job.sh("grep -v '^#' expected | cut -f1,2,4,5 | cmp - calls");
+}
+
+#[test]
+fn a_full_disk_under_the_messages_fails_nothing() {
+    let data = TempDir::new().unwrap();
+    let job = Job::call(data.path(), "--patients 1 --genome-size 40k");
+    job.sh(&format!(
+        "cd '{}' && sed -n '2,80p' ref.fa | sed '1i>chr1_KI270762v1_alt' >copy && cat copy >>ref.fa &&
+         logstep index ref.fa 2>/dev/full",
+        data.path().display()
+    ));
+    job.start_under(&["sh", "-c", "exec \"$@\" 2>/dev/full", "sh"], "").wait().assert_success();
+    job.sh("logstep verify out >/dev/full");
+    // The second run says that it reuses the step.
+    job.write(
+        "job.py",
+        "import logstep
+with logstep.Job('pairs', nodes=1) as job:
+    job.run(range(2), map=lambda n: [(n, n)])",
+    );
+    job.sh(&format!("for run in 1 2; do {} job.py 2>/dev/full || exit; done", PYTHON.join(" ")));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{AltContigs, Genome, Index, IndexKind, builder, with_suffix};
-use logstep_api::{Checksum, FileStamp};
+use logstep_api::{Checksum, FileStamp, print_line};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -146,7 +146,7 @@ pub fn read_alt_contigs(reference: &Path) -> Result<AltContigs> {
     let alt = AltContigs::read(reference, &genome)?;
     let overlooked: Vec<_> = alt.overlooked(&genome).collect();
     if let Some(first) = overlooked.first() {
-        eprintln!(
+        print_line(&format!(
             "logstep: warning: {} has ALT contigs that {} does not list ({} in all, such as {}). \
              Variants are missed wherever they resemble the primary assembly. Put the .alt file \
              that comes with the reference there, or one with these contigs' names, one a line.",
@@ -154,7 +154,7 @@ pub fn read_alt_contigs(reference: &Path) -> Result<AltContigs> {
             AltContigs::path(reference).display(),
             overlooked.len(),
             first.name.escape_ascii(),
-        );
+        ));
     }
     Ok(alt)
 }

@@ -20,11 +20,12 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::{
     excuses::NEEDED,
+    fault::schedule::Focus,
     verdict::{COUNT, VIOLATION},
 };
 
 /// What to do beside running the seeds.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(clap::Args)]
 pub struct Options {
     // Gains the proof that seeds replay, as 2,000 of 2,000 did at 90b27d2. Off, because it runs
     // everything twice. Turn it on after adding a source of time or chance. See
@@ -38,6 +39,8 @@ pub struct Options {
     /// Start no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
+    #[command(flatten)]
+    focus: Focus,
 }
 
 #[derive(Default)]
@@ -50,7 +53,7 @@ struct Totals {
 }
 
 /// Runs seeds on all cores. Prints each that fails, and then what they reached together.
-pub fn run(seeds: Range<u64>, options: Options) -> Result<()> {
+pub fn run(seeds: Range<u64>, options: &Options) -> Result<()> {
     let (next, totals) = (AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|it| seeds.contains(it)) {
@@ -101,17 +104,21 @@ impl Totals {
 }
 
 /// Gives what a seed that passes has printed.
-fn judge(seed: u64, options: Options) -> Result<String> {
-    let printed = run_alone(seed)?;
-    ensure!(!options.twice || run_alone(seed)? == printed, "its replay took another course");
+fn judge(seed: u64, options: &Options) -> Result<String> {
+    let printed = run_alone(seed, &options.focus)?;
+    ensure!(
+        !options.twice || run_alone(seed, &options.focus)? == printed,
+        "its replay took another course"
+    );
     Ok(printed)
 }
 
-fn run_alone(seed: u64) -> Result<String> {
+fn run_alone(seed: u64, focus: &Focus) -> Result<String> {
     let mut command = Command::new(env::current_exe()?);
     // The engine would set up its log, and hash a few more things than in the replay.
     command.env_remove("LOGSTEP_LOG");
-    let run = command.args(["replay", "--quiet", &seed.to_string()]).output();
+    let faults = focus.faults.iter().map(|name| format!("--faults={name}"));
+    let run = command.args(["replay", "--quiet", &seed.to_string()]).args(faults).output();
     let run = run.context("cannot start the simulator")?;
     let printed = String::from_utf8_lossy(&run.stdout).into_owned();
     match printed.lines().find_map(|line| line.strip_prefix(VIOLATION)) {

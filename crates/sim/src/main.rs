@@ -60,19 +60,21 @@ enum Cli {
         /// Print only the verdict
         #[arg(long, conflicts_with = "calls")]
         quiet: bool,
+        #[command(flatten)]
+        focus: fault::schedule::Focus,
     },
 }
 
 fn main() -> ExitCode {
     match Cli::parse() {
-        Cli::Seeds { count, first, options } => match batch::run(first..first + count, options) {
+        Cli::Seeds { count, first, options } => match batch::run(first..first + count, &options) {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
                 eprintln!("logstep-sim: {error:#}");
                 ExitCode::FAILURE
             }
         },
-        Cli::Replay { seed, calls, log, quiet } => {
+        Cli::Replay { seed, calls, log, quiet, focus } => {
             if let Some(filter) = log {
                 // On a thread of its own, so that what it hashes does not change the seed's course.
                 _ = thread::spawn(|| print_engine_log(filter)).join();
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
             _ = setrlimit(Resource::Cpu, Rlimit { current: Some(CPU_SECONDS), maximum: None });
             let detail = if calls { Detail::Calls } else { Detail::Events };
             trace::set_detail(if quiet { Detail::Silent } else { detail });
+            focus.apply();
             run::seed(seed)
         }
     }

@@ -130,14 +130,40 @@ struct Ambush {
     followers: u32,
 }
 
+/// Narrows seeds to some kinds of fault, so that what takes several of those comes often.
+#[derive(clap::Args)]
+pub struct Focus {
+    /// Draw only the faults whose names start so, such as BadMount,Pause
+    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
+    pub faults: Vec<String>,
+}
+
 thread_local! {
+    /// The kinds that the user has asked for, if any.
+    static FOCUS: RefCell<Vec<(Fault, u32)>> = RefCell::default();
     /// The kinds that this seed draws from.
     static KINDS: RefCell<Vec<(Fault, u32)>> = RefCell::default();
     static AMBUSHES: RefCell<Vec<Ambush>> = RefCell::default();
 }
 
+impl Focus {
+    /// Has it hold for the seed that this process runs.
+    pub fn apply(&self) {
+        for name in &self.faults {
+            let named = WEIGHTS.iter().filter(|(fault, _)| format!("{fault:?}").starts_with(name));
+            assert!(named.clone().next().is_some(), "there is no fault {name}");
+            FOCUS.with_borrow_mut(|kinds| kinds.extend(named));
+        }
+    }
+}
+
 /// Draws a seed's faults. Many seeds have only a few kinds, so that rare combinations recur.
 pub fn draw() {
+    if FOCUS.with_borrow(|kinds| !kinds.is_empty()) {
+        KINDS.set(FOCUS.with_borrow(Vec::clone));
+        return (0..chance::among([2, 3, 5]))
+            .for_each(|_| lay_ambush(chance::among([0, 1]), false));
+    }
     // With a single ailment there is no doubt about who is to blame.
     if chance::one_in(8) {
         KINDS.set(SICKNESSES.iter().chain(AILMENTS).map(|&fault| (fault, 1)).collect());

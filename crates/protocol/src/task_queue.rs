@@ -100,7 +100,7 @@ enum Standing {
     Slow,
     /// It is slow, but has waited in vain for the faster nodes, whose threads may all be hung.
     SlowButNeeded,
-    /// None, since they keep failing on its host.
+    /// None, since they keep failing on its host, or hang there.
     Drained,
 }
 

@@ -21,7 +21,7 @@ use logstep_protocol::message::health::{
     Attempt, Cause, Delays, Failure, HealthReport, Milestone, Origin, Running, Work,
 };
 use logstep_store::run::KeyRange;
-use logstep_timing::{BATCH_TIME, CANCELLATION, OVERDUE, ROUND, SHORTEST_TICK};
+use logstep_timing::{BATCH_TIME, CANCELLATION, OVERDUE, ROUND, SHORTEST_TICK, STALL};
 
 use crate::errors::origin_of;
 use crate::host::{
@@ -286,6 +286,7 @@ impl Monitor {
             longest: notable.clone().next().map(describe),
             ranks: me_if(holder),
             saving: me_if(of_kind(|work| *work == Work::Save).next()),
+            hanging: me_if(of_kind(Work::is_map).find(|it| state.silence_of(it) > STALL.first)),
             most_silent: holder.map(describe).into_iter().collect(),
             shuffle: of_kind(|work| *work == Work::Shuffle).next().map(describe),
             harmless_silence: state.harmless_silence,

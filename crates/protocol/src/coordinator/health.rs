@@ -15,7 +15,7 @@ use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
 
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{FORGIVEN, ROUND, UNTIMED_STRAGGLING};
+use logstep_timing::{FORGIVEN, ROUND, STALL, UNTIMED_STRAGGLING};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -213,9 +213,16 @@ impl Health {
         crashes.into_iter().for_each(|crash| self.handle_finding(crash, members, now));
         self.judge.failing.handle_recovered(&report.recovered, members);
         self.look_for_stalls(&report.delays, scheduler.task_time(), members, now);
-        self.longest = report.delays.longest;
+        self.longest = report.delays.longest.clone();
         self.tend_tasks(scheduler, members, now);
         self.look_for_a_hung_task(scheduler, members, now);
+        let is_telling = !self.steps.has_had_outage(UNTIMED_STRAGGLING, now);
+        let delays = if is_telling { &report.delays } else { &Delays::default() };
+        self.tasks.handle_delays(delays, scheduler.task_time(), members, now);
+        // Further attempts at a hung task are ever longer apart, so they must not go to its own host.
+        if scheduler.has_room_for_all() && now - self.jammed_since < STALL.first {
+            self.orders.standing.drained.add(&self.tasks.hanging_ranks(members));
+        }
 
         let failed = self.steps.avoided(self.milestone(), members).plus(&self.suspicion.avoided);
         members.set_avoided(failed.plus(&self.judge.failing.doubted(members)));
@@ -438,7 +445,12 @@ impl Health {
         findings.faults.into_iter().for_each(|(host, fault)| self.judge.handle_fault(host, fault));
     }
 
-    fn look_for_a_hung_task(&mut self, scheduler: &Scheduler, members: &Members, now: Duration) {
+    fn look_for_a_hung_task(
+        &mut self,
+        scheduler: &mut Scheduler,
+        members: &Members,
+        now: Duration,
+    ) {
         let is_idle = matches!(self.epoch, EpochState::Idle);
         if scheduler.has_room() || !is_idle || self.host_status.is_storage_stalled {
             self.jammed_since = now;
@@ -455,6 +467,9 @@ impl Health {
             let mut stall = steps::stall_of(&hung, u8::MAX, self.milestone(), members);
             if longest.silence >= UNTIMED_STRAGGLING {
                 stall.origin = Origin::Idle;
+            }
+            if let Work::Map(tasks) = &hung.work {
+                scheduler.second_attempts.start_over(&tasks.minus(self.orphans.suspects()));
             }
             self.orders.standing.stuck = members.rank_of(hung.node);
             self.handle_finding(stall, members, now);

@@ -105,6 +105,11 @@ impl Scheduler {
         self.demand.now > 0
     }
 
+    /// Whether every task that is still to be dealt has a free thread.
+    pub fn has_room_for_all(&self) -> bool {
+        self.pending.len() <= self.demand.now
+    }
+
     /// Whether a task is overdue, and may be attempted a second time.
     pub fn has_overdue(&self) -> bool {
         self.has_overdue

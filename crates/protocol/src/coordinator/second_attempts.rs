@@ -68,6 +68,11 @@ impl SecondAttempts {
         self.wait_again(tasks, 2, 0);
     }
 
+    /// Takes tasks whose hung attempt is given up. The time that it took does not lengthen their waits.
+    pub fn start_over(&mut self, tasks: &RangeSet) {
+        self.waits.iter_mut().for_each(|wait| wait.tasks.remove(tasks));
+    }
+
     /// The tasks that have been given an attempt beside another.
     pub fn doubled(&self) -> RangeSet {
         self.waits.iter().filter(|wait| wait.extra > 0).map(|wait| &wait.tasks).collect()

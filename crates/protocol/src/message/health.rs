@@ -178,7 +178,9 @@ pub struct Delays {
     pub ranks: RangeSet,
     /// Those of them that hold up a save.
     pub saving: RangeSet,
-    /// The work of those ranks that has gone longest without progress, longest first.
+    /// The ranks with a map task that has long made no progress. Their hosts may be the cause.
+    pub hanging: RangeSet,
+    /// The work that holds up a step, a save or a commit, and has gone longest without progress, longest first.
     pub most_silent: Vec<Running>,
     /// Of the nodes in a shuffle, the one that made progress most recently.
     pub shuffle: Option<Running>,
@@ -200,7 +202,7 @@ pub struct HealthOrders {
 pub struct StandingOrders {
     /// Tasks that are not to be batched, so that a crash shows which one caused it.
     pub watched: RangeSet,
-    /// Ranks that are to ask for no tasks, since theirs keep failing.
+    /// Ranks that are to ask for no tasks, since those of their hosts keep failing, or hang.
     pub drained: RangeSet,
     /// Ranks that are to leave the last tasks to the others, since theirs are slow.
     pub slow: RangeSet,
@@ -366,6 +368,7 @@ impl Delays {
         self.longest = self.longest.take().into_iter().chain(other.longest).max_by_key(|it| it.age);
         self.ranks.add(&other.ranks);
         self.saving.add(&other.saving);
+        self.hanging.add(&other.hanging);
         self.most_silent.extend(other.most_silent);
         self.most_silent.sort_by_key(|it| Reverse(it.silence));
         self.most_silent.truncate(DELAYS);

@@ -39,6 +39,11 @@ impl FailedSteps {
         self.last_outage = Some(now);
     }
 
+    /// Whether storage has failed to answer at some moment of the last `time`.
+    pub fn has_had_outage(&self, time: Duration, now: Duration) -> bool {
+        self.last_outage.is_some_and(|outage| now - outage < time)
+    }
+
     /// Takes that the clock starts again. No work that is watched from now on began before.
     pub fn forget_outage(&mut self) {
         self.last_outage = None;

@@ -13,8 +13,8 @@ use super::Orphans;
 use crate::{
     coordinator::scheduler::Scheduler,
     judge::FailingHosts,
-    members::{MemberHost, Members},
-    message::health::{Cause, Failure, Mode, Origin, Retry, Running, Work, other_causes},
+    members::{MemberHost, Members, Party},
+    message::health::{Cause, Delays, Failure, Mode, Origin, Retry, Running, Work, other_causes},
 };
 
 /// A task has failed for good after this many errors or timeouts.
@@ -32,6 +32,9 @@ const HOSTS: usize = 3;
 
 /// During an outage, when all tasks fail, a task has this many errors or timeouts.
 const ERRORS_IN_OUTAGE: usize = 6;
+
+/// In choosing where to try a task, a hang counts for this many failures, since it costs far more time.
+const HANG_WEIGHT: usize = 2;
 
 /// A retry goes to the best of this many hosts, which take turns. Every thread may fail at once,
 /// and the leader cannot weigh every host for each.
@@ -57,6 +60,10 @@ pub struct FailedTasks {
     watched: RangeSet,
     /// The batches that were given up as stalled, and are not done.
     stalled: Vec<Stall>,
+    /// The oldest attempt, if it has computed nothing for long enough to count like those.
+    idle: Option<Stall>,
+    /// The hosts on which some task seems to hang just now, unless that is all of them.
+    hanging: BTreeSet<HostId>,
     done_count: Option<u64>,
     last_success: Option<Duration>,
     /// Spreads retries over hosts and nodes.
@@ -122,6 +129,33 @@ impl FailedTasks {
         }
     }
 
+    /// Takes the tasks that are making no progress. `usual` is how long a task takes.
+    pub fn handle_delays(
+        &mut self,
+        delays: &Delays,
+        usual: Option<Duration>,
+        members: &Members,
+        now: Duration,
+    ) {
+        self.hanging = members.hosts_of(&delays.hanging).map(|host| host.id).collect();
+        if self.hanging.len() == members.hosts().len() {
+            self.hanging.clear();
+        }
+        let patience = first_patience(usual);
+        let is_quiet = self.last_success.is_none_or(|success| now - success > patience);
+        let idle = delays.longest.as_ref().filter(|it| is_quiet && it.silence > patience);
+        self.idle = idle.and_then(|Running { work, node, .. }| {
+            let task = work.task()?;
+            self.unsettled.get_mut(&task)?.has_news |= self.idle.is_none();
+            Some(Stall { tasks: task.into(), host: node.host, was_idle: true })
+        });
+    }
+
+    /// All ranks of their hosts.
+    pub fn hanging_ranks(&self, members: &Members) -> RangeSet {
+        members.ranks_of_all(self.hanging.iter().map(|&host| Party::Host(host)))
+    }
+
     /// Stops tracking tasks that are done, and marks as bad those that have failed too often.
     /// The `orphans` are tracked as if they had failed.
     pub fn settle(
@@ -156,11 +190,12 @@ impl FailedTasks {
                     None => case.failures.iter().any(|it| it.has_worked),
                 }
         };
+        let stalls = || self.stalled.iter().chain(&self.idle);
         let is_hopeless = |&task: &u64, case: &mut Case| {
             let error_limit = if is_outage(case) { ERRORS_IN_OUTAGE } else { ERRORS };
             std::mem::take(&mut case.has_news)
                 && case.is_exhausted(error_limit)
-                && case.is_at_fault(case.hangs(task, &self.stalled), failing, members)
+                && case.is_at_fault(case.hung_on(task, stalls()).len(), failing, members)
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
             self.bad.add(&task.into());
@@ -210,9 +245,13 @@ impl FailedTasks {
             });
             // Only the leader remembers where an orphan was sent, so it is the last to try one.
             let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);
+            let hung_on = case.hung_on(task, self.stalled.iter());
             let flaws = |&MemberHost { id, address, .. }| {
-                let failures = case.failures_on(id) + orphans.losses_at(task, address);
-                (failures, risks_leader(id), case.has_gone_wrong_on(id), failing.is_doubted(id))
+                let hangs = HANG_WEIGHT * usize::from(hung_on.contains(&id));
+                let failures = case.failures_on(id) + orphans.losses_at(task, address) + hangs;
+                let (hangs_now, has_gone_wrong) =
+                    (self.hanging.contains(&id), case.has_gone_wrong_on(id));
+                (failures, risks_leader(id), hangs_now, has_gone_wrong, failing.is_doubted(id))
             };
             let Some((host, rank)) = untried.take(CANDIDATES).min_by_key(|(host, _)| flaws(host))
             else {
@@ -245,8 +284,8 @@ impl FailedTasks {
         jammed_for: Option<Duration>,
         now: Duration,
     ) -> bool {
-        let first = UNTIMED_STRAGGLING.max(usual.unwrap_or_default().saturating_mul(10));
-        let patience = Backoff { first, ..STALL }.after(self.stalled.len() as u32);
+        let patience =
+            Backoff { first: first_patience(usual), ..STALL }.after(self.stalled.len() as u32);
         let case = longest.work.task().and_then(|task| self.unsettled.get(&task));
         let has_crashed = case.is_some_and(|case| case.crashes().next().is_some());
         let is_in_the_way = jammed_for.is_some_and(|time| time > patience || has_crashed);
@@ -325,15 +364,14 @@ impl Case {
                 || members.hosts().iter().all(|host| failing.is_doubted(host.id)))
     }
 
-    /// On how many other hosts the `task` has hung. That counts only if it computed nothing there, and has
+    /// The other hosts on which the `task` has hung. That counts only if it computed nothing there, and has
     /// failed where other tasks succeed. Otherwise it may be long, and be on the only host that can run it.
-    fn hangs(&self, task: u64, stalled: &[Stall]) -> usize {
+    fn hung_on<'a>(&self, task: u64, stalls: impl Iterator<Item = &'a Stall>) -> BTreeSet<HostId> {
         if !self.failures.iter().any(|it| it.has_worked) {
-            return 0;
+            return BTreeSet::new();
         }
-        let hung = stalled.iter().filter(|stall| stall.was_idle && stall.tasks == task.into());
-        let hosts = hung.map(|stall| stall.host).filter(|&host| self.failures_on(host) == 0);
-        hosts.collect::<BTreeSet<_>>().len()
+        let hung = stalls.filter(|stall| stall.was_idle && stall.tasks == task.into());
+        hung.map(|stall| stall.host).filter(|&host| self.failures_on(host) == 0).collect()
     }
 
     /// The task's name and its error message.
@@ -377,4 +415,9 @@ impl Case {
         names.sort_unstable();
         names
     }
+}
+
+/// For how long a task may compute nothing before it is first taken for hung.
+fn first_patience(usual: Option<Duration>) -> Duration {
+    UNTIMED_STRAGGLING.max(usual.unwrap_or_default().saturating_mul(10))
 }

@@ -768,9 +768,7 @@ fn a_stall_does_not_lengthen_the_wait_for_an_unrelated_one() {
     assert!(bench.gives_up(21), "it is waited for ten times as long");
 }
 
-/// One of the README's known issues.
 #[test]
-#[should_panic(expected = "it goes back")]
 fn a_task_that_crashes_does_not_go_back_to_where_it_has_hung() {
     let (mut bench, task) = (Bench::of(3), || Work::Map(7.into()));
     let hang = Failure { origin: Origin::Idle, ..bench.failure(2, task(), Cause::Stall) };
@@ -779,4 +777,49 @@ fn a_task_that_crashes_does_not_go_back_to_where_it_has_hung() {
     let claims = Claims { returned: 7.into(), ..Claims::default() };
     let retries = bench.tick(claims, HealthReport { failures, ..HealthReport::default() });
     assert!(retries[0].0 != Rank(2), "it goes back");
+}
+
+#[test]
+fn the_time_for_which_it_has_hung_does_not_delay_its_further_attempts() {
+    let mut bench = Bench::new();
+    bench.scheduler.handle_saved(&(0..1000).into(), &(900..1000).into());
+    bench.scheduler.second_attempts.hold_back(&7.into());
+    let jammed = Claims { overdue: 7.into(), ..Claims::default() };
+    assert!(is_replaced(&mut bench, 100, false, &jammed));
+    let attempts = &mut bench.scheduler.second_attempts;
+    attempts.hold_back(&7.into());
+    attempts.advance(bench.now + Duration::from_secs(10), &RangeSet::default());
+    assert_eq!(attempts.take_due(&7.into()), 7.into());
+}
+
+#[test]
+fn a_failing_task_is_named_while_its_attempt_on_the_last_host_still_hangs() {
+    for is_computing in [true, false] {
+        let mut bench = Bench::of(3);
+        bench.replay(Work::Map(7.into()), Cause::Error, &[(9, 0), (9, 1), (9, 0), (9, 1)]);
+        // An attempt that was given up before has made the next wait ten minutes.
+        bench.replay(Work::Map(7.into()), Cause::Stall, &[(8, 2)]);
+        assert!(!is_replaced(&mut bench, 61, is_computing, &Claims::default()));
+        bench.tick(Claims::default(), HealthReport::default());
+        assert_eq!(bench.health.fatal(&bench.members, false).is_none(), is_computing);
+    }
+}
+
+#[test]
+fn a_host_on_which_a_task_hangs_leaves_the_last_tasks_to_others_that_have_room() {
+    let mut bench = Bench::with_nodes(3, 2);
+    let mut drained = |hanging: RangeSet, returned: RangeSet, free: u64, seconds: u64| {
+        let claims = Claims { returned, demand: Demand { now: free, ahead: 0 }, ..<_>::default() };
+        let delays = Delays { hanging, ..Delays::default() };
+        let report = HealthReport { delays, ..HealthReport::default() };
+        bench.now += Duration::from_secs(seconds);
+        bench.scheduler.handle_claims(claims, bench.now);
+        bench.health.handle_report(report, &mut bench.scheduler, &mut bench.members, bench.now);
+        bench.health.orders.standing.drained.clone()
+    };
+    let none = RangeSet::default;
+    assert_eq!(drained(3.into(), none(), 1, 0), (2..4).into());
+    assert_eq!(drained((1..5).into(), none(), 1, 0), none(), "tasks hang on every host");
+    assert_eq!(drained(3.into(), none(), 0, 21), none(), "no other has had a free thread");
+    assert_eq!(drained(3.into(), (0..2).into(), 1, 0), none(), "there is work for all");
 }

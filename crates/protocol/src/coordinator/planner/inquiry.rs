@@ -15,8 +15,9 @@ use crate::{
     saved::listing::Listing,
 };
 
-/// So many attempts may fail on one host before it is asked no more. So many hosts may fail, or so many
-/// attempts stall, before none is.
+/// So many attempts may fail on one host before it is asked no more, but for once after each stall: its
+/// errors may have passed, and the others hang. So many hosts may fail, or so many attempts stall,
+/// before none is asked.
 const TRIES: usize = 3;
 
 /// The hosts that are considered for one batch.
@@ -358,7 +359,7 @@ impl Inquiry {
             let failures = self.failures.iter().filter(|(failed, _)| *failed == host.address);
             !self.ballot.has_voted(&host.address)
                 && !self.envoys.contains_key(&host.address)
-                && failures.count() < TRIES
+                && failures.count() < TRIES + usize::from(self.stalls)
         })
     }
 }

@@ -233,6 +233,24 @@ fn one_host_of_two_whose_writes_hang_does_not_hold_up_the_listing() {
 }
 
 #[test]
+fn nor_if_the_other_has_just_met_errors_that_pass() {
+    let mut bench = Bench::on(2, Bench::new().ledger);
+    while bench.planner.sources_left() > 0 {
+        assert!(bench.now < Duration::from_secs(120), "the listing is held up");
+        for (rank, batch) in bench.batches() {
+            if rank == Rank(0) && bench.now < OVERDUE {
+                let results =
+                    vec![BatchResult { id: batch.id, listings: Err("it is full".into()) }];
+                bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
+            } else if rank == Rank(0) || batch.is_review {
+                bench.succeed(&batch);
+            }
+        }
+        bench.now += Duration::from_secs(1);
+    }
+}
+
+#[test]
 fn one_host_of_two_that_lists_nothing_is_excluded() {
     let mut bench = Bench::on(2, Bench::new().ledger);
     let mut excluded = Vec::new();

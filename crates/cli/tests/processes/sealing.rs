@@ -197,3 +197,9 @@ fn status_says_that_a_new_launch_is_at_the_last_check() {
     job.sh("rm hold");
     job.finish([host]);
 }
+
+#[test]
+fn a_cached_listing_that_lacks_a_file_is_no_damage() {
+    let job = Job::grouping(b"b\na\n");
+    job.finish([job.start_under(&["env", &job.preload("early_listings")], "--nodes 1")]);
+}

@@ -19,7 +19,7 @@ use logstep_api::parallel;
 use logstep_io::{fs, thread, time::Instant};
 use logstep_store::{
     run::{Error, Flaw, Folder, MAX_UNREADABLE, Reader},
-    storage::is_local,
+    storage::{is_local, until_seen},
     sum::Sum,
 };
 use logstep_timing::DATE_LAG;
@@ -174,8 +174,16 @@ pub fn inspect(
     if let Some(((name, _), _)) = unread.first() {
         return Err(folder.damaged(name, Flaw::Changing).into());
     }
-    // A client's cache may still open a file that has been deleted, but does not list it.
-    let (missing, extra) = compare_names(list, folder.path())?;
+    // A client's cache may still open a file that has been deleted, but does not list it. Nor does a
+    // listing from before the file was made, but that soon expires.
+    let (mut missing, mut extra) = compare_names(list, folder.path())?;
+    if !missing.is_empty() {
+        let whole =
+            || anyhow::Ok(Some(compare_names(list, folder.path())?).filter(|it| it.0.is_empty()));
+        (missing, extra) = until_seen(whole)?.unwrap_or((missing, extra));
+        let changed = list.0.keys().zip(seen.iter().zip(look()?)).find(|(_, (a, b))| *a != b);
+        changed.map_or(Ok(()), |(name, _)| Err(folder.damaged(name, Flaw::Changing)))?;
+    }
     if let Some(path) = extra.first() {
         bail!("{} is no part of the output: remove it", path.display());
     }

@@ -13,6 +13,7 @@
 use std::{
     io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -143,9 +144,10 @@ fn take_ticking_turn(
     tick: Tick,
     check: impl FnOnce(Option<u64>, Tick) -> Result<()>,
 ) -> Result<()> {
-    let (sign, seen, shown) = (folder.join("progress"), Mutex::new(None), Mutex::new(None));
+    let (sign, seen, shown) =
+        (Arc::new(folder.join("progress")), Mutex::new(None), Mutex::new(None));
     let progress = &|| {
-        let now = fs::read(&sign).ok()?;
+        let now = fs::read(&*sign).ok()?;
         if seen.lock().replace(now.clone()).as_ref() != Some(&now) {
             tick();
         }
@@ -157,7 +159,12 @@ fn take_ticking_turn(
         if last.is_none_or(|last: Instant| last.elapsed() >= ROUND) {
             *last = Some(Instant::now());
             drop(last);
-            let _ = fs::write(&sign, fastrand::u64(..).to_le_bytes());
+            // It is only a hint, so the check does not wait for it. One write at a time may hang.
+            if Arc::strong_count(&sign) == 1 {
+                let sign = Arc::clone(&sign);
+                let write = move || drop(fs::write(&*sign, fastrand::u64(..).to_le_bytes()));
+                let _ = thread::spawn("progress", write);
+            }
         }
     };
     take_turn(&Rounds { progress, folder, host }, |round| check(round, &show)).map(drop)
@@ -427,6 +434,19 @@ mod tests {
         };
         fs::create_dir(others.path(1)).unwrap();
         assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(_, Verdict::Passed))));
+    }
+
+    #[test]
+    fn a_check_does_not_wait_for_the_sign_of_its_progress() {
+        use rustix::fs::{CWD, FileType, Mode, mknodat};
+        let folder = tempfile::tempdir().unwrap();
+        // A write to it never returns.
+        mknodat(CWD, folder.path().join("progress"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+        let check = |_, tick: Tick| {
+            tick();
+            Ok(())
+        };
+        take_ticking_turn(folder.path().into(), 0, &|| {}, check).unwrap();
     }
 
     #[test]

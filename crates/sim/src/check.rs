@@ -170,7 +170,8 @@ impl Checker {
                 self.saved_work.note_manifest(&path, bytes);
             }
         }
-        if call == Call::Link && path.ancestors().any(fault::is_staging) {
+        let is_joined = path.extension().is_some_and(|it| it == "joined");
+        if call == Call::Link && (is_joined || path.ancestors().any(fault::is_staging)) {
             self.saved_work.note_link(server(|server| server.hard_links(path, STATE.as_ref())));
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {

@@ -149,8 +149,8 @@ pub fn prepare(
 ) -> Result<Launch> {
     let (Outset { records, overwrites, hosts: (started, named) }, unix_ms) = (outset, unix_ms());
     let question = Question::Launch { command: command_of(spec)?, records, overwrites };
-    let (survey, votes) =
-        panel.settle(&question, None, || survey(spec, anchor, records, overwrites.is_some()))?;
+    let (survey, votes) = panel
+        .settle_patiently(&question, || survey(spec, anchor, records, overwrites.is_some()))?;
     let Survey { planned, discard, replaces, last_mark, sealed, out, preview } = survey;
     let mounts = std::mem::take(&mut panel.heard);
     panel.asks_envoys = false;

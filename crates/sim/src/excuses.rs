@@ -12,6 +12,7 @@ use std::{
 
 use crate::{
     check::announcement,
+    cluster::INPUTS,
     executor::{self, Pid},
     fake::{
         event::Event,
@@ -38,6 +39,8 @@ pub enum Excuse {
     Failure(Vec<String>),
     /// The same, but only on the machine that the fault has struck.
     OwnFailure(String),
+    /// A host votes that the inputs are missing, for longer than a planner waits.
+    BlindVote,
     /// A command saves and stops.
     Stop,
     /// Work is taken for stalled.
@@ -205,6 +208,17 @@ pub fn allow_failure(command: Pid, cause: &str) -> bool {
             && grant.held_within(AFTERMATH + slept)
     };
     if needed("a command failed for its own mount", any(is_own)) {
+        return true;
+    }
+    // The guide says that what most hosts find counts, and that none of them is blamed.
+    let is_blind = |voter| {
+        any(|it| {
+            it.excuse == Excuse::BlindVote && it.is_for(voter) && it.held_within(LAST_CALL + slept)
+        })
+    };
+    let voters = Vec::from_iter(named_in(cause));
+    let were_most_blind = voters.len() > 1 && voters.into_iter().all(is_blind);
+    if needed("most voters lacked the inputs", were_most_blind && cause.contains(INPUTS)) {
         return true;
     }
     // A host that has slept passes on the failure of the launch that it belonged to.

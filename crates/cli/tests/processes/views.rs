@@ -1,5 +1,7 @@
 //! No one host's view of storage, and no other command's job, decides the output.
 
+use std::ops::RangeInclusive;
+
 use rustix::io::Errno;
 use tempfile::TempDir;
 
@@ -941,4 +943,31 @@ fn so_is_a_lane_with_other_content() {
     job.run("").assert_refused(&[saved.strip_prefix("data/").unwrap(), "other content"]);
     job.sh(&format!("cp -p kept {saved}"));
     job.finish([job.start("")]);
+}
+
+/// Starts three hosts, of which the last two do not find the input at these of their looks for it.
+fn start_with_most_blind(job: &Job, numbers: RangeInclusive<usize>) -> [Host; 3] {
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+    [0, 1, 2].map(|index| {
+        let options = format!("{list} --host-index {index}");
+        let looks = Calls { name: "statx", path: "*in0*", numbers: numbers.clone() };
+        match index {
+            0 => job.start(&options),
+            _ => job.start_faulty(looks, Fault::Error(Errno::NOENT), &options),
+        }
+    })
+}
+
+#[test]
+fn an_input_that_is_hidden_from_most_hosts_for_a_moment_does_not_end_the_launch() {
+    let job = Job::grouping(b"b\na\n");
+    job.finish(start_with_most_blind(&job, 1..=8));
+}
+
+#[test]
+fn one_that_stays_hidden_from_them_is_refused_with_their_names() {
+    let job = Job::grouping(b"b\na\n");
+    for host in start_with_most_blind(&job, 1..=1000) {
+        host.wait().assert_refused(&["on host", ".2", " and ", ".3", "in0"]);
+    }
 }

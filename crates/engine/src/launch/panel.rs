@@ -10,13 +10,14 @@ use anyhow::{Error, Result};
 use logstep_collective::view::Mounts;
 use logstep_io::{
     sync::{Mutex, mpsc},
+    thread,
     time::Instant,
 };
 use logstep_protocol::{
     ballot::{Ballot, Electorate},
     message::record::Sight,
 };
-use logstep_timing::ROUND;
+use logstep_timing::{ROUND, UNSEEN};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -84,6 +85,8 @@ pub struct Panel<'a> {
     pub asks_envoys: bool,
     /// The mounts of the hosts that have answered the last question.
     pub heard: Vec<Mounts>,
+    /// Whether most of those could not find or use some file.
+    were_most_blind: bool,
 }
 
 /// Why a host does not go ahead with what it has found.
@@ -116,6 +119,24 @@ impl<'a> Panel<'a> {
             dissenters,
             asks_envoys: true,
             heard,
+            were_most_blind: false,
+        }
+    }
+
+    /// As [`Self::settle`], but it asks again for a few seconds while most hosts cannot find some file.
+    /// Its mount may be about to come, as when thousands of hosts wait for an automounter.
+    pub fn settle_patiently<T>(
+        &mut self,
+        question: &Question,
+        look: impl Fn() -> Result<(T, Sight)>,
+    ) -> Result<(T, usize)> {
+        let mut pauses = UNSEEN.pauses();
+        loop {
+            let settled = self.settle(question, None, &look);
+            match pauses.next().filter(|_| std::mem::take(&mut self.were_most_blind)) {
+                Some(pause) => thread::sleep(pause),
+                None => return settled,
+            }
         }
     }
 
@@ -235,6 +256,7 @@ impl<'a> Panel<'a> {
             Finding::Sight(_) => format!("it finds {odd}, and other hosts find {winner}"),
             _ => format!("it cannot plan the job, and another host can: {odd}"),
         };
+        self.were_most_blind = matches!(winner, Finding::Blind(_));
         let odd = findings.iter().filter(|(_, finding)| finding != winner);
         match winner {
             Finding::Sight(_) if winner == own => {
@@ -242,7 +264,8 @@ impl<'a> Panel<'a> {
                 Ok(())
             }
             Finding::Sight(_) => Err(Objection::Outvoted(reason(own))),
-            _ if winner == own => Err(Objection::Final(own.to_string())),
+            Finding::Refusal { .. } if winner == own => Err(Objection::Final(own.to_string())),
+            // Other hosts repeat the refusal, and may well see the file.
             _ => {
                 let refusers = ballot.votes().iter().filter(|(_, finding)| finding == winner);
                 let refusers = Vec::from_iter(refusers.map(|(host, _)| host.ip().to_string()));

@@ -12,6 +12,7 @@ use std::{
 };
 
 use logstep_store::run::MARKER;
+use logstep_timing::UNSEEN;
 
 use crate::{
     chance,
@@ -98,6 +99,9 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
     };
     for excuse in [failure, Excuse::Exclusion] {
         excuse.grant(Whom::Only(vec![machine]), term);
+    }
+    if name == INPUTS && !matches!(term, Term::For(time) if time < UNSEEN.limit) {
+        Excuse::BlindVote.grant(Whom::Only(vec![machine]), term);
     }
     cure_after(term, move || server(|server| server.mend_mount(machine, &folder)));
 }

@@ -1,0 +1,14 @@
+# An input that most hosts lacked for a moment ended the launch
+
+**Showed.** Two hosts of three had no mount of the inputs for a second, just as they planned. All three exited with "cannot read", though the third could.
+
+**Found by** the author, in the simulator.
+
+**Cause.** The vote was taken once.
+
+**Fix.** While most voters cannot find a file, the vote is repeated for four seconds. The refusal then names them. What most hosts find still counts, as the guide says:
+a file that one host alone goes on seeing looks like one on that host's own disk, and the job must not run there alone.
+
+**Test.** `views::an_input_that_is_hidden_from_most_hosts_for_a_moment_does_not_end_the_launch`, and the one after it.
+
+**Cost.** On several hosts, a mistyped input is refused four seconds later, after five plans that each end at that file.

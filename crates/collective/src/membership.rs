@@ -229,6 +229,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::SlowToPlan, Role::Outsider(outsider)) if self.log_requests.under_way => {
                 outsider.handle_slow_planning(&self.host_state);
             }
+            (Local::StorageError, _) => self.host_state.probe.handle_retry(self.host_state.now),
             (Local::Probation(is_on), _) => self.host_state.is_on_probation = is_on,
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,
@@ -398,6 +399,11 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     /// Whether storage has left this host's probe unanswered for longer than a busy server would.
     pub fn is_storage_stalled(&self) -> bool {
         self.host_state.probe.is_stalled(self.host_state.now, OVERDUE)
+    }
+
+    /// Whether calls to storage have failed here lately, as they may then have on any host.
+    pub fn has_storage_errors(&self) -> bool {
+        self.host_state.probe.has_errors(self.host_state.now)
     }
 
     /// What holds this host up, for people.

@@ -62,6 +62,7 @@ pub struct SeemedToHang;
 pub fn origin_of(error: &Error) -> Origin {
     let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
     match system_errors(error).next() {
+        _ if wrong_mount_in(error).is_some() => Origin::WrongMount,
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
         Some(it) if is_io_error(it) || it.kind() == StaleNetworkFileHandle => Origin::Io,
         _ if error.chain().any(|link| link.is::<FullDisk>()) => Origin::FullDisk,

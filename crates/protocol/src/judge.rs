@@ -104,7 +104,7 @@ impl Judge {
         self.speeds.handle_storage_delay(delay);
     }
 
-    /// Takes that storage does not answer, and has not for some seconds. Those have counted against
+    /// Takes that storage fails calls, or has not answered for some seconds. That has counted against
     /// the hosts that it caught loading.
     pub fn handle_outage(&mut self) {
         self.speeds.watch_loading_afresh();

@@ -21,7 +21,7 @@ use logstep_io::{
     sync::Mutex,
 };
 
-use crate::storage::{patiently, refresh, sync, until_seen};
+use crate::storage::{is_trouble, patiently, refresh, sync, until_seen};
 
 /// This host does not see the shared storage at some path. That says nothing about the files there.
 ///
@@ -47,6 +47,7 @@ struct Inner {
     /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
     held: Mutex<Option<(Place, Arc<File>)>>,
     was_replaced: AtomicBool,
+    has_met_trouble: AtomicBool,
     confinement: OnceLock<Confinement>,
     alarm: Alarm,
 }
@@ -146,8 +147,21 @@ impl Anchor {
 
     /// Opens a file or a folder to read it, if it is on the shared storage.
     pub fn open(&self, path: &Path) -> io::Result<File> {
-        let file = File::open(path)?;
-        self.admit(path, file.place()?.mount).map(|()| file)
+        let open = || {
+            let file = File::open(path)?;
+            self.admit(path, file.place()?.mount).map(|()| file)
+        };
+        open().inspect_err(|error| self.note(error))
+    }
+
+    /// Whether a call has failed as on a file server in trouble, since this was last asked. Such calls
+    /// are made again, so nothing else may show why this process was slow.
+    pub fn take_trouble(&self) -> bool {
+        self.0.has_met_trouble.swap(false, Relaxed)
+    }
+
+    pub(crate) fn note(&self, error: &io::Error) {
+        self.0.has_met_trouble.fetch_or(is_trouble(error), Relaxed);
     }
 
     /// Makes the names in a folder durable, if it is on the shared storage.
@@ -246,13 +260,15 @@ impl Anchor {
     }
 
     fn at(home: &Path, alarm: Alarm) -> Self {
-        let (witness, inherited, held, was_replaced, confinement) = Default::default();
+        let (witness, inherited, held, was_replaced, has_met_trouble, confinement) =
+            Default::default();
         Self(Arc::new(Inner {
             home: home.to_owned(),
             witness,
             inherited,
             held,
             was_replaced,
+            has_met_trouble,
             confinement,
             alarm,
         }))

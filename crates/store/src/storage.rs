@@ -160,6 +160,7 @@ impl Storage for Folder {
             file.write_all(&bytes)?;
             file.sync_all()
         });
+        let written = written.inspect_err(|error| self.anchor.note(error));
         written?.ok_or_else(|| io::Error::new(ErrorKind::TimedOut, "a write did not return"))
     }
 
@@ -171,24 +172,24 @@ impl Storage for Folder {
                 created => created?,
             }
         }
-        fs::hard_link(self.path(from), self.path(to))
+        fs::hard_link(self.path(from), self.path(to)).inspect_err(|error| self.anchor.note(error))
     }
 
     async fn sync_name(&self, name: &str) -> io::Result<()> {
         self.sync_up_from(name).or_else(|error| match (error.kind(), self.purpose) {
             (ErrorKind::ReadOnlyFilesystem, Purpose::Report) => Ok(()),
-            _ => Err(error),
+            _ => Err(error).inspect_err(|error| self.anchor.note(error)),
         })
     }
 
     async fn exists(&self, name: &str) -> io::Result<bool> {
-        fs::try_exists(self.path(name))
+        fs::try_exists(self.path(name)).inspect_err(|error| self.anchor.note(error))
     }
 
     async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         match self.anchor.open(&self.path(name)).and_then(File::read_all) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
+            result => result.map(Some).inspect_err(|error| self.anchor.note(error)),
         }
     }
 

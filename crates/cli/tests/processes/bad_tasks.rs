@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use crate::harness::{Host, Job, machine, wait_until};
+use crate::harness::{Host, Job, Signal, machine, wait_until};
 
 /// Kills the node that runs it, which is the nearest ancestor with the program's name. If that
 /// node has been replaced meanwhile, the ancestor is its host, which is spared.
@@ -98,6 +98,18 @@ fn one_that_holds_its_node_as_a_debugger_would_is_named() {
 fn any_number_of_pauses_counts_against_no_task() {
     let job = job(1, "0", &format!("for i in $(seq 14); do {}; done", pause()));
     job.finish([job.start("--nodes 1 --threads 1 --suspect-after 1s")]);
+}
+
+#[test]
+fn the_time_for_which_a_job_is_suspended_does_not_count_towards_the_timeout() {
+    let job = Job::numbered(1, "until [ -e woken ]; do sleep 0.05; done; sleep 1", "");
+    let host = job.start("--nodes 1 --threads 1 --task-timeout 12s --suspect-after 5m");
+    wait_until("the task runs", || job.path("ran").exists());
+    host.signal_all(Signal::STOP);
+    job.sh("sleep 13; touch woken");
+    host.signal_all(Signal::CONT);
+    job.finish([host]);
+    assert_eq!(job.sh("wc -l <ran"), "1\n");
 }
 
 #[test]

@@ -88,6 +88,8 @@ pub enum Local<E> {
     /// This host has been planning a launch for so long that another had better plan too. If that
     /// one is much quicker, its launch excludes this host.
     SlowToPlan,
+    /// A call to storage has failed, though it may have succeeded when it was made again.
+    StorageError,
     /// The leader found a record in the log that it did not write.
     Fenced,
     /// The user wants the job to save and stop.

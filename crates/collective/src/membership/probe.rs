@@ -52,6 +52,11 @@ impl Probe {
         (self.last_trouble, self.last_error) = (Some(now), Some(now));
     }
 
+    /// The same for one that is made again.
+    pub fn handle_retry(&mut self, now: Duration) {
+        self.last_error = Some(now);
+    }
+
     /// Whether calls have failed lately. A file server in trouble fails those of any host at random.
     pub fn has_errors(&self, now: Duration) -> bool {
         self.last_error.is_some_and(|error| now < error + FLAPPING)

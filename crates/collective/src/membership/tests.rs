@@ -124,6 +124,10 @@ fn view_of_second(news: impl Fn(&mut Membership<Opening, ()>, Duration)) -> Opti
 enum Hindrance {
     HungCall,
     Errors,
+    /// Calls to the log fail and are made again, and no probe meets an error.
+    Retries,
+    /// Every call fails.
+    LastingErrors,
     /// It was still planning when the launch began.
     Planning,
 }
@@ -147,9 +151,16 @@ fn excluded_for(hindrance: Hindrance) -> usize {
         } else if now == Duration::from_secs(6) {
             hosts[1].handle_local(now, Local::Renew);
         }
+        if hindrance == Hindrance::Retries && now == Duration::from_secs(10) {
+            hosts[0].handle_local(now, Local::StorageError);
+        }
         hosts[at].handle_timeout(now);
         while let Some(action) = hosts[at].poll_action() {
-            let answered = hindrance != Hindrance::Errors || at == 1 || now.as_secs() != 10;
+            let answered = match hindrance {
+                Hindrance::Errors => at == 1 || now.as_secs() != 10,
+                Hindrance::LastingErrors => at == 1 || now.as_secs() < 5,
+                _ => true,
+            };
             match action {
                 Action::Send(_, message) => hosts[1 - at].handle_message(now, message),
                 Action::Probe => hosts[at].handle_reply(now, Reply::Probed { answered }),
@@ -166,6 +177,16 @@ fn excluded_for(hindrance: Hindrance) -> usize {
 fn a_member_that_is_passed_over_is_not_blamed_for_errors_or_for_a_plan_that_was_overtaken() {
     use Hindrance::*;
     assert_eq!([HungCall, Errors, Planning].map(excluded_for), [1, 0, 0]);
+}
+
+#[test]
+fn nor_for_errors_that_only_its_calls_to_the_log_have_met() {
+    assert_eq!(excluded_for(Hindrance::Retries), 0);
+}
+
+#[test]
+fn a_member_on_which_alone_every_call_to_storage_fails_is_named() {
+    assert_eq!(excluded_for(Hindrance::LastingErrors), 1);
 }
 
 #[test]

@@ -151,16 +151,25 @@ impl<'a> ViewPlanner<'a> {
             let is_stalled = self.is_here(index) && says.is_some_and(|says| says.stalled);
             let is_passed_over =
                 passed_over.contains(&index) && !says.is_some_and(|says| says.is_overtaken);
+            // A shorter stall may be a hiccup of the whole server, which this host has missed.
+            let is_lasting = is_stalled && timing.suspect_after >= OVERDUE;
+            let for_storage = |reason: &str| Exclusion {
+                address: host.address,
+                reason: format!("its storage {reason}"),
+                trial: Trial::Write { within: Some(OVERDUE) },
+            };
             let has_errors = probe.has_errors(*now) || says.is_some_and(|says| says.has_errors);
             if has_errors && (is_stalled || is_passed_over) {
-                return None;
+                // A server in trouble fails calls at random, but not all of one host's and none of another's.
+                let is_relapse = evictions.exclusion(host, *now).is_some();
+                let is_its_own = !probe.has_errors(*now) && (is_lasting || is_relapse);
+                return is_its_own
+                    .then(|| for_storage("keeps failing, unlike that of other hosts"));
             }
-            // A shorter stall may be a hiccup of the whole server, which this host has missed.
-            if is_passed_over || is_stalled && timing.suspect_after >= OVERDUE {
-                let reason =
-                    "its storage is slow, or does not answer, while that of other hosts does";
-                let trial = Trial::Write { within: Some(OVERDUE) };
-                return Some(Exclusion { address: host.address, reason: reason.into(), trial });
+            if is_passed_over || is_lasting {
+                return Some(for_storage(
+                    "is slow, or does not answer, while that of other hosts does",
+                ));
             }
             // Of two hosts that keep losing each other, it cannot be told whose link is bad.
             // A third may be out just now, if two take turns to fall silent.

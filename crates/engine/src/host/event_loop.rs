@@ -329,6 +329,9 @@ impl EventLoop {
         if let Some((nodes, settling)) = self.nodes.take_change(self.membership.is_member()) {
             self.tell(Local::Nodes { nodes, settling });
         }
+        if self.state.take_trouble() {
+            self.tell(Local::StorageError);
+        }
         self.membership.handle_timeout(self.started.elapsed());
         self.tell_status();
         if self.storage_threads.is_planning_overdue() {
@@ -474,6 +477,7 @@ impl EventLoop {
             is_checking_plan: self.is_checking_plan(),
             has_unheard_applicant: self.latecomers.has_applicant(),
             is_out_of_patience: self.latecomers.is_out_of_patience(),
+            has_storage_errors: self.membership.has_storage_errors(),
             loaded_percent: self.files.loaded_percent(),
         });
     }

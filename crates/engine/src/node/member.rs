@@ -38,7 +38,7 @@ use super::{
     test_writes::TestWrites,
     uplink::Uplink,
 };
-use crate::host::messages::ToHost;
+use crate::{errors::origin_of, host::messages::ToHost};
 
 /// A node this full of unsaved pairs, in percent, takes no task while a wave is about to free some.
 const FULL: u8 = 60;
@@ -365,13 +365,17 @@ impl Member<'_> {
                 local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
             });
             let saved = match saved.transpose() {
-                Ok(saved_runs) => Ok((tasks.into(), saved_runs.unwrap_or_default())),
-                Err(error) => Err(node_state.uplink.describe(&error.into())),
+                Ok(saved_runs) => {
+                    drop(watched);
+                    Ok((tasks.into(), saved_runs.unwrap_or_default()))
+                }
+                Err(error) => {
+                    let error = error.into();
+                    let message = node_state.uplink.describe(&error);
+                    watched.fail(origin_of(&error), message.clone());
+                    Err(message)
+                }
             };
-            match &saved {
-                Err(message) => watched.fail(message.clone()),
-                Ok(_) => drop(watched),
-            }
             let _ = answers.send(SaveAnswers { id: write_id, nodes: 1, saved });
             node_state.uplink.news.notify_one();
         }));

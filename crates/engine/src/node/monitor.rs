@@ -21,7 +21,7 @@ use logstep_protocol::message::health::{
     Attempt, Cause, Delays, Failure, HealthReport, Milestone, Origin, Running, Work,
 };
 use logstep_store::run::KeyRange;
-use logstep_timing::{BATCH_TIME, CANCELLATION, OVERDUE, ROUND, SHORTEST_TICK, STALL};
+use logstep_timing::{BATCH_TIME, CANCELLATION, HICCUP, OVERDUE, ROUND, SHORTEST_TICK, STALL};
 
 use crate::errors::origin_of;
 use crate::host::{
@@ -78,6 +78,8 @@ struct Entry {
     /// The context, if this is a call into the job.
     cx: Option<Context>,
     has_timed_out: bool,
+    /// For how long the node has been suspended since. That does not count towards the timeout.
+    suspended: Duration,
     longest_silence: Duration,
 }
 
@@ -207,15 +209,25 @@ impl Monitor {
     /// Enforces `--task-timeout`, for ever.
     pub async fn enforce_timeout(&self) -> std::convert::Infallible {
         let Some(timeout) = self.timeout else { return std::future::pending().await };
+        let period = (timeout / 16).clamp(SHORTEST_TICK, ROUND);
+        let mut last_look = Instant::now();
         loop {
-            sleep((timeout / 16).clamp(SHORTEST_TICK, ROUND)).await;
+            sleep(period).await;
+            let overslept =
+                mem::replace(&mut last_look, Instant::now()).elapsed().saturating_sub(period);
             let state = &mut *self.state.lock();
             let mut failed = Vec::new();
             for entry in state.running.values_mut() {
                 let Some(cx) = &entry.cx else { continue };
+                if overslept > HICCUP {
+                    entry.suspended += overslept.min(entry.since.elapsed());
+                }
                 let is_batch = entry.attempt.work.is_map() && entry.attempt.work.task().is_none();
                 let limit = timeout + if is_batch { 2 * BATCH_TIME } else { Duration::ZERO };
-                let Some(overrun) = entry.since.elapsed().checked_sub(limit) else { continue };
+                let Some(overrun) = entry.since.elapsed().checked_sub(limit + entry.suspended)
+                else {
+                    continue;
+                };
                 if !cx.is_cancelled() {
                     entry.has_timed_out = true;
                     cx.cancel();
@@ -254,10 +266,9 @@ impl Monitor {
             self.host.tell(ToHost::CallStarted(attempt.clone()));
         }
         state.next_serial += 1;
-        let (since, longest_silence) = (Instant::now(), Duration::ZERO);
-        state
-            .running
-            .insert(serial, Entry { attempt, since, cx, has_timed_out: false, longest_silence });
+        let (since, (has_timed_out, suspended, longest_silence)) = (Instant::now(), <_>::default());
+        let entry = Entry { attempt, since, cx, has_timed_out, suspended, longest_silence };
+        state.running.insert(serial, entry);
         Watched { monitor: self.clone(), serial, is_known_to_host, has_mapped: false }
     }
 
@@ -399,13 +410,13 @@ impl Watched {
     }
 
     /// Reports that the work has failed, unless its epoch is over.
-    pub fn fail(self, message: String) {
-        self.fail_as(|_| {}, Origin::Unknown, message);
+    pub fn fail(self, origin: Origin, message: String) {
+        self.fail_as(|_| {}, origin, message);
     }
 
     /// Reports that a step has failed because one of its reducers did.
-    pub fn fail_reducer(self, message: String) {
-        self.fail_as(|it| it.work = Work::Reduce(KeyRange::ALL), Origin::Unknown, message);
+    pub fn fail_reducer(self, origin: Origin, message: String) {
+        self.fail_as(|it| it.work = Work::Reduce(KeyRange::ALL), origin, message);
     }
 
     /// Reports that the first task of a batch, with this input, has failed or timed out.

@@ -33,7 +33,7 @@ use super::{
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
 };
-use crate::errors::is_storage_error;
+use crate::errors::{is_storage_error, origin_of};
 use crate::{
     output::{
         assembly::{self, Site},
@@ -126,9 +126,9 @@ impl Steps {
                         match work {
                             _ if self.cx.is_cancelled() => {}
                             Work::Store if !is_storage_error(&error) => {
-                                watched.fail_reducer(message.clone())
+                                watched.fail_reducer(origin_of(&error), message.clone())
                             }
-                            _ => watched.fail(message.clone()),
+                            _ => watched.fail(origin_of(&error), message.clone()),
                         }
                         Answer::Failed(message)
                     }

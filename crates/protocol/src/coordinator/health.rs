@@ -154,9 +154,12 @@ impl Health {
         members: &Members,
         now: Duration,
     ) {
-        match self.host_status.is_storage_stalled {
-            true => self.judge.handle_outage(),
-            false => self.judge.handle_evidence(evidence, holdup, members, now),
+        let HostStatus { is_storage_stalled, has_storage_errors, .. } = self.host_status;
+        if is_storage_stalled || has_storage_errors {
+            self.judge.handle_outage();
+        }
+        if !is_storage_stalled {
+            self.judge.handle_evidence(evidence, holdup, members, now);
         }
     }
 

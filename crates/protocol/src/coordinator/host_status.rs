@@ -11,6 +11,8 @@ pub struct HostStatus {
     /// Whether storage has stopped answering it. If storage answers no host, then what it holds up
     /// is nobody's fault. And if it answers others, membership goes on without this one.
     pub is_storage_stalled: bool,
+    /// Whether calls to storage have failed there lately.
+    pub has_storage_errors: bool,
     /// Whether it is checking the plan, so that the output is to wait.
     pub is_checking_plan: bool,
     /// Whether a host waits to join that could see inputs which the members do not. The output waits

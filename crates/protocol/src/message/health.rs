@@ -138,6 +138,8 @@ pub enum Origin {
     Io,
     /// The storage that all hosts share is full.
     FullDisk,
+    /// Its host has a wrong mount. It knows that, and resigns.
+    WrongMount,
     /// Its whole host was lost. Only the leader can tell of that.
     LostHost,
     /// It stalled while most hosts were held up too, or its host had no other to be compared with.

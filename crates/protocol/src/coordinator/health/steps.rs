@@ -136,7 +136,13 @@ impl FailedSteps {
 
     /// The error with which the job must fail, if some work has failed too often.
     pub fn fatal(&self, milestone: Milestone, members: &Members) -> Option<String> {
-        let of_cause = |cause| self.open(milestone).filter(move |it| it.cause == cause);
+        // A wrong mount says nothing of the work, nor of other hosts, even if every member has one.
+        let is_telling = |it: &&Failure| {
+            it.origin != Origin::WrongMount
+                || members.hosts().iter().all(|host| host.id == it.node.host)
+        };
+        let of_cause =
+            |cause| self.open(milestone).filter(is_telling).filter(move |it| it.cause == cause);
         // A node that woke late may have failed only because its epoch's files were gone.
         let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len()
             && of_cause(Cause::Error).any(|it| it.epoch == members.epoch());

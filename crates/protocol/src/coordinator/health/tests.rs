@@ -823,3 +823,16 @@ fn a_host_on_which_a_task_hangs_leaves_the_last_tasks_to_others_that_have_room()
     assert_eq!(drained(3.into(), none(), 0, 21), none(), "no other has had a free thread");
     assert_eq!(drained(3.into(), (0..2).into(), 1, 0), none(), "there is work for all");
 }
+
+#[test]
+fn wrong_mounts_on_every_member_do_not_fail_the_job_unless_there_is_only_one() {
+    for (hosts, origin, fails) in
+        [(2, Origin::WrongMount, false), (2, Origin::FullDisk, true), (1, Origin::WrongMount, true)]
+    {
+        let mut bench = Bench::of(hosts);
+        let failure = |host| Failure { origin, ..bench.failure(host, Work::Save, Cause::Error) };
+        let report = HealthReport { failures: (0..hosts).map(failure).collect(), ..<_>::default() };
+        bench.tick(Claims::default(), report);
+        assert_eq!(bench.health.fatal(&bench.members, false).is_some(), fails);
+    }
+}

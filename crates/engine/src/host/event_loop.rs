@@ -478,6 +478,7 @@ impl EventLoop {
             has_unheard_applicant: self.latecomers.has_applicant(),
             is_out_of_patience: self.latecomers.is_out_of_patience(),
             has_storage_errors: self.membership.has_storage_errors(),
+            is_checking_mount: self.fitness.is_checking_mount(),
             loaded_percent: self.files.loaded_percent(),
         });
     }
@@ -499,6 +500,7 @@ impl EventLoop {
     fn check_mount(&mut self, stake: Option<Stake>, missed: Option<String>) {
         if let Some(epoch) = self.latest_epoch().filter(|_| self.membership.is_member()) {
             self.fitness.handle_error(stake, missed, &epoch);
+            self.tell_status();
         }
     }
 

@@ -80,6 +80,10 @@ impl Fitness {
         !self.probation.is_free()
     }
 
+    pub fn is_checking_mount(&self) -> bool {
+        matches!(self.mount, Mount::BeingChecked(_))
+    }
+
     /// Takes a member's error of storage, and has its mount checked.
     pub fn handle_error(
         &mut self,

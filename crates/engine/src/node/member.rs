@@ -263,7 +263,7 @@ impl Member<'_> {
         }
         let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
-        Report {
+        let mut report = Report {
             claims,
             seen: self.seen,
             silent: RangeSet::default(),
@@ -280,7 +280,9 @@ impl Member<'_> {
             // the failure that caused it.
             health: node_state.monitor.report(self.me),
             usage,
-        }
+        };
+        report.health.delays.is_checking_mount = node_state.uplink.host_status().is_checking_mount;
+        report
     }
 
     /// Carries out or starts each command. Anything that depends on which tasks the node holds is

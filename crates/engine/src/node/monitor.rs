@@ -301,6 +301,7 @@ impl Monitor {
             most_silent: holder.map(describe).into_iter().collect(),
             shuffle: of_kind(|work| *work == Work::Shuffle).next().map(describe),
             harmless_silence: state.harmless_silence,
+            is_checking_mount: false,
         }
     }
 

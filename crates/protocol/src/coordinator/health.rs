@@ -15,7 +15,7 @@ use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
 
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{FORGIVEN, ROUND, STALL, UNTIMED_STRAGGLING};
+use logstep_timing::{FORGIVEN, ROUND, SECOND_OPINION, STALL, UNTIMED_STRAGGLING};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -52,6 +52,8 @@ pub struct Health {
     steps: FailedSteps,
     failures: Failures,
     longest: Option<Running>,
+    /// Whether some host is finding out if an error of storage is its own.
+    is_checking_mount: bool,
     /// Since when no thread has been free, with nothing else under way that tasks may wait for.
     jammed_since: Duration,
     /// For the next orders.
@@ -117,6 +119,7 @@ impl Health {
             steps: FailedSteps::default(),
             failures: Failures::default(),
             longest: None,
+            is_checking_mount: false,
             jammed_since: Duration::ZERO,
             orders: HealthOrders::default(),
             standing: StandingOrders::default(),
@@ -217,6 +220,7 @@ impl Health {
         self.judge.failing.handle_recovered(&report.recovered, members);
         self.look_for_stalls(&report.delays, scheduler.task_time(), members, now);
         self.longest = report.delays.longest.clone();
+        self.is_checking_mount = report.delays.is_checking_mount;
         self.tend_tasks(scheduler, members, now);
         self.look_for_a_hung_task(scheduler, members, now);
         let is_telling = !self.steps.has_had_outage(UNTIMED_STRAGGLING, now);
@@ -274,8 +278,12 @@ impl Health {
         members: &Members,
         now: Duration,
     ) -> Option<Renewal> {
-        matches!(self.epoch, EpochState::Ending { at, .. } if now >= at)
-            .then(|| self.end_epoch(members, || scheduler.some_done()))
+        let EpochState::Ending { at, cause } = self.epoch else { return None };
+        // Failed work has only a few tries. They must not be spent on a host that is about to resign.
+        let awaits_check =
+            self.is_checking_mount && matches!(cause, Cause::Failure | Cause::LastSave);
+        let due = if awaits_check { at + SECOND_OPINION } else { at };
+        (now >= due).then(|| self.end_epoch(members, || scheduler.some_done()))
     }
 
     /// The crashes and stalls that the leader has found itself, for its host to remember.

@@ -20,6 +20,8 @@ pub struct HostStatus {
     pub has_unheard_applicant: bool,
     /// Whether the output has waited long enough for all such hosts.
     pub is_out_of_patience: bool,
+    /// Whether it is finding out if an error of storage is its own.
+    pub is_checking_mount: bool,
     /// How much of the shared files it has, until they are loaded.
     pub loaded_percent: Option<u8>,
 }

@@ -188,6 +188,8 @@ pub struct Delays {
     pub shuffle: Option<Running>,
     /// The longest time without progress after which work went on by itself.
     pub harmless_silence: Duration,
+    /// Whether a host is finding out if an error of storage is its own.
+    pub is_checking_mount: bool,
 }
 
 /// The leader's response to failures and delays. It is sent only when it has changed.
@@ -371,6 +373,7 @@ impl Delays {
         self.ranks.add(&other.ranks);
         self.saving.add(&other.saving);
         self.hanging.add(&other.hanging);
+        self.is_checking_mount |= other.is_checking_mount;
         self.most_silent.extend(other.most_silent);
         self.most_silent.sort_by_key(|it| Reverse(it.silence));
         self.most_silent.truncate(DELAYS);

@@ -836,3 +836,19 @@ fn wrong_mounts_on_every_member_do_not_fail_the_job_unless_there_is_only_one() {
         assert_eq!(bench.health.fatal(&bench.members, false).is_some(), fails);
     }
 }
+
+#[test]
+fn a_failed_save_is_not_made_again_while_its_host_checks_its_mount_unless_that_hangs() {
+    for (is_checking_mount, seconds, is_due) in
+        [(true, 0, false), (false, 0, true), (true, 30, true)]
+    {
+        let mut bench = Bench::new();
+        bench.replay(Work::Save, Cause::Error, &[(9, 1)]);
+        bench.now += Duration::from_secs(seconds);
+        let Bench { mut health, mut scheduler, mut members, now, .. } = bench;
+        let delays = Delays { is_checking_mount, ..Delays::default() };
+        let report = HealthReport { delays, ..HealthReport::default() };
+        health.handle_report(report, &mut scheduler, &mut members, now);
+        assert_eq!(health.poll_renewal(&scheduler, &members, now).is_some(), is_due);
+    }
+}

@@ -230,6 +230,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
                 outsider.handle_slow_planning(&self.host_state);
             }
             (Local::StorageError, _) => self.host_state.probe.handle_retry(self.host_state.now),
+            (Local::OtherVersion, Role::Outsider(outsider)) => outsider.handle_other_version(),
             (Local::Probation(is_on), _) => self.host_state.is_on_probation = is_on,
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,

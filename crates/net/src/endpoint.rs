@@ -6,7 +6,16 @@ mod unproven;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, fmt, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    fmt, io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use logstep_collective::view::Epoch;
 use logstep_io::{
@@ -68,6 +77,12 @@ impl Endpoint {
     /// The port that it listens on.
     pub fn port(&self) -> u16 {
         self.address.port()
+    }
+
+    /// Whether a process of this job that speaks another version of the protocols has called, since
+    /// this was last asked.
+    pub fn take_other_version(&self) -> bool {
+        self.lobby.has_met_another_version.swap(false, Relaxed)
     }
 
     /// Opens a link to the process at `address`, which must have the `expected` identity if one is
@@ -163,6 +178,7 @@ impl fmt::Debug for Secret {
 /// Where authenticated links wait to be claimed.
 #[derive(Debug, Default)]
 struct Lobby {
+    has_met_another_version: AtomicBool,
     parked: Mutex<Parked>,
     arrival: Notify,
 }
@@ -228,7 +244,7 @@ async fn answer_all(listener: Listener, credentials: Credentials, lobby: Arc<Lob
                 }
             }
             accepted = listener.accept() => match accepted {
-                Ok(stream) => unproven.add_silent(hearing.spawn(hear(stream, credentials))),
+                Ok(stream) => unproven.add_silent(hearing.spawn(hear(stream, credentials, Arc::clone(&lobby)))),
                 // Out of descriptors, most likely. The caller waits in the backlog.
                 Err(_) => {
                     unproven.displace_one();
@@ -239,9 +255,14 @@ async fn answer_all(listener: Listener, credentials: Credentials, lobby: Arc<Lob
     }
 }
 
-async fn hear(mut stream: Stream, credentials: Credentials) -> Option<(Stream, Hello)> {
+async fn hear(
+    mut stream: Stream,
+    credentials: Credentials,
+    lobby: Arc<Lobby>,
+) -> Option<(Stream, Hello)> {
     let hello = timeout(HELLO, handshake::hear(&mut stream, credentials)).await.ok()?.ok()?;
-    Some((stream, hello))
+    lobby.has_met_another_version.fetch_or(hello.is_none(), Relaxed);
+    Some((stream, hello?))
 }
 
 async fn challenge(

@@ -90,6 +90,8 @@ pub enum Local<E> {
     SlowToPlan,
     /// A call to storage has failed, though it may have succeeded when it was made again.
     StorageError,
+    /// A host of this job has called that speaks another version of the protocols.
+    OtherVersion,
     /// The leader found a record in the log that it did not write.
     Fenced,
     /// The user wants the job to save and stop.

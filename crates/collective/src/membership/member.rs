@@ -326,6 +326,7 @@ impl Member {
                 excludes,
                 yields_launch: self.tenure != Tenure::Stays,
                 was_paused: false,
+                knows_another_version: false,
             };
             roll.post(author, says, now);
         }

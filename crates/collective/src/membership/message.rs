@@ -94,6 +94,8 @@ pub(super) struct Statement {
     pub yields_launch: bool,
     /// Whether an applicant had been paused when it was last dropped. Its link was then not to blame.
     pub was_paused: bool,
+    /// Whether an applicant has been called by a host that speaks another version, and so cannot apply.
+    pub knows_another_version: bool,
 }
 
 /// From the weakest evidence to the strongest.

@@ -24,6 +24,7 @@ pub(super) struct Outsider {
     knock: Knock,
     shared_files: SharedFiles,
     launching: Launching,
+    knows_another_version: bool,
     /// A few members to gossip with, in case none of this seat's usual peers is one, and the roll
     /// call that they were drawn for.
     sponsors: (u32, Vec<Seat>),
@@ -142,6 +143,10 @@ impl Outsider {
 
     pub fn resume_launching(&mut self) {
         self.launching = Launching::Willing;
+    }
+
+    pub fn handle_other_version(&mut self) {
+        self.knows_another_version = true;
     }
 
     pub fn handle_loaded(&mut self) {
@@ -291,6 +296,7 @@ impl Outsider {
             excludes: exclusion.into_iter().collect(),
             yields_launch,
             was_paused: self.past.was_paused,
+            knows_another_version: self.knows_another_version,
         };
         if !host_state.roll.is_open(host_state.now, &host_state.timing) {
             host_state.roll.call_again(host_state.now);
@@ -356,7 +362,14 @@ impl Outsider {
         if roll.applicants().count() == everyone && decided() == everyone {
             return true;
         }
-        let patience = if self.past.was_member { Some(timing.quiet) } else { config.start_wait };
+        // Hosts of another version would launch by themselves once their own wait is over.
+        let is_forestalling = 2 * roll.able_applicants().count() > everyone
+            && roll.able_applicants().any(|(_, says)| says.knows_another_version);
+        let patience = if self.past.was_member || is_forestalling {
+            Some(timing.quiet)
+        } else {
+            config.start_wait
+        };
         *now >= roll.last.of_applicants + timing.quiet
             && patience.is_some_and(|wait| *now >= roll.last.application + wait + handicap)
     }

@@ -341,3 +341,36 @@ fn nor_does_it_then_while_another_host_can_try() {
         }
     }
 }
+
+#[test]
+fn most_hosts_do_not_wait_for_one_that_speaks_another_version() {
+    let launches = |roster, has_met_it| {
+        let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
+        let mut hosts = [0, 1].map(|seat| {
+            let config = config_among(roster, Seat(seat));
+            let mut host = Membership::<Opening, ()>::new(config, NOW, empty());
+            host.handle_link(NOW, Seat(1 - seat), LinkEvent::Up);
+            let nodes = vec![Node { serial: 0, port: 1 }];
+            host.handle_local(NOW, Local::Nodes { nodes, settling: false });
+            host
+        });
+        if has_met_it {
+            hosts[1].handle_local(NOW, Local::OtherVersion);
+        }
+        for (now, at) in (0..100).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 2))
+        {
+            hosts[at].handle_timeout(now);
+            while let Some(action) = hosts[at].poll_action() {
+                match action {
+                    Action::Send(_, message) => hosts[1 - at].handle_message(now, message),
+                    Action::Probe => hosts[at].handle_reply(now, Reply::Probed { answered: true }),
+                    Action::Look => hosts[at].handle_reply(now, Reply::Looked(Some(empty()))),
+                    Action::Propose(_) => return true,
+                    _ => {}
+                }
+            }
+        }
+        false
+    };
+    assert!(launches(3, true) && !launches(3, false) && !launches(4, true));
+}

@@ -74,6 +74,9 @@ const SECONDERS: usize = 3;
 const UNHEARD: &str = "warning: the output waits no longer for a host that has yet to check the \
     inputs. If only that host has some of them mounted, they are left out";
 
+const OTHER_VERSION: &str = "warning: some host runs a version of logstep that cannot work with this \
+                             one: compare `logstep --version`";
+
 pub(super) struct EventLoop {
     workload: Arc<dyn Workload>,
     id: HostId,
@@ -84,6 +87,7 @@ pub(super) struct EventLoop {
     state: Anchor,
     /// Whether the roster names other hosts too.
     has_company: bool,
+    has_met_another_version: bool,
     started: Instant,
     events: UnboundedReceiver<Event>,
     membership: Membership<LoggedEpoch, Ending>,
@@ -153,6 +157,7 @@ impl EventLoop {
             mounts,
             state: log_client.anchor.clone(),
             has_company: node_config.has_company,
+            has_met_another_version: false,
             started,
             events,
             membership: Membership::new(config, started.elapsed(), log_status),
@@ -328,6 +333,12 @@ impl EventLoop {
     fn step(&mut self) {
         if let Some((nodes, settling)) = self.nodes.take_change(self.membership.is_member()) {
             self.tell(Local::Nodes { nodes, settling });
+        }
+        if self.peers.take_other_version() {
+            self.tell(Local::OtherVersion);
+            if !std::mem::replace(&mut self.has_met_another_version, true) {
+                self.console.warn(OTHER_VERSION.into());
+            }
         }
         if self.state.take_trouble() {
             self.tell(Local::StorageError);

@@ -87,6 +87,11 @@ impl Peers {
         self.links.insert(seat, Outgoing { id, is_up: false, queue, task });
     }
 
+    /// See [`Endpoint::take_other_version`].
+    pub fn take_other_version(&self) -> bool {
+        self.dialer.endpoint.take_other_version()
+    }
+
     pub fn hang_up(&mut self, seat: Seat) {
         if let Some(link) = self.links.remove(&seat) {
             link.task.abort();

@@ -23,8 +23,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{Label, Link, LinkError, Secret, frame::Cipher};
 
-/// Its last byte is the version of every protocol that runs over links.
-const MAGIC: [u8; 8] = *b"logstep\x04";
+/// Its last byte is the version of every protocol that runs over links. Raise it with each release that
+/// changes a message. The hello and its tag must stay as they are, so that versions know each other.
+const MAGIC: [u8; 8] = *b"logstep\x05";
 /// Every message is a padded body and a tag, so that a peer has no say in how much is read.
 const BODY_BYTES: usize = 64;
 
@@ -104,10 +105,13 @@ pub(super) async fn call(
     Ok(Some(Link { stream, peer: answerer, sending, receiving }))
 }
 
-/// The first half of the answerer's part.
-pub(super) async fn hear(stream: &mut Stream, ours: Credentials) -> Result<Hello, LinkError> {
+/// The first half of the answerer's part. `None` if the caller is of this job, but of another version.
+pub(super) async fn hear(
+    stream: &mut Stream,
+    ours: Credentials,
+) -> Result<Option<Hello>, LinkError> {
     let (hello, tag) = read(stream).await?;
-    if !hello.starts_with(&MAGIC) {
+    if !hello.starts_with(&MAGIC[..MAGIC.len() - 1]) {
         return Err(LinkError::Stranger);
     }
     if tag != ours.secret.tag(Step::Hello, &hello, &[]) {
@@ -116,7 +120,7 @@ pub(super) async fn hear(stream: &mut Stream, ours: Credentials) -> Result<Hello
         write(stream, &encode(&ours.origin)?, [0; blake3::OUT_LEN].into()).await?;
         return Err(LinkError::Stranger);
     }
-    decode(&hello)
+    hello.starts_with(&MAGIC).then(|| decode(&hello)).transpose()
 }
 
 /// The second half of the answerer's part.
@@ -201,4 +205,12 @@ fn hung_up(error: io::Error) -> LinkError {
         UnexpectedEof | ConnectionReset | BrokenPipe => LinkError::Closed,
         _ => error.into(),
     }
+}
+
+/// The first message of a caller that has the `secret`, and speaks an earlier version.
+#[cfg(test)]
+pub(super) fn earlier_hello(secret: Secret) -> Vec<u8> {
+    let mut hello = BLANK;
+    hello[..MAGIC.len()].copy_from_slice(b"logstep\x04");
+    [&hello[..], secret.tag(Step::Hello, &hello, &[]).as_bytes()].concat()
 }

@@ -266,3 +266,14 @@ async fn a_call_that_is_passed_back_to_the_caller_opens_no_link() {
     let caller = bind(1, SECRET);
     assert!(matches!(dial_a_relay(&caller, None, &caller).await.0, Err(LinkError::Stranger)));
 }
+
+#[tokio::test]
+async fn a_caller_of_another_version_gets_no_link_and_is_noticed_if_it_has_the_secret() {
+    let target = bind(1, Secret::new([1; 32]));
+    for (secret, is_noticed) in [([2; 32], false), ([1; 32], true)] {
+        let mut stream = TcpStream::connect(target.address).await.unwrap();
+        stream.write_all(&handshake::earlier_hello(Secret::new(secret))).await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+        assert_eq!(target.take_other_version(), is_noticed);
+    }
+}

@@ -7,7 +7,7 @@ checked its plan. The output lacked those files. The hosts that made it exited 0
 
 **Fix.** Each host tells the others a digest of its table of mounts, which costs the file server nothing. Those with the
 commonest table vote. Then one host is asked for each other table, on the plan and on every listing. If it finds less, it
-is excluded. If it finds more, nobody can tell a missing mount from one too many, so the job stops and names both views.
+is excluded. If it [finds more](new-launch-outvoted-by-count.md), nobody can tell a missing mount from one too many, so the job stops and names both views.
 A host that joins with a table that nobody had checks the plan beside the work, as those do that join a lone planner.
 A listing records the tables that were heard on it. One host for any other table lists the source again beside the work, and the output
 waits for that. So a table is heard though it comes late, or its first host has failed. The job stops if that host finds more than the listing

@@ -20,6 +20,7 @@ use logstep_api::{Checksum, FileStamp, Input, Plan, Setting, Source};
 use logstep_collective::view::Epoch;
 use logstep_io::fs;
 use logstep_protocol::{
+    coverage::Coverage,
     message::record::{FolderMark, Launch, OldOutput, Sealed, SharedFile, Sight},
     saved::ledger::Ledger,
     shape::Shape,
@@ -86,11 +87,15 @@ impl Planned {
             out.display(),
             discard.map(|it| format!(", discarding {}", it.account)).unwrap_or_default()
         );
-        Ok(Sight {
-            digest: xxh3_64(&postcard::to_stdvec(&all)?),
-            inputs: inputs.len() as u64,
-            summary,
-        })
+        Ok(Sight { digest: xxh3_64(&postcard::to_stdvec(&all)?), inputs: self.coverage(), summary })
+    }
+
+    fn coverage(&self) -> Coverage {
+        let inputs = &self.dependencies.inputs;
+        let (count, bytes) = (inputs.len() as u64, self.dependencies.input_bytes(&[]));
+        let mut coverage = Coverage { count, bytes, ..Coverage::default() };
+        inputs.iter().for_each(|input| coverage.folders.add(Path::new(&input.name)));
+        coverage
     }
 
     /// Gives the saved work that this plan can go on from once the tasks in `discards` are given
@@ -255,7 +260,7 @@ pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Pane
     let (planned, own) = (&launch.sight, plan_again(spec, anchor, launch.id));
     let is_content = |own: &Sight| match launch.lone_planner {
         Some(_) => own.digest == planned.digest,
-        None => own.inputs <= planned.inputs,
+        None => !own.inputs.exceeds(&planned.inputs),
     };
     if own.as_ref().is_ok_and(is_content) {
         return Ok(());
@@ -369,7 +374,7 @@ fn look_for(path: &Path, anchor: &Anchor) -> Result<Sight> {
         true => format!("the folder {folder}"),
         false => format!("no folder {folder}, or another by that name"),
     };
-    Ok(Sight { digest: is_there.into(), inputs: 0, summary })
+    Ok(Sight { digest: is_there.into(), inputs: Coverage::default(), summary })
 }
 
 /// Whether a file that another host has just made shows here.
@@ -427,8 +432,8 @@ fn survey(
     }
     let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let out = out_folder(output, anchor)?;
-    let inputs = planned.dependencies.inputs.len() as u64;
-    let count_inputs = |refusal| with_inputs(refusal, inputs);
+    let inputs = planned.coverage();
+    let count_inputs = |refusal| with_inputs(refusal, &inputs);
     let saved = planned.resume(spec, &history, &discards).map_err(count_inputs)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     match vanished::find(spec, &history, &planned)? {

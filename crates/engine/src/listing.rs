@@ -96,12 +96,13 @@ fn count_in(
     // Hosts and launches compare the digest, and may differ in this.
     let identity = item.identity.take();
     let excerpts = std::mem::take(&mut item.excerpts);
+    item.files.iter().for_each(|(path, _)| totals.folders.add(path));
     *totals = Totals {
         tasks: totals.tasks + item.tasks,
         bytes: totals.bytes.saturating_add(item.bytes()),
         digest: xxh3_64_with_seed(&postcard::to_stdvec(item)?, totals.digest),
         excerpts: xxh3_64_with_seed(&postcard::to_stdvec(&excerpts)?, totals.excerpts),
-        lacks_excerpts: totals.lacks_excerpts,
+        ..*totals
     };
     (item.identity, item.excerpts) = (identity, excerpts);
     Ok(Some(tasks))

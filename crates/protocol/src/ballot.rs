@@ -5,7 +5,7 @@
 //!
 //! Most may lack the same mount, though. So one host, an *envoy*, is also asked for each set of
 //! [`Mounts`] that no voter has. A host with other mounts than the winners' cannot be outvoted if it
-//! finds more inputs than they do: either they lack a mount, or it has one too many.
+//! [finds more](crate::coverage) than they do: either they lack a mount, or it has one too many.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 

@@ -17,6 +17,7 @@ pub mod ballot;
 pub mod broker;
 pub mod budget;
 pub mod coordinator;
+pub mod coverage;
 pub mod file_names;
 pub mod judge;
 pub mod members;

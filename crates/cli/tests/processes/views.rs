@@ -105,6 +105,55 @@ fn most_hosts_cannot_outvote_one_with_other_mounts_that_finds_more() {
     }
 }
 
+/// Starts three hosts, each after its own commands.
+pub fn start_after(job: &Job, mounts: [&str; 3]) -> [Host; 3] {
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    [0, 1, 2].map(|index| {
+        let script = format!("{} && exec \"$@\"", mounts[index]);
+        let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
+        job.start_under(&wrapper, &format!("{list} --host-index {index}"))
+    })
+}
+
+#[test]
+fn nor_one_that_finds_other_inputs_though_they_are_no_more_in_number() {
+    if !machine::have_root() {
+        return;
+    }
+    // The bare mount point holds a marker, or the third host lacks a larger mount that the others have.
+    for (before, others) in [("touch in/b/NOT_MOUNTED", "true"), ("true", "mount --bind c in/c")] {
+        let job = two_folders("cat");
+        job.sh(&format!("mv in/b b; mkdir in/b in/c c; seq 99 >c/1; seq 99 >c/2; {before}"));
+        for host in start_after(&job, [others, others, "mount --bind b in/b"]) {
+            host.wait().assert_refused(&["the hosts see different files"]);
+        }
+    }
+}
+
+#[test]
+fn nor_one_that_finds_other_lanes() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    job.sh("cd data; cp -a run2 run3; mkdir empty");
+    let (others, third) = ("mount --bind data/empty data/run2", "mount -t tmpfs none data/run3");
+    for host in start_after(&job, [others, others, third]) {
+        host.wait().assert_refused(&["the hosts see different files"]);
+    }
+}
+
+#[test]
+fn but_one_that_finds_only_a_marker_in_the_place_of_a_mount_is_outvoted() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.sh("mkdir -p b/below; mv in/b/1 b/below; echo none >in/b/NOT_MOUNTED");
+    let sound = "mount --bind b in/b";
+    finish_without(&job, start_after(&job, ["true", sound, sound]).into(), &[0]);
+}
+
 #[test]
 fn a_few_hosts_that_lack_a_mount_are_outvoted_though_they_are_next_in_turn() {
     if !machine::have_root() {

@@ -21,7 +21,7 @@ use logstep_io::{
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
-use logstep_protocol::probation::TRIAL_BYTES;
+use logstep_protocol::{coverage::Coverage, probation::TRIAL_BYTES};
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
@@ -211,7 +211,7 @@ impl Witness {
     pub async fn try_plan(
         self: Arc<Self>,
         chore: Chore,
-        (launch, inputs): (u64, u64),
+        (launch, inputs): (u64, Coverage),
         peer: Option<SocketAddr>,
     ) -> Option<Duration> {
         let took = self.try_chore(chore).await?.ok()?;
@@ -225,7 +225,7 @@ impl Witness {
         }
         let (witness, began) = (Arc::clone(&self), Instant::now());
         let own = detached(move || witness.find(&Question::Plan(launch))).await.ok()?;
-        let own = own.filter(|own| own.inputs() > inputs)?;
+        let own = own.filter(|own| own.inputs().exceeds(&inputs))?;
         let patience = 3 * began.elapsed() + SECOND_OPINION;
         let theirs = timeout(patience, self.ask(peer?, Question::Plan(launch))).await.ok()??;
         (theirs == own).then_some(took)

@@ -15,6 +15,7 @@ use logstep_io::{
 };
 use logstep_protocol::{
     ballot::{Ballot, Electorate},
+    coverage::Coverage,
     message::record::Sight,
 };
 use logstep_timing::{ROUND, UNSEEN};
@@ -55,8 +56,8 @@ pub enum Finding {
     Refusal {
         /// For the user.
         why: String,
-        /// How many inputs it finds, if it is saved work that they do not fit.
-        inputs: u64,
+        /// The inputs that it finds, if it is saved work that they do not fit.
+        inputs: Coverage,
     },
     /// It refuses, because it cannot find or use some file.
     Blind(String),
@@ -228,7 +229,7 @@ impl<'a> Panel<'a> {
         let backers = findings.iter().filter(|(_, finding)| finding == winner);
         let theirs = Vec::from_iter(backers.map(|(host, _)| self.mounts_of(*host)));
         findings.iter().any(|(host, finding)| {
-            finding.inputs() > *inputs && !theirs.contains(&self.mounts_of(*host))
+            finding.inputs().exceeds(inputs) && !theirs.contains(&self.mounts_of(*host))
         })
     }
 
@@ -294,11 +295,11 @@ impl Finding {
         }
     }
 
-    /// How many inputs the host has found, as far as it tells.
-    pub fn inputs(&self) -> u64 {
+    /// The inputs that the host has found, as far as it tells.
+    pub fn inputs(&self) -> Coverage {
         match self {
             Self::Sight(Sight { inputs, .. }) | Self::Refusal { inputs, .. } => *inputs,
-            Self::Blind(_) => 0,
+            Self::Blind(_) => Coverage::default(),
         }
     }
 }
@@ -343,7 +344,7 @@ mod tests {
         let mut panel = Panel::new(hosts[0].0, hosts, &|_, _, _| {}, 30 * ROUND);
         let has_waited = Cell::new(false);
         panel.is_overtaken = Box::new(move || has_waited.replace(true));
-        let look = || Ok(((), Sight { digest: 0, inputs: 0, summary: String::new() }));
+        let look = || Ok(((), Sight::default()));
         assert!(panel.settle(&Question::Plan(0), None, look).is_err());
     }
 }

@@ -11,7 +11,10 @@ use std::{
 
 use anyhow::{Error, Result};
 use logstep_api::{Item, Job, Source};
-use logstep_protocol::saved::listing::{Expected, Listing, Totals};
+use logstep_protocol::{
+    coverage::Coverage,
+    saved::listing::{Expected, Listing, Totals},
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -82,8 +85,9 @@ pub fn list_checked(
         if change.is_some() { Ok(()) } else { add(new.0, new.1) }
     });
     if let Some(change) = change.or_else(|| totals.as_ref().ok().and_then(|_| compare(None))) {
-        let has_grown = totals.is_ok_and(|it| it.tasks > listing.totals.tasks);
-        return Err(with_inputs(refusal(state, vec![change]), has_grown.into()));
+        let has_grown = totals.is_ok_and(|it| it.exceeds(&listing.totals));
+        let growth = Coverage { count: has_grown.into(), ..Coverage::default() };
+        return Err(with_inputs(refusal(state, vec![change]), &growth));
     }
     let totals = totals?;
     // An old listing that cannot be read is not needed, if the new one has the same digest.

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result};
+use logstep_protocol::coverage::Coverage;
 
 /// Differences that a refusal spells out.
 const SHOWN: usize = 5;
@@ -19,7 +20,7 @@ struct Changed {
     state: PathBuf,
     differences: Vec<String>,
     /// See [`inputs_in`].
-    inputs: u64,
+    inputs: Coverage,
 }
 
 /// Fails unless there are no differences.
@@ -28,19 +29,19 @@ pub fn refuse(state: &Path, differences: Vec<String>) -> Result<()> {
 }
 
 pub fn refusal(state: &Path, differences: Vec<String>) -> Error {
-    Changed { state: state.to_owned(), differences, inputs: 0 }.into()
+    Changed { state: state.to_owned(), differences, inputs: Coverage::default() }.into()
 }
 
-/// Adds to the count of a refusal's inputs. Any other failure stays as it is.
-pub fn with_inputs(mut error: Error, inputs: u64) -> Error {
-    error.downcast_mut::<Changed>().into_iter().for_each(|changed| changed.inputs += inputs);
+/// Adds to a refusal's inputs. Any other failure stays as it is.
+pub fn with_inputs(mut error: Error, inputs: &Coverage) -> Error {
+    error.downcast_mut::<Changed>().into_iter().for_each(|changed| changed.inputs.add(inputs));
     error
 }
 
-/// How many inputs the host that refuses has found, so that hosts which lack a mount cannot outvote it.
-/// A source that has more tasks than its last listing counts as one.
-pub fn inputs_in(error: &Error) -> u64 {
-    error.downcast_ref::<Changed>().map_or(0, |changed| changed.inputs)
+/// The inputs that the host that refuses has found, so that hosts which lack a mount cannot outvote it.
+/// A source that has more than its last listing counts as one more.
+pub fn inputs_in(error: &Error) -> Coverage {
+    error.downcast_ref::<Changed>().map(|changed| changed.inputs).unwrap_or_default()
 }
 
 /// The differences for which a check has refused. Any other failure stays one.

@@ -8,6 +8,7 @@ use logstep_store::{log::LogId, ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
+use crate::coverage::Coverage;
 use crate::saved::{entry::Entry, ledger::Ledger, progress::Progress};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
@@ -105,8 +106,8 @@ impl FolderMark {
 pub struct Sight {
     /// Equal for hosts that have found the same.
     pub digest: u64,
-    /// How many inputs it has found.
-    pub inputs: u64,
+    /// The inputs that it has found.
+    pub inputs: Coverage,
     /// For people.
     pub summary: String,
 }

@@ -7,7 +7,11 @@ use logstep_collective::view::{Epoch, Mounts};
 use logstep_store::{ranges::RangeSet, run::Extent};
 use serde::{Deserialize, Serialize};
 
-use crate::{sequences::Sequences, shape::reserved_for};
+use crate::{
+    coverage::{Coverage, FolderSample},
+    sequences::Sequences,
+    shape::reserved_for,
+};
 
 /// The size of the summary of one source's sequences.
 pub const SEQUENCE_RANGES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -42,6 +46,8 @@ pub struct Totals {
     pub tasks: u64,
     /// The size of their files.
     pub bytes: u64,
+    /// Where those lie.
+    pub folders: FolderSample,
     /// Changes if any item does, but for its excerpts.
     pub digest: u64,
     /// Changes if those do.
@@ -97,6 +103,20 @@ impl Listing {
 }
 
 impl Totals {
+    /// Whether the host that has found these has some input that is not among the `other`s.
+    pub fn exceeds(&self, other: &Self) -> bool {
+        let [mut ours, theirs] = [self, other].map(|it| Coverage {
+            count: it.tasks,
+            bytes: it.bytes,
+            folders: it.folders,
+        });
+        // A job may list one file from elsewhere in the place of all that it cannot find.
+        if self.tasks == 1 {
+            ours.folders = FolderSample::default();
+        }
+        ours.exceeds(&theirs)
+    }
+
     /// Whether two hosts have found the same. A file that one of them cannot read is no difference.
     pub fn is_like(&self, other: &Self) -> bool {
         (self.tasks, self.bytes, self.digest) == (other.tasks, other.bytes, other.digest)

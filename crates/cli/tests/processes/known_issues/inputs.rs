@@ -2,7 +2,7 @@
 
 use crate::{
     harness::{Host, Job, Signal, machine, wait_until},
-    views::{is_hidden_edit_refused, start_without, two_folders},
+    views::{is_hidden_edit_refused, start_after, start_without, two_folders},
 };
 
 #[test]
@@ -48,6 +48,17 @@ fn a_folder_is_missed_by_most_hosts_if_their_tables_of_mounts_do_not_show_it() {
         let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
         job.start_under(&wrapper, &format!("{list} --host-index {index}"))
     });
+    assert_has_both_folders(&job, blind);
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_marker_there() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    job.sh("mv in/b b; mkdir in/b in/c c; yes | head -n 99 >c/1; touch in/b/NOT_MOUNTED");
+    let others = "mount --bind c in/c";
+    let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/b"]);
     assert_has_both_folders(&job, blind);
 }
 

@@ -278,13 +278,16 @@ impl Inquiry {
 
     /// The listing stays, unless a host with new mounts finds more than it has, and more than the control.
     fn conclude_inspection(&self, committed: &Listing) -> Result<Conclusion, String> {
-        let most_tasks = |was_heard: bool| {
-            let found = self.findings().filter(|(host, _)| {
+        let found_by = |was_heard: bool| {
+            let found = self.findings().filter(move |(host, _)| {
                 self.mounts.get(host).is_some_and(|it| committed.mounts.contains(it)) == was_heard
             });
-            found.flat_map(|(_, it)| &it.0).map(|it| it.totals.tasks).max().unwrap_or(0)
+            found.flat_map(|(_, it)| &it.0)
         };
-        if most_tasks(false) > most_tasks(true).max(committed.totals.tasks) {
+        let is_more = |new: &Listing| {
+            found_by(true).chain([committed]).all(|known| new.totals.exceeds(&known.totals))
+        };
+        if found_by(false).any(is_more) {
             let earlier = Found(vec![committed.clone()]);
             return Err(self.describe_dispute(&format!("\n  as it was listed earlier: {earlier}")));
         }
@@ -329,7 +332,7 @@ impl Inquiry {
         let theirs = Vec::from_iter(backers.map(|(host, _)| self.mounts.get(&host)));
         self.findings().any(|(host, found)| {
             !theirs.contains(&self.mounts.get(&host))
-                && found.0.iter().zip(&winner.0).any(|(a, b)| a.totals.tasks > b.totals.tasks)
+                && found.0.iter().zip(&winner.0).any(|(a, b)| a.totals.exceeds(&b.totals))
         })
     }
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import re
 import sys
+from functools import lru_cache
 from types import FrameType
 from typing import Any, Callable, Iterator
 
@@ -21,8 +22,8 @@ _PASSING = re.compile(
     r"|(.*_)?(HOST|RANK|NODE|TEMP)_*(DIR|NAME|ID)"
     r"|(.*_)?(MY|LOCAL|NODE|WORLD)_(HOST|RANK|NODE|TEMP)"
 )
-# The modules of `getenv`, `get` and `expandvars`, which read a variable for their callers.
-_GO_BETWEENS = "os", "collections.abc", "posixpath"
+# The modules of `getenv`, `get`, `expandvars` and `Template`, which read for their callers.
+_GO_BETWEENS = "os", "collections.abc", "posixpath", "string"
 
 
 class Environment:
@@ -38,7 +39,7 @@ class Environment:
 
 def listen(heard: Callable[[str], None]) -> None:
     """Outside the script. What packages read does not count. Nor does a copy of the whole
-    environment, or what only goes into a message."""
+    environment, but for the names that the function hints at, or what only goes into a message."""
     # The user's code has come across these names, and may be about to copy their values.
     listed: set[str] = set()
 
@@ -52,13 +53,30 @@ def listen(heard: Callable[[str], None]) -> None:
         def __getitem__(self, name: str) -> Any:
             if type(name) is str and (frame := _users_frame()):
                 reads = literal_reads(source_of(frame.f_code.co_filename))
-                is_left_out = reads.get((frame.f_lineno, name), name in listed)
+                # One that is also read by its name is judged at that place.
+                is_copied = name in listed and (
+                    any(name == read for _, read in reads) or not _is_hinted_at(name, frame)
+                )
+                is_left_out = reads.get((frame.f_lineno, name), is_copied)
                 listed.discard(name)
                 if not is_left_out:
                     heard(name)
             return super().__getitem__(name)
 
     os.environ.__class__ = Watched
+
+
+def _is_hinted_at(name: str, frame: FrameType) -> bool:
+    """By a string that the function uses, as `APP_K` is by `"{APP_K}"` or `"APP_"`."""
+    code = frame.f_code
+    values = [*code.co_consts, *map(frame.f_globals.get, code.co_names)]
+    return any(_hints_at(name, it) for it in values if type(it) is str)
+
+
+@lru_cache(maxsize=10_000)
+def _hints_at(name: str, text: str) -> bool:
+    is_start = text.endswith("_") and name.startswith(text)
+    return is_start or text == name or bool(re.search(rf"\{{{re.escape(name)}\b", text))
 
 
 def _users_frame() -> FrameType | None:

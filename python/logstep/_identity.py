@@ -24,7 +24,7 @@ _HINT_CONTENT_BYTES = 1 << 20
 RUN, EARLIER, SCRIPT = "the job's run", "the step before", "the script"
 _IN_WORDS = {
     RUN: "the job has been started afresh",
-    EARLIER: "an earlier step has changed",
+    EARLIER: "an earlier step has changed or been done again",
     SCRIPT: "the script has changed above it",
 }
 
@@ -75,7 +75,7 @@ class Identity:
         )
         if code.modules:
             self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
-        self.opened = Opened(notes / f"opened-{mapping}", self.inputs.paths(), lives)
+        self.opened = Opened(notes / f"opened-{mapping}", self.inputs, lives)
         self.settings.update(self.opened.changes(paths, options))
 
         if hints := self._hints(paths):

@@ -18,8 +18,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Iterable, Iterator, NamedTuple
 
+from ._clock import script_began
 from ._errors import JobFailed, warn
-from ._life import SCRIPT_BEGAN, Life, Lives
+from ._life import Arrivals, Life, Lives
 from ._notes import Notes
 from ._storage import (
     CONTENT_BYTES,
@@ -38,6 +39,7 @@ from ._storage import (
 _CONTENT_FILES = 1000
 _FILES_NAMED = 5
 _FOLDER = "a folder"
+_SHELLS = "sh", "ash", "bash", "dash", "ksh", "zsh"
 _SHELL_WORD = re.compile(r"""(>|<<)?\s*((?:'[^']*'|"(?:\\.|[^"\\])*"|\\.|[^\s'"\\<>|;&()])+)""")
 # What a worker has seen a function do to a file. One that it updates is an input too.
 READ, UPDATED, WRITTEN = "read", "updated", "written"
@@ -72,9 +74,9 @@ def accesses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         how, paths = WRITTEN, arguments[:2]
     elif event == "os.system":
         how, paths = WRITTEN, _redirected_to(arguments[0])
-    elif event == "subprocess.Popen" and is_shell(arguments[1]):
+    elif event == "subprocess.Popen" and (command := shell_command(arguments[1])):
         folder = os.fsdecode(arguments[2] or "")
-        how, paths = WRITTEN, [os.path.join(folder, it) for it in _redirected_to(arguments[1][2])]
+        how, paths = WRITTEN, [os.path.join(folder, it) for it in _redirected_to(command)]
     else:
         return []
     # The function may have removed the folder that it is in.
@@ -83,9 +85,18 @@ def accesses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
     return []
 
 
-def is_shell(command: Any) -> bool:
-    words = [os.path.basename(os.fsdecode(it)) for it in command[:2]] if command[2:] else []
-    return words in (["sh", "-c"], ["bash", "-c"])
+def shell_command(program: Any) -> str:
+    """What a shell is given with `-c`, as in `env bash -eo pipefail -c TEXT`. Empty if there is none."""
+    words = map(os.fsdecode, program if isinstance(program, (list, tuple)) else ())
+    has_command = False
+    if any(os.path.basename(it) in _SHELLS for it in words):
+        for word in words:
+            if not word.startswith(("-", "+")):
+                return word if has_command else ""
+            if re.fullmatch(r"[-+]\w*[oO]\w*|--rcfile|--init-file", word):
+                next(words, None)
+            has_command |= bool(re.fullmatch(r"-\w*c\w*", word))
+    return ""
 
 
 def _redirected_to(command: str | bytes) -> list[str]:
@@ -171,6 +182,7 @@ class Inputs:
         self._noted: dict[str, set[str]] = {}
         self._glances: dict[str, Any] = {}
         self._update(has_just_run=False)
+        self._roots_by_path = self._find_roots_by_path()
 
     def digest(self) -> str | None:
         """None if the tasks cannot name a file."""
@@ -184,10 +196,21 @@ class Inputs:
         )
         return sorted(changed)[:_FILES_NAMED]
 
-    def paths(self) -> set[str]:
-        """Of the roots and all that is in them, absolute."""
-        ledger = self._ledger.items()
-        return {os.path.abspath(path) for root, files in ledger for path in (root, *files)}
+    def covers(self, path: str, task: int | None) -> bool:
+        """Whether a change to this absolute path costs the work of a task, or else of a reducer."""
+        roots = self._roots_by_path.get(path)
+        if roots is None:
+            return False
+        return task is None or not roots or not self._named.get(task, set()).isdisjoint(roots)
+
+    def _find_roots_by_path(self) -> dict[str, list[str]]:
+        """Of the roots and all that is in them, with the roots of which each is an input."""
+        found: dict[str, list[str]] = {}
+        for root, files in self._ledger.items():
+            found.setdefault(os.path.abspath(root), [])
+            for path, entry in files.items():
+                found.setdefault(os.path.abspath(path), []).extend([root] if entry.version else [])
+        return found
 
     def of_single_tasks(self) -> set[str]:
         """The absolute paths of the files that only one task names. It needs the `table`."""
@@ -341,7 +364,8 @@ class Inputs:
             for text in self._texts & {root, name if folder in self._folders else root}:
                 self._roots_of.setdefault(text, set()).add(root)
         roots = set(self._ledger).union(*self._roots_of.values())
-        return {root: dict(_files(root, self._lives.own)) for root in sorted(roots)}
+        arrivals = Arrivals()
+        return {root: dict(_files(root, self._lives.own, arrivals)) for root in sorted(roots)}
 
     def _judge(
         self, found: dict[str, dict[str, _File]], has_just_run: bool
@@ -366,6 +390,10 @@ class Inputs:
                 )
                 own = {it for it in changed if self._is_rewritten_later(it, files.get(it))}
                 others = [it for it in changed if it not in own]
+                if not has_just_run:
+                    others = [
+                        it for it in others if not self._predates_job(it, files.get(it), judge)
+                    ]
                 own |= judge.own_changes(root, others, files, known, doubts)
             for path in changed:
                 if path in files and path not in inputs and path not in own:
@@ -376,6 +404,10 @@ class Inputs:
                 )
                 page.append([root, path, stamps.get(path), version, is_intermediate])
         return page, doubts
+
+    def _predates_job(self, path: str, file: _File | None, judge: _Judge) -> bool:
+        """So it has come with some folder above it, and is no work of the job's."""
+        return bool(file) and self._lives.is_before_job(file.arrived) and not judge.is_seen(path)
 
     def _is_rewritten_later(self, path: str, file: _File | None) -> bool:
         return self._lives.is_rewritten_later(os.path.abspath(path), file and file.arrived)
@@ -411,13 +443,13 @@ class _Judge(NamedTuple):
             return set(changed)
         has_inputs = any(it.version not in (None, _FOLDER) for it in known.values())
         own = {path for path in changed if self._is_own(root, path, files.get(path), known, False)}
-        unseen = [path for path in sorted(own & files.keys()) if not self._is_seen(path)]
+        unseen = [path for path in sorted(own & files.keys()) if not self.is_seen(path)]
         # After a kill, the last second's files come after the last sign of life. That excuses them
         # only where the job's other programs are known to write.
         is_for_output = bool(unseen) or not has_inputs
         for path in set(changed) - own:
             is_likely = (
-                is_for_output or self._is_seen(path) or path in known and not known[path].version
+                is_for_output or self.is_seen(path) or path in known and not known[path].version
             )
             if is_likely and self._is_own(root, path, files.get(path), known, True):
                 own.add(path)
@@ -426,7 +458,7 @@ class _Judge(NamedTuple):
             doubts += [f"{it} changed" for it in unseen if known.get(it, _UNKNOWN).version][:1]
         return own
 
-    def _is_seen(self, path: str) -> bool:
+    def is_seen(self, path: str) -> bool:
         return bool(self.notes.get(path, set()) - {READ})
 
     def _is_own(
@@ -436,7 +468,7 @@ class _Judge(NamedTuple):
         if WRITTEN in uses or file is None:
             return WRITTEN in uses or _USED_UP in uses or not is_input
         if not is_input:
-            is_the_scripts = path in known and file.arrived >= SCRIPT_BEGAN
+            is_the_scripts = path in known and file.arrived >= script_began()
             return is_the_scripts or self.script.covers(file.arrived, is_lenient)
         may_be_written = UPDATED in uses or path != root and READ not in uses
         return may_be_written and self.step.covers(file.arrived, is_lenient)
@@ -464,20 +496,19 @@ def _listing(folder: str) -> list[str]:
     return []
 
 
-def _files(root: str, own: tuple[str, ...]) -> Iterator[tuple[str, _File]]:
+def _files(root: str, own: tuple[str, ...], arrivals: Arrivals) -> Iterator[tuple[str, _File]]:
     """The files and folders at or below a path."""
     whole = os.path.join(os.path.abspath(root), "")
     if f"{os.getcwd()}/".startswith(whole) or whole == f"{tempfile.gettempdir()}/":
         warn(f"a task names the folder {root}, which holds too much else to be checked")
         return
-    stack, folders = [(root, 0)], set()
+    stack, folders = [root], set()
     while stack:
-        path, arrived = stack.pop()
+        path = stack.pop()
         status = status_of(path)
         if not status or path.startswith(("/proc/", "/sys/", "/dev/std")):
             continue
-        with suppress(FileNotFoundError):
-            arrived = max(arrived, status.st_ctime_ns, os.lstat(path).st_ctime_ns)
+        arrived = arrivals.of(path, status)
         if stat.S_ISREG(status.st_mode):
             yield path, _File(False, status.st_size, arrived, (status.st_dev, status.st_ino))
         elif stat.S_ISDIR(status.st_mode) and (status.st_dev, status.st_ino) not in folders:
@@ -486,6 +517,4 @@ def _files(root: str, own: tuple[str, ...]) -> Iterator[tuple[str, _File]]:
                 continue
             if path != root:
                 yield path, _File(True, 0, arrived, (status.st_dev, status.st_ino))
-            # A folder that was moved here has a new date, but the files in it have not.
-            is_moved = status.st_ctime_ns != status.st_mtime_ns
-            stack += [(os.path.join(path, it), arrived if is_moved else 0) for it in _listing(path)]
+            stack += [os.path.join(path, it) for it in _listing(path)]

@@ -172,7 +172,7 @@ class Job:
         step = Step(items, map, combine, reduce, extra, chunksize)
         patiently(self._runs.check_folder)
         lives = Lives(self._state, self._output, self._run, number, lambda: not self._place.launch)
-        context, code = self._context(chunksize), self._outline.so_far()
+        context, code = patiently(lambda: self._context(chunksize, lives)), self._outline.so_far()
         identity = patiently(lambda: Identity(parts, number, context, code, lives, self._options))
 
         if self._overwrites:
@@ -185,7 +185,7 @@ class Job:
             self._launch(step, identity, folder, lives, is_saved, repair, is_damaged)
         try:
             result = patiently(lambda: Result(folder, identity.classes, is_step=True))
-        except OSError as error:
+        except (OSError, ValueError) as error:
             raise JobFailed(
                 f"{self._place.name} cannot read the result of step {number}: {error}. Check this "
                 f"host's mount. If other hosts cannot read it either, remove {folder} and "
@@ -211,11 +211,14 @@ class Job:
         lives.mark_between_steps(True)
         return result
 
-    def _context(self, chunksize: int | None) -> dict[str, str]:
+    def _context(self, chunksize: int | None, lives: Lives) -> dict[str, str]:
         """A step may use files that the one before wrote, so equal pairs do not show that it holds."""
         context = {RUN: str(self._run)}
         for last in self._results[-1:]:
-            context[EARLIER] = digest([sorted(last._settings.items()), last._inputs])
+            # A repair has written its files again, and may have undone this step's work on them.
+            repair = last._repair if last._repair and lives.may_earlier_step_write() else None
+            settings = sorted(last._settings.items())
+            context[EARLIER] = digest([settings, last._inputs, last._content, repair])
         if chunksize:
             context["tasks: chunksize"] = str(chunksize)
         return context
@@ -241,19 +244,25 @@ class Job:
         try:
             saved = Result(folder, is_step=True)
         except (FileNotFoundError, ValueError):
+            if lives.has_later_step():
+                # So this one has been saved before.
+                self._refuse_if_rewritten(folder, lives)
             return None, False
         if identity.changes_from(saved):
             return None, False
-        if not saved._confirm_damage():
+        if not (saved._confirm_damage() or self._overwrites and saved._incomplete_file()):
             return saved._repair, False
+        self._refuse_if_rewritten(folder, lives)
+        warn(f"{folder} is damaged, so that step is done again")
+        return f"{saved._content} {digest([saved._list, saved._repair])}", True
+
+    def _refuse_if_rewritten(self, folder: str, lives: Lives) -> None:
         if rewritten := lives.rewritten_later():
             raise JobFailed(
                 f"{folder} is damaged, and is not done again, since a later step has rewritten "
                 f"{min(rewritten)}. Put such files back as they were, remove the folders of this "
                 f"and all later steps from {self._state}, and run the script again"
             )
-        warn(f"{folder} is damaged, so that step is done again")
-        return f"{saved._content} {digest([saved._list, saved._repair])}", True
 
     def _launch(
         self,
@@ -285,6 +294,7 @@ class Job:
 
         self._lives = lives
         lives.mark_between_steps(False)
+        lives.record_date()
         if not is_saved:
             self._has_worked = True
             patiently(self._destination.note_unfinished)

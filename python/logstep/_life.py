@@ -2,18 +2,20 @@
 
 from __future__ import annotations
 
+import json
+import os
+import secrets
+import stat
 import time
 from contextlib import suppress
-from functools import cached_property, partial
+from functools import cached_property
 from pathlib import Path
 from typing import Callable, Iterable, NamedTuple
 
+from ._clock import coarse_time
 from ._notes import Notes
-from ._storage import digest, exists, names_in, status_of
+from ._storage import digest, exists, names_in, recall, refresh_name, remember, status_of
 
-# Files get their dates from CLOCK_REALTIME_COARSE, which is some milliseconds behind.
-file_clock = partial(time.clock_gettime_ns, 5)
-SCRIPT_BEGAN = file_clock()
 # A leader changes its state folder every second. Workers may outlast the last change by this much.
 _SIGN_SECONDS = 2
 _UNSEEN_NS = 10 * 10**9
@@ -48,6 +50,31 @@ class Lives:
         # Without it, the job seems to have been cut short.
         with suppress(OSError):
             Path(self.state, "inputs", f"{what}-{self._step}.ended").touch()
+        self.record_date()
+
+    def record_date(self) -> None:
+        """Leaves a file that says what its own date is. It shows if `cp -r` or `touch` renews all."""
+        draft = Path(self.state, "inputs", f"draft-{secrets.token_hex(8)}")
+        # Without it, an earlier one is left, and so less passes for the job's own doing.
+        with suppress(OSError):
+            draft.touch()
+            date = draft.stat().st_mtime_ns
+            draft.write_text(json.dumps(date))
+            os.utime(draft, ns=(date, date))
+            draft.replace(self._dated(self._step))
+
+    def _dated(self, step: int) -> Path:
+        return Path(self.state, "inputs", f"step-{step}.dated")
+
+    def _date_before_renewal(self, step: int) -> int | None:
+        """None if the dates of the step's files are as the job has left them."""
+        try:
+            with open(self._dated(step), "rb") as file:
+                text, date = file.read(), os.fstat(file.fileno()).st_mtime_ns
+        except FileNotFoundError:
+            return None
+        # A crash of the storage may have left it empty.
+        return int(text) if text.isdigit() and int(text) < date else None
 
     def mark_between_steps(self, is_between: bool) -> None:
         """There a script shows no sign of life, so nobody can tell when it was killed."""
@@ -67,7 +94,7 @@ class Lives:
         self.mark("script")
         self.mark_between_steps(False)
         marked = time.time_ns()
-        while 0 <= marked - file_clock() < 10**8:
+        while 0 <= marked - coarse_time() < 10**8:
             time.sleep(0.001)
 
     def is_step_saved(self) -> bool:
@@ -85,13 +112,27 @@ class Lives:
         """This step writes or removes a file that the script or an earlier step may have read."""
         self._rewrites.add([(path, str(self._step))])
 
+    def note_writing(self) -> None:
+        """This step writes files, or runs other code that may."""
+        remember(self._writing(self._step), None)
+
+    def may_earlier_step_write(self) -> bool:
+        """The one just before."""
+        refresh_name(sign := self._writing(self._step - 1))
+        return exists(sign)
+
+    def _writing(self, step: int) -> Path:
+        return Path(self.state, "inputs", f"writes-{self._run}-{step}")
+
     def is_rewritten(self, path: str) -> bool:
         """By any step."""
         return path in self._rewriters
 
     def rewritten_later(self) -> list[str]:
         """The files that later steps have written or removed, and that were there before them."""
-        return [path for path, steps in self._rewriters.items() if max(map(int, steps)) > self._step]
+        return [
+            path for path, steps in self._rewriters.items() if max(map(int, steps)) > self._step
+        ]
 
     def is_rewritten_later(self, path: str, date: int | None) -> bool:
         """Whether a change comes of a later step, and so leaves this one's result as it is.
@@ -123,7 +164,18 @@ class Lives:
         return Path(self.state, "inputs", f"ignored-{self._run}-{digest(name)}")
 
     def job_began(self) -> int:
-        return _latest([Path(self.state, "runs", "id")])
+        return self._began
+
+    @cached_property
+    def _began(self) -> int:
+        return recall(Path(self.state, "runs", "began"))
+
+    def is_before_job(self, date: int) -> bool:
+        """Surely, though another file system may have coarser dates."""
+        return date < self._began - _SIGN_SECONDS * 10**9
+
+    def has_later_step(self) -> bool:
+        return exists(Path(self.state, f"step-{self._step + 1}.state"))
 
     def changed_while_stopped(self, date: int, *, is_lenient: bool) -> bool:
         """Whether this date is later than the script's last sign of life."""
@@ -147,12 +199,51 @@ class Lives:
             time.sleep(_SIGN_SECONDS)
 
     def _of(self, steps: list[int], marks: list[str]) -> Life:
+        recorded = {step: self._date_before_renewal(step) for step in steps}
+        steps = [step for step in steps if recorded[step] is None]
         folders = [Path(self.state, f"step-{step}.state") for step in steps]
         worked = _latest(folder / name for folder in folders for name in names_in(folder))
         ended = _latest(
             Path(self.state, "inputs", f"{what}-{step}.ended") for step in steps for what in marks
         )
+        ended = max([ended, *filter(None, recorded.values())])
         return Life(max(worked, ended), worked > ended)
+
+
+class Arrivals:
+    """When files came to be as they are at their paths. A folder that is moved, or a link that is
+    changed, brings along files whose own dates are older."""
+
+    def __init__(self) -> None:
+        self._here = os.path.join(os.getcwd(), "")
+        self._folders: dict[str, int] = {}
+
+    def of(self, path: str, status: os.stat_result) -> int:
+        path = os.path.abspath(path)
+        return max(status.st_ctime_ns, self._of_link(path), self._of_folder(os.path.dirname(path)))
+
+    def _of_folder(self, folder: str) -> int:
+        # The project may be moved as a whole.
+        if self._here.startswith(os.path.join(folder, "")):
+            return 0
+        if folder not in self._folders:
+            # A link may lead back here.
+            self._folders[folder] = 0
+            status = status_of(folder)
+            # A change to its entries sets both dates.
+            moved = status.st_ctime_ns if status and status.st_ctime_ns != status.st_mtime_ns else 0
+            above = self._of_folder(os.path.dirname(folder))
+            self._folders[folder] = max(moved, self._of_link(folder), above)
+        return self._folders[folder]
+
+    def _of_link(self, path: str) -> int:
+        """And of the way to its target. 0 for what is no link."""
+        with suppress(FileNotFoundError, NotADirectoryError):
+            if stat.S_ISLNK((status := os.lstat(path)).st_mode):
+                target = os.path.normpath(os.path.join(os.path.dirname(path), os.readlink(path)))
+                way = target if os.path.islink(target) else os.path.dirname(target)
+                return max(status.st_ctime_ns, self._of_folder(way))
+        return 0
 
 
 def _latest(paths: Iterable[Path]) -> int:

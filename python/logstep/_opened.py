@@ -22,14 +22,16 @@ from contextlib import suppress
 from functools import lru_cache
 from itertools import islice
 from pathlib import Path
-from typing import Any, Callable, Container, Iterator
+from typing import Any, Callable, Iterator
 
 from . import _environment, _inherited, _result, _script_reads
+from ._clock import script_began, server_time
 from ._errors import JobFailed, warn
-from ._inputs import READ, UPDATED, WRITTEN, accesses, is_shell, own_logs, patterns_in
-from ._life import SCRIPT_BEGAN, Lives
+from ._inputs import READ, UPDATED, WRITTEN, Inputs, accesses, own_logs, patterns_in, shell_command
+from ._life import Arrivals, Lives
+from ._made import Made
 from ._notes import Notes
-from ._outline import read_sources
+from ._outline import read_sources, source_of
 from ._own_code import is_own, is_own_file
 from ._storage import digest, exists, glance, names_in, recall, remember, revise, stamp, status_of
 
@@ -66,10 +68,12 @@ _VARIABLE = "./$"
 # An audit event of our own, for a path that is used in a way for which Python has none.
 _USED = "logstep.used"
 # These call `os.stat` for whoever wants to know more than that a file exists.
-_STAT_HELPERS = ("genericpath", "getsize"), ("pathlib", "stat")
+_STAT_HELPERS = ("genericpath", "getsize"), ("pathlib", "stat"), ("pathlib", "lstat")
 _EVENTS = {
-    *("open", "os.truncate", "os.remove", "os.rename", "os.listdir", "os.scandir", _USED),
+    *("open", "os.truncate", "os.remove", "os.rename", "os.utime", "os.listdir", "os.scandir"),
+    _USED,
     *_HANDED_ON,
+    _result.OUTPUT_READ,
 }
 
 
@@ -78,15 +82,19 @@ class Opened:
 
     Args:
         folder: Where the notes are.
-        named: The absolute paths of the files that tasks name, which are checked already.
+        inputs: The files that tasks name, which are checked already for those tasks.
     """
 
-    def __init__(self, folder: Path, named: Container[str], lives: Lives) -> None:
-        self._folder, self._named, self._lives = folder, named, lives
+    def __init__(self, folder: Path, inputs: Inputs, lives: Lives) -> None:
+        self._folder, self._inputs, self._lives = folder, inputs, lives
+        # The task of the present call. None in a reducer, and in the script.
+        self._task: int | None = None
         self._notes = Notes(folder)
+        self._made = Made(self._record("made"))
         self._here = os.path.join(os.getcwd(), "")
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
-        self._step_began = time.time_ns()
+        self._step_began = server_time(time.time_ns())
+        self._arrivals = Arrivals()
         self._versions = self._notes.read()
         self._environment = _environment.Environment()
         self._variables_in_call: set[str] = set()
@@ -100,6 +108,12 @@ class Opened:
         self._in_call: dict[str, str] = {}
         # How each looked that it has given to other code, which may read it or write it.
         self._before: dict[str, Any] = {}
+        # The content of old files that it has touched or appended to, and those that it has read.
+        self._touched: dict[str, str | None] = {}
+        self._read: set[str] = set()
+        # What it has written that was not there.
+        self._new: list[str] = []
+        self._has_written = False
         # Those that a worker has from the script.
         self._descriptors: set[int] = set()
         self._is_noting = self._is_in_child = False
@@ -111,6 +125,7 @@ class Opened:
         `options` are the job's.
         """
         changed = {**self._edits(mentioned), **self._edits_for_script(options)}
+        changed.update(self._made.changes())
         for path, versions in sorted(self._versions.items()):
             if path.startswith(_VARIABLE):
                 changed.update(self._change_of_variable(path[len(_VARIABLE) :], versions))
@@ -171,19 +186,23 @@ class Opened:
         if not (now := self._version(whole, status)):
             return None
         is_listing = now.startswith(_LISTING)
-        if status.st_mtime_ns >= SCRIPT_BEGAN and len(versions) == 1:
+        if status.st_mtime_ns >= script_began() and len(versions) == 1:
             # The script has made it again, as in every launch, so its date says nothing.
             if _is_made_alike(min(versions), now):
                 return None
             now = re.sub(rf"{_DATED}\d+|{_MADE}\w+", "", now)
         elif {it.partition(_MADE)[0] for it in versions} == {now.partition(_MADE)[0]}:
             return None
-        if self._lives.is_rewritten_later(whole, status.st_ctime_ns):
+        arrived = self._arrivals.of(whole, status)
+        if self._lives.is_rewritten_later(whole, arrived):
             return None
         if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
             # The job itself adds files. If it has not added this one, that must be remembered.
             is_lenient = does_grow or not is_listing
-            if not self._lives.changed_while_stopped(status.st_ctime_ns, is_lenient=is_lenient):
+            is_others = self._lives.is_before_job(arrived) or self._lives.changed_while_stopped(
+                arrived, is_lenient=is_lenient
+            )
+            if not is_others:
                 return None
             self._notes.add([(path, now)])
         return now
@@ -237,23 +256,24 @@ class Opened:
     ) -> dict[str, str]:
         """For files that no worker has noted, and of which only a change's date tells who made it."""
         sources = {os.path.abspath(it) for it in read_sources().values()}
-        now, dates = {}, {}
+        now, dates, arrivals = {}, {}, {}
         for path in map(os.path.abspath, paths):
             name, status = self._name(path), status_of(path)
             if status and stat.S_ISREG(status.st_mode) and path not in sources:
                 if self._is_data(path, name) and (version := version_of(path, status)):
                     now[name], dates[name] = version, status.st_ctime_ns
+                    arrivals[name] = self._arrivals.of(path, status)
         if not now:
             return {}
-        first = {name: version for name, version in now.items() if dates[name] < SCRIPT_BEGAN}
+        first = {name: version for name, version in now.items() if dates[name] < script_began()}
         first = remember(self._record(record), first)
         edits = {}
         for name in sorted(now.keys() & first.keys() - self._versions.keys()):
             if now[name] != first[name]:
                 # The verdict is kept, since the date will come to fall within the job's life.
                 verdict = self._record(digest([record, name, now[name]]))
-                if not exists(verdict) and dates[name] < SCRIPT_BEGAN:
-                    is_edited = is_edit(os.path.abspath(name), dates[name])
+                if not exists(verdict) and dates[name] < script_began():
+                    is_edited = is_edit(os.path.abspath(name), arrivals[name])
                     # The state folder of a finished job may be read-only.
                     if is_edited or not self._lives.is_step_saved():
                         remember(verdict, is_edited)
@@ -267,29 +287,40 @@ class Opened:
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
             if event not in _EVENTS or self._is_noting:
                 return
-            for path, how in accesses(event, arguments):
-                if how != READ and self._is_older_data(path):
-                    self._lives.note_rewrite(path)
+            written = [path for path, how in accesses(event, arguments) if how != READ]
+            for path in filter(self._is_older_data, written):
+                self._lives.note_rewrite(path)
+            may_write = (
+                event in _HANDED_ON or event == _USED or not all(map(self._is_the_jobs, written))
+            )
+            if may_write and not self._has_written:
+                self._has_written = True
+                self._lives.note_writing()
             if len(self._in_call) >= self._room:
                 return
+            if (path := _touched_by(event, arguments)) and path not in self._touched:
+                self._remember_content(path)
             if command := _shell_command(event, arguments):
-                self._variables_in_call.update(re.findall(r"\$\{?([A-Za-z_]\w*)", command))
+                self._variables_in_call.update(_variables_in(command))
             if not (uses := _uses(event, arguments)):
                 return
             caller = getattr(sys._getframe().f_back, "f_globals", {})
-            # An earlier result counts by its pairs, and an import by the module that it finds.
-            if (
-                caller is vars(_result)
-                or uses[0][1] == _LISTED
-                and "importlib" in str(caller.get("__name__"))
-            ):
+            # A result that the script has counts by its pairs, and an import by its module.
+            if event == "open" and caller is vars(_result):
                 return
+            if uses[0][1] == _LISTED and "importlib" in str(caller.get("__name__")):
+                return
+            if event == "os.scandir" and _may_ask_sizes(caller):
+                uses += [(it, _GIVEN) for it in self._entries_of(uses[0][0])]
             for path, how in uses:
                 if how == _GIVEN and path not in self._before:
                     self._before[path] = glance(path)
                 if how == WRITTEN and not os.path.exists(path) and path not in self._in_call:
                     # A new file is never taken for an input, by its date.
+                    self._new.append(path)
                     continue
+                if how == READ:
+                    self._read.add(path)
                 earlier = self._in_call.get(path)
                 if how == _GIVEN and earlier in (UPDATED, _LISTED):
                     continue
@@ -306,7 +337,24 @@ class Opened:
         sys.addaudithook(hook)
         _environment.listen(heard)
         _report_encoded_paths()
-        _report_sizes()
+        _report_sizes("stat")
+        _report_sizes("lstat")
+
+    def _remember_content(self, path: str) -> None:
+        """A file that is only touched, or opened to be locked, is still an input."""
+        if self._is_older_data(path) and not self._is_local(path, os.stat(path)):
+            # This reading is not the function's.
+            self._is_noting = True
+            try:
+                self._touched[path] = stamp(path, _CONTENT_BYTES)
+            finally:
+                self._is_noting = False
+
+    def _entries_of(self, folder: str) -> list[str]:
+        """Few enough to leave room for other files."""
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            return [os.path.join(folder, it) for it in names_in(folder)[: self._room // 2]]
+        return []
 
     def start(self) -> None:
         """In a new worker. A fork of it, as in a `Pool`, has no call to wait for the end of."""
@@ -322,6 +370,9 @@ class Opened:
             if self._changed != self._in_force():
                 revise(self._record("in-force"), self._changed)
 
+    def begin_call(self, task: int | None) -> None:
+        self._task = task
+
     def note(self) -> None:
         """After a call that has succeeded. A file that made one fail is free to be mended."""
         self._is_noting = True
@@ -332,8 +383,13 @@ class Opened:
             new += filter(None, map(self._note_on_variable, sorted(self._variables_in_call)))
             self._room -= len(new)
             self._notes.add(new)
+            self._new += [path for path, before in self._before.items() if before is None]
+            self._made.note([self._name(it) for it in self._new if not self._is_the_jobs(it)])
+            self._new.clear()
             self._in_call.clear()
             self._before.clear()
+            self._touched.clear()
+            self._read.clear()
             self._variables_in_call.clear()
         finally:
             self._is_noting = False
@@ -381,7 +437,10 @@ class Opened:
         status = status_of(path)
         is_new = status is not None and status.st_ctime_ns >= self._step_began
         if status is None:
-            version = _ABSENT if how == READ and not path.startswith(_LOCAL[:3]) else None
+            is_missed = how in (READ, _LISTED) and not path.startswith(_LOCAL[:3])
+            version = _ABSENT if is_missed else None
+        elif path in self._read and self._is_only_touched(path):
+            version = self._touched[path]
         elif how == WRITTEN or how == UPDATED and is_new:
             version = WRITTEN
         elif how == _GIVEN and (status.st_dev, status.st_ino) in self._logs:
@@ -395,19 +454,25 @@ class Opened:
         self._versions.setdefault(name, set()).add(version)
         return name, version
 
+    def _is_only_touched(self, path: str) -> bool:
+        return path in self._touched and self._touched[path] == stamp(path, _CONTENT_BYTES)
+
     def _name(self, path: str) -> str:
         """A project that is moved keeps its notes."""
         return path[len(self._here) :] if path.startswith(self._here) else path
 
     def _is_data(self, path: str, name: str) -> bool:
         return not (
-            path in self._named
+            self._inputs.covers(path, self._task)
             or name.startswith(_SYSTEM + _DESCRIPTORS)
-            or f"{path}/".startswith(tuple(f"{folder}/" for folder in self._lives.own))
+            or self._is_the_jobs(path)
             # The working folder gets new logs in every launch.
             or self._here.startswith(f"{path}/")
             or not is_own_file(path)
         )
+
+    def _is_the_jobs(self, path: str) -> bool:
+        return f"{path}/".startswith(tuple(f"{folder}/" for folder in self._lives.own))
 
     def _is_older_data(self, path: str) -> bool:
         status = None if path.startswith(f"{self._lives.state}/") else status_of(path)
@@ -453,22 +518,31 @@ def _report_encoded_paths() -> None:
     _put_in_os("fspath", reporting)
 
 
-def _report_sizes() -> None:
+def _report_sizes(function: str) -> None:
     """Of which the user's own code asks. The file then counts as if it had been read."""
-    original = os.stat
+    original = getattr(os, function)
 
     def reporting(path: Any, **options: Any) -> os.stat_result:
         status, caller = original(path, **options), sys._getframe(1)
         module = str(caller.f_globals.get("__name__"))
-        if (module.partition(".")[0], caller.f_code.co_name) in _STAT_HELPERS and caller.f_back:
-            module = str(caller.f_back.f_globals.get("__name__"))
+        while (module.partition(".")[0], caller.f_code.co_name) in _STAT_HELPERS and caller.f_back:
+            caller = caller.f_back
+            module = str(caller.f_globals.get("__name__"))
         if is_own(module) and not isinstance(path, int) and options.get("dir_fd") is None:
             sys.audit(_USED, path)
         return status
 
-    _put_in_os("stat", reporting)
+    _put_in_os(function, reporting)
     for functions in os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks:
-        functions.add(reporting)
+        functions.update([reporting] if original in functions else [])
+    # After `from os import stat`.
+    for variables in [vars(it) for name, it in list(sys.modules.items()) if it and is_own(name)]:
+        variables.update({name: reporting for name, it in variables.items() if it is original})
+
+
+def _may_ask_sizes(module: dict[str, Any]) -> bool:
+    """Of the entries that `os.scandir` gives it, which nothing can watch."""
+    return is_own(module.get("__name__")) and b".stat(" in source_of(str(module.get("__file__")))
 
 
 def _put_in_os(name: str, function: Callable[..., Any]) -> None:
@@ -479,9 +553,15 @@ def _put_in_os(name: str, function: Callable[..., Any]) -> None:
 
 def _shell_command(event: str, arguments: tuple[Any, ...]) -> str:
     """Empty if the event starts no shell."""
-    if event == "subprocess.Popen" and is_shell(arguments[1]):
-        return os.fsdecode(arguments[1][2])
+    if event in ("subprocess.Popen", "os.posix_spawn", "os.exec"):
+        return shell_command(arguments[1])
     return os.fsdecode(arguments[0]) if event == "os.system" else ""
+
+
+def _variables_in(command: str) -> list[str]:
+    """In a sum they need no `$`."""
+    sums = " ".join(re.findall(r"\(\((?:[^()]|\([^()]*\))*\)\)", command))
+    return re.findall(r"\$\{?[#!]?([A-Za-z_]\w*)", command) + re.findall(r"\b[A-Za-z_]\w*", sums)
 
 
 def _is_made_alike(first: str, now: str) -> bool:
@@ -518,7 +598,9 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
     if event in ("open", "os.rename"):
         return accesses(event, arguments)
     if event in ("os.listdir", "os.scandir"):
-        how, paths = _LISTED, [] if isinstance(arguments[0], int) else [arguments[0] or "."]
+        how, paths = _LISTED, [_folder_of(arguments[0])]
+    elif event == _result.OUTPUT_READ:
+        how, paths = READ, arguments
     elif event == _USED:
         how, paths = _GIVEN, arguments
     elif event in _HANDED_ON:
@@ -529,6 +611,19 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
     with suppress(FileNotFoundError):
         return [(os.path.abspath(os.fsdecode(it)), how) for it in paths]
     return []
+
+
+def _touched_by(event: str, arguments: tuple[Any, ...]) -> str | None:
+    """The file that an event may give a new date, or open for writing, and yet leave as it is."""
+    if event == "os.utime" or event == "open" and arguments[2] & os.O_APPEND:
+        with suppress(FileNotFoundError, TypeError):
+            return os.path.abspath(os.fsdecode(arguments[0]))
+    return None
+
+
+def _folder_of(listed: Any) -> Any:
+    """It may be given as a descriptor, or not at all."""
+    return os.path.realpath(f"/proc/self/fd/{listed}") if isinstance(listed, int) else listed or "."
 
 
 def _paths_in_command(event: str, arguments: tuple[Any, ...]) -> Iterator[str]:

@@ -41,8 +41,8 @@ class Output:
         self._overwrites = overwrites
         self._link = self._state / "published"
         self._path.parent.mkdir(parents=True, exist_ok=True)
-        # Whoever replaces an output renames it to a grave, which is named for it and keeps its list
-        # for good. So the rename of a host that comes late fails.
+        # Whoever replaces an output renames it to a grave, which is named for it and for the run,
+        # and keeps its list for good. So the rename of a host that comes late fails.
         self._graves = self._state / "replaced"
         if self._is_apart():
             self._graves = self._path.with_name(f".{self._path.name}.logstep-{runs.id}")
@@ -158,7 +158,7 @@ class Output:
             self._inherit_access(draft)
             sync(draft)
             if self._overwrites and self._found:
-                self._make_room()
+                self._make_room(run)
             os.rename(draft, self._path)
         finally:
             _remove_draft(draft.parent)
@@ -180,12 +180,12 @@ class Output:
             if exists(old):
                 return _engine.copy_access(old, draft)
 
-    def _make_room(self) -> None:
+    def _make_room(self, run: int) -> None:
         _engine.claim(self._graves, self._path)
         if self._list() != self._found:
             return
         self._check_has_only_its_own()
-        grave = self._graves / _digest(self._found)
+        grave = self._graves / f"{_digest(self._found)}-{run}"
         if not exists(grave):
             try:
                 os.rename(self._path, grave)
@@ -194,6 +194,11 @@ class Output:
                 if error.errno not in (errno.ENOTEMPTY, errno.EEXIST, errno.ENOENT):
                     raise
             sync(self._graves)
+        elif self._list() == self._found:
+            raise JobFailed(
+                f"{self._path} has been put back since this run set it aside: move it elsewhere, "
+                "and run the script again. Its steps are saved"
+            )
 
     def _is_apart(self) -> bool:
         return self._path.parent.stat().st_dev != self._state.stat().st_dev
@@ -223,7 +228,7 @@ class Output:
         for name in self._own_graves():
             grave = self._graves / name
             held = set(names_in(grave)) - {LIST}
-            if held and _digest(listed := _list_of(grave)) == name:
+            if held and name.startswith(_digest(listed := _list_of(grave))):
                 own = held & {*read_list(listed), _TIMESTAMP}
                 _engine.remove(grave, sorted(own))
                 for extra in sorted(held - own):

@@ -10,23 +10,28 @@ import json
 import os
 import pickle
 import struct
+import sys
 import zlib
 from bisect import bisect_right
 from contextlib import suppress
+from functools import lru_cache
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
 from . import _engine
+from ._clock import script_began
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
-from ._life import SCRIPT_BEGAN
 from ._storage import digest, exists, recall, refresh_name, remember, status_of
 
 LIST = "checksums.tsv"
 # A setting that has the engine do a damaged step again. It is no part of what the step is.
 REPAIR = "the repair"
+# An audit event of our own, with the path of the list of an output that `read` opens.
+OUTPUT_READ = "logstep.read"
 _HEAD = struct.Struct("<II")
+_CRC64_POLYNOMIAL = 0x9A6C9329AC4BC9B5
 
 
 class Result:
@@ -39,9 +44,9 @@ class Result:
     def __init__(self, folder: str, classes: Iterable[type] = (), is_step: bool = False) -> None:
         self._folder = folder
         refresh_name(folder)
-        self._list = self._read(LIST)
+        self._list, text = self._read_list_and_index()
         self._damage_sign = Path(f"{folder}.damaged-{digest(self._list)}") if is_step else None
-        index = json.loads(self._read("index.json"))
+        index = json.loads(text)
         self._sizes = read_list(self._list)
         part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
         self._settings: dict[str, str] = index["settings"]
@@ -65,14 +70,31 @@ class Result:
         with open(os.path.join(self._folder, name), "rb") as file:
             return file.read()
 
+    def _read_list_and_index(self) -> tuple[bytes, bytes]:
+        """Raises ValueError if either is damaged. The list has the checksums of both."""
+        listed, earlier = self._read(LIST), None
+        # Another run may replace the folder between the two.
+        while listed != earlier:
+            index, rows = self._read("index.json"), listed.rpartition(b"#end\t")[0]
+            has_index = b"\n%016x\t%d\tindex.json\n" % (_crc64(index), len(index)) in rows
+            if has_index and listed == rows + b"#end\t%016x\n" % _crc64(rows):
+                return listed, index
+            listed, earlier = self._read(LIST), listed
+        raise ValueError(f"{self._folder} has a damaged {LIST} or index.json")
+
     def _check_sizes(self) -> None:
+        if path := self._incomplete_file():
+            raise JobFailed(
+                f"{path} is missing or of the wrong size: remove {self._folder}, and run the "
+                "script again"
+            )
+
+    def _incomplete_file(self) -> str | None:
         for name, size in self._sizes.items():
             path = os.path.join(self._folder, name)
             if not exists(path) or os.path.getsize(path) != size:
-                raise JobFailed(
-                    f"{path} is missing or of the wrong size: remove {self._folder}, and run the "
-                    "script again"
-                )
+                return path
+        return None
 
     def _damage(self, finding: str, stretch: list[int] | None = None) -> JobFailed:
         """Leaves a sign for the next launch. Without a `stretch`, that has to read all the step."""
@@ -87,7 +109,7 @@ class Result:
         """Of which there is a sign. Whoever left that may have read wrongly."""
         status = self._damage_sign and status_of(self._damage_sign)
         # The hosts that have left a newer one have given up.
-        if not status or status.st_mtime_ns >= SCRIPT_BEGAN:
+        if not status or status.st_mtime_ns >= script_began():
             return False
         try:
             if stretch := recall(self._damage_sign):
@@ -137,6 +159,18 @@ class Result:
             raise self._damage(f"{path} is damaged at byte {offset + end}", [part, offset, size])
 
 
+@lru_cache(maxsize=4)
+def _crc64(data: bytes) -> int:
+    """CRC-64/NVME, as in `checksums.tsv`."""
+    table = list(range(256))
+    for _ in range(8):
+        table = [it >> 1 ^ _CRC64_POLYNOMIAL * (it & 1) for it in table]
+    crc = ones = (1 << 64) - 1
+    for byte in data:
+        crc = table[crc & 255 ^ byte] ^ crc >> 8
+    return crc ^ ones
+
+
 def read_list(checksums: bytes) -> dict[str, int]:
     """The size of each file that a `checksums.tsv` names."""
     rows = [line.split("\t") for line in checksums.decode().splitlines() if line[:1] != "#"]
@@ -150,4 +184,6 @@ def read(output: str | os.PathLike[str]) -> Result:
 
     They are unpickled, which runs the code of whoever has written that folder.
     """
-    return Result(os.path.abspath(output))
+    folder = os.path.abspath(output)
+    sys.audit(OUTPUT_READ, os.path.join(folder, LIST))
+    return Result(folder)

@@ -5,6 +5,7 @@ on more than logstep can compare, so `overwrite=True` on a finished job begins a
 a setting of every step, and so the engine does each again.
 
     runs/id             Tells this state folder from a later one of the same name.
+    runs/began          The date of that file, which a copy may not keep.
     runs/N.begun        A script has set out to run the job again.
     runs/N.output-LIST  An output that run N is about to publish, by the digest of its checksums.
     runs/N.finished     The launch that has published it.
@@ -18,7 +19,7 @@ import secrets
 from pathlib import Path
 from typing import Callable
 
-from . import _engine
+from . import _clock, _engine
 from ._errors import JobFailed
 from ._storage import exists, make_folder, names_in, recall, refresh_name, remember, wait_for
 
@@ -34,7 +35,9 @@ class Runs:
         if not is_empty and not exists(self._folder):
             raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
         self.id: str = remember(self._folder / "id", secrets.token_hex(8))
+        remember(self._folder / "began", (self._folder / "id").stat().st_mtime_ns)
         self.check_folder()
+        _clock.compare_with_server(self._folder)
 
     def check_folder(self) -> None:
         if not exists(self._folder / "id") or recall(self._folder / "id") != self.id:

@@ -1,4 +1,4 @@
-"""The files that the script itself has read.
+"""The files that the script itself has read, and those that it has removed.
 
 What it makes of them can reach a step by ways that no fingerprint follows, such as a package's setting
 or a file that it writes. So they count, as its source does.
@@ -6,6 +6,7 @@ or a file that it writes. So they count, as its source does.
 
 from __future__ import annotations
 
+import glob
 import os
 import re
 import sys
@@ -15,8 +16,8 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Any, Iterator
 
+from ._clock import coarse_time, script_began, server_time
 from ._inputs import READ, accesses
-from ._life import SCRIPT_BEGAN, file_clock
 from ._own_code import is_own_file
 from ._storage import digest, glance
 
@@ -24,7 +25,9 @@ _FILES = 1000
 # Modules count by their outline, and an earlier result by its pairs.
 _OTHERS = "importlib", "_frozen_importlib", "zipimport", "logstep."
 _PATHS: dict[str, None] = {}
-_PAUSES: list[range] = []
+_REMOVALS = "os.remove", "shutil.rmtree", "os.system", "subprocess.Popen"
+_REMOVED: set[str] = set()
+_PAUSES: list[tuple[int, int]] = []
 _is_listening = True
 
 
@@ -39,7 +42,34 @@ def listen() -> None:
                 if how == READ and not path.startswith(hidden) and is_own_file(path):
                     _PATHS[path] = None
 
+    def on_removal(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _REMOVALS and _is_listening:
+            # The script may have removed the folder that it is in.
+            with suppress(OSError, TypeError):
+                _REMOVED.update(
+                    map(os.path.abspath, filter(_has_data, _removed_by(event, arguments)))
+                )
+
     sys.addaudithook(hook)
+    sys.addaudithook(on_removal)
+
+
+def _removed_by(event: str, arguments: tuple[Any, ...]) -> list[str]:
+    if event in ("os.remove", "shutil.rmtree"):
+        return [os.fsdecode(arguments[0])] if arguments[1:] in ((), (-1,), (None,)) else []
+    words = [arguments[0]] if event == "os.system" else arguments[1]
+    found = re.findall(r"\brm\s([^;&|\n]*)", " ".join(map(os.fsdecode, words)))
+    return [path for word in " ".join(found).split() for path in glob.glob(word.strip("'\""))]
+
+
+def _has_data(path: str) -> bool:
+    """Not a folder that the script has just made, or has cleared after its steps in an earlier launch."""
+    return os.path.isfile(path) or any(files for _, _, files in os.walk(path))
+
+
+def has_removed(path: str) -> bool:
+    """This absolute path or a folder above it, in this launch."""
+    return not _REMOVED.isdisjoint([path, *map(str, Path(path).parents)])
 
 
 @contextmanager
@@ -51,13 +81,14 @@ def paused() -> Iterator[None]:
     try:
         yield
     finally:
-        _PAUSES.append(range(began, file_clock()))
+        _PAUSES.append((began, coarse_time()))
         _is_listening = was_listening
 
 
 def was_at_work(date: int) -> bool:
     """Whether the script's own code ran at this date, and no step."""
-    return date >= SCRIPT_BEGAN and not any(date in pause for pause in _PAUSES)
+    pauses = (range(server_time(start), server_time(end)) for start, end in _PAUSES)
+    return date >= script_began() and not any(date in pause for pause in pauses)
 
 
 def paths() -> list[str]:

@@ -106,6 +106,7 @@ def serve(
                 inputs.check_step(f"{number:016x}")
             else:
                 is_map = kind == b"m"
+                opened.begin_call(number if is_map else None)
                 frames = (
                     step.map(number, trail) if is_map else step.reduce(_frames(requests), trail)
                 )

@@ -444,6 +444,69 @@ def test_a_damaged_step_must_give_the_same_pairs_again(run):
     assert "[('BBBB', 2)]" in run(script.replace("AAAA", "BBBB"), "overwrite")
 
 
+@pytest.mark.parametrize("harm", ["truncate -s -1 part-00000", "rm part-00000", "rm index.json"])
+def test_overwrite_does_not_do_a_damaged_step_again_over_a_later_ones_files(run, harm):
+    script = """
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            job.run(["d0"], map=lambda path: [(0, open(path).read())])
+            job.run([0], map=lambda n: [(0, open("d%d" % n, "w").write("new"))])
+            sys.exit(3)
+    """
+    Path("d0").write_text("old")
+    run(script, status=3)
+    assert os.system(f"cd out.state/step-1 && {harm}") == 0
+    assert "a later step has rewritten" in run(script, status=1)
+
+
+def test_a_repair_that_writes_files_again_does_not_undo_a_later_steps_work(run):
+    script = """
+        with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
+            first = job.run([0], map=lambda n: [("AAAA", open("d/%d" % n, "w").write("raw"))])
+            job.run([0], map=lambda n: [(n, os.system("find d -type f | xargs sed -i s/raw/clean/"))])
+            if not os.path.exists("go"): sys.exit(3)
+            print(list(job.run(first, map=lambda _: [(0, open("d/%d" % 0).read())])))
+    """
+    Path("d").mkdir()
+    run(script, status=3)
+    Path("go").touch()
+    part = Path("out.state/step-1/part-00000")
+    part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+    assert "is damaged" in run(script, status=1)
+    assert "the step before" in run(script, status=1)
+    assert "[(0, 'clean')]" in run(script, "overwrite")
+
+
+def test_a_later_step_is_not_reused_once_the_one_before_has_given_other_pairs(run):
+    script = """
+        def draw(n):
+            open("drawn", "w").write(number := os.urandom(8).hex())
+            yield n, number
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            first = job.run([0], map=draw)
+            second = job.run([0], map=lambda n: [(n, os.popen("cat $(echo nward | rev)").read())])
+            sys.exit(3 if list(first) == list(second) else 4)
+    """
+    run(script, status=3)
+    Path("out.state/step-1/index.json").unlink()
+    run(script, status=3)
+
+
+@pytest.mark.parametrize(
+    "name, old, new", [("index.json", b",80]", b",0]"), ("checksums.tsv", b"\t120\t", b"\t80\t")]
+)
+def test_a_damaged_index_or_list_gives_no_other_pairs(run, name, old, new):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            print(len(list(job.run(range(3), map=lambda n: [(n, "x" * 10)]))))
+            sys.exit(3)
+    """
+    assert run(script, status=3).startswith("3\n")
+    path = Path("out.state/step-1", name)
+    assert old in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(old, new))
+    assert "has a damaged" in run(script, status=1)
+
+
 def test_a_repair_does_not_pass_an_output_that_has_the_same_damage(run):
     script = """
         with logstep.Job("out", threads=1) as job:

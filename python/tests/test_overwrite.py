@@ -73,6 +73,15 @@ def test_a_finished_job_is_run_again_and_that_run_resumes(run, monkeypatch):
     assert (ran_since(), output()) == ([], 23)
 
 
+def test_an_output_that_has_been_restored_from_a_backup_is_replaced_again(run):
+    run(SCRIPT)
+    os.system("cp -a out backup")
+    run(EDITED)
+    os.system("rm -r out; cp -a backup out")
+    run(EDITED)
+    assert output() == 43
+
+
 def test_an_output_that_has_lost_a_part_is_replaced_but_not_with_the_users_files(run):
     run(SCRIPT)
     ran_since()

@@ -145,7 +145,14 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("os.path.getsize('d/%d' % 0)", "d/0"),
         ("os.stat('d/%d' % 0).st_size", "d/0"),
         ("__import__('pathlib').Path('d/%d' % 0).stat().st_size", "d/0"),
+        ("os.lstat('d/%d' % 0).st_size", "d/0"),
+        ("stat('d/%d' % 0).st_size", "d/0"),
+        ("[it.stat().st_size for it in os.scandir('d%s' % '')]", "d/0"),
+        ("subprocess.check_output(['bash', '-eo', 'pipefail', '-c', 'cat d/?'])", "d/0"),
+        ("os.utime('d/%d' % 0) or read('d/%d' % 0)", "d/0"),
         ("os.listdir('d%s' % '')", "d/new"),
+        ("list(os.fwalk('d%s' % ''))", "d/new"),
+        ("__import__('glob').glob('e/*')", "e/new"),
         ("[os.listdir('d%s' % ''), os.stat('d%s' % '').st_mode]", "d/new"),
         ("read('d/%s' % 'new')", "d/new"),
     ],
@@ -153,6 +160,7 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
 def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it(run, use, path):
     script = (
         "import contextlib, multiprocessing, subprocess\n"
+        "from os import stat\n"
         "os.environ['HOME'] = os.getcwd()\n"
         "def read(it):\n with contextlib.suppress(OSError): return open(it).read()\n"
         f"f = lambda n: {use}"
@@ -162,6 +170,124 @@ def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it
         run, script, lambda: write(path, "new")
     )
     run(script + HALF, status=1)
+
+
+def test_a_new_output_of_another_job_that_a_function_reads_is_refused(run):
+    upstream = "with logstep.Job('model', overwrite=True) as job: job.run([(0, sys.argv[1])])"
+    run(upstream, "old")
+    script = "f = lambda n: list(logstep.read('model'))"
+    assert "map: model/" in stop_edit_and_resume(run, script, lambda: run(upstream, "new"))
+
+
+CLEARING = """
+    import glob, shutil
+    os.makedirs("work", exist_ok=True)
+    {before}
+    os.makedirs("work", exist_ok=True)
+    with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
+        job.run([0, 1], map=lambda n: [(n, open("work/%d" % n, "w").write("x"))])
+        {between}
+        if not os.path.exists("go"): sys.exit(3)
+        print(list(job.run([0], map=lambda n: [(n, len(glob.glob("work/*")))])))
+"""
+
+
+@pytest.mark.parametrize(
+    "clear",
+    ["shutil.rmtree('work')", "os.system('rm -f work/*')", "[*map(os.remove, glob.glob('work/*'))]"],
+)
+def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(run, clear):
+    script = CLEARING.format(before=clear, between="")
+    run(script, status=3)
+    run(script, "overwrite", status=3)
+    Path("go").touch()
+    for _ in range(2):
+        assert "the script then removed" in run(script, status=1)
+    assert run(script, "overwrite").startswith("[(0, 2)]")
+
+
+def test_but_it_does_if_the_script_had_removed_them_after_it_anyway(run):
+    script = CLEARING.format(before="shutil.rmtree('work')", between="shutil.rmtree('work')")
+    run(script, status=3)
+    Path("go").touch()
+    assert "step 1 is reused" in run(script)
+
+
+def test_a_file_that_one_task_names_counts_for_the_others_that_read_it(run):
+    script = """
+        def work(path):
+            assert path == "d/0" or os.path.exists("go")
+            yield path, open("d/%d" % 1).read()
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run(["d/0", "d/1"], map=work)
+    """
+    write("d/0", "old"), write("d/1", "old")
+    run(script, status=1)
+    write("d/1", "new"), write("go", "")
+    assert saved_tasks() == 1 and "map: d/1" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "import functools\nf = functools.lru_cache(lambda n: open('tab' + 'le').read())\nf(0), f(1)",
+        "TABLE = 'table'\nf = lambda n: TABLE and os.popen('cat $(echo elbat | rev)').read()",
+    ],
+)
+def test_a_link_that_is_turned_to_an_older_file_is_a_change(run, script):
+    write("v1", "old"), write("v2", "new"), os.symlink("v1", "table")
+    assert "map: table" in stop_edit_and_resume(run, script, lambda: os.system("ln -sfn v2 table"))
+
+
+def test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads(run, monkeypatch):
+    write(
+        "site/sitecustomize.py",
+        "import time\n"
+        "for name in 'time_ns', 'clock_gettime_ns':\n"
+        "    setattr(time, name, lambda *it, true=getattr(time, name): true(*it) - 3600 * 10**9)\n",
+    )
+    monkeypatch.setenv("PYTHONPATH", os.path.abspath("site"), prepend=":")
+    write("d/0", "old")
+    script = "f = lambda n: open('d/%d' % 0).read()"
+    assert "map: d/0" in stop_edit_and_resume(run, script, lambda: write("d/0", "new"))
+
+
+# Each task lists its own folder, and one that no task names.
+FOLDERS = """
+    def work(folder):
+        assert folder == "data/0" or os.path.exists("go")
+        yield folder, (os.popen(f"ls {folder}/").read(), os.listdir("data/%s" % "more"))
+    with logstep.Job("out", threads=1, keep_going=True) as job:
+        print(list(job.run(["data/0", "data/1"], map=work)))
+"""
+
+
+@pytest.mark.parametrize("folder", ["0", "more"])
+@pytest.mark.parametrize(
+    "chore",
+    [
+        "mv data old; mv new data",
+        "rm -r data; ln -s new data",
+        "cp -rn new/. data; cp -r out.state copy; rm -r out.state; mv copy out.state",
+        "cp -rn new/. data; find out.state -type f -exec touch {} +",
+    ],
+)
+def test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates(run, chore, folder):
+    for top in "data", "new":
+        write(f"{top}/0/a", ""), write(f"{top}/1/a", ""), write(f"{top}/more/a", "")
+    write(f"new/{folder}/b", "")
+    run(FOLDERS, status=1)
+    assert saved_tasks() == 1 and os.system(f"{chore}; touch go") == 0
+    assert f"data/{folder}" in run(FOLDERS, status=1)
+
+
+def test_an_unchanged_job_resumes_from_a_copy_that_has_new_dates(run):
+    write("data/0/a", ""), write("data/1/a", ""), write("data/more/a", "")
+    script = FOLDERS.replace("ls {folder}/", "echo {folder} >>ran; touch {folder}/made")
+    run(script, status=1)
+    assert os.system("cp -r out.state copy; rm -r out.state; mv copy out.state; touch go") == 0
+    run(script)
+    assert ran() == ["data/0", "data/1"]
 
 
 class Mixed(Exception):
@@ -202,6 +328,11 @@ def test_a_resume_does_not_mix_answers_to_whether_a_file_exists(run):
         "os.getenv('k'.upper(), 'old')",
         "dict(os.environ) and os.path.expandvars('$K')",
         "os.popen('printf %s $K').read()",
+        "__import__('subprocess').check_output(['bash', '-ec', 'printf $K'], text=True)",
+        "os.popen('true || : $((K + 1)); printenv K').read().strip()",
+        "'{K}'.format(**os.environ)",
+        "next(it for name, it in os.environ.items() if name == 'K')",
+        "__import__('string').Template('$K').substitute(os.environ)",
         "list(os.environ) and os.environ['K']",
         "__import__('fnmatch').filter(os.environ, 'K') and os.getenv('k'.upper())",
         "print(os.environ['K'], file=sys.stderr) or os.environ['K']",

@@ -1,0 +1,15 @@
+# A Python resume took other people's changes for the job's own, by their dates
+
+**Showed.** Files were added to the tasks' folders while a job was stopped, and the resume mixed both versions with status 0. That took one of: `cp -r` or `touch` on the state folder;
+a folder above the inputs that was swapped, or a link that was turned, to data that had been there all along; or a host whose clock was behind the file server's.
+
+**Found by.** Testers of the operator's chores, and of the Python module.
+
+**Cause.** A change is the job's if it came while the job lived. The job's life was read from dates that a chore renews, the change's from a file that a move leaves alone, and the step's start from the host's clock.
+
+**Fix.** Each step leaves a file that says what its own date is, and once that differs, only what it says counts. A file has arrived when the last link or moved folder on its way did (`Arrivals`),
+and one from before the job is never the job's. The host's clock is corrected by the date of a new file in the state folder (`_clock`).
+
+**Test.** `test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates`, `test_a_link_that_is_turned_to_an_older_file_is_a_change` and `test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads`, in `python/tests/test_resumes.py`.
+
+**Cost.** A few more requests a step on each host. What other programs wrote among a task's files counts as a change if the job was killed and its state then copied without its dates, or after a `chmod` of a folder above them.

@@ -1,0 +1,13 @@
+# A script that begins by clearing its folders resumed without its tasks' files
+
+**Showed.** A script emptied `work/`, step 1 wrote files there, and step 2 listed them. On a resume the folder was emptied again, step 1 was reused, and step 2 found nothing, with status 0.
+
+**Found by.** A tester of the Python module, as a lead. The author reproduced it.
+
+**Cause.** What a step writes is no input, so nothing compared it.
+
+**Fix.** Each worker notes the first three files that it leaves behind (`_made`). A step has changed if the script has removed one on its way there, from Python or by a command with `rm`. Logs are left out.
+
+**Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the test after it, in `python/tests/test_resumes.py`.
+
+**Cost.** Such a script is refused, with a way out, or does the step again under `overwrite=True`. A removal by other means, or of other files alone, is [not seen](jobs-03-python-resume-misses-unseen-inputs.md).

@@ -373,6 +373,15 @@ fn a_trap_from_bash_env_may_deal_with_a_failure() {
 }
 
 #[test]
+fn a_killed_program_is_seen_though_bash_env_redirects_stderr() {
+    for map in [r#"echo "$(./once | cat)""#, "eval 'cat <(./once)'"] {
+        let job = with_a_program_that_is_killed_once(map);
+        job.write("start", "exec 2>>site.log; trap : EXIT\n");
+        job.finish([job.start_under(&["env", "BASH_ENV=./start"], "--threads 1")]);
+    }
+}
+
+#[test]
 fn a_log_that_only_the_reducer_writes_does_not_keep_a_job_from_resuming() {
     let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "1"]);
     let map = "echo $LOGSTEP_TASK >>ran; sh job.sh map";

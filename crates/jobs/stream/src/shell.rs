@@ -4,6 +4,7 @@
 //! cancellation is seen even while the command is silent.
 
 use std::{
+    env,
     fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
     path::Path,
@@ -93,11 +94,8 @@ impl<'a> Shell<'a> {
         let _ = fcntl_setpipe_size(&stdin, PIPE_BYTES);
         let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
 
-        let mut command = Command::new("bash");
-        command
-            .arg("-c")
-            .arg([GATE, &stages::PROLOGUE, &self.script.rewritten].concat())
-            .env("LOGSTEP_SHARED", self.cx.shared_dir());
+        let mut command = bash(&[GATE, &stages::PROLOGUE, &self.script.rewritten].concat());
+        command.env("LOGSTEP_SHARED", self.cx.shared_dir());
         reaper::load_into(&mut command)?;
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
@@ -126,6 +124,21 @@ impl<'a> Shell<'a> {
             sink,
         })
     }
+}
+
+/// Runs a text with a copy of its stderr as descriptor 197, on which `stages.bash` reports.
+fn bash(text: &str) -> Command {
+    let mut command = Command::new("bash");
+    command.arg("-c");
+    match env::var_os("BASH_ENV") {
+        None => command.arg(format!("exec 197>&2; {text}")),
+        // That file runs before any text, and may redirect stderr. So a shell without it makes the copy.
+        Some(file) => command
+            .env_remove("BASH_ENV")
+            .args([r#"BASH_ENV=$2 exec bash -c "$1" 197>&2"#, "bash", text])
+            .arg(file),
+    };
+    command
 }
 
 /// Ends a source whose command has finished.

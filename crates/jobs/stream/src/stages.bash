@@ -97,9 +97,9 @@ _ls_read() {
   function . { source "$@"; };
 };
 
-# The command may redirect its stderr, so keep the original.
+# Without that descriptor, a failure could go unreported.
 _ls_found=$_;
-exec 197>&2;
+[[ -p /dev/fd/197 ]] || { builtin echo '$BASH_ENV must leave descriptor 197 to logstep' >&2; builtin exit 1; };
 
 # See reaper.c. Other shells and programs are not to load it. A bash that is linked statically cannot.
 LD_PRELOAD=${LD_PRELOAD+${LD_PRELOAD/":$_ls_reaper"}};

@@ -24,7 +24,7 @@ const THREAD_BYTES: u64 = 16 * MIB;
 const HOST_THREADS: u64 = 32;
 
 /// The threads of a node that neither map nor reduce, and the one in its host that waits for it.
-const NODE_THREADS: u64 = 10;
+const NODE_THREADS: u64 = 11;
 
 /// A worker, a reducer beside it, the shell and short pipeline that each of them may run, and the
 /// thread that waits for each shell.

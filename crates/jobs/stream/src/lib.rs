@@ -22,6 +22,7 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 mod text;
+mod warden;
 mod watchers;
 
 use std::{

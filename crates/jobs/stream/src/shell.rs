@@ -8,13 +8,14 @@ use std::{
     fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
     path::Path,
-    process::{Child, Command},
+    process::Command,
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, CpuWatch, TaskId};
-use logstep_io::process::{kill_tree, spawn};
+use logstep_io::process::spawn;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -26,6 +27,7 @@ use crate::{
     memory::Sampler,
     reaper,
     stages::{self, FailedStage},
+    warden::Ward,
     watchers::{Request, Watched},
 };
 
@@ -110,7 +112,7 @@ impl<'a> Shell<'a> {
         Ok(Running {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
-            child,
+            child: Ward::new(child, self.cx)?,
             exited: false,
             stdin: Some(stdin),
             stdout: Some(stdout),
@@ -150,7 +152,7 @@ struct Unwanted;
 struct Running<'a> {
     shell: Shell<'a>,
     sink: Sink<'a>,
-    child: Child,
+    child: Arc<Ward>,
     memory: Sampler,
     cpu: CpuWatch,
     exited: bool,
@@ -216,6 +218,8 @@ impl Running<'_> {
             && let Some(status) = self.child.try_wait()?
         {
             self.exited = true;
+            // It may be the warden that has killed it.
+            ensure!(!self.shell.cx.is_cancelled(), "cancelled");
             if !status.success() {
                 // Don't wait for the pipes to end: a child of the command may hold them open.
                 self.drain_stderr()?;
@@ -293,10 +297,7 @@ impl Drop for Running<'_> {
         if !self.stderr_end.is_empty() {
             self.shell.cx.log(self.shell.task, &String::from_utf8_lossy(&self.stderr_end));
         }
-        if !self.exited {
-            kill_tree(self.child.id());
-            let _ = self.child.wait();
-        }
+        self.child.end();
     }
 }
 

@@ -270,6 +270,22 @@ fn a_command_that_was_called_off_while_storage_hung_never_sees_its_input_end() {
 }
 
 #[test]
+fn a_command_that_is_called_off_is_killed_while_storage_still_hangs() {
+    let Fixture { cx, dir, .. } = Fixture::one_task(b"line\n", Some("cat"));
+    let script = format!("cd {}; sleep 600 & echo $! >new; mv new pid; wait", dir.path().display());
+    let (script, pid_file) = (Watched::new(&script).unwrap(), dir.path().join("pid"));
+    let source = |_: Sink| {
+        wait_until(|| pid_file.exists());
+        cx.cancel();
+        let stat = format!("/proc/{}/stat", fs::read_to_string(&pid_file)?.trim());
+        wait_until(|| !fs::read_to_string(&stat).is_ok_and(|stat| !stat.contains(") Z")));
+        Ok(())
+    };
+    let error = Shell::new("--map", &script, &cx).filter(source, &mut |_| Ok(())).unwrap_err();
+    assert_eq!(error.to_string(), "cancelled");
+}
+
+#[test]
 fn a_mapper_whose_input_does_not_come_is_idle() {
     let fixture = Fixture::one_task(b"line\n", Some("cat"));
     // Opening it waits for a writer.

@@ -61,3 +61,13 @@ fn a_resume_never_mixes_two_values_of_a_variable_that_a_sum_reaches() {
         assert!(values == "2\n", "the output mixes two values of a variable");
     }
 }
+
+#[test]
+#[should_panic(expected = "a harmless failure has failed the job")]
+fn a_trap_from_bash_env_may_deal_with_a_failure_beside_a_debug_trap() {
+    let job = Job::grouping(b"a\nb\n").args(["--map", "cat"]);
+    job.write("start", "trap : DEBUG; trap 'rmdir absent || true' EXIT");
+    let ended = job.start_under(&["env", "BASH_ENV=./start"], "--threads 1").wait();
+    let is_blamed = job.sh("cat host-*.log").contains("a trap from $BASH_ENV");
+    assert!(ended.status.success() || !is_blamed, "a harmless failure has failed the job");
+}

@@ -159,6 +159,16 @@ def _run_engine(arguments: list[str]) -> None:
 
 
 @lru_cache(maxsize=1)
+def builds() -> dict[str, str]:
+    """The settings by which the engine names the code of a step."""
+    program = _ask("--version").decode().partition("python digest ")[2].split()[0]
+    return {
+        "the build's python digest": program,
+        "the build's Python module digest": _MODULE_DIGEST,
+    }
+
+
+@lru_cache(maxsize=1)
 def _program() -> str:
     """The one that was installed with this module, or else the one on the PATH."""
     beside = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]

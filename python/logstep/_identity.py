@@ -5,7 +5,7 @@ from __future__ import annotations
 from pathlib import Path
 from typing import Any
 
-from . import _salt
+from . import _engine, _salt
 from ._common import Watch, is_generator
 from ._errors import warn
 from ._fingerprint import ADDRESSES, SALT, Fingerprint
@@ -105,6 +105,8 @@ class Identity:
         ]
         if RUN in differing:
             return _IN_WORDS[RUN]
+        if any(saved._settings.get(name) != it for name, it in _engine.builds().items()):
+            return "logstep has been replaced by another build"
         for part, _, variable in (name.partition(": ") for name in differing):
             is_order = variable == ADDRESSES or variable == SALT and not _salt.is_fixed()
             if part in self._prints and not (but_for_sets and is_order):

@@ -10,14 +10,10 @@ is removed, so a reader misses nothing.
 
 from __future__ import annotations
 
-import json
-import os
-import secrets
-from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
-from ._storage import digest, exists, make_folder, names_in, recall, remember, wait_for
+from ._storage import digest, exists, names_in, recall, remember, wait_for
 
 _FEW_FILES = 32
 # Another host's turn at merging is overdue after this, and the time to read the files at this rate.
@@ -34,13 +30,9 @@ class Notes:
         self._pages = 0
 
     def add(self, pairs: list[tuple[str, str]]) -> None:
+        """Durably, since the work that depends on them may be saved next."""
         if pairs and not exists(path := self._folder / f"note-{digest(pairs)}"):
-            make_folder(self._folder)
-            draft = path.with_name(f"draft-{secrets.token_hex(8)}")
-            draft.write_text(json.dumps(pairs))
-            with suppress(FileExistsError):
-                os.link(draft, path)
-            draft.unlink()
+            remember(path, pairs)
 
     def read(self) -> dict[str, set[str]]:
         """Everybody's, by their first string."""
@@ -73,12 +65,7 @@ class Notes:
         return False
 
     def _pairs_in(self, names: set[str]) -> list[list[str]]:
-        pairs = []
-        for name in sorted(names):
-            # A crash of the storage may have left it empty.
-            with suppress(ValueError):
-                pairs += recall(self._folder / name)
-        return pairs
+        return [pair for name in sorted(names) for pair in recall(self._folder / name)]
 
     def _take(self, names: set[str], pairs: list[list[str]]) -> None:
         self._files_read |= names

@@ -1,7 +1,8 @@
 """A step's pairs, on shared storage.
 
 The folder's parts, laid end to end, are a row of records. Each is a length and a CRC-32, of four
-bytes each, and the pickled list of one key's pairs. `index.json` says where the next step's tasks start.
+bytes each, and the pickled list of one key's pairs. `index.json` says where the next step's
+tasks start, and what the CRCs of each one's records add up to.
 """
 
 from __future__ import annotations
@@ -58,6 +59,8 @@ class Result:
         self._classes = list(classes)
         self._part_starts: list[int] = [0, *accumulate(part_bytes)]
         self._task_starts: list[int] = [*index["task_starts"], self._part_starts[-1]]
+        # An output of an earlier version has none.
+        self._task_sums: list[int] | None = index.get("task_sums")
 
     def __iter__(self) -> Iterator[tuple[Key, Any]]:
         for task in range(self._task_count()):
@@ -96,12 +99,12 @@ class Result:
                 return path
         return None
 
-    def _damage(self, finding: str, stretch: list[int] | None = None) -> JobFailed:
-        """Leaves a sign for the next launch. Without a `stretch`, that has to read all the step."""
+    def _damage(self, finding: str, task: int | None = None) -> JobFailed:
+        """Leaves a sign for the next launch. Without a `task`, that has to read all the step."""
         remedy = f"remove {self._folder} and {self._folder}.state, and run the script again"
         if self._damage_sign:
             with suppress(OSError):
-                remember(self._damage_sign, stretch)
+                remember(self._damage_sign, task)
                 remedy = f"run the script again, which does that step again. If not, {remedy}"
         return JobFailed(f"{finding}: {remedy}")
 
@@ -112,8 +115,8 @@ class Result:
         if not status or status.st_mtime_ns >= script_began():
             return False
         try:
-            if stretch := recall(self._damage_sign):
-                list(self._records(*stretch))
+            if (task := recall(self._damage_sign)) is not None:
+                self._records(task)
             else:
                 _engine.verify(Path(self._folder))
         except JobFailed as error:
@@ -132,31 +135,39 @@ class Result:
         return len(self._task_starts) - 1
 
     def _task(self, number: int) -> Iterator[tuple[Key, Any]]:
-        start, end = self._task_starts[number : number + 2]
+        for record in self._records(number):
+            yield from pickle.loads(record)
+
+    def _records(self, task: int) -> list[memoryview]:
+        """All are checked before any is used."""
+        (start, end), records, total, paths = self._task_starts[task : task + 2], [], 0, []
         while start < end:
             part = bisect_right(self._part_starts, start) - 1
-            stop = min(end, self._part_starts[part + 1])
-            for record in self._records(part, start - self._part_starts[part], stop - start):
-                yield from pickle.loads(record)
-            start = stop
+            paths.append(os.path.join(self._folder, f"part-{part:05}"))
+            offset = start - self._part_starts[part]
+            size = min(end, self._part_starts[part + 1]) - start
+            data, at = self._read_stretch(paths[-1], offset, size), 0
+            while at + _HEAD.size <= len(data):
+                length, checksum = _HEAD.unpack_from(data, at)
+                record = data[at + _HEAD.size :][:length]
+                if not record or zlib.crc32(record) != checksum:
+                    break
+                records.append(record)
+                total, at = total + checksum, at + _HEAD.size + length
+            if at != size:
+                raise self._damage(f"{paths[-1]} is damaged at byte {offset + at}", task)
+            start += size
+        if self._task_sums and total % 2**32 != self._task_sums[task]:
+            raise self._damage(f"{' or '.join(paths)} is damaged, or is of another run", task)
+        return records
 
-    def _records(self, part: int, offset: int, size: int) -> Iterator[memoryview]:
-        path = os.path.join(self._folder, f"part-{part:05}")
+    def _read_stretch(self, path: str, offset: int, size: int) -> memoryview:
         with reporting_storage(), open(path, "rb") as file:
             file.seek(offset)
-            data, end = memoryview(file.read(size)), 0
-            is_replaced = self._read(LIST) != self._list
+            data, is_replaced = file.read(size), self._read(LIST) != self._list
         if is_replaced:
             raise JobFailed(f"another run has replaced {self._folder} while this script read it")
-        while end + _HEAD.size <= len(data):
-            length, checksum = _HEAD.unpack_from(data, end)
-            record = data[end + _HEAD.size :][:length]
-            if not record or zlib.crc32(record) != checksum:
-                break
-            yield record
-            end += _HEAD.size + length
-        if end != size:
-            raise self._damage(f"{path} is damaged at byte {offset + end}", [part, offset, size])
+        return memoryview(data)
 
 
 @lru_cache(maxsize=4)

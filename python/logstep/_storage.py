@@ -14,6 +14,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, TypeVar
 
+from ._errors import JobFailed
+
 _ABSENT = errno.ENOENT, errno.ENOTDIR
 # What a string that is no path gives, or one that leads where this user may not look.
 _NO_INPUT = *_ABSENT, errno.ENAMETOOLONG, errno.ELOOP, errno.EACCES, errno.EINVAL, errno.EILSEQ
@@ -141,7 +143,12 @@ def revise(path: Path, value: Any) -> None:
 
 
 def recall(path: Path) -> Any:
-    return json.loads(path.read_text())
+    try:
+        return json.loads(path.read_text())
+    except ValueError:
+        raise JobFailed(
+            f"{path} is damaged: restore it, or remove the state folder to start again"
+        ) from None
 
 
 def wait_for(condition: Callable[[], bool], seconds: float) -> bool:

@@ -2,10 +2,12 @@
 
 import os
 import random
+import shutil
 import signal
 import time
 from pathlib import Path
 
+import logstep
 import pytest
 
 # The second step's tasks from 20 on wait for the file `go`.
@@ -505,6 +507,51 @@ def test_a_damaged_index_or_list_gives_no_other_pairs(run, name, old, new):
     assert old in path.read_bytes()
     path.write_bytes(path.read_bytes().replace(old, new))
     assert "has a damaged" in run(script, status=1)
+
+
+def test_a_sound_part_of_another_run_is_damage(run):
+    script = """
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            first = job.run([(0, sys.argv[1])])
+            if not os.path.exists("go"): sys.exit(3)
+            print(list(first))
+    """
+    part = Path("out.state/step-1/part-00000")
+    run(script, "old", status=3)
+    backup = part.read_bytes()
+    run(script, "new", status=3)
+    part.write_bytes(backup), Path("go").touch()
+    assert "is of another run" in run(script, "new", status=1)
+    assert run(script, "new").startswith("[(0, 'new')]")
+
+
+def test_a_step_that_another_build_has_saved_is_not_reused(run, monkeypatch):
+    script = """
+        with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
+            job.run([(0, 0)])
+            sys.exit(3)
+    """
+    run(script, status=3)
+    shutil.copytree(logstep.__path__[0], "new/logstep")
+    with open("new/logstep/_keys.py", "a") as source:
+        source.write("# Another release.\n")
+    monkeypatch.setenv("PYTHONPATH", os.path.abspath("new"), prepend=":")
+    assert "another build" in run(script, status=1)
+    assert "is reused" not in run(script, "overwrite", status=3)
+
+
+def test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence(run):
+    script = """
+        sync = os.fsync
+        os.fsync = lambda it: os.write(2, os.pread(it, 99, 0) if os.path.isfile(it) else b"") or sync(it)
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=lambda n: [(n, open("table%d" % n).read())])
+            sys.exit(3)
+    """
+    Path("table0").write_text("old")
+    assert '[["table0", ' in run(script, status=3)
+    os.system("find out.state/inputs -name 'note-*' -exec truncate -s 0 {} +")
+    assert "is damaged: restore it" in run(script, status=1)
 
 
 def test_a_repair_does_not_pass_an_output_that_has_the_same_damage(run):

@@ -314,6 +314,15 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, comma
         raise Mixed
 
 
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="saved work does not list its notes")
+def test_a_resume_misses_notes_that_have_been_deleted(run):
+    write("d/0", "old")
+    edit = lambda: os.system("find out.state -name 'note-*' -delete; printf new >d/0")
+    script = "f = lambda n: open('d/%d' % 0).read()"
+    if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, script, edit, 0):
+        raise Mixed
+
+
 @pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be a sign that the function waits for")
 def test_a_resume_does_not_mix_answers_to_whether_a_file_exists(run):
     script = "f = lambda n: os.path.exists('d%d' % 0)"

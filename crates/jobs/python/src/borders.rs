@@ -16,30 +16,44 @@ const LEAST_TASKS: usize = 256;
 /// The records of a stretch that may start a task.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Borders {
-    /// Each one's lot, of which the lowest win, and its offset.
-    candidates: Vec<(u64, u64)>,
-    bytes: u64,
+    /// Each one's lot, of which the lowest win, and its place.
+    candidates: Vec<(u64, Place)>,
+    end: Place,
     /// No record with a higher lot can win any more.
     limit: Option<u64>,
 }
 
+/// What lies before a record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub offset: u64,
+    /// The sum of those records' checksums. It tells them from the sound records of another run.
+    pub sum: u32,
+}
+
+impl Place {
+    fn plus(self, next: Self) -> Self {
+        Self { offset: self.offset + next.offset, sum: self.sum.wrapping_add(next.sum) }
+    }
+}
+
 impl Borders {
     /// Takes the next record.
-    pub fn add(&mut self, key: &[u8], bytes: u64) {
+    pub fn add(&mut self, key: &[u8], bytes: u64, checksum: u32) {
         let lot = xxh3_64(key) / bytes;
         if self.limit.is_none_or(|limit| lot <= limit) {
-            self.candidates.push((lot, self.bytes));
+            self.candidates.push((lot, self.end));
             if self.candidates.len().is_multiple_of(16 * LEAST_TASKS) {
                 self.thin();
             }
         }
-        self.bytes += bytes;
+        self.end = self.end.plus(Place { offset: bytes, sum: checksum });
     }
 
     /// Takes the stretch that follows.
     pub fn append(&mut self, next: Self) {
-        self.candidates.extend(next.candidates.iter().map(|&(lot, at)| (lot, self.bytes + at)));
-        self.bytes += next.bytes;
+        self.candidates.extend(next.candidates.iter().map(|&(lot, at)| (lot, self.end.plus(at))));
+        self.end = self.end.plus(next.end);
     }
 
     /// Without the records that cannot win, whatever other stretches hold.
@@ -48,14 +62,14 @@ impl Borders {
         self
     }
 
-    /// The offset of each task's first record, ascending.
-    pub fn task_starts(self) -> Vec<u64> {
-        let first = (self.bytes > 0).then_some(0);
-        let winners = self.thinned().candidates.into_iter().map(|(_, offset)| offset);
-        let mut starts: Vec<_> = winners.chain(first).collect();
-        starts.sort_unstable();
-        starts.dedup();
-        starts
+    /// The place of each task's first record, ascending, and then the end.
+    pub fn of_tasks(self) -> Vec<Place> {
+        let ends = [Place::default(), self.end];
+        let winners = self.thinned().candidates.into_iter().map(|(_, place)| place);
+        let mut places: Vec<_> = winners.chain(ends).collect();
+        places.sort_unstable();
+        places.dedup();
+        places
     }
 
     fn thin(&mut self) {
@@ -72,14 +86,16 @@ impl Borders {
 mod tests {
     use super::*;
 
-    fn starts(records: u32, record_bytes: u64, per_part: usize) -> Vec<u64> {
+    fn starts(records: u32, record_bytes: u64, per_part: usize) -> Vec<Place> {
         let mut all = Borders::default();
         for keys in (0..records).collect::<Vec<_>>().chunks(per_part) {
             let mut part = Borders::default();
-            keys.iter().for_each(|key| part.add(&key.to_le_bytes(), record_bytes));
+            keys.iter().for_each(|key| part.add(&key.to_le_bytes(), record_bytes, *key));
             all.append(part.thinned());
         }
-        all.task_starts()
+        let mut places = all.of_tasks();
+        places.pop();
+        places
     }
 
     #[test]

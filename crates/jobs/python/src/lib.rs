@@ -122,10 +122,11 @@ impl Job for Step {
             thread::scope(|scope| {
                 let feeder = scope.spawn(|| requests.feed(pairs));
                 let received = replies.each(|key, record| {
-                    borders.add(key, 8 + record.len() as u64);
+                    let checksum = crc32fast::hash(record);
+                    borders.add(key, 8 + record.len() as u64, checksum);
                     content = content.wrapping_add(xxh3_128(record));
                     out.write_all(&(record.len() as u32).to_le_bytes())?;
-                    out.write_all(&crc32fast::hash(record).to_le_bytes())?;
+                    out.write_all(&checksum.to_le_bytes())?;
                     Ok(out.write_all(record)?)
                 });
                 feeder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(received)
@@ -156,11 +157,13 @@ impl Job for Step {
         }
         let (borders, content): (Borders, u128) = postcard::from_bytes(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
+        let places = borders.of_tasks();
         let index = serde_json::json!({
             "settings": settings.collect::<serde_json::Map<_, _>>(),
             "inputs": (!inputs.is_empty()).then_some(inputs),
             "content": format!("{content:032x}"),
-            "task_starts": borders.task_starts(),
+            "task_starts": Vec::from_iter(places[..places.len() - 1].iter().map(|it| it.offset)),
+            "task_sums": Vec::from_iter(places.windows(2).map(|it| it[1].sum.wrapping_sub(it[0].sum))),
         });
         let files = vec![("index.json".to_owned(), serde_json::to_vec(&index)?)];
         Ok(Finish { files, ..Finish::default() })

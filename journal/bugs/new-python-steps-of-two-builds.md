@@ -1,0 +1,13 @@
+# One build reused the steps that another had saved
+
+**Showed.** A script was stopped between two steps, logstep was upgraded, and the script went on without a word. The guide says that a job never mixes builds. No wrong pair was seen.
+
+**Found by.** A tester of upgrades.
+
+**Cause.** Only the engine compared the builds' digests, and it is not started for a saved step.
+
+**Fix.** The script compares them too.
+
+**Test.** `test_a_step_that_another_build_has_saved_is_not_reused` in `python/tests/test_faults.py`.
+
+**Cost.** One call of `logstep --version`. After an upgrade, a Python job takes the old build or `overwrite=True`.

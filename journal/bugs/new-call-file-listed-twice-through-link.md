@@ -11,6 +11,9 @@ a duplicate, so the calls are those of one copy, though `qc.tsv` and the CRAM fi
 Under `--keep-duplicates` the copies changed every record of a real sample, so there the job refuses. Within one pattern, or one sample's plain rows,
 inodes give the same warning before any work is done.
 
+The rest is as it should be. The sheet has named those reads twice, `qc.tsv` counts them as the duplicates that they are, and its depth is that of one copy.
+`stream` reads a file as often as it is reached, as `cat a a` does: repeating an input may be meant, and to drop it would be the wrong answer.
+
 **Test.** `a_file_that_two_patterns_reach_by_way_of_a_link_never_counts_twice` and `a_file_that_comes_again_through_a_link_is_named`.
 
 **Cost.** The refusal comes only after the sample has been aligned. One more pair for each lane, and one `stat` for each file that shares its size and time with another.

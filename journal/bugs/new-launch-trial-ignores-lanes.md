@@ -5,11 +5,10 @@ lacked only lanes returned after ten seconds, though it was not mended.
 
 **Cause.** The trial compared the host's plan with the launch's, and lanes are not in a plan.
 
-**Open.** The first is mended: a host that finds more inputs than the launch passes if a member now finds the same. The second has no
-fix yet. Listing ten million lanes in each trial would swamp the file server, so the trial would have to name the source that the host was outvoted on.
-No lane is lost, since listings are committed by then, and the host's tasks are done elsewhere when they fail.
+**Fix.** A host that finds more inputs than the launch passes if a member now finds the same. One that was outvoted on a listing must also list that one
+source, and find what the others did, or more tasks. Listing ten million lanes in each trial would swamp the file server.
 
-**Test.** `one_that_is_mended_returns_though_an_input_has_been_added_meanwhile` in `crates/cli/tests/processes/views.rs`. Expected to fail:
-`known_issues::launching::a_host_that_lacks_some_lanes_stays_excluded`.
+**Test.** `one_that_is_mended_returns_though_an_input_has_been_added_meanwhile` and `a_host_that_lacks_some_lanes_stays_excluded_until_it_is_mended`
+in `crates/cli/tests/processes/views.rs`.
 
-**Cost.** A trial that fails plans twice, and a member plans once if the host has found more.
+**Cost.** A trial plans up to three times and lists one source, and a member plans once if the host has found more. A mended host stays out if a lane of that source has been edited or removed meanwhile.

@@ -37,7 +37,10 @@ use anyhow::Result;
 use logstep_collective::view::Build;
 use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
-use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Sealed};
+use logstep_protocol::{
+    message::record::{EpochRecord, Halt, Launch, Sealed},
+    saved::listing::Totals,
+};
 use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
@@ -101,6 +104,11 @@ pub trait Workload: Send + Sync + 'static {
     /// Whether this host finds the inputs and the output's folder as a running launch has them.
     fn plans_alike(&self, _state: &Anchor, _launch: u64) -> Result<bool> {
         Ok(true)
+    }
+
+    /// What this host finds in the source at that place of its plan.
+    fn list_source(&self, _place: u32) -> Result<Totals> {
+        Ok(Totals::default())
     }
 
     /// Refuses to take part in a running launch of other inputs, going by their names.

@@ -22,7 +22,7 @@ use logstep_io::fs;
 use logstep_protocol::{
     coverage::Coverage,
     message::record::{FolderMark, Launch, OldOutput, Sealed, SharedFile, Sight},
-    saved::ledger::Ledger,
+    saved::{ledger::Ledger, listing::Totals},
     shape::Shape,
 };
 use logstep_store::{
@@ -323,6 +323,13 @@ pub fn plans_alike(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<bool>
     }
     let (ours, theirs) = (plan(spec)?.dependencies, plans::read_dependencies(&spec.state, launch)?);
     Ok((ours.shape, ours.inputs) == (theirs.shape, theirs.inputs))
+}
+
+/// What this host finds in the source at that `place` of its plan.
+pub fn list_source(spec: &JobSpec, place: u32) -> Result<Totals> {
+    let sources = plan(spec)?.plan.sources;
+    let source = sources.get(place as usize).context("this host's plan lacks the source")?;
+    listing::list(&*spec.job, (place, source), |_, _| Ok(()))
 }
 
 fn mark_of(anchor: &Anchor) -> Option<FolderMark> {

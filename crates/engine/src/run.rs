@@ -7,7 +7,10 @@ use logstep_api::Job;
 use logstep_collective::view::Build;
 use logstep_io::{fs, process};
 use logstep_launcher::options::ClusterOptions;
-use logstep_protocol::message::record::{EpochRecord, Launch, Sealed};
+use logstep_protocol::{
+    message::record::{EpochRecord, Launch, Sealed},
+    saved::listing::Totals,
+};
 use logstep_store::anchor::Anchor;
 
 use crate::{
@@ -77,6 +80,10 @@ impl Workload for JobSpec {
 
     fn plans_alike(&self, state: &Anchor, launch: u64) -> Result<bool> {
         launch::plans_alike(self, state, launch)
+    }
+
+    fn list_source(&self, place: u32) -> Result<Totals> {
+        launch::list_source(self, place)
     }
 
     fn check_input_options(&self, launch: &Launch) -> Result<()> {

@@ -610,6 +610,28 @@ fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_l
 }
 
 #[test]
+fn a_host_that_lacks_some_lanes_stays_excluded_until_it_is_mended() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+    // The job cannot end meanwhile.
+    job.write("hold", "");
+    let _sound = [0, 1].map(|index| {
+        let calls = Calls::all("*", "*.staging*");
+        job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index {index}"))
+    });
+    let script = r#"mount -t tmpfs none data/run2 && LOGSTEP_LOG=logstep_engine::host::fitness=debug exec "$@""#;
+    let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"];
+    let blind = job.start_under(&wrapper, &format!("{list} --host-index 2"));
+    wait_until("it has been tried", || blind.stderr().contains("took="));
+    assert!(!blind.stderr().contains("took=Some"), "it has passed a trial");
+    job.sh(&format!("nsenter --target {} --mount --wd umount -l data/run2", blind.pid()));
+    wait_until("it returns", || blind.stderr().contains("has passed its trial"));
+}
+
+#[test]
 fn a_host_that_finds_more_than_saved_work_has_read_is_not_outvoted() {
     if !machine::have_root() {
         return;

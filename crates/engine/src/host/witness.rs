@@ -21,7 +21,7 @@ use logstep_io::{
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
-use logstep_protocol::{coverage::Coverage, probation::TRIAL_BYTES};
+use logstep_protocol::{coverage::Coverage, probation::TRIAL_BYTES, saved::listing::Totals};
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
@@ -229,6 +229,12 @@ impl Witness {
         let patience = 3 * began.elapsed() + SECOND_OPINION;
         let theirs = timeout(patience, self.ask(peer?, Question::Plan(launch))).await.ok()??;
         (theirs == own).then_some(took)
+    }
+
+    /// What this host finds in a source, unless it cannot list it.
+    pub async fn try_listing(&self, source: u32) -> Option<Totals> {
+        let Planner { workload, reap_lock, .. } = self.planner.clone();
+        detached(move || reap_lock.hold(|| workload.list_source(source))).await.ok()?.ok()
     }
 
     /// How long it takes to send [`TRIAL_BYTES`] to a peer and back, unless that fails.

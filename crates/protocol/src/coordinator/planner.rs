@@ -227,7 +227,8 @@ impl Planner {
         for (key, inquiry) in Vec::from_iter(self.inquiries.extract_if(.., is_over)) {
             // Stop waiting for its other attempts, which may have hung.
             self.attempts.retain(|_, attempt| attempt.inquiry != key);
-            let silent = inquiry.silent_host(members).map(|host| (host, SILENT.to_owned()));
+            let silence = || Fault { reason: SILENT.to_owned(), trial: Trial::Plan };
+            let silent = inquiry.silent_host(members).map(|host| (host, silence()));
             let may_call_again = inquiry.is_review() && !inquiry.is_last_call();
             let Conclusion { listings, dissenters } = inquiry.conclude().inspect_err(|_| {
                 self.has_failed = true;
@@ -239,9 +240,8 @@ impl Planner {
             *sources += listings.len() as u64;
             *tasks = listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.totals.tasks));
             self.found.extend(listings);
-            for (address, reason) in dissenters.into_iter().chain(silent) {
+            for (address, fault) in dissenters.into_iter().chain(silent) {
                 let host = members.hosts().iter().find(|host| host.address == address);
-                let fault = Fault { reason, trial: Trial::Plan };
                 faults.extend(host.map(|host| (host.id, fault)));
             }
         }

@@ -1,12 +1,8 @@
 //! Hosts that start long before the others, or long after.
 
 use crate::{
-    harness::{
-        Job,
-        file_faults::{Calls, Fault},
-        machine, wait_until,
-    },
-    views::{ON_THE_COPY, await_verdict, copied, start_without, two_folders, two_runs},
+    harness::{Job, machine, wait_until},
+    views::{ON_THE_COPY, await_verdict, copied, start_without, two_folders},
 };
 
 #[test]
@@ -29,23 +25,6 @@ fn a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance() {
     job.sh("rm results/out.state/plans/*.basis; touch go");
     job.finish([host]);
     assert!(job.path("results/out.state/provenance.json").exists(), "there is no provenance");
-}
-
-#[test]
-#[should_panic(expected = "it has passed its trial")]
-fn a_host_that_lacks_some_lanes_stays_excluded() {
-    assert!(machine::have_root(), "it has passed its trial, but it takes root to show");
-    let (job, _data) = two_runs();
-    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
-    // The job cannot end meanwhile.
-    job.write("hold", "");
-    let _sound = [0, 1].map(|index| {
-        let calls = Calls::all("*", "*.staging*");
-        job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index {index}"))
-    });
-    let blind = start_without(&job, "data/run2", &format!("{list} --host-index 2"));
-    wait_until("it has been tried", || blind.stderr().contains("has passed its trial"));
-    panic!("it has passed its trial");
 }
 
 #[test]

@@ -6,11 +6,12 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::Mounts;
+use logstep_collective::view::{Mounts, Trial};
 use logstep_store::ranges::RangeSet;
 
 use crate::{
     ballot::Ballot,
+    judge::Fault,
     members::{MemberHost, Members},
     saved::listing::Listing,
 };
@@ -60,7 +61,7 @@ enum Purpose {
 pub struct Conclusion {
     pub listings: Vec<Listing>,
     /// The hosts that have found something else, each with the reason to exclude it.
-    pub dissenters: Vec<(SocketAddr, String)>,
+    pub dissenters: Vec<(SocketAddr, Fault)>,
 }
 
 /// One host's listing of each source.
@@ -268,8 +269,7 @@ impl Inquiry {
                     Listing { lone_lister, mounts, ..it.clone() }
                 });
                 let odd = self.findings().filter(|&(_, other)| other != found);
-                let reason = |odd| format!("it lists {odd}, where other hosts list {found}");
-                let dissenters = odd.map(|(host, odd)| (host, reason(odd))).collect();
+                let dissenters = odd.map(|(host, odd)| (host, odd.fault_against(found))).collect();
                 Ok(Conclusion { listings: listings.collect(), dissenters })
             }
             (None, _) => Err(self.describe_dispute("")),
@@ -364,6 +364,20 @@ impl Inquiry {
                 && !self.envoys.contains_key(&host.address)
                 && failures.count() < TRIES + usize::from(self.stalls)
         })
+    }
+}
+
+impl Found {
+    /// For a host that has found this, and has been outvoted.
+    fn fault_against(&self, winner: &Self) -> Fault {
+        let mut pairs = self.0.iter().zip(&winner.0);
+        let trial = match pairs.find(|(ours, theirs)| !ours.totals.is_like(&theirs.totals)) {
+            Some((_, &Listing { source, totals, .. })) => {
+                Trial::List { source, tasks: totals.tasks, digest: totals.digest }
+            }
+            None => Trial::Plan,
+        };
+        Fault { reason: format!("it lists {self}, where other hosts list {winner}"), trial }
     }
 }
 

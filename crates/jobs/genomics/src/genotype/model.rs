@@ -47,7 +47,7 @@ fn call(Candidate { locus, classes, .. }: &Candidate) -> Option<Genotypes> {
     let prices: Vec<_> = locus.alleles.iter().map(|it| price(locus, it, chromosomes)).collect();
 
     let fit = Fit::new(&samples, vec![1.0; prices.len()]).without_weak_alleles(&prices);
-    let null: f64 = samples.iter().map(|it| -it.count * f64::from(it.reads.likelihoods[0])).sum();
+    let null: f64 = samples.iter().map(|it| -it.count * f64::from(it.behind([0, 0]))).sum();
     let price = fit.alternates().map(|allele| prices[allele]).reduce(f64::min)?;
     let quality = fit.decibels - null - price;
     if quality < LEAST_QUALITY {
@@ -66,12 +66,26 @@ struct Sample<'a> {
     reads: &'a Observation,
     ploidy: Ploidy,
     count: f64,
+    /// The likelihood of the best genotype that its ploidy allows. Where a haploid sample's reads are
+    /// mixed, all of those are so far behind the heterozygote that [`ratio`] could not tell them apart.
+    best: u16,
 }
 
 impl<'a> Sample<'a> {
     fn new(&Class { ref reads, ploidy, samples }: &'a Class) -> Option<Self> {
-        let sample = Self { reads, ploidy, count: samples.into() };
-        (reads.reads() > 0 && ploidy != Ploidy::Absent).then_some(sample)
+        let homozygotes = (0..=reads.alleles.len()).map(|it| reads.local_likelihood([it, it]));
+        let best = match ploidy {
+            _ if reads.reads() == 0 => return None,
+            Ploidy::Absent => return None,
+            Ploidy::Haploid => homozygotes.min()?,
+            Ploidy::Diploid => 0,
+        };
+        Some(Self { reads, ploidy, count: samples.into(), best })
+    }
+
+    /// The decibels by which a local genotype is less likely than its best.
+    fn behind(&self, genotype: [usize; 2]) -> u16 {
+        self.reads.local_likelihood(genotype).saturating_sub(self.best)
     }
 
     /// The frequency of each local allele, and then that of all the rest.
@@ -89,15 +103,13 @@ impl<'a> Sample<'a> {
         first: impl Fn(usize) -> f64,
         second: impl Fn(usize, usize) -> f64,
     ) -> impl Iterator<Item = ([usize; 2], f64)> {
-        let all = genotypes(self.reads.alleles.len() + 1).zip(&self.reads.likelihoods);
-        let ploidy = self.ploidy;
-        all.map(move |([a, b], &likelihood)| {
-            let then = match (ploidy, a == b) {
+        genotypes(self.reads.alleles.len() + 1).map(move |[a, b]| {
+            let then = match (self.ploidy, a == b) {
                 (Ploidy::Diploid, true) => (1.0 - INBREEDING) * second(a, b) + INBREEDING,
                 (Ploidy::Diploid, false) => (1.0 - INBREEDING) * 2.0 * second(a, b),
                 (_, same) => f64::from(same),
             };
-            ([a, b], first(a) * then * ratio(likelihood))
+            ([a, b], first(a) * then * ratio(self.behind([a, b])))
         })
     }
 

@@ -89,3 +89,11 @@ fn a_haploid_sample_has_one_allele_whatever_its_reads() {
     let calls = genotypes_of(&[[15, 0], [0, 15], [4, 11]], Ploidy::Haploid);
     assert_eq!(calls.unwrap(), ["0", "1", "1"]);
 }
+
+#[test]
+fn a_deep_haploid_sample_has_the_allele_of_most_of_its_reads() {
+    assert_eq!(genotypes_of(&[[90, 160]], Ploidy::Haploid).unwrap(), ["1"]);
+    assert_eq!(genotypes_of(&[[160, 90]], Ploidy::Haploid), None);
+    let calls = genotypes_of(&[[160, 90], [0, 250], [0, 250], [0, 250]], Ploidy::Haploid);
+    assert_eq!(calls.unwrap(), ["0", "1", "1", "1"]);
+}

@@ -122,7 +122,7 @@ impl<'a> Record<'a> {
                     halved.min(WORST_LIKELIHOOD.into()) as u16;
             }
         }
-        Some(Site { offset, kind, alleles, depth: self.depth, likelihoods })
+        Some(Site { offset, kind, alleles, depth: self.depth, likelihoods, is_lopsided: false })
     }
 
     /// One for each allele. INFO's I16 has the reads of the reference's allele and of all others, by

@@ -136,6 +136,7 @@ fn read_levels(bits: &mut Reader, levels: &mut Vec<Level>) -> Result<()> {
 
 fn write_site(out: &mut Writer, site: &Site) {
     out.fixed(u32::from(site.kind == Kind::Indel), 1);
+    out.fixed(site.is_lopsided.into(), 1);
     out.number(site.alleles.len() as u32 - 1, 1);
     site.alleles[1..].iter().for_each(|(allele, _)| write_allele(out, allele));
     for (_, support) in &site.alleles {
@@ -151,6 +152,7 @@ fn write_site(out: &mut Writer, site: &Site) {
 
 fn read_site(bits: &mut Reader, offset: u32) -> Result<Site> {
     let kind = if bits.fixed(1)? == 0 { Kind::Snp } else { Kind::Indel };
+    let is_lopsided = bits.fixed(1)? == 1;
     let mut alleles = vec![(Allele::Reference, Support::default())];
     for _ in 0..bits.number(1)? {
         alleles.push((read_allele(bits)?, Support::default()));
@@ -163,7 +165,7 @@ fn read_site(bits: &mut Reader, offset: u32) -> Result<Site> {
         support.mapq_squares =
             (support.known() * BEST_MAPQ_SQUARED).saturating_sub(bits.number(0)?);
     }
-    let mut site = Site { offset, kind, alleles, depth: 0, likelihoods: Vec::new() };
+    let mut site = Site { offset, kind, alleles, depth: 0, likelihoods: Vec::new(), is_lopsided };
     site.depth = site.reads().saturating_add(count(bits, 0)?);
     for _ in genotypes(site.alleles.len() + 1) {
         site.likelihoods.push(count(bits, 8)? as u16);

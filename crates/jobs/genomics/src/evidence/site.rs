@@ -1,5 +1,7 @@
 //! A place where one sample's reads were weighed: a record of a gVCF, in effect.
 
+use std::cmp::Reverse;
+
 use super::{
     Weight, doubt,
     imbalance::{self, Minority},
@@ -20,6 +22,8 @@ pub struct Site {
     /// allele, which stands for any that the reads don't show. A haploid genotype's likelihood is
     /// that of the homozygote.
     pub likelihoods: Vec<u16>,
+    /// Whether the reads would make a heterozygote, but for [one allele's small share](imbalance).
+    pub is_lopsided: bool,
 }
 
 /// The reads of one sample that show one allele.
@@ -43,7 +47,7 @@ impl Site {
         let (alleles, weights): (Vec<_>, Vec<_>) =
             alleles.map(|(allele, support, weight)| ((allele, support), weight)).unzip();
         let likelihoods = weight::likelihoods(&weights).collect();
-        let site = Self { offset, kind, alleles, depth: 0, likelihoods };
+        let site = Self { offset, kind, alleles, depth: 0, likelihoods, is_lopsided: false };
         Self { depth: site.reads(), ..site }
     }
 
@@ -62,14 +66,31 @@ impl Site {
         i32::from(best[0]) - i32::from(best[1])
     }
 
+    /// The reads of the commoner allele and of the rarer, if they show two, in whatever shares.
+    pub fn mixed_reads(&self) -> Option<[u32; 2]> {
+        let reads = |allele: usize| self.alleles[allele].1.reads;
+        let mut mixed: Vec<u32> = match self.likeliest()? {
+            [a, b] if a != b => vec![reads(a), reads(b)],
+            _ if self.is_lopsided => (0..self.alleles.len()).map(reads).collect(),
+            _ => return None,
+        };
+        mixed.sort_unstable_by_key(|&reads| Reverse(reads));
+        mixed.first_chunk().copied()
+    }
+
+    /// The best genotype of its own alleles.
+    fn likeliest(&self) -> Option<[usize; 2]> {
+        let all = genotypes(self.alleles.len()).zip(&self.likelihoods);
+        all.min_by_key(|&(_, likelihood)| likelihood).map(|(pair, _)| pair)
+    }
+
     /// Lets the homozygote of one allele stand in for a heterozygote whose other has [too few reads](imbalance).
     pub fn allow_for_imbalance(&mut self) {
         // Then the site is a long repeat, and fewer reads cross its longer allele.
         if self.reads() < self.depth / 2 {
             return;
         }
-        let all = genotypes(self.alleles.len()).zip(&self.likelihoods);
-        let Some((mut pair, _)) = all.min_by_key(|&(_, likelihood)| likelihood) else { return };
+        let Some(mut pair) = self.likeliest().filter(|[a, b]| a != b) else { return };
         pair.sort_by_key(|&allele| self.alleles[allele].1.reads);
         let [minor, major] = pair.map(|allele| self.alleles[allele].1.reads);
         let minority = if pair[0] == 0 { Minority::Nearer } else { Minority::Further };
@@ -82,6 +103,7 @@ impl Site {
         let rise = most.min(0).unsigned_abs();
         self.likelihoods.iter_mut().for_each(|it| *it = it.saturating_add(rise));
         self.likelihoods[index] = homozygote;
+        self.is_lopsided = homozygote == 0;
     }
 
     /// Some motifs make a sequencer misread a base again and again, in one direction. So where one

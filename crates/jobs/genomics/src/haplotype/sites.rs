@@ -156,6 +156,7 @@ impl<'a> Locus<'a> {
             alleles: kept.iter().map(|&a| (self.alleles[a].0.clone(), supports[a])).collect(),
             depth,
             likelihoods: likelihoods.map(|it| (it - best).round() as u16).collect(),
+            is_lopsided: false,
         })
     }
 

@@ -130,6 +130,17 @@ fn a_copy_among_many_is_known_by_its_small_share_of_the_reads() {
 }
 
 #[test]
+fn copies_so_many_that_the_references_reads_seem_strays_are_masked() {
+    for depth in DEPTHS {
+        let (mut lab, differences) = (Lab::of_one_contig(), snps(ODD, 100));
+        lab.heterozygote("a", 0..GENOME, depth, &[]);
+        lab.copy("a", ODD, 7 * depth, &differences);
+        let Calls { passing, unreliable, .. } = lab.call(Builtin, "--keep-duplicates");
+        assert_eq!((passing, unreliable), (vec![], differences), "{depth}x");
+    }
+}
+
+#[test]
 fn the_relative_depth_is_that_before_thinning() {
     for depth in [150, 300, 600] {
         let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(1300));

@@ -21,7 +21,8 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
         let support = Support { reads, forward, reverse, mapq_squares };
         let alleles = alleles.map(|allele| (allele, support)).into();
         let likelihoods = genotypes(5).map(|_| rng.u16(..)).collect();
-        Site { offset, kind: Kind::Indel, alleles, depth: 4 * reads + rng.u32(..9), likelihoods }
+        let depth = 4 * reads + rng.u32(..9);
+        Site { offset, kind: Kind::Indel, alleles, depth, likelihoods, is_lopsided: rng.bool() }
     };
     let steps = |rng: &mut Rng| {
         let mut depth = 0;

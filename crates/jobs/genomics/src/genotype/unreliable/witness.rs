@@ -9,7 +9,7 @@ use super::Reason;
 use crate::{
     allele::Kind,
     baseline::Histogram,
-    evidence::{Site, Thinning, genotypes},
+    evidence::{Site, Thinning},
     grid::WINDOW,
     study::{Inheritance, Ploidy},
 };
@@ -203,14 +203,16 @@ impl Het {
         baseline: Baseline,
         ploidy: Ploidy,
     ) -> Option<Self> {
-        let all = genotypes(site.alleles.len()).zip(&site.likelihoods);
-        let (best, _) = all.min_by_key(|&(_, likelihood)| likelihood)?;
-        let [first, second] = best.map(|index| site.alleles[index].1.reads);
-        let minor_reads = first.min(second);
-        if site.kind != Kind::Snp || best[0] == best[1] || minor_reads < 2 {
+        let [major_reads, minor_reads] = site.mixed_reads()?;
+        if site.kind != Kind::Snp || minor_reads < 2 {
             return None;
         }
-        let [major, minor] = [first.max(second), minor_reads].map(|it| stands_for * f64::from(it));
+        let [major, minor] = [major_reads, minor_reads].map(|it| stands_for * f64::from(it));
+        let is_piled_up = major + minor > 3.0 * baseline.usual;
+        // So small a share is a whole chromosome's only among many copies. Elsewhere it is a few strays.
+        if site.is_lopsided && !is_piled_up {
+            return None;
+        }
 
         // A true heterozygote has half of the usual reads for each allele. With a paralogue, one
         // allele has all of them, however few of the paralogue's reads were placed here.
@@ -228,12 +230,12 @@ impl Het {
             + major * libm::log((1.0 - quarter) / (1.0 - biased));
         Some(Self {
             position,
-            reads: first + second,
+            reads: major_reads + minor_reads,
             minor_reads,
             // Real reads stray further than chance would, so no one site may say much.
             depth_score: (baseline.scale() * depth_score).clamp(-6.0, 6.0),
             balance_score: (baseline.scale() * balance_score).clamp(0.0, 2.0),
-            is_piled_up: major + minor > 3.0 * baseline.usual,
+            is_piled_up,
         })
     }
 }

@@ -3,6 +3,8 @@
 //! A genotype is as likely as the best pair of haplotypes that has it, counting the priors of that
 //! pair's other events. So two ways of explaining the same reads compete, and are not both called.
 
+use std::collections::BTreeSet;
+
 use super::{
     candidates::{CLEAR, Candidates, Haplotype},
     diplotypes::{Diplotypes, ORDINARY, SECOND_COPY},
@@ -30,19 +32,23 @@ pub fn sites(
     places.dedup();
     let order = duplication::likeliest_first(&candidates.haplotypes, &posteriors);
     let best = posteriors.iter().min_by(|a, b| a.1.total_cmp(&b.1)).map_or([0, 0], |it| it.0);
+    let contenders = contenders(&candidates.haplotypes, &posteriors);
     let best = best.map(|index| &candidates.haplotypes[index].records);
     let divergent = best.into_iter().filter(|events| events.len() > ORDINARY).flatten();
+    let is_long =
+        |allele: &Allele| allele.change().unsigned_abs() as usize >= duplication::SHORTEST;
+    let long_gaps = best.into_iter().flatten().filter(|event| is_long(&event.allele));
     let weigh = |(position, kind)| {
         let locus = Locus::new(candidates, &order, position, kind, slippage);
-        let mut site = locus.site(&locus.likelihoods(&posteriors), candidates, pile)?;
+        let mut site =
+            locus.site(&locus.likelihoods(&posteriors), &contenders, candidates, pile)?;
         // A sequencer's artefact would not come with the other events of a divergent haplotype.
         if !divergent.clone().any(|event| event.site() == (position, kind)) {
             site.allow_for_strand_artefacts();
         }
-        // A long gap itself changes the number of a chromosome's reads.
-        let is_long =
-            |allele: &Allele| allele.change().unsigned_abs() as usize >= duplication::SHORTEST;
-        if !site.alleles.iter().any(|(allele, _)| is_long(allele)) {
+        // A long gap itself changes the number of a chromosome's reads, also at the sites that it deletes.
+        let is_deleted = long_gaps.clone().any(|gap| gap.replaced().contains(&position));
+        if !is_deleted && !site.alleles.iter().any(|(allele, _)| is_long(allele)) {
             site.allow_for_imbalance();
         }
         Some((position, site))
@@ -50,7 +56,22 @@ pub fn sites(
     places.into_iter().filter_map(weigh).collect()
 }
 
-/// A SNP that is less likely than this, in decibels, leaves only strays.
+/// For each haplotype, whether it is in a pair that has a chance, or is such a one less some events.
+///
+/// The others are mostly near-copies that a few reads' errors have spelt. A deep pile has so many of
+/// those that every read of a true allele may fit one as well.
+fn contenders(haplotypes: &[Haplotype], posteriors: &[([usize; 2], f64)]) -> Vec<bool> {
+    let best = posteriors.iter().map(|it| it.1).fold(f64::MAX, f64::min);
+    let likely = posteriors.iter().filter(|it| it.1 < best + HOPELESS).flat_map(|it| it.0);
+    let likely: BTreeSet<usize> = likely.collect();
+    let contends = |haplotype: &Haplotype| {
+        let mut hosts = likely.iter().map(|&index| &haplotypes[index].events);
+        hosts.any(|host| haplotype.events.iter().all(|event| host.contains(event)))
+    };
+    haplotypes.iter().map(contends).collect()
+}
+
+/// What is less likely than the best by this many decibels has no chance. Such a SNP leaves only strays.
 const HOPELESS: f64 = 20.0;
 
 /// One site's alleles among the haplotypes.
@@ -114,7 +135,13 @@ impl<'a> Locus<'a> {
         table.iter().map(|likelihood| likelihood - best).collect()
     }
 
-    fn site(&self, table: &[f64], candidates: &Candidates, pile: &Pile) -> Option<Site> {
+    fn site(
+        &self,
+        table: &[f64],
+        contenders: &[bool],
+        candidates: &Candidates,
+        pile: &Pile,
+    ) -> Option<Site> {
         let best_with = |allele: usize| {
             let others = 0..self.alleles.len();
             others.map(|other| table[genotype_index([allele, other])]).fold(f64::MAX, f64::min)
@@ -123,7 +150,7 @@ impl<'a> Locus<'a> {
         if self.kind == Kind::Snp && !(1..self.alleles.len()).any(is_possible) {
             return None;
         }
-        let (supports, depth) = self.supports(candidates, pile);
+        let (supports, depth) = self.supports(contenders, candidates, pile);
         let is_shown = |&allele: &usize| allele == 0 || supports[allele].reads > 0;
         let kept: Vec<usize> = (0..self.alleles.len()).filter(is_shown).collect();
         if kept.len() == 1 && self.kind == Kind::Snp {
@@ -161,7 +188,12 @@ impl<'a> Locus<'a> {
     }
 
     /// The reads that show each allele, and the number that show one or cover the site.
-    fn supports(&self, candidates: &Candidates, pile: &Pile) -> (Vec<Support>, u32) {
+    fn supports(
+        &self,
+        contenders: &[bool],
+        candidates: &Candidates,
+        pile: &Pile,
+    ) -> (Vec<Support>, u32) {
         let (mut supports, mut depth) = (vec![Support::default(); self.alleles.len()], 0);
         // The same duplication may be spelt at another site, which does not make its reads unclear.
         let is_long =
@@ -172,8 +204,18 @@ impl<'a> Locus<'a> {
         };
         let longest = self.alleles.iter().map(|(it, _)| it.change().abs()).max().unwrap_or(0);
         let site = self.position..self.position + 1 + longest;
+        let all = candidates.haplotypes.iter().zip(&self.carried);
+        let likely = all.clone().zip(contenders).filter(|it| *it.1).map(|it| it.0);
+        let likely: Vec<_> = likely.filter(is_rival).collect();
+        let all: Vec<_> = all.filter(is_rival).collect();
+        let is_contested = likely.iter().any(|it| *it.1 != 0);
         for (index, excerpt) in candidates.reads.iter().enumerate() {
-            let each = candidates.haplotypes.iter().zip(&self.carried).filter(is_rival);
+            // A read that a contender explains need only tell the contenders apart.
+            let least = |among: &[(&Haplotype, &usize)]| {
+                among.iter().map(|it| it.0.misfits[index]).min().unwrap_or(u16::MAX)
+            };
+            let is_explained = is_contested && least(&likely) - least(&all) < CLEAR;
+            let each = if is_explained { &likely } else { &all }.iter().copied();
             let fit =
                 |&(haplotype, &allele): &(&Haplotype, &usize)| (haplotype.misfits[index], allele);
             let Some((best, &allele)) = each.clone().min_by_key(fit) else { continue };

@@ -18,6 +18,32 @@ fn changes(cohort: &Cohort) -> Vec<(usize, isize, String)> {
     cohort.call(Builtin, "").into_iter().map(brief).collect()
 }
 
+/// Adds single reads of 150 bases from two chromosomes, with one base in 500 drawn anew.
+fn shotgun(cohort: &mut Cohort, chromosomes: [&[Edit]; 2], depth: usize) {
+    let (rng, mut reads) = (&mut Rng::with_seed(7), Vec::new());
+    for edits in chromosomes {
+        let bases = cohort.chromosome(0..cohort.genome.len(), edits);
+        for _ in 0..bases.len() * depth / 300 {
+            let mut read = bases[rng.usize(..bases.len() - 150)..][..150].to_owned();
+            while rng.usize(..4) == 0 {
+                let at = rng.usize(..150);
+                read.replace_range(at..=at, &random_bases(1, rng));
+            }
+            reads.push(if rng.bool() { reverse_complement(&read) } else { read });
+        }
+    }
+    cohort.add_lane("a", &[reads]);
+}
+
+/// Each passing record of the one sample as its change in length and its genotype.
+fn passing_changes(cohort: &Cohort) -> Vec<String> {
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    let brief = |fields: &Vec<String>| {
+        format!("{} {}", fields[4].len() as isize - fields[3].len() as isize, &fields[9][..3])
+    };
+    records.iter().filter(|fields| fields[6] == "PASS").map(brief).collect()
+}
+
 #[test]
 fn indels_too_long_for_any_read_to_be_given_a_gap_are_assembled() {
     let mut cohort = Cohort::new(&[6000], &[(1499, "TC"), (3499, "TC"), (3799, "AG")]);
@@ -288,5 +314,38 @@ fn a_long_repeat_that_has_grown_is_found_in_a_deep_pile_though_few_reads_are_cli
         }
         let expected = format!("c0 1500 C C{added} 0/1");
         assert_eq!(cohort.genotypes_with(Builtin, "--keep-duplicates"), [expected]);
+    }
+}
+
+#[test]
+fn a_deep_snp_is_heterozygous_under_the_other_chromosomes_duplication_or_deletion() {
+    for is_deleted in [false, true] {
+        let mut cohort = Cohort::new(&[21_000], &[]);
+        let genome = cohort.genome.clone();
+        let (mut snps, mut gaps, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, length) in (1..=20).map(|step| (1000 * step, 60 + 4 * step)) {
+            snps.push((at + 30, 1, cohort.other_base(at + 30)));
+            gaps.push(if is_deleted { (at, length, "") } else { (at, 0, &genome[at..][..length]) });
+            let sign = if is_deleted { "-" } else { "" };
+            expected.extend([format!("{sign}{length} 0/1"), "0 0/1".into()]);
+        }
+        shotgun(&mut cohort, [&snps, &gaps], 300);
+        assert_eq!(passing_changes(&cohort), expected);
+    }
+}
+
+#[test]
+fn near_copies_that_errors_spell_do_not_hide_a_grown_repeat_in_a_deep_pile() {
+    // Both are from chromosome 20. The first resembles the other strand of the grown repeat.
+    let planted = [
+        (1320, "TCCGCCGTGGTGCGGCGGCGGCGGCGGCGGCGGCGCCGGCAGCTCCTGCTCCCCCGGCCCCGCACACCCC"),
+        (1475, "CTCCTACTCCTCCTCCCCCGGCGTCACCGCCGCCGCCGCCGGCCGCCGCGCCGGGTCCTAAAGCCGCGCG"),
+    ];
+    let (mut cohort, snp) = (Cohort::new(&[3000], &planted), (1518, 1, "T"));
+    shotgun(&mut cohort, [&[snp], &[(1501, 0, &"CCG".repeat(7)), snp]], 300);
+    assert_eq!(passing_changes(&cohort), ["21 0/1", "0 1/1"]);
+    for record in cohort.records("out/cohort.vcf.gz") {
+        let reads: u32 = record[9].split([':', ',']).nth(3).unwrap().parse().unwrap();
+        assert!(reads >= 50, "{record:?}");
     }
 }

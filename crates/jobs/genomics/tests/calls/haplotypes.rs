@@ -349,3 +349,18 @@ fn near_copies_that_errors_spell_do_not_hide_a_grown_repeat_in_a_deep_pile() {
         assert!(reads >= 50, "{record:?}");
     }
 }
+
+#[test]
+fn a_deep_duplication_whose_copies_differ_is_not_called_at_twice_its_length() {
+    let mut cohort = Cohort::new(&[61_000], &[]);
+    let copy = |step: usize| {
+        let (at, differing) = (1000 * step, 1000 * step + step % 30);
+        let snp = (differing, 1, cohort.other_base(differing));
+        (at, cohort.chromosome(at..at + 55 + step / 2, &[snp]))
+    };
+    let copies: Vec<_> = (1..=60).map(copy).collect();
+    let edits: Vec<Edit> = copies.iter().map(|(at, bases)| (*at, 0, &**bases)).collect();
+    shotgun(&mut cohort, [&edits, &[]], 300);
+    let expected: Vec<_> = copies.iter().map(|it| format!("{} 0/1", it.1.len())).collect();
+    assert_eq!(passing_changes(&cohort), expected);
+}

@@ -44,6 +44,29 @@ which saves 6 more errors in the duplications, and 2 in the paralogues.
 | Heterozygotes, before | 36 | 27 | 1 | 0 |
 | after | 36 | 8 | 2 | 6 |
 
+## After a tester's finds
+
+The fixes for [shares of clear reads](bugs/new-call-shares-of-clear-reads.md), [many copies](bugs/new-call-many-copies-not-masked.md),
+[doubled duplications](bugs/new-call-duplication-called-twice.md) and [grown repeats](bugs/new-call-grown-repeat-wrong-length.md), on sets made in the same way.
+These are sums over seeds 561204, 830917 and 294466, and rows with a star have only the first. HLA was looked at in choosing between two forms of the second fix.
+
+| | Of | 30x, before | after | 300x, before | after |
+| --- | --- | --- | --- | --- | --- |
+| HG001, plain\* | 940 | 0 | 0 | 0 | 0 |
+| HG001 with stutter | 2,820 | 13 | 13 | 1 | 1 |
+| One haplotype at 5%\* | 2,126 | 0 | 0 | 0 | 0 |
+| One at 10% | 12,307 | 141 | 141 | 86 | 87 |
+| Both at 10% | 12,590 | 158 | 158 | 100 | 98 |
+| HLA | 16,890 and 18,710 | 1,427 | 1,427 | 1,717 | 1,754 |
+| *H. pylori* | 11,342 | 2,242 | 2,244 | 2,142 | 2,142 |
+| Segmental duplications\* | 897 | 158 | 158 | 143 | 143 |
+| Missing paralogues | 2,668 | 518 | 510 | 484 | 481 |
+| Beside structural variants | 1,975 | 2 | 2 | 2 | 2 |
+| SNP sites in 15 people with a missing paralogue\* | 870 | 7 | 7 | | |
+| Real reads of HG002 and NA12878, at their own depths | 432 | 4 | 4 | | |
+
+HLA is 2% worse at 300x, and worse with each seed. With the first, nearly all of that is one place, where strays are a fifth of the reads.
+
 ## The cost
 
 The evidence grows by 0.1% at 30x and 0.7% at 300x, and by 16 bytes for each file of reads. Its format is now 2, and `--reuse` refuses older outputs.

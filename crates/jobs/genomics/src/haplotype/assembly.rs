@@ -46,7 +46,9 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
 
     let (mut contigs, mut found, mut tries) = (Vec::<Vec<u8>>::new(), Vec::new(), 0);
     for seed in seeds {
-        let (edge, stem) = (seed.edge(side), STEM.min(seed.span.len() as i32));
+        let edge = seed.edge(side);
+        let lead = if side == Side::Left { span.end - edge } else { edge - span.start };
+        let stem = stem(&reference, lead.max(0) as usize).min(seed.span.len()) as i32;
         let (window, start) = match side {
             Side::Left => (span.start..edge + stem, span.end - edge - stem),
             Side::Right => (edge - stem..span.end, edge - stem - span.start),
@@ -88,14 +90,27 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
     found
 }
 
+/// How many of the bases before index `edge` of the `reference` a contig starts with. It must start
+/// outside a repeat, or nothing would tell the reads how much of the repeat it has already.
+fn stem(reference: &[u8], edge: usize) -> usize {
+    let starts_in_repeat = |&stem: &usize| {
+        let word = edge.checked_sub(stem).and_then(|start| reference.get(start..start + TIP));
+        word.is_some_and(|word| places(word, reference).len() > 1)
+    };
+    match (STEM..).take_while(starts_in_repeat).last() {
+        Some(inside) => (inside + TIP).min(edge),
+        None => STEM,
+    }
+}
+
 /// How far from the clip the reference is searched, which bounds the length of a deletion.
 const REACH: i32 = 400;
 const LONGEST_CONTIG: usize = 500;
 const MOST_READS: usize = 600;
 const MOST_TRIES: usize = 3;
 
-/// A contig starts with this many of its seed's aligned bases, and then this many clipped ones.
-const STEM: i32 = 24;
+/// A contig starts with at least this many of its seed's aligned bases, and then this many clipped ones.
+const STEM: usize = 24;
 const TRUSTED: usize = 6;
 
 /// A breakpoint takes a contig with this many bases beyond the clip.

@@ -364,3 +364,17 @@ fn a_deep_duplication_whose_copies_differ_is_not_called_at_twice_its_length() {
     let expected: Vec<_> = copies.iter().map(|it| format!("{} 0/1", it.1.len())).collect();
     assert_eq!(passing_changes(&cohort), expected);
 }
+
+#[test]
+fn a_repeat_that_has_grown_by_more_than_an_assemblys_first_bases_gets_its_true_length() {
+    let units = ["CAG", "GATA", "GAA", "TTTG"].repeat(10);
+    let repeats: Vec<_> =
+        units.iter().map(|it| format!("C{}C", it.repeat(60 / it.len()))).collect();
+    let planted: Vec<_> = (1..).zip(&repeats).map(|(step, it)| (1000 * step, &**it)).collect();
+    let mut cohort = Cohort::new(&[41_000], &planted);
+    let edits: Vec<Edit> = planted.iter().map(|&(at, bases)| (at + 1, 0, &bases[1..37])).collect();
+    shotgun(&mut cohort, [&edits, &[]], 30);
+    let calls = passing_changes(&cohort);
+    let right = calls.iter().filter(|call| *call == "36 0/1").count();
+    assert!(right >= 36, "{right} of 40: {calls:?}");
+}

@@ -8,9 +8,23 @@ the resume, and the output had lines of both versions. An installed program that
 **Fix.** A table stands still while the job runs. So the plan has a version of each file that a command or its scripts name, and of each program that they find
 on the `PATH` (`Setting::while_still`). Each attempt looks at those of all commands as it ends, and marks in the scratch folder those whose size or date has changed.
 A resume compares the rest. The marks go with the saved work. A program among the system's is known only as that, so a forgotten `module load` is a change.
-Left out are what the text writes, what a loop that only sleeps waits for, and what is new or gone.
-**Open:** a file whose name is put together, or that only a program knows, would need a tracer, which some sites forbid. A table that is edited while the job runs looks like a
-log that a program appends to, and only one of those runs may be refused.
+Left out are what a loop that only sleeps waits for, and what is new or gone. [Any word counts as a name](new-stream-named-file-not-compared.md).
+
+**Open:** a file whose name is put together, or that only a program knows. And a table that is edited while the job runs looks like a log that a program appends to, and only one of those runs may be refused.
+
+We tried to see what commands really open, with a library like `reaper.c` that every program inherits, and that wraps `open`, `openat` and `fopen`. It was not kept.
+
+| The table is read by | Outcome |
+| --- | --- |
+| `cat`, `awk`, Python | Seen, among some 80 files that Python opens as it starts |
+| A statically linked program, as many released tools are | Not seen, and nothing shows that |
+| A program under `env -i`, or `subprocess.run(..., env={})` | The same |
+| A program with other mounts, as in a container | Not seen, and the loader complains on stderr |
+| A program built with AddressSanitizer | **It refuses to start** |
+
+So it could only add to the search of the texts, and it breaks commands that work. What it finds would also have to be saved with each task, and looked at by each resume: ten million files, if each
+task reads one of its own. `ptrace` and seccomp see every program, but take away the rights of those that are setuid, such as Singularity's, and sites forbid them. `fanotify` needs root.
+To compare every file near the job would refuse an unchanged one for its scheduler's log.
 
 **Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_data_file_or_a_program`, `a_changed_data_file_costs_the_saved_work_only_if_the_user_says_so` and
 `a_log_that_a_program_writes_by_itself_does_not_keep_a_job_from_resuming`. For what the first fix missed: `a_log_that_only_the_reducer_writes_does_not_keep_a_job_from_resuming`,

@@ -286,6 +286,49 @@ fn a_resume_never_mixes_two_versions_of_a_data_file_or_a_program() {
 }
 
 #[test]
+fn a_resume_never_mixes_two_versions_of_an_input_that_every_task_reads() {
+    let map = r#"[ ! -e fail-$LOGSTEP_TASK ] && paste - in/wildtype"#;
+    let job =
+        Job::new().args(["logstep", "stream", "--input", "in", "--whole-files", "--map", map]);
+    job.sh("mkdir in; echo 1 >in/sample; echo old >in/wildtype; touch fail-1");
+    job.run("--threads 1 --keep-going").assert_refused(&["task 1"]);
+    job.sh("rm fail-1; echo new >in/wildtype");
+    job.run("--threads 1").assert_refused(&["the file in/wildtype"]);
+}
+
+#[test]
+fn a_resume_never_mixes_two_versions_of_a_script_that_the_environment_leads_to() {
+    let set_up = "mkdir lib; echo 'print(input())' >lib/own.py; echo K=1 | tee start >copy";
+    let wrapper = ["env", "PYTHONPATH=lib", "BASH_ENV=start"];
+    let job = partly_saved("python3 -B -c 'import own'", set_up, &wrapper);
+    job.sh("cp lib/own.py kept; echo 'print(0)' >lib/own.py; echo K=2 >start");
+    let refused = job.start_under(&wrapper, "--threads 1").wait();
+    refused.assert_refused(&["lib/own.py", "the script $BASH_ENV"]);
+    job.sh("cp kept lib/own.py");
+    job.finish([job.start_under(&["env", "PYTHONPATH=lib", "BASH_ENV=copy"], "--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_log_that_the_job_has_made_does_not_keep_it_from_resuming_after_a_kill() {
+    let job = partly_saved("{ L=notes; [ -e quiet ] || echo >>$L; cat; }", ":", &[]);
+    // It is as if this launch had been killed before any attempt could see the log grow.
+    job.sh("touch quiet fail-3");
+    job.run("--threads 1 --keep-going").assert_refused(&["task 3"]);
+    job.sh("rm fail-3 ran; echo >>notes");
+    job.finish([job.start("--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn the_jobs_own_messages_do_not_keep_it_from_resuming_though_a_command_has_their_name() {
+    let wrapper = ["bash", "-c", r#""$@" -q 2>>log || { cat log >&2; exit 1; }"#, "bash"];
+    let job = partly_saved("sed s/log/ln/", ":", &wrapper);
+    job.finish([job.start_under(&wrapper, "--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
 fn a_changed_data_file_costs_the_saved_work_only_if_the_user_says_so() {
     let changed = || {
         let job = partly_saved(r#"sed "s/^/$(cat word)/""#, ": >word", &[]);

@@ -172,19 +172,13 @@ impl Job for Stream {
     fn plan(&self) -> Result<Plan> {
         let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
             &self.options;
-        let inputs = inputs::expand(inputs, own_folders);
-        // A mended input costs only its own tasks, also if a command names it.
+        let own_messages = ["/dev/stdout", "/dev/stderr"].map(PathBuf::from);
+        // Inputs are not among these, since a command that names one may read it in every task.
         let is_known = |path: &Path| {
             let Ok(real) = path.canonicalize() else { return false };
-            let namesakes = inputs
-                .iter()
-                .flatten()
-                .chain(shared)
-                .filter(|it| it.file_name() == path.file_name());
-            namesakes
-                .chain(own_folders)
-                .flat_map(|it| it.canonicalize())
-                .any(|it| real.starts_with(it))
+            let namesakes = shared.iter().filter(|it| it.file_name() == path.file_name());
+            let known = namesakes.chain(own_folders).chain(&own_messages);
+            known.flat_map(|it| it.canonicalize()).any(|it| real.starts_with(it))
         };
         let commands = Commands {
             map: Command::plan("--map", map.as_deref(), &is_known)?,
@@ -195,7 +189,7 @@ impl Job for Stream {
         let settings = (commands.map.settings("--map").into_iter())
             .chain(commands.combine.settings("--combine"))
             .chain(of_reduce.map(Setting::for_last_reduce));
-        let plan = tasks::plan(&inputs?, *task_size)?;
+        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
         let all = [&commands.map, &commands.combine, &commands.reduce];
         Ok(Plan {
             combine: combine.is_some(),

@@ -6,6 +6,7 @@
 
 mod bystanders;
 pub mod mentions;
+mod names;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use std::{
     env,
     ffi::OsStr,
     fs::File,
-    io::{self, ErrorKind},
+    io,
     path::{Path, PathBuf},
 };
 
@@ -59,16 +60,9 @@ impl Scripts {
             all.scripts.push(script);
         }
         for (name, path) in found.files.iter().filter(|(_, path)| !is_known(path)) {
-            let kind = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind);
-            match Bystander::file(&format!("{name} of {option}"), path) {
-                // It may be another's, or one that the running job makes and deletes.
-                Err(error)
-                    if matches!(
-                        kind(&error),
-                        Some(ErrorKind::PermissionDenied | ErrorKind::NotFound)
-                    ) => {}
-                file => all.bystanders.push(file?),
-            }
+            // It may be another's.
+            let file = Bystander::file(&format!("{name} of {option}"), path);
+            all.bystanders.extend(search::unless_forbidden(file)?);
         }
         let programs = found.system_programs.iter().map(|name| format!("{name} of {option}"));
         all.bystanders.extend(programs.map(|name| Bystander::system_program(&name)));
@@ -86,10 +80,13 @@ impl Scripts {
     /// A setting for each script and bystander of the command that was given to `option`.
     pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
         let scripts = self.scripts.iter().map(move |Script { path, version, binding, .. }| {
+            // A wrapper may write that one anew for each launch, under another name.
+            let is_bash_env = env::var_os("BASH_ENV").is_some_and(|it| it == *path);
+            let path = if is_bash_env { Path::new("$BASH_ENV") } else { path };
             let name = format!("{SCRIPT}{} of {option}", path.display());
             Setting { binding: *binding, ..Setting::new(&name, version) }
         });
-        scripts.chain(self.bystanders.iter().map(|it| it.setting.clone()))
+        scripts.chain(self.bystanders.iter().filter_map(Bystander::setting).cloned())
     }
 
     /// Whether a setting is one of those, or of the [`variables`].

@@ -138,13 +138,6 @@ pub fn variables_of_script(text: &str, is_shell: bool) -> BTreeSet<String> {
     names
 }
 
-/// What stands in quotes in a text, if it could be a path.
-pub fn quoted(text: &str) -> impl Iterator<Item = &str> {
-    let within =
-        |quote| code_lines(text).flat_map(move |line| line.split(quote).skip(1).step_by(2));
-    within('"').chain(within('\'')).filter(|it| !it.contains(char::is_whitespace))
-}
-
 /// A shell text without its loops that only sleep. What those read decides when it ends, not how.
 pub fn without_waits(text: &str) -> String {
     let (mut kept, mut rest) = (String::new(), text);

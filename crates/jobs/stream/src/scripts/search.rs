@@ -4,7 +4,7 @@
 //! must not count. So a file counts if it is run or is given to an interpreter. So does any file that
 //! looks like a script, if the command or another script mentions it in any way: a path that is put
 //! together as the command runs is tried in every folder that is known. Any other file that they
-//! name is a [bystander](super::bystanders).
+//! [name](super::names) is a [bystander](super::bystanders), and so is a script that they may write.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +19,7 @@ use logstep_api::Binding;
 
 use super::{
     mentions::{self, WILDCARD},
+    names::{Names, entry_of},
     words::Commands,
 };
 use crate::{look, survey::unreadable};
@@ -39,8 +40,6 @@ const PREFIXES: [&str; 19] = [
 ];
 /// They run none of their operands.
 const WRITERS: [&str; 6] = ["tee", "touch", "rm", "echo", "printf", "chmod"];
-/// They read none of their operands either.
-const LOOKERS: [&str; 5] = ["[", "[[", "test", "flock", "mv"];
 const EXTENSIONS: [&str; 17] = [
     "pm", "so", "sh", "bash", "py", "pl", "rb", "R", "r", "js", "jl", "lua", "php", "awk", "sed",
     "jq", "jar",
@@ -60,12 +59,15 @@ const SYSTEM_FOLDERS: [&str; 10] = [
 ];
 /// A Python text with one of these may load any module.
 const LOADERS: [&str; 4] = ["import_module", "__import__", "runpy", "spec_from_file_location"];
+/// Interpreters look for modules in the folders that these list.
+const MODULE_PATHS: [&str; 5] = ["PYTHONPATH", "PERL5LIB", "RUBYLIB", "NODE_PATH", "AWKPATH"];
 const SEARCHED_BYTES: u64 = 4 << 20;
 
 /// What a command depends on, as far as can be told without running it.
 pub struct Found {
     pub scripts: BTreeMap<PathBuf, Binding>,
-    /// Other files and installed programs, by what the user would call them.
+    /// Other files and installed programs, by what the user would call them. One that a text both
+    /// names and writes need not exist yet.
     pub files: BTreeMap<String, PathBuf>,
     /// What the user would call the programs that the `PATH` has among the system's.
     pub system_programs: BTreeSet<String>,
@@ -75,18 +77,26 @@ pub struct Found {
 
 pub fn search(command: &str) -> Result<Found> {
     let all = Search::of(command, Guesses::Wanted)?;
+    let mut files = all.bystanders()?;
+    let mut system_programs = BTreeSet::new();
+    for (name, path) in all.names.programs()? {
+        let name = format!("the program {name}");
+        if leads_to_system(&path)? {
+            system_programs.insert(name);
+        } else if !all.has_found(&path)? {
+            files.insert(name, path);
+        }
+    }
     let sure = (all.guesses == Guesses::Made).then(|| Search::of(command, Guesses::Barred));
     let sure = sure.transpose()?;
     let scripts = all.found.into_iter().map(|(real, path)| {
         let is_sure = sure.as_ref().is_none_or(|sure| sure.found.contains_key(&real));
         (path, if is_sure { Binding::Strict } else { Binding::UnlessNew })
     });
-    let files = all.bystanders.into_values().collect();
-    let Search { system_programs, variables, .. } = all;
-    Ok(Found { scripts: scripts.collect(), files, system_programs, variables })
+    Ok(Found { scripts: scripts.collect(), files, system_programs, variables: all.variables })
 }
 
-/// Whether `$name.sh` stands for every `*.sh`.
+/// Whether `$name.sh` stands for every `*.sh`, and the words `lib` and `h.sh` for `lib/h.sh`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Guesses {
     #[default]
@@ -99,9 +109,9 @@ enum Guesses {
 struct Search {
     /// Each script's canonical path, and the first path by which it was found.
     found: BTreeMap<PathBuf, PathBuf>,
-    /// Each other file's canonical path, with its name for the user and its first path.
-    bystanders: BTreeMap<PathBuf, (String, PathBuf)>,
-    system_programs: BTreeSet<String>,
+    names: Names,
+    /// The files that those names lead to.
+    named: Vec<PathBuf>,
     variables: BTreeSet<String>,
     guesses: Guesses,
     written: Vec<PathBuf>,
@@ -113,16 +123,60 @@ struct Search {
 impl Search {
     fn of(command: &str, guesses: Guesses) -> Result<Self> {
         let mut search = Self { folders: vec![PathBuf::new()], guesses, ..Self::default() };
+        for paths in MODULE_PATHS.iter().flat_map(env::var_os) {
+            // Installed packages are not the user's scripts, and may be thousands of files.
+            let is_own = |it: &PathBuf| !it.to_string_lossy().contains("-packages");
+            env::split_paths(&paths).filter(is_own).try_for_each(|it| search.add_folder(&it))?;
+        }
+        if let Ok(file) = env::var("BASH_ENV") {
+            let expanded = Commands::of(&format!(": \"{file}\"")).words.concat();
+            expanded.iter().skip(1).try_for_each(|file| search.add_named(file, true))?;
+        }
         search.shell_text(command)?;
-        // A file that the command writes for itself is not the user's.
+        if guesses != Guesses::Barred {
+            search.follow_names()?;
+        }
+        // A file that the command may write for itself cannot be held to one version.
         for path in &search.written {
-            if let Some(real) = unless_forbidden(look::canonical(path))?.flatten() {
-                search.found.remove(&real);
-                search.bystanders.remove(&real);
+            let real = unless_forbidden(look::canonical(path))?.flatten();
+            search.named.extend(real.and_then(|real| search.found.remove(&real)));
+        }
+        Ok(search)
+    }
+
+    /// Finds the files that the texts name. The scripts among them may name more.
+    fn follow_names(&mut self) -> Result<()> {
+        loop {
+            let known = self.found.len();
+            self.named = self.names.files(&self.folders)?;
+            for path in self.named.clone().into_iter().filter(|it| has_script_ending(it)) {
+                unless_forbidden(head(&path, 1))?.map_or(Ok(()), |_| self.add(path, false))?;
+            }
+            if self.found.len() == known {
+                return Ok(());
+            }
+            self.guesses = Guesses::Made;
+        }
+    }
+
+    /// The named files that are no scripts, by what the user would call them.
+    fn bystanders(&self) -> Result<BTreeMap<String, PathBuf>> {
+        // These come first, to be called the same before and after the job has made them.
+        let is_named =
+            |it: &&PathBuf| self.names.has_end_of(it) && !it.to_string_lossy().contains('$');
+        let (mut files, mut entries) = (BTreeMap::new(), BTreeSet::new());
+        for path in self.written.iter().filter(is_named).chain(&self.named) {
+            if !leads_to_system(path)? && !self.has_found(path)? && entries.insert(entry_of(path)?)
+            {
+                files.insert(format!("the file {}", path.display()), path.clone());
             }
         }
-        search.bystanders.retain(|real, _| !search.found.contains_key(real));
-        Ok(search)
+        Ok(files)
+    }
+
+    fn has_found(&self, path: &Path) -> Result<bool> {
+        let real = unless_forbidden(look::canonical(path))?.flatten();
+        Ok(real.is_some_and(|real| self.found.contains_key(&real)))
     }
 
     fn shell_text(&mut self, text: &str) -> Result<()> {
@@ -133,50 +187,21 @@ impl Search {
             self.written.extend(self.places(&target));
         }
         self.any_text(text)?;
-        self.bystanders_of_shell(&mentions::without_waits(text))
+
+        let text = mentions::without_waits(text);
+        // These have their variables expanded, as in `${genome}.fa`.
+        let Commands { words, assigned, .. } = Commands::of(&text);
+        words.iter().flatten().chain(&assigned).for_each(|word| self.names.add_path(word));
+        self.add_names(&text, true);
+        Ok(())
     }
 
-    fn bystanders_of_shell(&mut self, text: &str) -> Result<()> {
-        let Commands { words, assigned: mut named, .. } = Commands::of(text);
-        for words in words.iter().map(|words| from_name(words)) {
-            let Some(name) = words.first().map(String::as_str) else { continue };
-            let program = format!("the program {name}");
-            match on_path(name)? {
-                Some(path) if leads_to_system(&path)? => _ = self.system_programs.insert(program),
-                Some(path) => self.add_bystander(program, path)?,
-                None => {}
-            }
-            if !WRITERS.contains(&name) && !LOOKERS.contains(&name) {
-                for word in words {
-                    let value = word.rsplit_once('=').map(|(_, value)| value);
-                    named.extend(
-                        mentions::quoted(word).chain(value).chain([&**word]).map(String::from),
-                    );
-                }
-            }
-        }
-        self.add_bystanders(named, mentions::variables_of_script(text, true))
-    }
-
-    /// Adds variables, and the files that those or the `words` name.
-    fn add_bystanders(&mut self, words: Vec<String>, variables: BTreeSet<String>) -> Result<()> {
-        for word in
-            BTreeSet::from_iter(words.into_iter().chain(variables.iter().flat_map(env::var)))
-        {
-            for path in self.files(&word)? {
-                self.add_bystander(format!("the file {}", path.display()), path)?;
-            }
-        }
+    /// Adds the variables that a text reads, and the names in it and in their values.
+    fn add_names(&mut self, text: &str, is_shell: bool) {
+        let variables = mentions::variables_of_script(text, is_shell);
+        variables.iter().flat_map(env::var).for_each(|value| self.names.add_text(&value));
+        self.names.add_text(text);
         self.variables.extend(variables);
-        Ok(())
-    }
-
-    fn add_bystander(&mut self, name: String, path: PathBuf) -> Result<()> {
-        let real = unless_forbidden(look::canonical(&path))?.flatten();
-        if let Some(real) = real.filter(|real| !is_of_system(real) && !is_of_system(&path)) {
-            self.bystanders.entry(real).or_insert((name, path));
-        }
-        Ok(())
     }
 
     fn command(&mut self, words: &[String]) -> Result<()> {
@@ -306,8 +331,8 @@ impl Search {
             self.add_mentioned("*.py")?;
         }
         self.any_text(text)?;
-        let quoted = mentions::quoted(text).map(str::to_owned).collect();
-        self.add_bystanders(quoted, mentions::variables_of_script(text, false))
+        self.add_names(text, false);
+        Ok(())
     }
 
     fn add_package(&mut self, folder: &Path) -> Result<()> {
@@ -442,7 +467,7 @@ fn is_short_option(word: &str, letter: char) -> bool {
     letters.is_some_and(|letters| letters.chars().all(|c| c.is_ascii_alphabetic()))
 }
 
-fn is_of_system(path: &Path) -> bool {
+pub fn is_of_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) && !path.starts_with("/dev/shm")
 }
 
@@ -474,7 +499,7 @@ fn is_file(path: &Path) -> Result<bool> {
 
 /// A text may well mention what this user cannot reach, and so cannot run. Should that be a script
 /// that was there before, the job refuses to go on: see `Job::may_be_hidden`.
-fn unless_forbidden<T>(looked: Result<T>) -> Result<Option<T>> {
+pub fn unless_forbidden<T>(looked: Result<T>) -> Result<Option<T>> {
     let kind = |error: &anyhow::Error| error.downcast_ref().map(std::io::Error::kind);
     match looked {
         Err(error) if kind(&error) == Some(ErrorKind::PermissionDenied) => Ok(None),

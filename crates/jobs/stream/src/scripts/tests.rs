@@ -39,15 +39,58 @@ fn files_and_variables_that_may_be_read_are_bystanders() {
         ("sh m.sh", "table,$K"),
         ("/usr/bin/python3 m.py", "table,$K"),
         ("while read x; do cat table; for i in 1; do sleep 1; done; done", "table"),
-        ("until grep -q go table; do sleep 1; done; [ -s table ]; echo $K table", ""),
-        ("echo >>table; wc table; printenv K", ""),
+        ("until grep -q go table; do sleep 1; done; echo $K", ""),
+        ("echo >>table; printenv K", ""),
+        ("[ -s table ] || tool >table; wc table", "table"),
+        ("echo table | xargs flock lock cat", "table"),
     ] {
         let found = of(&format!("cd {}; {command}", dir.path().display())).bystanders;
         // Which programs are the system's depends on the machine.
-        let found = found.iter().filter(|it| !it.setting.name.starts_with("the program"));
-        let names = found.flat_map(|it| it.setting.name.split(' ').nth(2)?.rsplit('/').next());
+        let found = found.iter().filter_map(Bystander::setting);
+        let found = found.filter(|it| !it.name.starts_with("the program"));
+        let names = found.flat_map(|it| it.name.split(' ').nth(2)?.rsplit('/').next());
         assert_eq!(Vec::from_iter(names).join(","), expected, "{command}");
     }
+}
+
+#[test]
+fn a_file_is_a_bystander_however_a_text_names_it() {
+    // The file's path, and the text of `bin/m`.
+    for (file, text) in [
+        ("t.tsv", "#!/bin/sh\nT=${NO_SUCH:-t.tsv}"),
+        ("t.tsv", "#!/bin/sh\ncat <<E\nDon't\nE\ncat t.tsv"),
+        ("t.tsv", "#!/bin/sh\nsed -n 'r t.tsv'"),
+        ("t.tsv", "#!/bin/sh\ntool -ft.tsv"),
+        ("t.tsv", "#!/bin/sh\nkind=t; cat ${kind}.tsv"),
+        ("2024", "#!/bin/sh\necho $(< 2024)"),
+        ("a b", "#!/bin/sh\ncat a\\ b"),
+        ("a b", "print('it\\'s', open('a b').read())"),
+        ("t:1", "run('tool t:1', shell=True)"),
+        ("t.tsv", r#"open(F, "<t.tsv")"#),
+        ("t.tsv", "%files = (table => 't.tsv')"),
+        ("ref/v1/t", "open(join('ref', 'v1', 't'))"),
+        ("ref/t", "open(here + '/../ref/t')"),
+        ("run", "#!/bin/sh\n[ -e run ] || make >run; sh run"),
+    ] {
+        let dir = TempDir::new().unwrap();
+        for (name, text) in [(file, ""), ("bin/m", text), ("other", "")] {
+            let path = dir.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        let found = of(&format!("cd {}; bin/m", dir.path().display()));
+        let has =
+            |name| found.settings("").any(|it| it.name.contains(&format!("/{name} of --map")));
+        assert!(has(file) && !has("other"), "{text}: {found:?}");
+    }
+}
+
+#[test]
+fn a_named_file_is_found_in_a_folder_that_is_too_large_to_list() {
+    let dir = TempDir::new().unwrap();
+    (0..100).for_each(|name| fs::write(dir.path().join(name.to_string()), "").unwrap());
+    let found = crate::look::entries_among(dir.path(), &["77".to_owned()].into()).unwrap();
+    assert_eq!(found, [dir.path().join("77")]);
 }
 
 #[test]
@@ -109,6 +152,11 @@ fn a_script_is_found_however_its_path_is_put_together() {
         ("steps/1.sh", "", "for s in steps/*.sh; do bash $s; done"),
         ("step1.sh", "", r#"bash "step$LOGSTEP_TASK.sh""#),
         ("h", "#!/bin/bash -e\nbash h", "bin/m"),
+        ("h", r#"awk -f "${NO_SUCH:-h}""#, "bash bin/m"),
+        ("h", "cat <<'E'\nDon't run: m <in> h\nE\nsh h", "bash bin/m"),
+        ("own/h", "readonly D=own; sh $D/h", "bash bin/m"),
+        ("own/h.sh", "run(['sh', join('own', 'h.sh')])", "python bin/m"),
+        ("bin/Own/H.pm", "use Own::H;", "perl bin/m"),
         ("01/h", "", "01/h"),
         ("k=3/h", "", "./k=3/h"),
         ("own/h", "", "PATH=$PWD/own:$PATH; h"),

@@ -29,6 +29,8 @@ struct Splitter {
     command: Vec<String>,
     word: String,
     word_is_written: bool,
+    /// The words that end the here-documents which start after this line.
+    document_ends: Vec<String>,
     /// The text's own assignments, latest last.
     variables: Vec<(String, String)>,
 }
@@ -56,12 +58,34 @@ impl Splitter {
                     text.next_if(|&c| c == '&' || c == '|');
                     self.word_is_written = true;
                 }
-                ' ' | '\t' | '<' => self.end_word(),
-                '\n' | ';' | '|' | '&' | ')' => self.end_command(),
+                '<' => {
+                    self.end_word();
+                    self.document_ends.extend(document_end(text));
+                }
+                ' ' | '\t' => self.end_word(),
+                '\n' => {
+                    self.end_command();
+                    mem::take(&mut self.document_ends)
+                        .iter()
+                        .for_each(|it| self.document(text, it));
+                }
+                ';' | '|' | '&' | ')' => self.end_command(),
                 _ => self.word.push(c),
             }
         }
         self.end_command();
+    }
+
+    /// Takes in a here-document. It may be commands, or prose whose quotes and `>` mean nothing.
+    fn document(&mut self, text: &mut Text, end: &str) {
+        let rest = String::from_iter(text.clone());
+        let lines = Vec::from_iter(rest.split_inclusive('\n'));
+        // Without an end, it was a shift in a sum.
+        let Some(last) = lines.iter().position(|line| line.trim() == end) else { return };
+        let mut inner = Self { variables: self.variables.clone(), ..Self::default() };
+        inner.split(&mut lines[..last].concat().chars().peekable(), None);
+        self.found.words.extend(inner.found.words);
+        lines[..=last].concat().chars().for_each(|_| _ = text.next());
     }
 
     /// Takes in nested commands, and then goes on with the outer one.
@@ -73,13 +97,27 @@ impl Splitter {
     }
 
     fn expand(&mut self, text: &mut Text) {
-        text.next_if_eq(&'{');
+        let is_braced = text.next_if_eq(&'{').is_some();
         let mut name = String::new();
         while let Some(c) = text.next_if(|&c| c.is_ascii_alphanumeric() || c == '_') {
             name.push(c);
         }
-        text.next_if_eq(&'}');
-        self.word += &self.value_of(&name);
+        let mut value = self.value_of(&name);
+        let mut ahead = text.clone().skip_while(|&c| c == ':');
+        if is_braced && matches!(ahead.next(), Some('-' | '=')) {
+            while text.next_if(|&c| ":-=".contains(c)).is_some() {}
+            let mut default = Self { variables: self.variables.clone(), ..Self::default() };
+            default.command.push(":".to_owned());
+            default.split(text, Some('}'));
+            if value.is_empty() || value == format!("${name}") {
+                value =
+                    default.found.words.last().and_then(|it| it.get(1)).cloned().unwrap_or(value);
+            }
+            self.found.words.extend(default.found.words);
+        } else {
+            text.next_if_eq(&'}');
+        }
+        self.word += &value;
     }
 
     fn value_of(&self, name: &str) -> String {
@@ -96,7 +134,7 @@ impl Splitter {
         match word.split_once('=') {
             _ if mem::take(&mut self.word_is_written) => self.found.written.push(word),
             Some((name, value))
-                if !name.contains('/') && self.command.iter().all(|word| word == "export") =>
+                if !name.contains('/') && self.command.iter().all(|word| declares(word)) =>
             {
                 self.found.assigned.push(value.to_owned());
                 self.variables.push((name.to_owned(), value.to_owned()));
@@ -109,4 +147,20 @@ impl Splitter {
         self.end_word();
         self.found.words.push(mem::take(&mut self.command));
     }
+}
+
+/// Whether an assignment may follow this word.
+fn declares(word: &str) -> bool {
+    ["export", "readonly", "local", "declare", "typeset"].contains(&word) || word.starts_with('-')
+}
+
+/// Reads the rest of a redirection that has begun with `<`, if it starts a here-document.
+fn document_end(text: &mut Text) -> Option<String> {
+    text.next_if_eq(&'<')?;
+    if text.next_if_eq(&'<').is_some() {
+        return None;
+    }
+    let word = text.clone().skip_while(|&c| "- \t'\"\\".contains(c));
+    let end = String::from_iter(word.take_while(|&c| c.is_alphanumeric() || "_-.".contains(c)));
+    Some(end).filter(|it| !it.is_empty())
 }

@@ -2,7 +2,7 @@
 
 use std::io::{
     self,
-    ErrorKind::{QuotaExceeded, StaleNetworkFileHandle, StorageFull},
+    ErrorKind::{QuotaExceeded, StorageFull},
 };
 
 use anyhow::Error;
@@ -12,7 +12,7 @@ use logstep_store::{
     anchor::WrongMount,
     log::LogError,
     run,
-    storage::{self, is_io_error},
+    storage::{self, is_cut_off, is_io_error},
 };
 
 /// What the system said, however the store or the job has passed that on.
@@ -64,7 +64,7 @@ pub fn origin_of(error: &Error) -> Origin {
     match system_errors(error).next() {
         _ if wrong_mount_in(error).is_some() => Origin::WrongMount,
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
-        Some(it) if is_io_error(it) || it.kind() == StaleNetworkFileHandle => Origin::Io,
+        Some(it) if is_io_error(it) || is_cut_off(it) => Origin::Io,
         _ if error.chain().any(|link| link.is::<FullDisk>()) => Origin::FullDisk,
         _ if error.chain().any(|link| link.is::<Damage>()) => Origin::Damage,
         _ if error.is::<SeemedToHang>() => Origin::Idle,

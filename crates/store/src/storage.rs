@@ -117,7 +117,7 @@ pub fn replace(
         // NFS sends a rename again if its reply is lost, and the second finds the draft gone.
         match File::open(path).and_then(|file| file.place()) {
             Ok(found) if found == place => Ok(()),
-            Err(cause) if is_io_error(&cause) => Err(cause),
+            Err(cause) if is_trouble(&cause) => Err(cause),
             _ => Err(error),
         }
     })
@@ -249,8 +249,24 @@ pub fn patiently<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
 
 /// Whether an error is one that a file server in trouble gives, and so says nothing of the file.
 pub fn is_trouble(error: &io::Error) -> bool {
-    use ErrorKind::{Interrupted, StaleNetworkFileHandle, TimedOut};
-    is_io_error(error) || matches!(error.kind(), StaleNetworkFileHandle | Interrupted | TimedOut)
+    use ErrorKind::{Interrupted, TimedOut};
+    is_io_error(error) || is_cut_off(error) || matches!(error.kind(), Interrupted | TimedOut)
+}
+
+/// Whether a client has lost its server, or its place there. FUSE and GlusterFS say `ENOTCONN`, Lustre
+/// `ESHUTDOWN`, CIFS `EHOSTDOWN` and NFS `ESTALE`, or they pass on what the network has told them.
+pub fn is_cut_off(error: &io::Error) -> bool {
+    const ENOLINK: i32 = 67;
+    const ECOMM: i32 = 70;
+    // Each number between these two is an error of a connection.
+    const ENETDOWN: i32 = 100;
+    const EHOSTUNREACH: i32 = 113;
+    const EREMOTEIO: i32 = 121;
+    error.kind() == ErrorKind::StaleNetworkFileHandle
+        || matches!(
+            error.raw_os_error(),
+            Some(ENOLINK | ECOMM | ENETDOWN..=EHOSTUNREACH | EREMOTEIO)
+        )
 }
 
 /// Whether listing a path's folder shows it. That often bypasses a client's cache of absent names.

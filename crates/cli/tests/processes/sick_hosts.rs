@@ -323,6 +323,20 @@ fn a_leader_whose_commits_meet_errors_that_no_other_host_does_hands_over() {
 }
 
 #[test]
+fn so_does_one_whose_client_says_for_a_moment_that_it_has_lost_its_server() {
+    for error in [Errno::NOTCONN, Errno::SHUTDOWN, Errno::HOSTDOWN] {
+        let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(2));
+        let options = |index| format!("{hosts} --host-index {index} --threads 1 --start-wait 5m");
+        let manifest = Calls::first("open64", "*.manifest");
+        job.finish([
+            job.start_faulty(manifest, Fault::Error(error), &options(0)),
+            job.start(&options(1)),
+        ]);
+        assert!(job.matching_calls() > 0);
+    }
+}
+
+#[test]
 fn a_first_host_that_cannot_write_the_log_leaves_the_launch_to_another() {
     let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(3));
     let options = |index| format!("{hosts} --host-index {index} --threads 1");

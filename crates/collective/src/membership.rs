@@ -290,12 +290,9 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
                 self.log_requests.under_way = false;
                 self.log_requests.last_return = self.host_state.now;
                 if let (Role::Outsider(outsider), None) = (&mut self.role, &self.refusal) {
-                    outsider.resume_launching();
-                    // The error may be this host's alone, so the next gets a try, until this one has
-                    // looked at the log again.
-                    let has_successor = self.host_state.roll.able_applicants().nth(1).is_some();
-                    if log_status.is_none() && self.log_requests.is_proposal && has_successor {
-                        outsider.yield_launch(None);
+                    match log_status {
+                        Some(_) => outsider.resume_launching(),
+                        None => outsider.handle_unusable_log(&self.host_state),
                     }
                 }
                 match log_status {
@@ -496,6 +493,12 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         }
         if let Role::Outsider(outsider) = &mut self.role {
             outsider.handle_heartbeat(heartbeat, self.host_state.now);
+        }
+        if let Role::Outsider(outsider) = &mut self.role
+            && self.ended_before_start == self.opening.as_ref().map(|it| it.as_ref().epoch)
+            && ending.is_some()
+        {
+            outsider.handle_earlier_end();
         }
         if let Some((epoch, ending)) = epoch.zip(ending) {
             self.conclude(epoch, ending);

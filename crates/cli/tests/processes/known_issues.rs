@@ -10,7 +10,6 @@ mod launching;
 mod links;
 mod output;
 mod pauses;
-mod seeds;
 mod state;
 mod storage;
 mod stream;

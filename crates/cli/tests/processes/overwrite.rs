@@ -7,7 +7,7 @@ use rustix::io::Errno;
 use crate::harness::{
     Host, Job, Signal,
     file_faults::{Calls, Fault},
-    machine, wait_until,
+    machine, procfs, wait_until,
 };
 
 const ONE: &str = "--threads 1";
@@ -391,4 +391,28 @@ fn the_files_that_were_joined_from_discarded_work_are_deleted_before_the_next_as
     wait_until("it is deleted", || !joined.exists());
     job.sh("rm hold");
     job.finish([host]);
+}
+
+#[test]
+fn a_host_whose_log_is_hidden_in_the_course_of_its_first_look_still_overwrites() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = Job::numbered(2, "", "");
+    job.finish([job.start("")]);
+    job.set("--map", "cat");
+    let seal = format!("*/{}", job.sh("ls out.state/log/[0-9]* | tail -n 1").trim());
+    let list = format!("{} --overwrite --start-wait 5m", Job::loopback_hosts(2));
+    let (read, options) = (Calls::first("open64", &seal), format!("{list} --host-index 0"));
+    let mut sick = job.start_faulty_under(&["unshare", "--mount"], read, Fault::Stop, &options);
+    wait_until("it is about to read the seal", || procfs::is_stopped(sick.pid()));
+    let there = format!("nsenter --target {} --mount --wd", sick.pid());
+    job.sh(&format!("{there} mount -t tmpfs none out.state/log"));
+    sick.signal_all(Signal::CONT);
+    wait_until("it has started its nodes", || !sick.nodes().is_empty());
+    job.sh(&format!("{there} umount -l out.state/log"));
+    wait_until("it ends, or waits for the other", || {
+        sick.has_exited() || sick.stderr().contains("1 more host")
+    });
+    assert!(!sick.has_exited(), "--overwrite was refused");
 }

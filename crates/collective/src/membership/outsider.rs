@@ -141,8 +141,24 @@ impl Outsider {
         matches!(self.launching, Launching::Willing) && roll.able_applicants().nth(1).is_some()
     }
 
+    /// The error may be this host's alone, so the next gets its turn, until this one can use the log again.
+    pub fn handle_unusable_log(&mut self, HostState { roll, config, .. }: &HostState) {
+        let mut able = roll.able_applicants().map(|(seat, _)| seat);
+        let is_its_turn = !roll.has_able_member()
+            && roll.able_applicants().next().is_none_or(|(seat, _)| seat >= config.seat);
+        self.launching = match is_its_turn && able.any(|seat| seat != config.seat) {
+            true => Launching::Yielded(None),
+            false => Launching::Willing,
+        };
+    }
+
     pub fn resume_launching(&mut self) {
         self.launching = Launching::Willing;
+    }
+
+    /// Takes that the latest epoch had ended before this host started, so that no member is waited for.
+    pub fn handle_earlier_end(&mut self) {
+        (self.halted, self.heartbeat_watch.has_moved, self.knock) = (true, false, Knock::Due);
     }
 
     pub fn handle_other_version(&mut self) {

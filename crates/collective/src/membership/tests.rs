@@ -206,6 +206,36 @@ fn the_first_applicant_gives_way_if_one_call_to_the_log_hangs() {
 }
 
 #[test]
+fn so_it_does_if_it_cannot_read_the_log_and_never_gets_to_propose() {
+    // It has the record of an epoch that has ended, and takes that for a running one.
+    let status = |ending| {
+        let gone = Host { id: HostId(9), ..config(Seat(0)).host };
+        LogStatus { opening: Some(Opening(View::new(Epoch(1), vec![gone]))), ending, heartbeat: 0 }
+    };
+    let mut hosts = [(0, None), (1, Some(()))].map(|(seat, ending)| {
+        let mut host = Membership::new(config(Seat(seat)), NOW, status(ending));
+        host.handle_link(NOW, Seat(1 - seat), LinkEvent::Up);
+        let nodes = vec![Node { serial: 0, port: 1 }];
+        host.handle_local(NOW, Local::Nodes { nodes, settling: false });
+        host
+    });
+    for (now, at) in (0..1200).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 2)) {
+        hosts[at].handle_timeout(now);
+        while let Some(action) = hosts[at].poll_action() {
+            let seen = (at == 1).then(|| status(Some(())));
+            match action {
+                Action::Send(_, message) => hosts[1 - at].handle_message(now, message),
+                Action::Probe => hosts[at].handle_reply(now, Reply::Probed { answered: true }),
+                Action::Look => hosts[at].handle_reply(now, Reply::Looked(seen)),
+                Action::Propose(_) => return assert_eq!(at, 1),
+                _ => {}
+            }
+        }
+    }
+    panic!("nobody launches");
+}
+
+#[test]
 fn the_second_applicant_gives_way_too_if_its_call_hangs() {
     let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
     let mut hosts = [0, 1, 2].map(|seat| {

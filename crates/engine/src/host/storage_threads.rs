@@ -254,9 +254,9 @@ impl LogClient {
     pub fn first_look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
         let heartbeat = self.catch_up()?;
         let latest = self.epoch_log.opened().map(|opened| opened.opening.launch.id);
-        if latest.is_none() && self.anchor.place().is_some() {
-            // Under a wrong mount the log only seems empty. Once that was mended, an earlier launch's
-            // ending would pass for this one's.
+        if self.anchor.place().is_some() {
+            // Under a wrong mount the log only seems empty, or shorter. Once that was mended, an earlier
+            // launch's ending would pass for this one's.
             self.check_log_mount()?;
         }
         *self.overwritable.lock() = latest.filter(|_| self.workload.options().overwrite);

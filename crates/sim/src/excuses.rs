@@ -51,8 +51,8 @@ pub enum Excuse {
     StalledShuffle,
     /// A host is excluded.
     Exclusion,
-    /// A host is excluded because its reducers were killed.
-    ExclusionForKills,
+    /// A host is excluded because its reducers have failed, with this phrase in the cause.
+    ExclusionForReducers(&'static str),
     /// A command exits while its machine's cache still hides the output.
     StaleName,
 }
@@ -80,7 +80,7 @@ enum End {
     Redone(Redo),
 }
 
-/// How far it has come with a wave that a kill has spoilt.
+/// How far it has come with a wave that a fault has spoilt.
 #[derive(Clone, Copy)]
 enum Redo {
     Spoilt,
@@ -134,15 +134,16 @@ pub fn grant_one_stall(machine: MachineId) {
     GRANTS.with_borrow_mut(|grants| grants.push(grant));
 }
 
-/// Allows for a node's kill to be held against its host. The engine does that only once the node's
-/// reducers have succeeded elsewhere, which may be much later.
-pub fn grant_until_redone(machine: MachineId) {
+/// Allows for a reducer's failure, with this `cause`, to be held against its host. The engine does that
+/// only once the reducer has succeeded elsewhere, which may be much later.
+pub fn grant_until_redone(machine: MachineId, cause: &'static str) {
     let (whom, until) = (Whom::Only(vec![machine]), End::Redone(Redo::Spoilt));
-    GRANTS
-        .with_borrow_mut(|all| all.push(Grant { excuse: Excuse::ExclusionForKills, whom, until }));
+    GRANTS.with_borrow_mut(|all| {
+        all.push(Grant { excuse: Excuse::ExclusionForReducers(cause), whom, until })
+    });
 }
 
-/// Follows the work that is done again after a kill.
+/// Follows the work that is done again after such a failure.
 pub fn observe(event: Event<'_>) {
     GRANTS.with_borrow_mut(|grants| {
         for Grant { until, .. } in grants {
@@ -243,14 +244,17 @@ pub fn allow_stale_name(machine: MachineId) -> bool {
 
 /// Whether a machine may be excluded now, for the reason in this line.
 pub fn allow_exclusion(machine: MachineId, line: &str) -> bool {
-    let has = |excuse: Excuse| {
-        any(|it| it.excuse == excuse && it.is_for(machine) && it.held_within(AFTERMATH))
+    let has = |fits: &dyn Fn(&Excuse) -> bool| {
+        any(|it| fits(&it.excuse) && it.is_for(machine) && it.held_within(AFTERMATH))
     };
-    let names_kills = line.contains("work fails there") && line.contains("killed by signal 9");
-    needed("a host that a fault had struck was excluded", has(Excuse::Exclusion))
+    let is_named = |it: &Excuse| {
+        matches!(it, Excuse::ExclusionForReducers(cause) if line.contains(cause))
+            && line.contains("work fails there")
+    };
+    needed("a host that a fault had struck was excluded", has(&|it| *it == Excuse::Exclusion))
         || needed(
-            "a host whose reducers had been killed was excluded once they were redone",
-            names_kills && has(Excuse::ExclusionForKills),
+            "a host whose reducers had failed was excluded once they were redone",
+            has(&is_named),
         )
 }
 

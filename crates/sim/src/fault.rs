@@ -145,7 +145,7 @@ impl Fault {
         let others = everyone.iter().copied().filter(|&other| other != machine).collect();
         match self {
             Self::KillProcess if !processes::is_command(victim) => {
-                excuses::grant_until_redone(machine);
+                excuses::grant_until_redone(machine, "killed by signal 9");
                 processes::kill(victim);
             }
             Self::KillProcess => {

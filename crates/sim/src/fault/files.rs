@@ -100,6 +100,10 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
     for excuse in [failure, Excuse::Exclusion] {
         excuse.grant(Whom::Only(vec![machine]), term);
     }
+    // With no other host to leave the job to, it goes on looking for its log.
+    if is_alone && ["log", ""].contains(&name) {
+        Excuse::StalledCommit.grant(Whom::Only(vec![machine]), term);
+    }
     if name == INPUTS && !matches!(term, Term::For(time) if time < UNSEEN.limit) {
         Excuse::BlindVote.grant(Whom::Only(vec![machine]), term);
     }

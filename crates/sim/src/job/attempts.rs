@@ -7,6 +7,7 @@ use logstep_api::{Context, TaskId};
 use logstep_io::traits::Exit;
 
 use crate::{
+    excuses,
     executor::{self, Pid},
     fake::{
         event::{self, Event},
@@ -61,6 +62,8 @@ struct Record {
     bad_task: Option<(u64, Mishap)>,
     /// The task of each map call that has gone wrong by chance.
     spoilt: Vec<u64>,
+    /// The task of each that has failed since its machine was sick.
+    ailing: Vec<u64>,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -70,11 +73,15 @@ pub fn all() -> Vec<Attempt> {
     RECORD.with_borrow(|record| record.attempts.clone())
 }
 
-/// The tasks that chance has made go wrong as often as a bad one must.
+/// The tasks that chance has made go wrong as often as a bad one must, perhaps with a sick machine's help.
 pub fn unlucky_tasks() -> Vec<TaskId> {
-    RECORD.with_borrow(|Record { attempts, spoilt, .. }| {
-        let times = |task| spoilt.iter().filter(|&it| it == task).count();
-        attempts.iter().filter(|it| times(&it.task) >= BAD_AFTER).map(|it| it.id).collect()
+    RECORD.with_borrow(|Record { attempts, spoilt, ailing, .. }| {
+        let times = |task| spoilt.iter().chain(ailing).filter(|&it| it == task).count();
+        attempts
+            .iter()
+            .filter(|it| spoilt.contains(&it.task) && times(&it.task) >= BAD_AFTER)
+            .map(|it| it.id)
+            .collect()
     })
 }
 
@@ -126,7 +133,13 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
             break;
         }
     }
-    ensure!(!machines::health(machine).fails_tasks, "a library is missing");
+    if machines::health(machine).fails_tasks {
+        match call {
+            Call::Map(task) => RECORD.with_borrow_mut(|record| record.ailing.push(task)),
+            Call::Reduce => excuses::grant_until_redone(machine, "a library is missing"),
+        }
+        bail!("a library is missing");
+    }
     let is_bad_task =
         RECORD.with_borrow(|it| it.bad_task.is_some_and(|(it, _)| call == Call::Map(it)));
     let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {

@@ -123,6 +123,11 @@ impl Judge {
         self.setbacks.handle_failure(failure);
     }
 
+    /// Takes the ranks on whose hosts calls to storage have failed lately.
+    pub fn handle_erring(&mut self, ranks: RangeSet) {
+        self.setbacks.erring = ranks;
+    }
+
     /// Takes the keys at which the stages that are reduced in part go on.
     pub fn handle_next_keys(&mut self, keys: Vec<Vec<u8>>) {
         self.setbacks.next_keys = keys;

@@ -113,6 +113,11 @@ impl Members {
         places.into_iter().map(|place| &self.hosts[place])
     }
 
+    /// Whether so many hosts are too few for their trouble to be that of all.
+    pub(crate) fn are_few(&self, hosts: usize) -> bool {
+        self.hosts.len() > 1 && hosts <= (self.hosts.len() / 4).max(1)
+    }
+
     /// How many parties there are to compare.
     pub(crate) fn parties(&self) -> usize {
         if self.hosts.len() > 1 { self.hosts.len() } else { self.nodes.len() }

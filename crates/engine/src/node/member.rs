@@ -281,7 +281,11 @@ impl Member<'_> {
             health: node_state.monitor.report(self.me),
             usage,
         };
-        report.health.delays.is_checking_mount = node_state.uplink.host_status().is_checking_mount;
+        let (delays, host) = (&mut report.health.delays, node_state.uplink.host_status());
+        delays.is_checking_mount = host.is_checking_mount;
+        if host.has_storage_errors {
+            delays.erring = u64::from(self.me.0).into();
+        }
         report
     }
 

@@ -301,7 +301,8 @@ impl Monitor {
             most_silent: holder.map(describe).into_iter().collect(),
             shuffle: of_kind(|work| *work == Work::Shuffle).next().map(describe),
             harmless_silence: state.harmless_silence,
-            is_checking_mount: false,
+            // The rest is the host's to say.
+            ..Delays::default()
         }
     }
 

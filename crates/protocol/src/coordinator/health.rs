@@ -15,7 +15,7 @@ use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
 
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{FORGIVEN, ROUND, SECOND_OPINION, STALL, UNTIMED_STRAGGLING};
+use logstep_timing::{FORGIVEN, OVERDUE, ROUND, SECOND_OPINION, STALL, UNTIMED_STRAGGLING};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -54,6 +54,8 @@ pub struct Health {
     longest: Option<Running>,
     /// Whether some host is finding out if an error of storage is its own.
     is_checking_mount: bool,
+    /// Whether the epoch is young, and some nodes have yet to say what has failed on their hosts.
+    awaits_histories: bool,
     /// Since when no thread has been free, with nothing else under way that tasks may wait for.
     jammed_since: Duration,
     /// For the next orders.
@@ -120,6 +122,7 @@ impl Health {
             failures: Failures::default(),
             longest: None,
             is_checking_mount: false,
+            awaits_histories: false,
             jammed_since: Duration::ZERO,
             orders: HealthOrders::default(),
             standing: StandingOrders::default(),
@@ -157,6 +160,7 @@ impl Health {
         members: &Members,
         now: Duration,
     ) {
+        self.awaits_histories = now < OVERDUE && !holdup.silent.is_empty();
         let HostStatus { is_storage_stalled, has_storage_errors, .. } = self.host_status;
         if is_storage_stalled || has_storage_errors {
             self.judge.handle_outage();
@@ -221,6 +225,7 @@ impl Health {
         self.look_for_stalls(&report.delays, scheduler.task_time(), members, now);
         self.longest = report.delays.longest.clone();
         self.is_checking_mount = report.delays.is_checking_mount;
+        self.judge.handle_erring(report.delays.erring.clone());
         self.tend_tasks(scheduler, members, now);
         self.look_for_a_hung_task(scheduler, members, now);
         let is_telling = !self.steps.has_had_outage(UNTIMED_STRAGGLING, now);
@@ -445,7 +450,11 @@ impl Health {
         self.orphans.handle_done(done);
         self.tasks.settle(done, self.orphans.suspects(), failing, members, now);
         scheduler.withhold(&self.tasks.failed());
-        let retries = self.tasks.poll_retries(scheduler, &mut self.orphans, failing, members, now);
+        // A task may have had its last try. One more could end this epoch before that is acted on.
+        let retries = match self.awaits_histories {
+            true => Vec::new(),
+            false => self.tasks.poll_retries(scheduler, &mut self.orphans, failing, members, now),
+        };
 
         let is_explained = |task, host| self.tasks.has_failed_elsewhere(task, host);
         let findings =

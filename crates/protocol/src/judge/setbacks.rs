@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logstep_collective::view::{Epoch, HostId, NodeId, Trial};
+use logstep_store::ranges::RangeSet;
 use logstep_timing::{FORGIVEN, OVERDUE};
 
 use super::Fault;
@@ -17,6 +18,9 @@ use crate::{
 /// Another host gets to lead once the same commit has crashed so many leaders on one.
 const LEADER_CRASHES: usize = 3;
 
+/// A host is excluded once its errors of storage have ended so many epochs, though it passes its own check.
+const STORAGE_ERRORS: usize = 4;
+
 /// This launch's failures, other than those of map tasks.
 #[derive(Default)]
 pub struct Setbacks {
@@ -27,6 +31,8 @@ pub struct Setbacks {
     crashed_mapping: BTreeSet<NodeId>,
     /// The keys at which the stages that are reduced in part go on.
     pub next_keys: Vec<Vec<u8>>,
+    /// Ranks on whose hosts calls to storage have failed lately.
+    pub erring: RangeSet,
 }
 
 impl Setbacks {
@@ -53,10 +59,34 @@ impl Setbacks {
                 .or_else(|| self.cannot_commit(host, commits, milestone));
             Some((members.host(host)?.id, fault?))
         };
+        by_host.into_iter().filter_map(fault).chain(self.keep_erring(members)).collect()
+    }
+
+    /// The hosts whose calls to storage fail again and again, while those of most never do.
+    fn keep_erring(&self, members: &Members) -> Vec<(HostId, Fault)> {
+        let mut by_host = BTreeMap::<HostId, Vec<&Failure>>::new();
+        for failure in self.failures.iter().filter(|it| it.is_of_storage() && it.age < FORGIVEN) {
+            by_host.entry(failure.node.host).or_default().push(failure);
+        }
+        by_host.retain(|&host, _| members.host(host).is_some());
+        let others = || members.hosts_of(&self.erring).filter(|it| !by_host.contains_key(&it.id));
+        if by_host.is_empty() || !members.are_few(by_host.len() + others().count()) {
+            return Vec::new();
+        }
+        let fault = |(host, failures): (HostId, Vec<&Failure>)| {
+            let last = failures
+                .last()
+                .filter(|_| epochs_of(failures.iter().copied()) >= STORAGE_ERRORS)?;
+            let reason = format!(
+                "its storage keeps failing, unlike that of other hosts: {}",
+                last.summary()
+            );
+            Some((host, Fault { reason, trial: Trial::Write { within: None } }))
+        };
         by_host.into_iter().filter_map(fault).collect()
     }
 
-    /// A failure does not count if most hosts failed in the same epoch. Nor do errors of storage:
+    /// A failure does not count if most hosts failed in the same epoch. Nor does one error of storage:
     /// only the host itself can tell a bad mount from a full disk.
     fn counts_against_host(&self, failure: &Failure, members: &Members) -> bool {
         // A host that has left and rejoined has new nodes, and may have been mended meanwhile.

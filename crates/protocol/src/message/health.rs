@@ -188,6 +188,8 @@ pub struct Delays {
     pub shuffle: Option<Running>,
     /// The longest time without progress after which work went on by itself.
     pub harmless_silence: Duration,
+    /// Ranks on whose hosts calls to storage have failed lately, even if they then succeeded.
+    pub erring: RangeSet,
     /// Whether a host is finding out if an error of storage is its own.
     pub is_checking_mount: bool,
 }
@@ -340,6 +342,11 @@ impl Failure {
         }
     }
 
+    /// Whether it is an I/O error in the engine's own work.
+    pub fn is_of_storage(&self) -> bool {
+        (self.cause, self.origin) == (Cause::Error, Origin::Io) && !self.attempt.work.is_call()
+    }
+
     /// Whether its node died.
     pub fn is_crash(&self) -> bool {
         matches!(self.cause, Cause::Crash { .. })
@@ -373,6 +380,7 @@ impl Delays {
         self.ranks.add(&other.ranks);
         self.saving.add(&other.saving);
         self.hanging.add(&other.hanging);
+        self.erring.add(&other.erring);
         self.is_checking_mount |= other.is_checking_mount;
         self.most_silent.extend(other.most_silent);
         self.most_silent.sort_by_key(|it| Reverse(it.silence));

@@ -150,7 +150,13 @@ impl FailedSteps {
         // A lone host is everywhere, but one reducer's error may be chance there as on any other.
         let is_alone = matches!(errors().take(2).collect::<Vec<_>>()[..],
             [only] if only.attempt.work.is_call());
-        if is_everywhere && !is_alone || epochs_of(errors()) >= ERRORS {
+        // Errors of storage on a few hosts may be theirs. The judge gets the time to exclude them.
+        let erring =
+            hosts_of(errors()).into_iter().filter(|&host| members.host(host).is_some()).count();
+        let may_be_theirs =
+            errors().all(Failure::is_of_storage) && (erring == 0 || members.are_few(erring));
+        let limit = if may_be_theirs { 2 * ERRORS } else { ERRORS };
+        if is_everywhere && !is_alone || epochs_of(errors()) >= limit {
             let last = errors().max_by_key(|it| it.epoch)?;
             let message = match last.cause {
                 Cause::Error => last.message.clone(),
@@ -239,7 +245,7 @@ fn are_few(ranks: &RangeSet, members: &Members) -> bool {
     !ranks.is_empty()
         && match members.hosts().len() {
             1 => ranks.len() <= u64::from(members.nodes() / 2),
-            hosts => members.hosts_of(ranks).count() <= (hosts / 4).max(1),
+            _ => members.are_few(members.hosts_of(ranks).count()),
         }
 }
 

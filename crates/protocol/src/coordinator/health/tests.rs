@@ -852,3 +852,45 @@ fn a_failed_save_is_not_made_again_while_its_host_checks_its_mount_unless_that_h
         assert_eq!(health.poll_renewal(&scheduler, &members, now).is_some(), is_due);
     }
 }
+
+#[test]
+fn a_new_leader_tries_no_task_again_until_it_has_heard_how_often_that_has_failed() {
+    for (silent, seconds, retries) in [(1..4, 1, 0), (0..0, 1, 1), (1..4, 6, 1)] {
+        let mut bench = Bench::new();
+        let (nobody, silent) = (RangeSet::default(), silent.into());
+        let holdup = Holdup {
+            needs_everyone: false,
+            needs_leader: false,
+            at_step: &nobody,
+            at_save: &nobody,
+            silent: &silent,
+        };
+        let now = Duration::from_secs(seconds);
+        bench.health.handle_evidence(Evidence::default(), &holdup, &bench.members, now);
+        assert_eq!(bench.fail(0, shared(7)).len(), retries);
+    }
+}
+
+#[test]
+fn a_host_whose_saves_keep_failing_is_excluded_unless_others_meet_errors_too() {
+    // Whether the job fails, and how many hosts are excluded.
+    let outcome = |origin, epochs: Range<u32>, erring: RangeSet| {
+        let mut bench = Bench::new();
+        let failure = |epoch| Failure {
+            epoch: Epoch(epoch),
+            origin,
+            ..bench.failure(2, Work::Save, Cause::Error)
+        };
+        let failures = epochs.map(failure).collect();
+        let delays = Delays { erring, ..Delays::default() };
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+        let Bench { health, scheduler, members, now, .. } = &mut bench;
+        health.handle_report(HealthReport { delays, ..<_>::default() }, scheduler, members, *now);
+        (bench.health.fatal(&bench.members, false).is_some(), bench.excluded())
+    };
+    assert_eq!(outcome(Origin::Io, 7..10, 2.into()), (false, 0));
+    assert_eq!(outcome(Origin::Io, 6..10, 2.into()), (false, 1));
+    assert_eq!(outcome(Origin::Io, 6..10, 0.into()), (false, 0));
+    assert_eq!(outcome(Origin::Io, 4..10, 0.into()), (true, 0));
+    assert_eq!(outcome(Origin::FullDisk, 6..10, 2.into()), (true, 0));
+}

@@ -412,7 +412,8 @@ fn a_host_whose_log_is_hidden_in_the_course_of_its_first_look_still_overwrites()
     wait_until("it has started its nodes", || !sick.nodes().is_empty());
     job.sh(&format!("{there} umount -l out.state/log"));
     wait_until("it ends, or waits for the other", || {
-        sick.has_exited() || sick.stderr().contains("1 more host")
+        sick.has_exited() || sick.stderr().contains("one more host")
     });
     assert!(!sick.has_exited(), "--overwrite was refused");
+    job.finish([sick, job.start(&format!("{list} --host-index 1"))]);
 }

@@ -74,10 +74,14 @@ impl FailedSteps {
             // If the same host stalls again while the others are done, suspect the host and not the
             // work, and do not allow it more time. But only the leader commits, and its host has just
             // shown that it can write, by opening this epoch.
-            let is_relapse = few_are_late
-                && running.work != Work::Commit
-                && earlier.iter().any(|it| it.node.host == running.node.host);
-            let stalls = (epochs_of(earlier) as u32).saturating_sub(is_relapse.into());
+            let own = earlier.iter().copied().filter(|it| it.node.host == running.node.host);
+            let relapses = epochs_of(own.filter(|_| few_are_late && running.work != Work::Commit));
+            let stalls = match relapses {
+                0 => epochs_of(earlier),
+                // Long work would only outlast the same wait again, whatever has stalled elsewhere.
+                1 => 0,
+                _ => epochs_of(earlier) - 1,
+            } as u32;
             // If many nodes make no progress, the work may just be long or the file server slow, so
             // allow twice the time.
             let crowd = if few_are_late || members.nodes() == 1 { 1 } else { 2 };

@@ -393,6 +393,14 @@ fn a_host_on_which_work_stalls_twice_is_excluded() {
 }
 
 #[test]
+fn and_as_soon_though_the_same_work_has_stalled_on_another_before() {
+    let mut bench = Bench::new();
+    bench.replay(Work::Plan, Cause::Stall, &[(7, 2), (8, 1)]);
+    assert!(bench.gives_up_on(delay(1, Work::Plan, 21)));
+    assert_eq!(bench.excluded(), 1);
+}
+
+#[test]
 fn a_command_that_fails_on_every_thread_of_8000_hosts_still_fits_a_report() {
     let mut bench = Bench::new();
     let mut of_host = |host: u64| {

@@ -4,18 +4,30 @@
 
 **Cause.** A file's version was its size and its date.
 
-**Open.** Swaps are mended, and edits in part. Every input's version has a checksum of its first, middle and last 4 KiB, which survives `chmod` and
+**Fix.** Every input's version has a checksum of its first, middle and last 4 KiB, which survives `chmod` and
 `cp -p`. A listing stores it with a hash of the inode's number and change time, and a later one reads only the lanes where those differ
 (`listing/excerpts`). `stream` takes a checksum of all of a file that has up to 1 MiB, or that planning reads anyway: with `--task-lines`, or if it
-is compressed. What remains is an edit elsewhere in a lane, a shared file or a large plain file, and any in a lane that [could not be read as it was listed](new-state-unreadable-lane-fails-listing.md). A rule that needs no checksum was built for lanes, and taken out: the same
+is compressed.
+
+Shared files and `stream`'s large plain files go by the bytes that were really read (`launch/edits`). Each phase's record has the CRC of each shared file as it was loaded, and
+one sum of its tasks' checksums, which adds up in the tree. A launch reads a file again only if its inode or change time differs, and then only the tasks of the phases that it is in.
+`--overwrite` gives up just the phases whose sums differ.
+
+**Open.** An edit elsewhere in a lane, and any in a lane that [could not be read as it was listed](new-state-unreadable-lane-fails-listing.md). In a file that is one gzip stream, a sound edit changes the CRC at its end, and is noticed.
+`cp -p` of the same bytes and of edited ones leave the same inode, so only reading all saved input tells them apart. For lanes that is a petabyte after each `chmod -R`, which the planning hosts
+cannot do, and handing it to the nodes has not been built. A rule that needs no checksum was built for lanes, and taken out: the same
 inode, mode and owner with a new change time counted as an edit. It caught one of three hidden edits, and missed a file that was replaced or had its mode changed too. It refused five of
 six harmless things, for which the only way out discards saved work: a `chmod` that changes nothing, `cp -p` onto the file, a move there and back, a hard link that comes and goes, and an extended attribute.
-`cp -p` of the same bytes and of edited ones leave the same inode, so only a checksum of all the old bytes tells them apart. Planning cannot read a petabyte for that. Tasks
-could record one as they read, and the nodes would then read all saved input again after each `chmod -R`. That has not been built.
 
-**Test.** `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` and the three tests after it, in
-`crates/cli/tests/processes/views.rs`. Expected to fail: `known_issues::inputs::an_edit_that_keeps_a_large_files_size_date_and_excerpts_is_refused`.
+In `stream`, the excerpts alone still stand for a file that a mapper opens for itself under `--whole-files`, for the rest of a phase one of whose inputs has since been given another version,
+and on a mount that makes up inodes and change times.
+
+**Test.** `edits.rs` among the process tests, and `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` with the tests after it in
+`views.rs`. Expected to fail: `known_issues::inputs::an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused`.
 
 **Cost.** An open and three small reads of each file, on each host that lists it first. For ten million pairs of files that is 80 million requests and 250 GB
 a lister, beside the work, whose petabyte takes a billion reads. `rehearsal.rs` makes 234,000 requests for 103,200 lanes, where 27,000 did. A later launch
 opens no lane of a large source. After `chmod -R` or a copy, one launch opens all again, as does each rerun of a finished job, on one host. An item has two more fields.
+
+`stream` hashes its input as it reads it. A phase's record has a set of tasks, a sum and a CRC for each shared file more. After a `chmod` or a copy, each planning host reads the whole log and the saved
+input of those files, as it reads all compressed input at every launch. So does each rerun of a finished job. The index of `call` has checksums of its own, and is not read again.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -58,6 +59,8 @@ pub struct NodeContext {
     log: OnceLock<Box<Log>>,
     /// The marks that [`Context::note_varying`] has made.
     marks: Mutex<BTreeSet<String>>,
+    /// What [`Context::note_input`] has been told of unsaved tasks.
+    inputs: Mutex<BTreeMap<u64, u64>>,
     handovers: Box<dyn Handovers>,
     building: Arc<Gate>,
     loading: Arc<Gate>,
@@ -197,6 +200,12 @@ impl Context {
         self.node.read_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
+    /// Says that a task has read its input, and found the `checksum` that
+    /// [`Job::read_input`](crate::Job::read_input) would give. A resume can then tell if that is edited.
+    pub fn note_input(&self, task: TaskId, checksum: u64) {
+        self.node.inputs.lock().insert(task.0, checksum);
+    }
+
     /// Tells the report how much memory a command that this call has started holds.
     pub fn note_command_memory(&self, bytes: u64) {
         self.node.command_bytes.fetch_max(bytes, Ordering::Relaxed);
@@ -328,6 +337,7 @@ impl NodeContext {
             command_bytes: AtomicU64::new(0),
             log: OnceLock::new(),
             marks: Mutex::default(),
+            inputs: Mutex::default(),
             handovers,
             building: Arc::default(),
             loading: Arc::default(),
@@ -344,6 +354,21 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_log(&self, log: impl Fn(Option<crate::TaskId>, &str) + Send + Sync + 'static) {
         self.log.get_or_init(|| Box::new(log));
+    }
+
+    /// Those among some tasks that have noted their input, each with its checksum.
+    #[doc(hidden)]
+    pub fn noted_inputs(&self, tasks: &[Range<u64>]) -> Vec<(u64, u64)> {
+        let inputs = self.inputs.lock();
+        let noted = tasks.iter().flat_map(|range| inputs.range(range.clone()));
+        noted.map(|(&task, &checksum)| (task, checksum)).collect()
+    }
+
+    /// Drops what some tasks have noted.
+    #[doc(hidden)]
+    pub fn forget_inputs(&self, tasks: &[Range<u64>]) {
+        let mut inputs = self.inputs.lock();
+        tasks.iter().for_each(|range| inputs.extract_if(range.clone(), |_, _| true).for_each(drop));
     }
 
     /// The most that [`Context::note_command_memory`] has been told.

@@ -121,6 +121,12 @@ pub trait Job: Send + Sync + 'static {
     /// Turns one task into pairs.
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()>;
 
+    /// Reads a task's input again, and gives the checksum that [`Context::note_input`] was given if that
+    /// is unchanged. It runs as a resume is planned, so `cx` has the plan's data and nothing else.
+    fn read_input(&self, task: TaskId, _cx: &Context) -> Result<u64> {
+        anyhow::bail!("task {} has noted its input, and the job cannot read that again", task.0)
+    }
+
     /// Shrinks all of one task's pairs before they travel. Called only if [`Plan::combine`] is set.
     fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, _cx: &Context) -> Result<()> {
         pairs.copy_to(out)

@@ -41,6 +41,11 @@ pub struct Plan {
     pub combine: bool,
     /// What the tasks read.
     pub inputs: Vec<Input>,
+    /// The [identities](FileStamp::identity) of those `inputs`, by name, whose versions an edit may
+    /// leave as they are. If one differs on a resume, the saved tasks that have
+    /// [noted](super::Context::note_input) it are checked. Hosts need not agree on them.
+    #[serde(skip)]
+    pub identities: BTreeMap<String, (u64, i64)>,
     /// Settings that can be known only by reading storage, such as the version of a script. They
     /// are treated like [`Job::settings`](super::Job::settings).
     pub settings: Vec<Setting>,
@@ -152,6 +157,7 @@ impl Plan {
             stages: 1,
             combine: false,
             inputs: Vec::new(),
+            identities: BTreeMap::new(),
             settings: Vec::new(),
             scripts: Vec::new(),
             shared: Vec::new(),

@@ -1,6 +1,7 @@
 //! What is checked and planned once, before a launch's first epoch.
 
 pub(crate) mod again;
+mod edits;
 pub(crate) mod overwrite;
 pub(crate) mod panel;
 mod rerun;
@@ -34,6 +35,7 @@ use logstep_store::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
+    edits::Work,
     overwrite::{Discard, History, Unconfirmed},
     panel::{Finding, Panel, Question},
     rerun::{Errand, Tick},
@@ -102,7 +104,7 @@ impl Planned {
     /// up, or refuses the plan.
     pub fn resume(
         &mut self,
-        JobSpec { job, state, .. }: &JobSpec,
+        spec @ JobSpec { job, state, .. }: &JobSpec,
         &History { commit_log, records, .. }: &History,
         discards: &RangeSet,
     ) -> Result<Option<Ledger>> {
@@ -114,6 +116,9 @@ impl Planned {
             (repairs.tasks, repairs.distrusts_cursors);
         let Some(ledger) = ledger else { return Ok(None) };
         let ledger = resume::check(state, ledger, &self.dependencies)?;
+        let (launch, tasks) = (ledger.launch(), ledger.settled_tasks());
+        let edits = edits::find(spec, &Work { commit_log, records, launch, tasks }, self)?;
+        refuse(state, edits.differences)?;
         self.keeps_work = ledger.has_work();
         Ok(Some(ledger))
     }
@@ -683,6 +688,7 @@ pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
 pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     listing::set_numbers_aside(&mut plan)?;
     let mut inputs = std::mem::take(&mut plan.inputs);
+    let mut identities = std::mem::take(&mut plan.identities);
     let settings = [settings(spec), std::mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();
     for (name, file) in name_shared_files(&plan)? {
@@ -693,6 +699,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
             input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
         } else {
             input.version += &format!(", with excerpts {:08x}", Checksum::of_excerpts(file)?);
+            identities.extend(stamp.identity.map(|identity| (input.name.clone(), identity)));
         }
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
@@ -700,7 +707,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum });
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
-    let dependencies = Dependencies { shape, settings, inputs, repaired };
+    let dependencies = Dependencies { shape, settings, inputs, identities, repaired };
     Ok(Planned { plan, dependencies, shared, distrusts_cursors: false, keeps_work: false })
 }
 
@@ -708,7 +715,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
 fn check_is_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
     match plan(spec) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
-            check_sources(spec, commit_log, &planned.plan)
+            check_contents(spec, launch.id, commit_log, &planned)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
         Err(error) => {
@@ -724,14 +731,26 @@ fn check_finished(
     spec: &JobSpec,
     launch: u64,
     commit_log: &CommitLog,
-    Planned { plan, dependencies, .. }: &Planned,
+    planned: &Planned,
 ) -> Result<()> {
-    resume::check_finished(&spec.state, launch, dependencies)?;
-    check_sources(spec, commit_log, plan)
+    resume::check_finished(&spec.state, launch, &planned.dependencies)?;
+    check_contents(spec, launch, commit_log, planned)
 }
 
-/// Refuses any change to the files of a finished job's sources.
-fn check_sources(spec: &JobSpec, commit_log: &CommitLog, plan: &Plan) -> Result<()> {
+/// Refuses the changes to a finished job that its plan does not show: to the files of its sources, and
+/// hidden [`edits`].
+fn check_contents(
+    spec: &JobSpec,
+    launch: u64,
+    commit_log: &CommitLog,
+    planned: &Planned,
+) -> Result<()> {
+    let plan = &planned.plan;
+    if !planned.dependencies.identities.is_empty() {
+        let work =
+            Work { commit_log, records: commit_log.count()?, launch, tasks: (0..u64::MAX).into() };
+        refuse(&spec.state, edits::find(spec, &work, planned)?.differences)?;
+    }
     if !plan.sources.is_empty() {
         let ledger = commit_log.ledger(commit_log.count()?)?;
         checks::all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;

@@ -138,9 +138,11 @@ async fn load_and_serve(
     let began = Instant::now();
     match load(files.clone(), state, links, peers, slot).await {
         Ok((mut allgather, replica, tally, dir)) => {
-            let loaded = Loaded { dir, took: began.elapsed(), tally };
+            let crcs = Vec::from_iter((0..files.len()).map(|index| replica.crc32(index)));
+            let checked = check(&files, &crcs);
+            let loaded = Loaded { dir, crcs, took: began.elapsed(), tally };
             // Go on supplying even a damaged file, so that the other hosts find that out too.
-            _ = report.send(check(&files, &replica).map(|()| loaded));
+            _ = report.send(checked.map(|()| loaded));
             allgather.serve().await;
         }
         Err(error) => _ = report.send(Err(error)),
@@ -156,10 +158,10 @@ async fn keep_fresh(links: Arc<Links>, names: Vec<(String, PathBuf)>) {
 }
 
 /// Fails if a file does not hold what the job says that it must.
-fn check(files: &[SharedFile], replica: &Replica) -> Result<()> {
-    for (index, file) in files.iter().enumerate() {
+fn check(files: &[SharedFile], crcs: &[u32]) -> Result<()> {
+    for (file, &crc) in files.iter().zip(crcs) {
         if let Some(checksum) = &file.checksum {
-            checksum.check(replica.crc32(index), &file.path)?;
+            checksum.check(crc, &file.path)?;
         }
     }
     Ok(())

@@ -139,8 +139,15 @@ impl Shift {
             // No two leaders write the same record.
             let files = vec![self.opening.view.epoch.to_string()];
             let entry = Entry::Discarded(Loss { files, ..Loss::default() });
-            let phase =
-                Record::Phase(SavedPhase { entry, snapshot: None, usage, progress, unix_ms });
+            let phase = Record::Phase(SavedPhase {
+                entry,
+                snapshot: None,
+                intake: <_>::default(),
+                shared_crcs: Vec::new(),
+                usage,
+                progress,
+                unix_ms,
+            });
             self.ticks.is_multiple_of(TICKS_PER_PHASE).then_some(phase)
         }
     }

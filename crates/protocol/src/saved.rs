@@ -2,6 +2,7 @@
 
 pub mod entry;
 pub mod files;
+pub mod intake;
 pub mod ledger;
 pub mod listing;
 pub mod manifest;

@@ -16,7 +16,7 @@ use crate::{
         record::{Record, SavedPhase},
         usage::Usage,
     },
-    saved::{entry::Entry, ledger::Ledger, manifest::Manifest, progress::Progress},
+    saved::{entry::Entry, intake::Intake, ledger::Ledger, manifest::Manifest, progress::Progress},
 };
 
 /// The most phases that a new leader applies on top of a snapshot.
@@ -60,6 +60,7 @@ impl PhaseWriter {
     pub fn record(
         &mut self,
         entry: Entry,
+        (intake, shared_crcs): (Intake, Vec<u32>),
         progress: Progress,
         usage: Usage,
         unix_ms: u64,
@@ -69,7 +70,18 @@ impl PhaseWriter {
         let snapshot = is_due.then(|| Box::new(self.ledger.clone()));
         self.written += 1;
         let progress = self.ledger.progress(progress);
-        (Record::Phase(SavedPhase { entry, snapshot, usage, progress, unix_ms }), released)
+        (
+            Record::Phase(SavedPhase {
+                entry,
+                snapshot,
+                intake,
+                shared_crcs,
+                usage,
+                progress,
+                unix_ms,
+            }),
+            released,
+        )
     }
 }
 
@@ -139,7 +151,9 @@ mod tests {
                 1 => discarded(Stage(1), group..group + 1),
                 _ => mapped(number, task..task + 1),
             };
-            log.push(writer.record(entry, Progress::default(), Usage::default(), 0).0);
+            log.push(
+                writer.record(entry, <_>::default(), Progress::default(), Usage::default(), 0).0,
+            );
             let (recovered, read) = recover(&log);
             assert_eq!(recovered.as_ref(), Some(writer.ledger()));
             assert!(read <= SNAPSHOT_EVERY);

@@ -16,6 +16,7 @@ mod builds;
 mod call;
 mod cram;
 mod crashes;
+mod edits;
 mod examples;
 mod faults;
 mod file_sweep;

@@ -981,7 +981,7 @@ fn one_of_two_hosts_that_cannot_read_a_lane_does_not_stop_a_job_that_keeps_going
 
 /// Whether a resume refuses an edit that keeps the size, the date, the middle and both ends of an input
 /// of so many `lines`.
-pub fn is_hidden_edit_refused(lines: u32, options: &str) -> bool {
+fn is_hidden_edit_refused(lines: u32, options: &str) -> bool {
     let input: String = (100_000..100_000 + lines).map(|line| format!("{line}\n")).collect();
     let map = "[ $LOGSTEP_TASK = 0 -o -e go ] && cat";
     let job = Job::grouping(input.as_bytes()).args(["--map", map]);
@@ -998,6 +998,11 @@ pub fn is_hidden_edit_refused(lines: u32, options: &str) -> bool {
 fn so_is_any_edit_of_a_file_that_is_small_or_that_planning_reads() {
     assert!(is_hidden_edit_refused(10_000, "--task-size 32KiB"));
     assert!(is_hidden_edit_refused(300_000, "--task-lines 150000"));
+}
+
+#[test]
+fn an_edit_that_keeps_a_large_files_size_date_and_excerpts_is_refused() {
+    assert!(is_hidden_edit_refused(300_000, "--task-size 1MiB"), "the edit went unnoticed");
 }
 
 #[test]

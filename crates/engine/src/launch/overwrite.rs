@@ -7,12 +7,16 @@
 use anyhow::{Result, ensure};
 use logstep_api::Setting;
 use logstep_protocol::{
-    message::record::{BadTasks, EpochRecord, FolderMark, OldOutput, Record, Sealed},
+    message::record::{EpochRecord, FolderMark, OldOutput, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_store::ranges::RangeSet;
 
-use super::{Planned, check_build, check_finished, resume};
+use super::{
+    Planned, check_build, check_finished,
+    edits::{self, Work},
+    resume,
+};
 use crate::{
     JobSpec,
     listing::{checks, repairs},
@@ -85,9 +89,7 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
     let Some((launch, sealed)) = finished else {
         let is_binding = |it: &Ledger| it.has_work() || it.listings().next().is_some();
         return match commit_log.ledger(*records)?.filter(is_binding) {
-            Some(ledger) => {
-                assess_unfinished(spec, ledger, &commit_log.bad_tasks(*records)?, planned)
-            }
+            Some(ledger) => assess_unfinished(spec, ledger, history, planned),
             None => Ok(None),
         };
     };
@@ -110,10 +112,10 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
 fn assess_unfinished(
     spec: &JobSpec,
     mut saved: Ledger,
-    bad: &BadTasks,
-    Planned { plan, dependencies: new, .. }: &Planned,
+    &History { commit_log, records, .. }: &History,
+    planned @ Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
-    let state = &spec.state;
+    let (state, bad) = (&spec.state, &commit_log.bad_tasks(records)?);
     let old = plans::read_dependencies(state, saved.launch())?;
     // A resume drops these in any case.
     saved.redo(&repairs::find(&*spec.job, &plan.sources, Some(&saved), bad, state)?.tasks);
@@ -139,6 +141,10 @@ fn assess_unfinished(
         tasks.add(&source_tasks.into());
         reasons.extend(differences);
     }
+    let work = Work { commit_log, records, launch: saved.launch(), tasks: kept.settled_tasks() };
+    let edits = edits::find(spec, &work, planned)?;
+    tasks.add(&edits.tasks);
+    reasons.extend(edits.differences);
     let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
     let (all, left) = (count(&saved), count(&without(&tasks)?));
     let account = format!(

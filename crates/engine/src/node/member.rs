@@ -301,6 +301,7 @@ impl Member<'_> {
                         map_output.release(&task_queue.handle_saved(&saved))
                     });
                     map_output.release_copies(&consumed);
+                    self.runtime.get().inspect(|it| it.node_context.forget_inputs(saved.ranges()));
                 }
                 Command::List(batches) => {
                     for (_, batch) in batches {
@@ -363,6 +364,7 @@ impl Member<'_> {
             (self.node_state.clone(), self.view.epoch, Awaited::new());
         let tasks = node_state.mapper.held();
         let local_runs = node_state.map_output.select(&tasks);
+        let tasks = runtime.get().map(|it| it.used(tasks.clone())).unwrap_or_else(|| tasks.into());
         self.save = Awaited { under_way: true, ..awaited };
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
@@ -373,7 +375,7 @@ impl Member<'_> {
             let saved = match saved.transpose() {
                 Ok(saved_runs) => {
                     drop(watched);
-                    Ok((tasks.into(), saved_runs.unwrap_or_default()))
+                    Ok((tasks, saved_runs.unwrap_or_default()))
                 }
                 Err(error) => {
                     let error = error.into();

@@ -7,7 +7,8 @@ use logstep_api::{Context, Job};
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
     file_names::Own,
-    message::{health::Work, orders::WriteId, usage::Usage},
+    message::{answer::UsedTasks, health::Work, orders::WriteId, usage::Usage},
+    saved::intake::Intake,
 };
 use logstep_store::{
     ranges::RangeSet,
@@ -32,6 +33,8 @@ pub struct JobRuntime {
     pub folders: Folders,
     /// The plan's sources.
     pub sources: Section,
+    /// See [`Loaded::crcs`].
+    pub shared_crcs: Vec<u32>,
 }
 
 /// Where the runtime appears, once the host has the shared files.
@@ -53,6 +56,12 @@ impl JobRuntime {
 
     pub fn context(&self) -> Context {
         Context::new(self.node_context.clone())
+    }
+
+    /// Describes some of the unsaved tasks that this node holds.
+    pub fn used(&self, tasks: RangeSet) -> UsedTasks {
+        let intake = Intake::of(&self.node_context.noted_inputs(tasks.ranges()));
+        UsedTasks::new(tasks, intake)
     }
 
     /// Opens this host's pack for a phase.
@@ -125,7 +134,7 @@ impl JobRuntime {
 
     /// Reads the plan from the shared files.
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
-        let Loaded { dir, took, tally } = loaded;
+        let Loaded { dir, crcs, took, tally } = loaded;
         let (plan, [data, sources]) = plans::open_node_plan(&dir)?;
         let folders =
             Folders::new(&node_state.files.anchor, &plan.out, node_state.files.traffic.clone());
@@ -143,6 +152,7 @@ impl JobRuntime {
             folders,
             plan,
             sources,
+            shared_crcs: crcs,
         });
         runtime.node_context.set_items(node_state.items.clone());
         let logger = node_state.clone();

@@ -298,7 +298,7 @@ fn survey(
     let recalled = saved.pieces.into_iter().flat_map(|piece| map_output.recall(piece));
     let mut outbox = Outbox::new(recalled.chain(unsaved.pieces).collect(), stage, keys, runtime);
     let (groups, sketch) = (outbox.scope().groups.clone(), sketch(&mut outbox, None, runtime)?);
-    Ok((Survey { tasks: tasks.into(), pieces: saved.count, groups, sketch }, outbox))
+    Ok((Survey { tasks: runtime.used(tasks), pieces: saved.count, groups, sketch }, outbox))
 }
 
 fn sketch(

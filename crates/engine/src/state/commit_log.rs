@@ -209,7 +209,15 @@ mod tests {
         commit_log
             .append(
                 0,
-                &Record::Phase(SavedPhase { entry, snapshot: None, usage, progress, unix_ms }),
+                &Record::Phase(SavedPhase {
+                    entry,
+                    snapshot: None,
+                    intake: <_>::default(),
+                    shared_crcs: Vec::new(),
+                    usage,
+                    progress,
+                    unix_ms,
+                }),
             )
             .unwrap();
         assert!(commit_log.append_last(0, &Record::Halt(Halt::Stopped)).unwrap());

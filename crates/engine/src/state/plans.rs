@@ -45,6 +45,8 @@ pub struct Dependencies {
     pub shape: Shape,
     pub settings: Vec<Setting>,
     pub inputs: Vec<Input>,
+    /// See [`Plan::identities`](logstep_api::Plan::identities). Those of shared files are among them.
+    pub identities: BTreeMap<String, (u64, i64)>,
     /// The tasks whose earlier work it drops, since their input has been repaired.
     pub repaired: RangeSet,
 }

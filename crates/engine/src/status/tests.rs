@@ -58,6 +58,8 @@ fn progress(saved_phases: u64, saved_tasks: u64) -> Progress {
 
 fn phase(saved_phases: u64, saved_tasks: u64) -> Record {
     Record::Phase(SavedPhase {
+        intake: <_>::default(),
+        shared_crcs: Vec::new(),
         entry: Entry::Discarded(Default::default()),
         snapshot: None,
         usage: Usage::default(),

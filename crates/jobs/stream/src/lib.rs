@@ -208,7 +208,14 @@ impl Job for Stream {
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let (commands, table) = self.planned(cx)?;
         let whole = table.task(task).filter(|_| self.options.task_size == TaskSize::WholeFile);
-        let source = |sink: Sink| read::task(&table, task, &self.parked, sink, cx);
+        let source = |sink: Sink| {
+            let checksum = read::task(&table, task, &self.parked, sink, cx)?;
+            // Planning reads all of a compressed file in any case.
+            if table.task(task).is_some_and(|(file, _)| !file.is_compressed) {
+                cx.note_input(task, checksum);
+            }
+            anyhow::Ok(())
+        };
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
         match &self.options.map {
@@ -225,6 +232,10 @@ impl Job for Stream {
             None => source(sink)?,
         }
         splitter.finish()
+    }
+
+    fn read_input(&self, task: TaskId, cx: &Context) -> Result<u64> {
+        read::task(&self.planned(cx)?.1, task, &Parked::default(), &mut |_| Ok(()), cx)
     }
 
     fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {

@@ -14,6 +14,9 @@ use xxhash_rust::xxh3::Xxh3;
 /// As much as it takes to recognise a format.
 const HEAD_BYTES: usize = 512;
 
+/// A file server takes about as long for so much as for a few excerpts.
+pub const SMALL_BYTES: u64 = 1 << 20;
+
 /// An input file that has been recognised.
 pub struct InputFile<'a> {
     pub path: &'a Path,
@@ -154,8 +157,6 @@ impl Cut {
 }
 
 fn excerpts_of(path: &Path, stamp: FileStamp) -> Result<u32> {
-    /// A file server takes about as long for so much as for a few excerpts.
-    const SMALL_BYTES: u64 = 1 << 20;
     if stamp.bytes <= SMALL_BYTES { Checksum::crc32_of(path) } else { Checksum::of_excerpts(path) }
 }
 

@@ -17,7 +17,7 @@ use logstep_compressed::Format;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    survey::{Cut, InputFile, Survey},
+    survey::{Cut, InputFile, SMALL_BYTES, Survey},
     table::{Builder, File},
 };
 
@@ -141,6 +141,9 @@ impl Planner {
             name += &format!(" (occurrence {occurrence})");
         }
         self.last_name.clone_from(&name);
+        if survey.checksum.is_none() && stamp.bytes > SMALL_BYTES {
+            self.plan.identities.extend(stamp.identity.map(|identity| (name.clone(), identity)));
+        }
         self.plan.inputs.push(Input { name, version, bytes: stamp.bytes, tasks: readers });
         // A line that this file leaves open may be its own task's, even if it shares that.
         self.first_reader =

@@ -129,7 +129,13 @@ impl Save {
             Saved::Nothing
         } else {
             let left_out = ordered.minus(&due);
-            Saved::Durable(Change::Mapped { write_id: self.id, tasks: due, saved_runs, left_out })
+            Saved::Durable(Change::Mapped {
+                write_id: self.id,
+                tasks: due,
+                saved_runs,
+                left_out,
+                intake: used.intake,
+            })
         }
     }
 }

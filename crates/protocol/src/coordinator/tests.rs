@@ -264,8 +264,13 @@ fn time_spent_unsaved_in_earlier_epochs_counts_towards_a_save() {
 fn full_nodes_wait_for_a_wave_even_if_all_its_groups_are_saved() {
     let mut bench = Bench::new(2);
     let (tasks, saved_runs) = (RangeSet::from(0..10), saved_runs("pack", 0..10));
-    let saved =
-        Change::Mapped { write_id: WriteId(9), tasks, saved_runs, left_out: <_>::default() };
+    let saved = Change::Mapped {
+        write_id: WriteId(9),
+        tasks,
+        saved_runs,
+        left_out: <_>::default(),
+        intake: <_>::default(),
+    };
     bench.coordinator.commits.push(saved);
     bench.commit();
     bench.now += SAVE_EVERY;

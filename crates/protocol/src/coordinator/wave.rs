@@ -24,6 +24,7 @@ use crate::{
     },
     saved::{
         files::{Reduced, WaveMeasures},
+        intake::Intake,
         ledger::Ledger,
         manifest::{Manifest, Scan},
     },
@@ -53,6 +54,8 @@ pub struct Wave {
     /// The key at which the next wave goes on, if this one ends within a group.
     until: Option<Vec<u8>>,
     unsaved: RangeSet,
+    /// What those tasks have read, once the survey has told.
+    intake: Intake,
     /// The number of pieces in the manifests that it reads.
     pieces: u64,
     since: Duration,
@@ -117,6 +120,7 @@ impl Wave {
                 limit: None,
                 until: None,
                 unsaved,
+                intake: Intake::default(),
                 pieces,
                 since: now,
                 measures,
@@ -198,6 +202,7 @@ impl Wave {
             }
             (Kind::Survey, Answer::Surveyed(survey)) => {
                 (self.step, self.measures.planning) = (Kind::Sample, took);
+                self.intake.clone_from(&survey.tasks.intake);
                 Next::Step(self.narrow(&survey, ledger, members))
             }
             (Kind::Sample, Answer::Sampled(sketch, _)) => {
@@ -251,6 +256,7 @@ impl Wave {
                     saved_runs,
                     appended: layout.files,
                     parts,
+                    intake: mem::take(&mut self.intake),
                     measures: WaveMeasures { reducing: took, ..mem::take(&mut self.measures) },
                 });
                 if reduced.appended.is_empty() {

@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     appended::Fragment,
     file_names::WriteId,
-    saved::files::{Content, SavedPart, SavedRuns},
+    saved::{
+        files::{Content, SavedPart, SavedRuns},
+        intake::Intake,
+    },
 };
 
 /// The answers of some nodes to one [`Step`](super::orders::Step).
@@ -107,6 +110,8 @@ pub struct UsedTasks {
     pub set: RangeSet,
     /// The sum of each node's count. It exceeds the size of the set if a task was used twice.
     count: u64,
+    /// What some of them have read.
+    pub intake: Intake,
 }
 
 /// One host's report that a file is damaged.
@@ -231,20 +236,29 @@ impl SaveAnswers {
 }
 
 impl UsedTasks {
+    /// One node's.
+    pub fn new(set: RangeSet, intake: Intake) -> Self {
+        Self { count: set.len(), set, intake }
+    }
+
     /// Whether the nodes used each of these tasks once, and no other.
     pub fn are_exactly(&self, tasks: &RangeSet) -> bool {
         self.set == *tasks && self.count == tasks.len()
     }
 
     fn plus(&self, other: &Self) -> Self {
-        Self { set: self.set.plus(&other.set), count: self.count.saturating_add(other.count) }
+        Self {
+            set: self.set.plus(&other.set),
+            count: self.count.saturating_add(other.count),
+            intake: self.intake.plus(&other.intake),
+        }
     }
 }
 
 impl From<RangeSet> for UsedTasks {
-    /// One node's.
+    /// One node's, if they have noted no input.
     fn from(set: RangeSet) -> Self {
-        Self { count: set.len(), set }
+        Self::new(set, Intake::default())
     }
 }
 

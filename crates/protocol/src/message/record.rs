@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
 use crate::coverage::Coverage;
-use crate::saved::{entry::Entry, ledger::Ledger, progress::Progress};
+use crate::saved::{entry::Entry, intake::Intake, ledger::Ledger, progress::Progress};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
 /// seen all that came before.
@@ -144,6 +144,10 @@ pub struct SavedPhase {
     /// A snapshot of the ledger with this phase applied, in some records only. See
     /// [`snapshot`](crate::snapshot).
     pub snapshot: Option<Box<Ledger>>,
+    /// What the tasks have read whose work it is the first to save.
+    pub intake: Intake,
+    /// The CRC of each of the launch's shared files, as the leader's host has loaded it.
+    pub shared_crcs: Vec<u32>,
     /// What the nodes have used since the last record.
     pub usage: Usage,
     /// Where the job stands with this phase, so that one record tells its status.

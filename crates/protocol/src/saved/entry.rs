@@ -66,7 +66,7 @@ impl Entry {
             encoded.map_or((None, Vec::new()), |(manifest, bytes)| (Some(manifest), bytes))
         };
         match change {
-            Change::Mapped { write_id, tasks, saved_runs, left_out } => {
+            Change::Mapped { write_id, tasks, saved_runs, left_out, .. } => {
                 let (manifest, bytes) = encode(*write_id, saved_runs, &[], &[]);
                 let manifest = manifest.map(|it| Manifest { left_out: left_out.clone(), ..it });
                 (Self::Mapped { tasks: tasks.clone(), manifest }, bytes)

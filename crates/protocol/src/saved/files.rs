@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     file_names::WriteId,
     run_set::{HasUnits, RunSet},
-    saved::listing::Listing,
+    saved::{intake::Intake, listing::Listing},
 };
 
 /// What one phase is to do to the saved work. The log records it as an [`Entry`].
@@ -32,6 +32,8 @@ pub enum Change {
         saved_runs: SavedRuns,
         /// The tasks of nodes that did not answer in time.
         left_out: RangeSet,
+        /// What the tasks have read.
+        intake: Intake,
     },
     /// These sources are listed.
     Listed(Vec<Listing>),
@@ -58,6 +60,8 @@ pub struct Reduced {
     pub appended: Vec<AppendedFile>,
     /// Or, from the last stage, the parts of the output in key order.
     pub parts: Vec<SavedPart>,
+    /// What the unsaved tasks among those of its groups have read.
+    pub intake: Intake,
     /// How it went.
     pub measures: WaveMeasures,
 }
@@ -154,6 +158,15 @@ pub struct WaveMeasures {
 }
 
 impl Change {
+    /// What the tasks have read whose work it is the first to save.
+    pub fn intake(&self) -> Intake {
+        match self {
+            Self::Mapped { intake, .. } => intake.clone(),
+            Self::Reduced(wave) => wave.intake.clone(),
+            Self::Listed(_) | Self::Discarded(_) => Intake::default(),
+        }
+    }
+
     /// Each file that it saves, perhaps more than once.
     pub fn files(&self) -> impl Iterator<Item = &String> {
         let (runs, wave) = match self {

@@ -120,7 +120,8 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
             Some(Effect::Commit { change, progress }) => {
                 let entry =
                     manifests::entry_for(&change, epoch, phases.ledger(), &folders, || Ok(()))?;
-                let (record, released) = phases.record(entry, progress, <_>::default(), 0);
+                let (record, released) =
+                    phases.record(entry, <_>::default(), progress, <_>::default(), 0);
                 ensure!(log.append(next, &record)?, "fenced");
                 cleanup::release(&released, &folders, &log);
                 next += 1;

@@ -114,7 +114,17 @@ impl Leader {
                 coordinator.handle_outcome(Outcome::Output(OutputOutcome::Staged(Vec::new())))
             }
             Some(Effect::Commit { change, progress }) => {
-                log.push(phases.record(entry_for(change), progress.clone(), <_>::default(), 0).0);
+                log.push(
+                    phases
+                        .record(
+                            entry_for(change),
+                            <_>::default(),
+                            progress.clone(),
+                            <_>::default(),
+                            0,
+                        )
+                        .0,
+                );
                 coordinator.handle_outcome(Outcome::Committed(Box::new(phases.ledger().clone())));
             }
             _ => {}

@@ -2,13 +2,17 @@
 
 use crate::{
     harness::{Host, Job, Signal, machine, wait_until},
-    views::{is_hidden_edit_refused, start_after, start_without, two_folders},
+    views::{start_after, start_without, two_folders, two_runs},
 };
 
 #[test]
 #[should_panic(expected = "the edit went unnoticed")]
-fn an_edit_that_keeps_a_large_files_size_date_and_excerpts_is_refused() {
-    assert!(is_hidden_edit_refused(300_000, "--task-size 1MiB"), "the edit went unnoticed");
+fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused() {
+    let (job, _data) = two_runs();
+    job.finish([job.start("")]);
+    job.sh("lane=$(ls -S data/run1/*/*_R1.fq.gz | sed -n 1p); touch -r $lane date
+            printf edit | dd of=$lane bs=1 seek=4100 conv=notrunc; touch -r date $lane");
+    assert!(!job.run("").status.success(), "the edit went unnoticed");
 }
 
 #[test]

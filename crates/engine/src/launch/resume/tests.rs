@@ -19,7 +19,13 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
     let inputs: Vec<_> = inputs.iter().map(input).collect();
     let groups = inputs.iter().map(|input| input.tasks.start).collect();
     let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(end) }).unwrap();
-    Dependencies { shape, settings: Vec::new(), inputs, repaired: RangeSet::default() }
+    Dependencies {
+        shape,
+        settings: Vec::new(),
+        inputs,
+        identities: BTreeMap::new(),
+        repaired: RangeSet::default(),
+    }
 }
 
 /// The refusal, if any, of new inputs after a launch on `a` and `b` has saved some changes.

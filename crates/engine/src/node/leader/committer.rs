@@ -117,8 +117,9 @@ impl Committer {
         let check_job = || self.writer.log().check_id(self.writer.log_len());
         let entry = manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)?;
         let manifest = entry.manifest().map(Manifest::file);
+        let read = (change.intake(), self.runtime.shared_crcs.clone());
         let (record, released) =
-            self.phases.record(entry, progress, mem::take(&mut self.usage), unix_ms());
+            self.phases.record(entry, read, progress, mem::take(&mut self.usage), unix_ms());
         self.writer.append(&record).inspect_err(|why| {
             // If the job is complete by now, nobody else will sweep.
             if let (Stop::Fenced, Some(manifest)) = (why, manifest) {

@@ -285,15 +285,22 @@ impl Coordinator {
     pub fn handle_outcome(&mut self, outcome: Outcome) {
         self.commits.handle_outcome();
         match outcome {
-            Outcome::Committed(ledger) => {
-                let released = mem::replace(&mut self.ledger, *ledger).released_by(&self.ledger);
-                self.next
-                    .commands
-                    .extend((!released.is_empty()).then_some(Command::Release(released)));
-                self.settle();
+            Outcome::Committed(ledger) => self.handle_commit(*ledger),
+            Outcome::Unlocated(ledger, manifests) => {
+                self.handle_commit(*ledger);
+                if matches!(self.activity, Activity::Idle) {
+                    self.handle_damage(&manifests);
+                }
             }
             Outcome::Output(outcome) => self.handle_output(outcome),
         }
+    }
+
+    fn handle_commit(&mut self, ledger: Ledger) {
+        self.repairs.handle_commit(&self.ledger, &ledger);
+        let released = mem::replace(&mut self.ledger, ledger).released_by(&self.ledger);
+        self.next.commands.extend((!released.is_empty()).then_some(Command::Release(released)));
+        self.settle();
     }
 
     /// Gives the request for a new epoch, once one is due.

@@ -126,3 +126,30 @@ fn checkpoints_whose_folder_has_been_deleted_are_made_again() {
         assert_eq!(job.excluded(), []);
     }
 }
+
+#[test]
+fn a_spill_that_is_lost_together_with_its_manifest_is_made_again() {
+    let job = Job::paced(&data::keyed(40 * MIB, |line, _| line.to_string()), 3);
+    job.allow(2);
+    let host = job.start("--nodes 1 --threads 1 --memory 32MiB --save-every 100ms");
+    job.await_saved_over(1);
+    job.sh("cd out.state; rm runs/*/*/*.spill manifests/*/*.manifest");
+    job.allow_all();
+    job.finish([host]);
+}
+
+#[test]
+fn so_are_any_number_of_packs_that_a_merge_meets_one_by_one() {
+    let job = Job::paced(&data::keyed(4 * MIB, |line, _| line.to_string()), 25).unbatched();
+    job.allow(0);
+    let host = job.start("--nodes 1 --threads 1 --save-every 10ms");
+    for tasks in 0..24 {
+        job.allow(tasks + 1);
+        job.await_saved_over(tasks);
+    }
+    host.kill();
+    job.sh("for pack in out.state/runs/*/*/*.pack; do
+                printf damage | dd of=$pack bs=1 seek=9999 conv=notrunc; done");
+    job.allow_all();
+    job.finish([job.start("--nodes 1 --threads 1")]);
+}

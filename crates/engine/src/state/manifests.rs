@@ -128,6 +128,18 @@ pub fn loose_files(manifest: &Manifest, folders: &Folders) -> Result<Vec<String>
     Ok(files.map(|(file, _)| file).filter(|file| !manifest.owns(file)).collect())
 }
 
+/// If an `entry` discards files and no work, the damage to any manifest that may have named them. Nodes
+/// remember their own pieces, so no wave need ever meet that.
+pub fn damage_behind(entry: &Entry, ledger: &Ledger, folders: &Folders) -> Vec<Error> {
+    let is_nothing = |loss: &Loss| !loss.parts && loss.units.iter().all(RangeSet::is_empty);
+    if !matches!(entry, Entry::Discarded(loss) if is_nothing(loss)) {
+        return Vec::new();
+    }
+    let manifests = Vec::from_iter(ledger.all_manifests());
+    let errors = parallel::map(&manifests, |manifest| loose_files(manifest, folders).err());
+    errors.into_iter().flatten().filter(|error| matches!(error, Error::Damaged { .. })).collect()
+}
+
 /// Finds the saved work in some damaged files. A pack's name tells its manifest. For any other
 /// file, every manifest with loose files is read: damage is rare, and the ledger stays small.
 fn locate(files: Vec<String>, ledger: &Ledger, folders: &Folders) -> Loss {

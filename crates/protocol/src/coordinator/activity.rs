@@ -270,7 +270,7 @@ impl Coordinator {
 
     /// Asks other hosts for a second opinion, if there are any. A host that is alone looks again
     /// at a flaw that may have passed.
-    fn handle_damage(&mut self, reported: &[Damage]) {
+    pub(super) fn handle_damage(&mut self, reported: &[Damage]) {
         let Some(first) = reported.first() else {
             return self.halt(audit_failed("a report of damage"));
         };

@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use logstep_api::Stage;
 use logstep_collective::view::{HostId, Rank, Trial};
-use logstep_store::run::MAX_UNREADABLE;
+use logstep_store::{ranges::RangeSet, run::MAX_UNREADABLE};
 
 use super::Levels;
 use crate::{
@@ -17,18 +18,23 @@ use crate::{
         answer::{Damage, Opinions},
         record::Halt,
     },
+    saved::ledger::Ledger,
 };
 
 /// How many hosts look at a file, beside its reporter and its writer.
 const WITNESSES: usize = 3;
 
-/// The job fails once damaged files have been reported more often than this in one epoch.
+/// The job fails once damaged files have been reported more often than this in one epoch. A report does not
+/// count if it costs saved work that the epoch has not lost before: one mishap may damage any number of
+/// files, and waves meet them one by one.
 const MAX_REPAIRS: u32 = 20;
 
 /// An epoch's repairs.
 #[derive(Default)]
 pub struct Repairs {
     reports: u32,
+    /// For each stage, the units that have been lost.
+    lost: BTreeMap<Stage, RangeSet>,
     /// The files that were found unreadable.
     unreadable: BTreeSet<String>,
     /// The sequence number of orders that told the nodes to forget damaged files. It is cleared
@@ -55,6 +61,21 @@ impl Repairs {
                 "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
             ))),
         }
+    }
+
+    /// Takes the ledger from `before` and `after` a commit.
+    pub fn handle_commit(&mut self, before: &Ledger, after: &Ledger) {
+        if self.reports == 0 {
+            return;
+        }
+        let mut is_first_loss = false;
+        for stage in before.shape().stages() {
+            let now = before.covered(stage).minus(&after.covered(stage));
+            let earlier = self.lost.entry(stage).or_default();
+            is_first_loss |= !earlier.covers(&now);
+            earlier.add(&now);
+        }
+        self.reports -= u32::from(is_first_loss);
     }
 
     /// Counts the unreadable files among some that are to be discarded. Fails if there are so many that
@@ -153,6 +174,25 @@ mod tests {
     use logstep_store::run::Flaw;
 
     use super::*;
+    use crate::saved::ledger::fixtures::{discarded, mapped, shape};
+
+    #[test]
+    fn only_work_that_is_lost_again_shows_that_storage_keeps_damaging_files() {
+        let survives = |task_of: fn(u32) -> u64| {
+            let mut repairs = Repairs::default();
+            (0..=MAX_REPAIRS + 1).all(|turn| {
+                let (task, mut before) = (task_of(turn), Ledger::new(1, shape(2)));
+                before.apply(mapped(turn, 0..30));
+                let mut after = before.clone();
+                after.apply(discarded(Stage::FIRST, task..task + 1));
+                let counted = repairs.count("");
+                repairs.handle_commit(&before, &after);
+                counted.is_ok()
+            })
+        };
+        assert!(survives(u64::from));
+        assert!(!survives(|_| 7));
+    }
 
     #[test]
     fn many_unreadable_files_are_an_outage_and_many_missing_ones_are_not() {

@@ -51,6 +51,9 @@ pub enum Effect {
 pub enum Outcome {
     /// The phase is durable, and this is the ledger with it applied.
     Committed(Box<Ledger>),
+    /// The same for a discard that has found no saved work in its files. These manifests, which may name
+    /// them, seem damaged too.
+    Unlocated(Box<Ledger>, Vec<Damage>),
     /// The output has come a step further.
     Output(OutputOutcome),
 }

@@ -116,6 +116,10 @@ impl Committer {
         let (folders, epoch) = (self.runtime.folders.clone(), self.writer.opening.view.epoch);
         let check_job = || self.writer.log().check_id(self.writer.log_len());
         let entry = manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)?;
+        let host = self.runtime.node_state.uplink.id.host;
+        let damage = manifests::damage_behind(&entry, self.phases.ledger(), &folders).into_iter();
+        let damage =
+            damage.map(|error| damage_in(error.into(), host)).collect::<Result<Vec<_>>>()?;
         let manifest = entry.manifest().map(Manifest::file);
         let read = (change.intake(), self.runtime.shared_crcs.clone());
         let (record, released) =
@@ -136,7 +140,12 @@ impl Committer {
                 files::delete_all(&stale_links);
             }));
         }
-        Ok(Outcome::Committed(Box::new(self.phases.ledger().clone())))
+        let ledger = Box::new(self.phases.ledger().clone());
+        Ok(if damage.is_empty() {
+            Outcome::Committed(ledger)
+        } else {
+            Outcome::Unlocated(ledger, damage)
+        })
     }
 
     fn stage(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {

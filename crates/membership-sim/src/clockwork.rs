@@ -142,6 +142,7 @@ impl Shift {
             let phase = Record::Phase(SavedPhase {
                 entry,
                 snapshot: None,
+                launch: 0,
                 intake: <_>::default(),
                 shared_crcs: Vec::new(),
                 usage,

@@ -7,7 +7,8 @@
 //! that had been paused for long enough could create it, and believe that it had committed.
 //!
 //! Every epoch's first phase has a snapshot. So the phases that follow one all belong to the same
-//! launch, and are numbered by the same plan.
+//! launch, and are numbered by the same plan. Each names its launch, since a restore from a backup can
+//! put a phase after the snapshot of another.
 
 use logstep_store::ranges::RangeSet;
 
@@ -32,17 +33,26 @@ pub struct PhaseWriter {
 /// Rebuilds the ledger from the log, read backwards.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Recovery {
-    /// The entries after the snapshot, latest first.
-    entries: Vec<Entry>,
+    /// The entries after the snapshot, latest first, each with its launch.
+    entries: Vec<(u64, Entry)>,
     snapshot: Option<Ledger>,
     /// What launches have discarded. They follow all the entries, or there would be a later snapshot.
     discards: RangeSet,
 }
 
-/// A log whose phases do not start with a usable snapshot.
+/// Why a log's last phases do not add up to a ledger.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the commit log has no snapshot before its last phases")]
-pub struct NoSnapshot;
+pub enum Unrecoverable {
+    /// They do not start with a usable snapshot.
+    #[error("the commit log has no snapshot before its last phases")]
+    NoSnapshot,
+    /// They do not go on from that snapshot.
+    #[error(
+        "the commit log has records of two histories of the job, as if a backup had been copied over \
+         later work: restore the state folder into an empty one, or start again with another --state"
+    )]
+    Spliced,
+}
 
 impl PhaseWriter {
     /// Goes on from the work that was saved when the epoch opened.
@@ -73,6 +83,7 @@ impl PhaseWriter {
         (
             Record::Phase(SavedPhase {
                 entry,
+                launch: self.ledger.launch(),
                 snapshot,
                 intake,
                 shared_crcs,
@@ -98,7 +109,7 @@ impl Recovery {
             Record::Phase(SavedPhase { snapshot: Some(ledger), .. }) => {
                 self.snapshot = Some(*ledger)
             }
-            Record::Phase(phase) => self.entries.push(phase.entry),
+            Record::Phase(phase) => self.entries.push((phase.launch, phase.entry)),
             Record::Epoch(opening) => self.discards.add(&opening.launch.discards),
             Record::Halt(_) | Record::Sealed(_) => {}
         }
@@ -106,15 +117,18 @@ impl Recovery {
 
     /// Gives the ledger, or nothing if the log has no phase. Call it once the recovery is complete,
     /// or has been given the log's first record.
-    pub fn finish(self) -> Result<Option<Ledger>, NoSnapshot> {
+    pub fn finish(self) -> Result<Option<Ledger>, Unrecoverable> {
         match self.snapshot {
             None if self.entries.is_empty() => Ok(None),
+            Some(ledger) if self.entries.iter().any(|(launch, _)| *launch != ledger.launch()) => {
+                Err(Unrecoverable::Spliced)
+            }
             Some(mut ledger) if ledger.is_well_formed() => {
-                self.entries.into_iter().rev().for_each(|entry| drop(ledger.apply(entry)));
+                self.entries.into_iter().rev().for_each(|(_, entry)| drop(ledger.apply(entry)));
                 ledger.overwrite(&self.discards);
                 Ok(Some(ledger))
             }
-            _ => Err(NoSnapshot),
+            _ => Err(Unrecoverable::NoSnapshot),
         }
     }
 }

@@ -5,7 +5,7 @@ use tempfile::TempDir;
 
 use crate::{
     harness::{
-        Job, Signal,
+        Job, MIB, Signal, data,
         file_faults::{Calls, Fault},
         machine, procfs, wait_until,
     },
@@ -409,4 +409,27 @@ fn no_gap_in_the_log_is_filled_whatever_the_heartbeat_says() {
         let _ = job.run(ONE);
         assert!(!job.path(&record).exists(), "{record} was written again");
     }
+}
+
+#[test]
+fn a_log_that_a_restore_has_spliced_from_two_histories_is_refused() {
+    let job = Job::paced(&data::keyed(MIB, |line, _| line.to_string()), 8).unbatched();
+    let save = |phases| {
+        let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+        job.allow(attempts);
+        let host = job.start("--nodes 1 --threads 1 --save-every 10ms");
+        for phase in 0..phases {
+            job.allow(attempts + phase + 1);
+            job.await_saved_over(saved + phase);
+        }
+        host.kill();
+    };
+    save(1);
+    job.sh("cp -a out.state early");
+    save(1);
+    job.sh("mv out.state backup; mv early out.state");
+    save(2);
+    job.sh("cp -a backup/. out.state");
+    job.allow_all();
+    job.run(ONE).assert_refused(&["two histories"]);
 }

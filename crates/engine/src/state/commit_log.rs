@@ -212,6 +212,7 @@ mod tests {
                 &Record::Phase(SavedPhase {
                     entry,
                     snapshot: None,
+                    launch: 0,
                     intake: <_>::default(),
                     shared_crcs: Vec::new(),
                     usage,

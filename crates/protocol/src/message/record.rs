@@ -141,6 +141,8 @@ pub struct SharedFile {
 pub struct SavedPhase {
     /// What is saved.
     pub entry: Entry,
+    /// The launch that has saved it.
+    pub launch: u64,
     /// A snapshot of the ledger with this phase applied, in some records only. See
     /// [`snapshot`](crate::snapshot).
     pub snapshot: Option<Box<Ledger>>,

@@ -146,6 +146,24 @@ fn parts_count_only_in_the_shared_folder_on_whichever_file_system_that_is() {
 }
 
 #[test]
+fn a_leader_with_a_copy_of_the_old_output_leaves_its_replacement_to_the_others() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = Job::numbered(TASKS, GATES, "");
+    job.store_in(&job.path("results"));
+    job.sh("touch go end");
+    job.finish([job.start("--state state --threads 4")]);
+    job.sh("rm go ran; touch -d yesterday results/out");
+    let mut hosts = start(&job, "--state state --overwrite");
+    on_host(&job, &hosts[0], &copy("results"));
+    job.write("go", "");
+    let _sick = hosts.remove(0);
+    job.finish(hosts);
+    job.sh("test results/out -nt copy/out");
+}
+
+#[test]
 fn a_mount_that_goes_wrong_during_planning_leaves_nothing_beside_the_output() {
     if !machine::have_root() {
         return;

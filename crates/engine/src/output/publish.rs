@@ -153,14 +153,10 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     inspection::inspect(&list, &folder, checked.as_slice(), &Bookmarks::new(state), quiet_since)?;
     tracing::info!("the last check is passed");
     replacement::take_over_access(output, staging)?;
-    replacement::make_room(sealed)?;
+    replacement::make_room(folder.anchor(), sealed)?;
     whereabouts::announce_rename(sealed)?;
     // This replaces an empty folder, and fails on anything else.
-    let renamed = fs::rename(staging, output).map_err(|error| match error.kind() {
-        // The staging folder was chosen to lie on the output's mount.
-        ErrorKind::CrossesDevices => folder.anchor().refuse(staging),
-        _ => error,
-    });
+    let renamed = replacement::rename(folder.anchor(), staging, output);
     renamed.with_context(|| format!("cannot create {}", output.display()))?;
     // Only one process's rename succeeds, so the user is told once.
     report::warn(&sealed.warnings);

@@ -6,7 +6,7 @@
 //! good, and no folder can be renamed onto one that is not empty.
 
 use std::{
-    io::ErrorKind,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,6 +17,7 @@ use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, FileKind, Metadata};
 use logstep_protocol::message::record::{OldOutput, Sealed};
 use logstep_store::{
+    anchor::Anchor,
     run::{Error, Folder},
     storage::{patiently, refresh, sync_dir},
     sum::Sum,
@@ -107,15 +108,23 @@ pub fn take_over_access(output: &Path, staging: &Path) -> Result<()> {
     }
 }
 
+/// Renames a folder to the output's name, or from it. The other name was chosen to lie on the same mount.
+pub(super) fn rename(state: &Anchor, from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to).map_err(|error| match error.kind() {
+        ErrorKind::CrossesDevices => state.refuse(from),
+        _ => error,
+    })
+}
+
 /// Renames aside the output that a seal replaces, if there is one.
-pub(super) fn make_room(sealed: &Sealed) -> Result<()> {
+pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
     let output = &sealed.output;
     let Some(old) = sealed.replaces else { return Ok(()) };
     let grave = grave(sealed, old);
     if is_output(output, old.list)? {
         // The job may have run for days since its launch checked this.
         let buried = check_has_only_its_own(output).and_then(|()| {
-            fs::rename(output, &grave).with_context(|| {
+            rename(state, output, &grave).with_context(|| {
                 format!("cannot rename {} to {}", output.display(), grave.display())
             })
         });

@@ -4,7 +4,7 @@ mod html;
 mod multiqc;
 mod provenance;
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
 use logstep_api::{Counters, Setting, Table};
@@ -16,7 +16,7 @@ use logstep_protocol::{
     },
     saved::{entry::Entry, listing::Listing, progress::Progress},
 };
-use logstep_store::storage;
+use logstep_store::{anchor::Anchor, storage};
 use serde::Serialize;
 
 use crate::state::{commit_log::CommitLog, plans};
@@ -167,33 +167,34 @@ pub(crate) const FILES: [&str; 4] = [provenance::NAME, multiqc::NAME, "report.ht
 
 /// Writes the report of a sealed job into its state folder. The output does not depend on it, so
 /// whatever cannot be written gets a warning and no more.
-pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
+pub(crate) fn write(commit_log: &CommitLog, sealed: &Sealed) {
+    let state = commit_log.anchor();
     let complain = |error| warn(&[format!("the report is incomplete: {error:#}")]);
     let Ok(report) = Reader::default().report(commit_log, Some(sealed)).map_err(complain) else {
         return;
     };
     let files = [
-        provenance::Provenance::of(&report, state).and_then(|it| json(&it)),
+        provenance::Provenance::of(&report, state.home()).and_then(|it| json(&it)),
         json(&multiqc::content(&report)),
         Ok(html::page(&report).into_bytes()),
         json(&report),
     ];
     for (name, bytes) in FILES.into_iter().zip(files) {
-        let written = bytes.and_then(|bytes| replace(&state.join(name), bytes));
+        let written = bytes.and_then(|bytes| replace(state, name, bytes));
         written.unwrap_or_else(complain);
     }
 }
 
 /// Writes the HTML page of a job that is running, or has stopped or failed. Errors are only traced.
 /// The `reader` is kept from call to call, so that each record is read once.
-pub(crate) fn write_so_far(state: &Path, reader: &mut Reader) {
+pub(crate) fn write_so_far(state: &Anchor, reader: &mut Reader) {
     let mut attempt = || {
-        let commit_log = CommitLog::open(state, "reporter");
+        let commit_log = CommitLog::anchored(state, "reporter");
         let page = html::page(&reader.report(&commit_log, None)?);
-        replace(&state.join("report.html"), page.into_bytes())?;
+        replace(state, "report.html", page.into_bytes())?;
         // The job may have ended meanwhile, and this page may have replaced its final one.
         if let Some(sealed) = commit_log.last_seal()? {
-            write(state, &commit_log, &sealed);
+            write(&commit_log, &sealed);
         }
         anyhow::Ok(())
     };
@@ -210,8 +211,9 @@ fn json(value: &impl Serialize) -> Result<Vec<u8>> {
 }
 
 /// Puts a whole file in place.
-fn replace(path: &Path, bytes: Vec<u8>) -> Result<()> {
-    let write = || storage::replace(path, bytes.clone(), |_| Ok(()));
+fn replace(state: &Anchor, name: &str, bytes: Vec<u8>) -> Result<()> {
+    let path = &state.home().join(name);
+    let write = || storage::replace_within(state, path, bytes.clone(), |_| Ok(()));
     // Another host's clean-up may take the draft for one that a kill has left.
     let is_swept = |error: &std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
     let written = write().or_else(|error| if is_swept(&error) { write() } else { Err(error) });

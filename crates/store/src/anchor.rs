@@ -16,7 +16,7 @@ use std::{
 };
 
 use logstep_io::{
-    fs::{File, MountId, Place},
+    fs::{self, File, MountId, Place},
     process,
     sync::Mutex,
 };
@@ -34,6 +34,11 @@ use crate::storage::{is_trouble, patiently, refresh, sync, until_seen};
     .0.display()
 )]
 pub struct WrongMount(pub PathBuf);
+
+/// Another folder has taken the place of the shared one. It travels inside an [`io::Error`].
+#[derive(Debug, thiserror::Error)]
+#[error("{} has been replaced", .0.display())]
+pub(crate) struct Replaced(PathBuf);
 
 /// A folder that all hosts share, by whose mount the files below it are judged.
 #[derive(Clone)]
@@ -247,6 +252,14 @@ impl Anchor {
         }
     }
 
+    /// Makes a file that must not exist yet, and gives it only if it is in the job's own folder.
+    pub fn create_new(&self, path: &Path) -> io::Result<File> {
+        let file = File::create_new(path)?;
+        let checked = file.place().and_then(|place| self.admit(path, place.mount));
+        let checked = checked.and_then(|()| self.check_holds(path, &file));
+        checked.inspect_err(|_| _ = fs::remove_file(path)).map(|()| file)
+    }
+
     /// As [`Self::check_is_not_replaced`], but it asks storage only if that has failed before.
     pub(crate) fn check_was_not_replaced(&self) -> io::Result<()> {
         if self.0.was_replaced.load(Relaxed) { self.check_is_not_replaced() } else { Ok(()) }
@@ -324,7 +337,7 @@ fn lies_in((root, folder): (&Path, &File), path: &Path, file: &File) -> io::Resu
 }
 
 fn replaced(folder: &Path) -> io::Error {
-    io::Error::other(format!("{} has been replaced", folder.display()))
+    io::Error::other(Replaced(folder.to_owned()))
 }
 
 impl fmt::Debug for Anchor {

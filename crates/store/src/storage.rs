@@ -103,10 +103,30 @@ pub fn replace(
     bytes: Vec<u8>,
     prepare: fn(&File) -> io::Result<()>,
 ) -> io::Result<()> {
+    replace_by(|draft| File::create_new(draft), path, bytes, prepare)
+}
+
+/// The same for bytes that must not come to lie anywhere but in an anchor's folder.
+pub fn replace_within(
+    anchor: &Anchor,
+    path: &Path,
+    bytes: Vec<u8>,
+    prepare: fn(&File) -> io::Result<()>,
+) -> io::Result<()> {
+    let anchor = anchor.clone();
+    replace_by(move |draft| anchor.create_new(draft), path, bytes, prepare)
+}
+
+fn replace_by(
+    create: impl Fn(&Path) -> io::Result<File> + Send + Sync + 'static,
+    path: &Path,
+    bytes: Vec<u8>,
+    prepare: fn(&File) -> io::Result<()>,
+) -> io::Result<()> {
     let beside = path.to_owned();
     let (draft, place) = write_until_it_returns(move || {
         let draft = beside.with_added_extension(format!("{:016x}", fastrand::u64(..)));
-        let mut file = File::create_new(&draft)?;
+        let mut file = create(&draft)?;
         let written =
             file.write_all(&bytes).and_then(|()| prepare(&file)).and_then(|()| file.sync_all());
         let place = written.and_then(|()| file.place());
@@ -155,8 +175,7 @@ impl Storage for Folder {
     async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let (path, bytes, anchor) = (self.path(name), bytes.to_vec(), self.anchor.clone());
         let written = self.patience.wait_for(move || {
-            let mut file = File::create_new(&path)?;
-            anchor.admit(&path, file.place()?.mount)?;
+            let mut file = anchor.create_new(&path)?;
             file.write_all(&bytes)?;
             file.sync_all()
         });

@@ -141,6 +141,20 @@ fn nor_in_one_that_has_taken_the_place_of_the_hidden_folder() {
 }
 
 #[test]
+fn no_plan_record_or_report_is_written_in_a_folder_that_has_taken_the_place_of_the_state_folder() {
+    for draft in ["*.basis.*", "*/log/.*", "*/provenance.json.*"] {
+        let job = job("old");
+        job.write("hold", "");
+        let host = job.start_faulty(Calls::first("open64", draft), Fault::Hold, "");
+        wait_until("it is about to write", || job.matching_calls() > 0);
+        job.sh("mv out.state real; cp -r real out.state; find out.state -type f >before; rm hold");
+        let _ = host.wait();
+        let written = job.sh("grep -rls hold-old out.state | grep -vxFf before || true");
+        assert_eq!(written, "", "{draft} was written in a stranger's folder");
+    }
+}
+
+#[test]
 fn a_link_or_a_folder_that_others_may_have_filled_is_refused() {
     let job = job("old");
     job.sh("mkdir elsewhere; ln -s elsewhere out.state");

@@ -1,7 +1,7 @@
 //! What a host leaves in the state folder for people: its log, and the report of a job that is not
 //! finished. A thread does the writing, and when storage is behind, entries are dropped.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{io, sync::Arc};
 
 use logstep_collective::view::HostId;
 use logstep_io::{
@@ -42,8 +42,8 @@ enum Request {
 impl Recorder {
     pub fn start(state: Anchor, host: HostId, host_name: &str) -> io::Result<Self> {
         let (requests, queue) = mpsc::sync_channel(MOST_QUEUED);
-        let (state, writer) = (state.home().to_owned(), Writer::new(state, host));
-        thread::spawn("recorder", move || serve(&queue, state, writer))?;
+        let writer = Writer::new(state.clone(), host);
+        thread::spawn("recorder", move || serve(&queue, &state, writer))?;
         Ok(Self { requests, host_name: host_name.into() })
     }
 
@@ -65,7 +65,7 @@ impl Recorder {
     }
 }
 
-fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
+fn serve(queue: &mpsc::Receiver<Request>, state: &Anchor, mut writer: Writer) {
     let (mut batch, mut batch_due) = (Vec::new(), Instant::now());
     let mut report_due = Instant::now() + PROGRESS.first;
     let mut reader = report::Reader::default();
@@ -77,7 +77,7 @@ fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
             false => Ok(queue.recv_timeout(HEARTBEAT).ok()),
         };
         let Ok(request) = request else { return };
-        is_job = is_job || fs::exists(state.join("log"));
+        is_job = is_job || fs::exists(state.home().join("log"));
         let mut flushed = None;
         match request {
             Some(Request::Log(entry)) => {
@@ -88,7 +88,7 @@ fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
                 if is_job && (at_once || Instant::now() >= report_due) =>
             {
                 let started = Instant::now();
-                report::write_so_far(&state, &mut reader);
+                report::write_so_far(state, &mut reader);
                 report_due =
                     Instant::now() + PROGRESS.first.max(GAP_PER_REPORT_TIME * started.elapsed());
             }

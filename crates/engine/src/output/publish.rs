@@ -140,7 +140,7 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     files::delete_output_files(&parts);
     let quiet_since = Instant::now();
     tracing::info!("the parts have lost their first names");
-    report::write(state, commit_log, sealed);
+    report::write(commit_log, sealed);
     tracing::info!("the report is written");
     if sealed.replaces.is_none() {
         check_output_is_free(output)?;

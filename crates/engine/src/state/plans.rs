@@ -70,8 +70,8 @@ pub fn write(
     let [basis, path] = ["basis", "blueprint"].map(|kind| path_of(state, launch, kind));
     let write_both = || {
         fs::create_dir_all(&folder)?;
-        write_checked(&basis, dependencies, &[])?;
-        write_checked(&path, node_plan, data)?;
+        write_checked(anchor, &basis, dependencies, &[])?;
+        write_checked(anchor, &path, node_plan, data)?;
         anchor.open(&basis)?;
         let stamp = FileStamp::from(anchor.open(&path)?.metadata()?);
         anchor.sync_dir(&folder)?;
@@ -164,14 +164,16 @@ fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
     state.join(format!("plans/{launch:016x}.{extension}"))
 }
 
-fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> {
+fn write_checked(anchor: &Anchor, path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> {
     let mut bytes = postcard::to_stdvec(head)?;
     bytes.extend_from_slice(rest);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.rotate_right(8);
     // Backdate the file. Any later write then changes its time, so taking its stamp need not wait
     // for the clock to tick.
-    Ok(storage::replace(path, bytes, |file| file.set_modified(time::date() - CACHE_LIFE))?)
+    Ok(storage::replace_within(anchor, path, bytes, |file| {
+        file.set_modified(time::date() - CACHE_LIFE)
+    })?)
 }
 
 fn read_head<T: DeserializeOwned>(path: &Path) -> Result<T> {

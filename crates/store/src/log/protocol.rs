@@ -15,7 +15,10 @@ use super::{
     Appended, LogError, LogId,
     envelope::{Envelope, Unreadable},
 };
-use crate::{anchor::WrongMount, storage::Storage};
+use crate::{
+    anchor::{Replaced, WrongMount},
+    storage::Storage,
+};
 
 pub(super) const RECORDS_A_FOLDER: u64 = 4096;
 
@@ -202,7 +205,11 @@ impl<S: Storage> Protocol<S> {
     }
 
     fn io(&self, position: u64, cause: io::Error) -> LogError {
-        LogError::Io { path: self.path(position), cause }
+        let path = self.path(position);
+        match cause.get_ref().is_some_and(|it| it.is::<Replaced>()) {
+            true => LogError::Foreign { path },
+            false => LogError::Io { path, cause },
+        }
     }
 }
 

@@ -10,16 +10,15 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "the plan was written in a stranger's folder")]
-fn no_plan_is_written_in_a_folder_that_has_taken_the_place_of_the_state_folder() {
+#[should_panic(expected = "a stranger's link was followed")]
+fn nothing_is_made_by_way_of_a_folder_that_has_taken_the_place_of_the_state_folder() {
     let job = job("old");
     job.write("hold", "");
-    let host = job.start_faulty(Calls::first("open64", "*.basis.*"), Fault::Hold, "");
-    wait_until("it is about to write its plan", || job.matching_calls() > 0);
-    job.sh("mv out.state real; cp -r real out.state; rm hold");
+    let host = job.start_faulty(Calls::first("open64", "*.part"), Fault::Hold, "");
+    wait_until("it is about to write a part", || job.matching_calls() > 0);
+    job.sh("mv out.state real; mkdir out.state home; ln -s ../home out.state/out; rm hold");
     let _ = host.wait();
-    let written = job.sh("grep -rls hold-old out.state/plans || true");
-    assert!(written.is_empty(), "the plan was written in a stranger's folder");
+    assert!(job.sh("ls home").is_empty(), "a stranger's link was followed");
 }
 
 #[test]

@@ -19,7 +19,7 @@ use logstep_protocol::{
 use logstep_store::{anchor::Anchor, storage};
 use serde::Serialize;
 
-use crate::state::{commit_log::CommitLog, plans};
+use crate::state::{commit_log::CommitLog, files, plans};
 
 /// What `report.json` holds.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -163,7 +163,10 @@ pub enum EventKind {
 }
 
 /// The report's files, in the order in which they are written.
-pub(crate) const FILES: [&str; 4] = [provenance::NAME, multiqc::NAME, "report.html", "report.json"];
+pub(crate) const FILES: [&str; 4] = [provenance::NAME, multiqc::NAME, PAGE, "report.json"];
+
+/// The only one that an unfinished job has.
+const PAGE: &str = "report.html";
 
 /// Writes the report of a sealed job into its state folder. The output does not depend on it, so
 /// whatever cannot be written gets a warning and no more.
@@ -190,13 +193,19 @@ pub(crate) fn write(commit_log: &CommitLog, sealed: &Sealed) {
 pub(crate) fn write_so_far(state: &Anchor, reader: &mut Reader) {
     let mut attempt = || {
         let commit_log = CommitLog::anchored(state, "reporter");
-        let page = html::page(&reader.report(&commit_log, None)?);
-        replace(state, "report.html", page.into_bytes())?;
-        // The job may have ended meanwhile, and this page may have replaced its final one.
+        // Such files are of a run that has been overwritten, or of a seal that was withdrawn.
+        let stale = files::leftovers(state.home(), |it| it != PAGE && FILES.contains(&it));
+        if !stale.is_empty() && commit_log.last_seal()?.is_none() {
+            files::delete_all(&stale);
+        }
+        let written = reader
+            .report(&commit_log, None)
+            .and_then(|it| replace(state, PAGE, html::page(&it).into_bytes()));
+        // The job may have ended meanwhile, and this may have deleted or replaced its final files.
         if let Some(sealed) = commit_log.last_seal()? {
             write(&commit_log, &sealed);
         }
-        anyhow::Ok(())
+        written
     };
     attempt().unwrap_or_else(|error| tracing::debug!(%error, "cannot write the report"));
 }

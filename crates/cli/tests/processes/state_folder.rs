@@ -447,3 +447,17 @@ fn a_log_that_a_restore_has_spliced_from_two_histories_is_refused() {
     job.allow_all();
     job.run(ONE).assert_refused(&["two histories"]);
 }
+
+#[test]
+fn the_report_of_an_overwritten_run_goes_as_the_new_one_begins() {
+    let mut job = job("old");
+    job.finish([job.start(ONE)]);
+    change(&mut job, "new");
+    job.write("hold-new", "");
+    let host = job.start(&format!("{ONE} --overwrite"));
+    let files = ["report.json", "provenance.json"].map(|name| job.state().join(name));
+    wait_until("the old report is gone", || !files.iter().any(|file| file.exists()));
+    job.sh("rm hold-new");
+    job.finish([host]);
+    assert!(files.iter().all(|file| file.exists()));
+}

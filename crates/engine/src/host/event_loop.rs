@@ -728,6 +728,10 @@ impl EventLoop {
             }
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
+                if !opening.launch.discards.is_empty() {
+                    // The report of the run that it overwrites must go.
+                    self.recorder.report(true);
+                }
             }
             self.tell_status();
             let presence = || Presence::of(self.workload.state(), &opening);

@@ -124,8 +124,7 @@ impl Search {
     fn of(command: &str, guesses: Guesses) -> Result<Self> {
         let mut search = Self { folders: vec![PathBuf::new()], guesses, ..Self::default() };
         for paths in MODULE_PATHS.iter().flat_map(env::var_os) {
-            // Installed packages are not the user's scripts, and may be thousands of files.
-            let is_own = |it: &PathBuf| !it.to_string_lossy().contains("-packages");
+            let is_own = |it: &PathBuf| !is_of_package(it);
             env::split_paths(&paths).filter(is_own).try_for_each(|it| search.add_folder(&it))?;
         }
         if let Ok(file) = env::var("BASH_ENV") {
@@ -149,7 +148,8 @@ impl Search {
         loop {
             let known = self.found.len();
             self.named = self.names.files(&self.folders)?;
-            for path in self.named.clone().into_iter().filter(|it| has_script_ending(it)) {
+            let is_script = |it: &PathBuf| has_script_ending(it) && !is_of_package(it);
+            for path in self.named.clone().into_iter().filter(is_script) {
                 unless_forbidden(head(&path, 1))?.map_or(Ok(()), |_| self.add(path, false))?;
             }
             if self.found.len() == known {
@@ -469,6 +469,11 @@ fn is_short_option(word: &str, letter: char) -> bool {
 
 pub fn is_of_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) && !path.starts_with("/dev/shm")
+}
+
+/// Installed packages are not the user's scripts, and may be thousands of files.
+fn is_of_package(path: &Path) -> bool {
+    path.iter().any(|step| step == "site-packages" || step == "dist-packages")
 }
 
 fn leads_to_system(path: &Path) -> Result<bool> {

@@ -8,7 +8,7 @@ a here-document, or in ten other ways, or it was also an input. So did a module 
 **Cause.** The search tried to understand which words a text reads. Whatever it misunderstood was not compared.
 
 **Fix.** `scripts/names.rs` understands nothing. Any stretch of a text, or of a variable that it reads, may be a name, and a file counts if each step of its path is one. The lists of commands that read nothing are
-no longer asked. Only the word after a `>` is left out, and not the file, which may be named elsewhere. Logs are told from tables [by watching them](new-stream-resume-mixes-unnamed-data.md), now also if the job has yet to make them.
+no longer asked. Only the word after a `>` is left out, and not the file, which may be named elsewhere. Logs are told from tables [by watching them](new-stream-resume-mixes-unnamed-data.md).
 An input that is named is such a file too, and so is a script that the command may write. The search for scripts starts from `$BASH_ENV` and the interpreters' paths too, and follows defaults and here-documents.
 A script that it still misses is compared by a resume, as long as it is named.
 

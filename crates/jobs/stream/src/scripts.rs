@@ -16,7 +16,7 @@ use std::{
     env,
     ffi::OsStr,
     fs::File,
-    io,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
@@ -60,9 +60,16 @@ impl Scripts {
             all.scripts.push(script);
         }
         for (name, path) in found.files.iter().filter(|(_, path)| !is_known(path)) {
-            // It may be another's.
-            let file = Bystander::file(&format!("{name} of {option}"), path);
-            all.bystanders.extend(search::unless_forbidden(file)?);
+            let kind = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind);
+            match Bystander::file(&format!("{name} of {option}"), path) {
+                // It may be another's, or one that the running job makes and deletes.
+                Err(error)
+                    if matches!(
+                        kind(&error),
+                        Some(ErrorKind::PermissionDenied | ErrorKind::NotFound)
+                    ) => {}
+                file => all.bystanders.push(file?),
+            }
         }
         let programs = found.system_programs.iter().map(|name| format!("{name} of {option}"));
         all.bystanders.extend(programs.map(|name| Bystander::system_program(&name)));
@@ -86,7 +93,7 @@ impl Scripts {
             let name = format!("{SCRIPT}{} of {option}", path.display());
             Setting { binding: *binding, ..Setting::new(&name, version) }
         });
-        scripts.chain(self.bystanders.iter().filter_map(Bystander::setting).cloned())
+        scripts.chain(self.bystanders.iter().map(|it| it.setting.clone()))
     }
 
     /// Whether a setting is one of those, or of the [`variables`].

@@ -6,7 +6,6 @@
 use std::{
     env,
     fs::File,
-    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
@@ -24,15 +23,13 @@ const READ_BYTES: u64 = 256 << 20;
 /// One of them, as it was planned.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Bystander {
-    setting: Setting,
+    pub setting: Setting,
     kind: Kind,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Kind {
     File(PathBuf, FileStamp),
-    /// It is not compared. But if the job makes it, later launches are to know that it varies.
-    Absent(PathBuf),
     Variable(String),
     SystemProgram,
 }
@@ -40,18 +37,6 @@ enum Kind {
 impl Bystander {
     /// The file at `path`, which the user knows as `name`.
     pub fn file(name: &str, path: &Path) -> Result<Self> {
-        let kind = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind);
-        // The running job may make and delete it.
-        if look::metadata(path)?.is_some_and(|it| it.is_file()) {
-            match Self::present(name, path) {
-                Err(error) if kind(&error) == Some(ErrorKind::NotFound) => {}
-                file => return file,
-            }
-        }
-        Ok(Self { setting: Setting::while_still(name, ""), kind: Kind::Absent(path.to_owned()) })
-    }
-
-    fn present(name: &str, path: &Path) -> Result<Self> {
         let stamp = FileStamp::of(path)?;
         let version = match stamp.bytes {
             ..=READ_BYTES => {
@@ -76,17 +61,11 @@ impl Bystander {
         }
     }
 
-    /// What a resume is to compare.
-    pub fn setting(&self) -> Option<&Setting> {
-        (!matches!(self.kind, Kind::Absent(_))).then_some(&self.setting)
-    }
-
     /// Tells the engine if it is not as it was planned. A look that fails tells nothing.
     pub fn look(&self, cx: &Context) {
         let varies = match &self.kind {
             Kind::File(path, stamp) => look::metadata(path)
                 .is_ok_and(|found| found.is_some_and(|it| FileStamp::from(&it) != *stamp)),
-            Kind::Absent(path) => look::metadata(path).is_ok_and(|found| found.is_some()),
             Kind::Variable(name) => state_of(name) != self.setting.value,
             Kind::SystemProgram => false,
         };

@@ -67,11 +67,6 @@ impl Names {
         }
     }
 
-    /// Whether the last step of a path is among them.
-    pub fn has_end_of(&self, path: &Path) -> bool {
-        path.file_name().and_then(|it| it.to_str()).is_some_and(|it| self.steps.contains(it))
-    }
-
     /// The regular files that they lead to from these folders. One may come by several paths.
     pub fn files(&self, folders: &[PathBuf]) -> Result<Vec<PathBuf>> {
         let outside = folders.iter().flat_map(|it| self.ways_out.iter().map(|way| it.join(way)));

@@ -66,8 +66,7 @@ const SEARCHED_BYTES: u64 = 4 << 20;
 /// What a command depends on, as far as can be told without running it.
 pub struct Found {
     pub scripts: BTreeMap<PathBuf, Binding>,
-    /// Other files and installed programs, by what the user would call them. One that a text both
-    /// names and writes need not exist yet.
+    /// Other files and installed programs, by what the user would call them.
     pub files: BTreeMap<String, PathBuf>,
     /// What the user would call the programs that the `PATH` has among the system's.
     pub system_programs: BTreeSet<String>,
@@ -161,11 +160,8 @@ impl Search {
 
     /// The named files that are no scripts, by what the user would call them.
     fn bystanders(&self) -> Result<BTreeMap<String, PathBuf>> {
-        // These come first, to be called the same before and after the job has made them.
-        let is_named =
-            |it: &&PathBuf| self.names.has_end_of(it) && !it.to_string_lossy().contains('$');
         let (mut files, mut entries) = (BTreeMap::new(), BTreeSet::new());
-        for path in self.written.iter().filter(is_named).chain(&self.named) {
+        for path in &self.named {
             if !leads_to_system(path)? && !self.has_found(path)? && entries.insert(entry_of(path)?)
             {
                 files.insert(format!("the file {}", path.display()), path.clone());

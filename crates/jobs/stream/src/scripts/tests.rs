@@ -46,7 +46,7 @@ fn files_and_variables_that_may_be_read_are_bystanders() {
     ] {
         let found = of(&format!("cd {}; {command}", dir.path().display())).bystanders;
         // Which programs are the system's depends on the machine.
-        let found = found.iter().filter_map(Bystander::setting);
+        let found = found.iter().map(|it| &it.setting);
         let found = found.filter(|it| !it.name.starts_with("the program"));
         let names = found.flat_map(|it| it.name.split(' ').nth(2)?.rsplit('/').next());
         assert_eq!(Vec::from_iter(names).join(","), expected, "{command}");

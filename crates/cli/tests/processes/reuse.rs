@@ -314,3 +314,25 @@ fn a_new_file_with_the_name_size_and_date_of_a_lost_one_is_not_ignored() {
     let said = job.sh(&format!("{call} --serial --reuse old --output moved 2>&1"));
     assert!(!said.contains("is not taken"), "{said}");
 }
+
+#[test]
+fn other_rows_do_not_hide_that_a_pattern_has_lost_files() {
+    let job = sample_that_comes_in_parts();
+    let name_runs = |runs: &[&str]| {
+        let rows = runs.iter().map(|run| format!("p,s,{run},../{run}/*.fq.gz,\n"));
+        job.write("sim/sheet.csv", HEADER.to_owned() + &rows.collect::<String>());
+    };
+    job.sh("mkdir a b c; cd sim/reads/P0001; cp 00000_* ../../../a; cp 00001_R1* ../../../b
+            cp 00001_R2* ../../../c/00000_R1.fq.gz");
+    name_runs(&["a", "b"]);
+    keep_output_as(&job, "old", "");
+    job.sh("mv a/00000_R1.fq.gz away");
+    for runs in [&["a", "b", "c"][..], &["a", "c"], &["a"]] {
+        name_runs(runs);
+        job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
+    }
+    // A file that has changed is not lost, and nor is one whose row has gone.
+    job.sh("cp away a/00000_R1.fq.gz; rm -r b");
+    name_runs(&["a", "c"]);
+    job.run("--serial --reuse old").assert_success();
+}

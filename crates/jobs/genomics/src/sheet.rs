@@ -113,7 +113,7 @@ impl Row {
         origin::tidy(&std::path::absolute(&path).unwrap_or(path))
     }
 
-    /// See [`Lane::own_steps`]. They start at the first wildcard or, if that is earlier, after the
+    /// See [`origin::Source::own_steps`]. They start at the first wildcard or, if that is earlier, after the
     /// `shared` steps with which all patterns of its sample start.
     fn own_steps(&self, shared: usize, root: &Path) -> usize {
         if self.is_plain() {

@@ -1,7 +1,7 @@
 //! Whether a sample is taken from earlier evidence or from its reads.
 //!
 //! Evidence stands for a sample only if it was made from every file that is there now. The reads
-//! stand for it only if none is gone that the same rows once named. If neither does, it is refused.
+//! stand for it only if none is gone that one of its rows once named. If neither does, it is refused.
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{parallel, print_line};
@@ -29,19 +29,24 @@ pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> R
     let is_unchanged =
         |it: &&Candidate| found.is_some_and(|found| found.files == it.archived.receipt.reads.files);
 
+    let left = || sets.iter().map(|set| set.files_left(folders)).collect::<Result<Inventory>>();
     let has_same_rows = |it: &&Candidate| it.likeness != Likeness::Name;
     let of_same_rows: Vec<_> = candidates.iter().filter(has_same_rows).collect();
     let evidence = if of_same_rows.iter().all(is_unchanged) {
         let mut unchanged = candidates.iter().filter(is_unchanged);
         unchanged.find(|it| it.will_do(found == Some(it.archived.receipt.reads)))
     } else {
-        let left = sets.iter().map(|set| set.files_left(folders)).collect::<Result<_>>()?;
-        choose_by_files(&of_same_rows, &left, &sample)?
+        choose_by_files(&of_same_rows, &left()?, &sample)?
     };
     if let Some(candidate) = evidence {
         return Ok(Choice::Evidence(candidate.archived.clone()));
     }
     let lanes = lanes?;
+    // Other rows may have come or gone beside a pattern that has lost files.
+    for old in candidates.iter().filter(|it| !has_same_rows(it) && !is_unchanged(it)) {
+        let files = old.archived.inventory().context("--reuse")?;
+        ensure!(!left()?.has_pattern_that_lost_files_of(&files), old.neither_is_whole(&sample));
+    }
     let why = match candidates.iter().find(is_unchanged) {
         Some(_) => "that has no CRAM file with its names for the sample and the lanes",
         None => "its files are not the same, or have changed",
@@ -62,12 +67,7 @@ fn choose_by_files<'c>(
     let fitting: Vec<_> = all.iter().filter(|(_, files)| files.includes(left)).collect();
     let Some((fullest, files)) = fitting.iter().max_by_key(|(_, files)| files.files()) else {
         if let Some((old, _)) = all.iter().find(|(_, files)| !left.includes_names_of(files)) {
-            bail!(
-                "{sample} has new or changed files, and others that {} was made from are gone, so \
-                 neither is the whole sample. Restore those, or take the new ones away. To call it \
-                 from the files that are there, name them in another way in the sheet",
-                old.output()
-            );
+            bail!(old.neither_is_whole(sample));
         }
         return Ok(None);
     };
@@ -122,6 +122,15 @@ impl Candidate {
     /// Whether it has any CRAM file that is wanted, given whether each read keeps its read group.
     fn will_do(&self, has_same_lanes: bool) -> bool {
         !self.lacks_cram && (self.archived.cram.is_none() || has_same_lanes)
+    }
+
+    fn neither_is_whole(&self, sample: &str) -> String {
+        format!(
+            "{sample} has new or changed files, or other rows, and files that {} was made from are gone, so \
+             neither is the whole sample. Restore those, or undo the change. To call it from the \
+             files that are there, name them in another way in the sheet",
+            self.output()
+        )
     }
 
     fn output(&self) -> std::path::Display<'_> {

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::{Chunk, Manifest, Packer, manifest::FORMAT};
 use crate::{qc::Tally, sheet::Inventory};
 
-const INVENTORY: &[u8] = b"its nameits time";
+const INVENTORY: &[u8] = b"version place   pattern path    ";
 
 const ADVICE: &str = "the encoding of evidence has changed: raise the format's version, FORMAT in \
                       archive/manifest.rs, and then bring this test up to date";
@@ -37,9 +37,9 @@ impl FileSink for Sink {
 
 #[test]
 fn the_layout_changes_only_with_the_formats_version() {
-    assert_eq!(FORMAT, 2, "the format has a new version, so bring this test up to date");
+    assert_eq!(FORMAT, 3, "the format has a new version, so bring this test up to date");
     let pinned = json!({
-        "format": 2,
+        "format": 3,
         "made_with": { "name": "value" },
         "samples": [{
             "sample": "a",

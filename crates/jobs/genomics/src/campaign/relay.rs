@@ -67,7 +67,7 @@ pub fn note_seams(sample: u32, Wrapping(seams): Wrapping<u64>, out: &mut dyn Emi
 pub fn name_files(lane: &Lane, root: &Path, out: &mut dyn Emit) -> Result<()> {
     let versions = lane.versions(root)?;
     let tally = Tally { files: Digest::of(lane, &versions), ..Tally::default() };
-    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, &versions, lane.own_steps), out)
+    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, &versions, lane.source), out)
 }
 
 fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit) -> Result<()> {

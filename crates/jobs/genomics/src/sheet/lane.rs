@@ -11,7 +11,7 @@ use logstep_api::{FileStamp, Item, Width};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::origin::Version;
+use super::origin::{Source, Version};
 use crate::{bam, slice::Slice};
 
 /// The files of one read group.
@@ -27,8 +27,8 @@ pub struct Lane {
     pub files: Vec<(PathBuf, FileStamp)>,
     /// Those of each file, if the engine has read them for its listing.
     pub excerpts: Vec<u32>,
-    /// How many of the last steps of their paths tell them from the other files of their sample.
-    pub own_steps: usize,
+    /// What its sample's inventory keeps of its row.
+    pub source: Source,
 }
 
 /// How a lane's reads are stored.
@@ -43,9 +43,9 @@ pub enum Format {
 impl Lane {
     /// The lane of an item, and its task's slice. See `bam::Task` for indexes past the last.
     pub fn of_item(item: Item, index: u64, size: Option<NonZeroU64>) -> Result<(Self, Slice)> {
-        let (sample, name, format, own_steps) = postcard::from_bytes(&item.data)?;
+        let (sample, name, format, source) = postcard::from_bytes(&item.data)?;
         let lane =
-            Self { sample, name, format, files: item.files, excerpts: item.excerpts, own_steps };
+            Self { sample, name, format, files: item.files, excerpts: item.excerpts, source };
         let slice = Slice { index, ..lane.first_slice(size) };
         Ok((lane, slice))
     }
@@ -54,7 +54,7 @@ impl Lane {
     pub fn into_item(self, size: Option<NonZeroU64>) -> Result<Item> {
         let slices = self.first_slice(size).count;
         let tasks = slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 };
-        let data = postcard::to_stdvec(&(self.sample, &self.name, self.format, self.own_steps))?;
+        let data = postcard::to_stdvec(&(self.sample, &self.name, self.format, self.source))?;
         let width = match self.format {
             Format::Fastq => Width::Wide,
             Format::Bam => Width::Narrow,

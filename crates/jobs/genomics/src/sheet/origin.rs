@@ -1,6 +1,7 @@
 //! Which files a sample's reads come from, in a form that can be compared once they are gone.
 
 use std::{
+    collections::HashSet,
     ops::AddAssign,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
@@ -11,7 +12,7 @@ use logstep_api::{Checksum, FileStamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Lane, Sheet};
+use super::{Lane, Row, Sheet};
 
 /// Digests of a sample's rows, whatever their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +40,22 @@ pub struct Inventory(Vec<Mark>);
 #[derive(Clone, Copy)]
 pub struct Version([u8; 8]);
 
-/// A file's version, and a hash of its place among the files of its sample. Each run of
-/// a sequencer may have a folder with the same names in it.
-type Mark = [[u8; 8]; 2];
+/// A file's version, and hashes of its place among the files of its sample, of its row's
+/// [pattern](Source::pattern), and of its path as that spells it.
+type Mark = [[u8; 8]; 4];
+
+/// What an [`Inventory`] keeps of the row that some files are of.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Source {
+    /// How many of the last steps of their paths tell them from the other files of their sample.
+    /// Each run of a sequencer may have a folder with the same names in it.
+    pub(super) own_steps: usize,
+    /// A hash of its patterns as the sheet has them, unless its files are named one by one.
+    pub(super) pattern: Option<u64>,
+}
+
+/// In a [`Mark`], the pattern of a file that is named by itself.
+const PLAIN: u64 = 0;
 
 impl Sheet {
     /// The paths of each sample.
@@ -51,15 +65,19 @@ impl Sheet {
             folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))?;
         let mut all = vec![Paths::default(); self.samples.len()];
         for row in &self.rows {
-            let digest = |start: &Path| {
-                let paths = row.files.iter().map(|cell| tidy(&start.join(&cell.text)));
-                Digest::new(&row.lane, paths.map(|it| [it.as_os_str().as_bytes(), b"\0"].concat()))
-            };
             let Paths { absolute, as_written } = &mut all[row.sample as usize];
-            *absolute += digest(&folder);
-            *as_written += digest(Path::new(""));
+            *absolute += row.digest(&folder);
+            *as_written += row.digest(Path::new(""));
         }
         Ok(all)
+    }
+}
+
+impl Row {
+    /// That of its paths or patterns, from `start` on.
+    pub(super) fn digest(&self, start: &Path) -> Digest {
+        let paths = self.files.iter().map(|cell| tidy(&start.join(&cell.text)));
+        Digest::new(&self.lane, paths.map(|it| [it.as_os_str().as_bytes(), b"\0"].concat()))
     }
 }
 
@@ -83,13 +101,15 @@ impl AddAssign for Digest {
 }
 
 impl Inventory {
-    /// That of some files of one row, with their `versions` and its [`Lane::own_steps`].
-    pub fn of(files: &[(PathBuf, FileStamp)], versions: &[Version], own_steps: usize) -> Self {
-        let place = |path: &Path| {
-            let steps: PathBuf = tidy(path).iter().rev().take(own_steps).collect();
-            xxh3_64(steps.as_os_str().as_bytes()).to_le_bytes()
+    /// That of some files of one row, with their `versions`.
+    pub fn of(files: &[(PathBuf, FileStamp)], versions: &[Version], source: Source) -> Self {
+        let hash = |path: &Path| xxh3_64(path.as_os_str().as_bytes()).to_le_bytes();
+        let mark = |((path, _), version): (&(PathBuf, _), &Version)| {
+            let path = tidy(path);
+            let place: PathBuf = path.iter().rev().take(source.own_steps).collect();
+            [version.0, hash(&place), source.pattern.unwrap_or(PLAIN).to_le_bytes(), hash(&path)]
         };
-        Self::sorted(files.iter().zip(versions).map(|(file, it)| [it.0, place(&file.0)]).collect())
+        Self::sorted(files.iter().zip(versions).map(mark).collect())
     }
 
     /// That of any number of inventories' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
@@ -104,7 +124,7 @@ impl Inventory {
 
     /// Its bytes, in pieces that are small enough for a pair.
     pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
-        self.bytes().chunks(256 * size_of::<Mark>())
+        self.bytes().chunks(128 * size_of::<Mark>())
     }
 
     /// How many files it has.
@@ -115,15 +135,24 @@ impl Inventory {
     /// Whether it has each file of `other`, unchanged.
     pub fn includes(&self, other: &Self) -> bool {
         let mut ours = self.0.iter();
-        other.0.iter().all(|[theirs, _]| ours.any(|[version, _]| version == theirs))
+        other.0.iter().all(|[theirs, ..]| ours.any(|[version, ..]| version == theirs))
     }
 
     /// Whether it has each file of `other`, changed or not.
     pub fn includes_names_of(&self, other: &Self) -> bool {
-        let by_place = |files: &Self| {
-            Self::sorted(files.0.iter().map(|&[version, place]| [place, version]).collect())
-        };
+        let by_place =
+            |files: &Self| Self::sorted(files.0.iter().map(|&[_, place, ..]| [place; 4]).collect());
         by_place(self).includes(&by_place(other))
+    }
+
+    /// Whether a pattern that both have has lost a file of `old`: it has neither changed nor moved.
+    pub fn has_pattern_that_lost_files_of(&self, old: &Self) -> bool {
+        let all = |part: usize| self.0.iter().map(|mark| mark[part]).collect::<HashSet<_>>();
+        let [versions, patterns, paths] = [0, 2, 3].map(all);
+        old.0.iter().any(|[version, _, pattern, path]| {
+            let is_asked_for = *pattern != PLAIN.to_le_bytes() && patterns.contains(pattern);
+            is_asked_for && !versions.contains(version) && !paths.contains(path)
+        })
     }
 
     fn sorted(mut marks: Vec<Mark>) -> Self {

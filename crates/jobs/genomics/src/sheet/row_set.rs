@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cell, Inventory, Lane, Place, Row, mates,
-    origin::Version,
+    origin::{Source, Version},
     pattern::{Folders, Glob},
     stamps,
 };
@@ -26,8 +26,7 @@ pub struct RowSet {
     rivals: Vec<Cell>,
     /// With no more files than this, it opens each. See [`stamps::FEW_FILES`].
     few_files: usize,
-    /// See [`Lane::own_steps`].
-    own_steps: usize,
+    source: Source,
 }
 
 impl RowSet {
@@ -62,7 +61,9 @@ impl RowSet {
             samples.map(|it| (it[0].sample, shared_steps(it, root))).collect();
         let set = |rows: &[Row]| {
             let own_steps = rows[0].own_steps(shared[&rows[0].sample], root);
-            Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files, own_steps }
+            let pattern = (!rows[0].is_plain()).then(|| rows[0].digest(Path::new("")).files);
+            let source = Source { own_steps, pattern };
+            Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files, source }
         };
         sets.into_iter().map(set).collect()
     }
@@ -92,14 +93,14 @@ impl RowSet {
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = paths.into_iter().zip(&mut stamps).collect();
-            let (name, own_steps) = (row.lane.clone(), self.own_steps);
+            let (name, source) = (row.lane.clone(), self.source);
             Lane {
                 sample: row.sample,
                 name,
                 format: row.format,
                 files,
                 excerpts: Vec::new(),
-                own_steps,
+                source,
             }
         };
         Ok(found.into_iter().map(lane).collect())
@@ -110,7 +111,7 @@ impl RowSet {
         let matches = self.matches(folders)?;
         let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
         let versions = stamps::in_parallel(&left, |file| Version::read(file, folders.root()))?;
-        Ok(Inventory::of(&left, &versions, self.own_steps))
+        Ok(Inventory::of(&left, &versions, self.source))
     }
 
     fn cells(&self) -> impl Iterator<Item = &Cell> {

@@ -40,7 +40,7 @@ pub struct Read {
     /// At least 2.
     pub mapping_quality: u8,
     pub sure: bool,
-    pub mate_is_astray: bool,
+    pub mate: Mate,
     /// Whether thinning has left only a part of it.
     pub is_cut: bool,
     /// The reads that there were for each like it that thinning has left.
@@ -90,7 +90,7 @@ impl Pile {
             clips,
             mapping_quality: envelope.mapping_quality.max(2),
             sure: envelope.is_sure(),
-            mate_is_astray: envelope.mate == Mate::Astray,
+            mate: envelope.mate,
             is_cut,
             stands_for,
             quality: body.quality,
@@ -231,6 +231,9 @@ impl Read {
     /// The strand turns at one end of the overlap, and mates are nearly always equally long.
     pub fn overlap(&self) -> Range<i32> {
         let Range { start, end } = self.span;
+        if self.mate != Mate::Merged {
+            return start..end;
+        }
         let turn = (start + i32::from(self.turn)).min(end);
         let other_end = start + end - turn;
         turn.min(other_end)..turn.max(other_end)

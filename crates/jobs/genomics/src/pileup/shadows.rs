@@ -11,6 +11,7 @@ use super::REGIONS;
 use crate::{
     evidence::Coverage,
     pile::{Pile, Read, Side},
+    read::Mate,
 };
 
 /// The shadows on one region.
@@ -52,7 +53,7 @@ impl Shadows {
                 self.add(read, beyond, 2);
             }
         }
-        if read.mate_is_astray {
+        if read.mate == Mate::Astray {
             let is_reverse = read.is_reverse_at(start);
             self.add(read, if is_reverse { start - MATE..start } else { end..end + MATE }, 1);
         }

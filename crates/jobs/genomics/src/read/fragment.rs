@@ -1,7 +1,5 @@
 //! Turns the one or two reads of a molecule into the one or two segments that stand for it.
 
-use logstep_align::Hit;
-
 use super::{Aligned, Envelope, Mate, adapter, mates, segment::Segment};
 use crate::grid::LONGEST_SPAN;
 
@@ -29,7 +27,7 @@ impl Fragment {
         let trusts_improper = self.trusts_improper;
         let source = |number, is_single| Some((number, Recipe { is_single, trusts_improper }));
         match reads {
-            [Some(first), Some(second)] if overlap(&first.hit, &second.hit) => [None, None],
+            [Some(first), Some(second)] if overlap([first, second]) => [None, None],
             [Some(first), Some(_)] => {
                 let left = usize::from(first.hit.reverse);
                 [source(left, false), source(left ^ 1, false)]
@@ -65,16 +63,17 @@ impl Fragment {
     #[inline(always)]
     pub fn pair(&mut self, reads: [&Aligned; 2]) -> [Option<(&mut Segment, Envelope)>; 2] {
         let envelope = |read| envelope(read, self.trusts_improper);
-        let first_is_forward = !reads[0].hit.reverse;
-        let [left, right] = if first_is_forward { reads } else { [reads[1], reads[0]] };
+        let [left, right] = forward_first(reads);
         let [forward, reverse] = &mut self.reads;
         forward.load(left);
         reverse.load(right);
 
         let (a, b) = (&left.hit, &right.hit);
-        if overlap(a, b) {
-            if b.end - a.start <= LONGEST_SPAN
-                && mates::merge([forward, reverse], first_is_forward, &mut self.merged)
+        if overlap(reads) {
+            // Where both mates have bases, the strand of the first counts, merged or not.
+            let turn = reach(reads[0]);
+            (forward.turn, reverse.turn, self.merged.turn) = (turn, turn, turn);
+            if b.end - a.start <= LONGEST_SPAN && mates::merge([forward, reverse], &mut self.merged)
             {
                 let mapping_quality = a.quality.max(b.quality);
                 let envelope = Envelope { mapping_quality, mate: Mate::Merged, ..envelope(left) };
@@ -86,8 +85,24 @@ impl Fragment {
     }
 }
 
-fn overlap(a: &Hit, b: &Hit) -> bool {
-    a.reverse != b.reverse && a.start < b.end && b.start < a.end
+fn forward_first<'a, 'b>([first, second]: [&'a Aligned<'b>; 2]) -> [&'a Aligned<'b>; 2] {
+    if first.hit.reverse { [second, first] } else { [first, second] }
+}
+
+/// Whether two mates overlap as they are aligned, or would without their clips and gaps.
+fn overlap(reads: [&Aligned; 2]) -> bool {
+    let [left, right] = forward_first(reads);
+    let (a, b) = (&left.hit, &right.hit);
+    a.reverse != b.reverse && a.start < b.end && (b.start < a.end || reach(right) < reach(left))
+}
+
+/// Where a read would end, if it ran on without gaps from where the sequencer began it.
+///
+/// Unlike the end of its alignment, that is the same for all alleles of an amplicon. So strands
+/// that turn there do not tell the alleles apart.
+fn reach(Aligned { read, hit, .. }: &Aligned) -> u64 {
+    let inwards = (read.bases.len() - hit.clipped[usize::from(hit.reverse)] as usize) as u64;
+    if hit.reverse { hit.end.saturating_sub(inwards) } else { hit.start + inwards }
 }
 
 /// The most that a read is trusted if its mate is not where it should be.

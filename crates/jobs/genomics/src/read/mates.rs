@@ -2,17 +2,20 @@
 //!
 //! They are merged into one longer read, which is surer where both have seen a base, crosses longer
 //! repeats, and ends where the molecule does, before any adapter. Mates that cannot be merged safely
-//! stay apart, and the reverse one gives up the overlap.
+//! stay apart, and the reverse one usually gives up the overlap.
 
 use super::segment::{Block, Segment};
 
 /// Makes `merged` the molecule of two overlapping mates, and says whether that could be done.
-///
-/// In the overlap, the strand of the pair's first read is the one that counts.
+/// Its [turn](Segment::turn) is left to the caller.
 #[inline(always)]
-pub fn merge(mates: [&Segment; 2], first_is_forward: bool, merged: &mut Segment) -> bool {
+pub fn merge(mates: [&Segment; 2], merged: &mut Segment) -> bool {
     let [forward, reverse] = mates;
-    let Some(joint) = Joint::best(forward, reverse) else { return false };
+    let by_blocks = Joint::best(forward, reverse);
+    let Some(joint) = by_blocks.or_else(|| Joint::by_bases(forward, reverse)) else { return false };
+    if !joint.align(forward, reverse, merged) {
+        return false;
+    }
     let (ours, theirs) = joint.overlap(forward, reverse);
 
     for (text, forward, reverse) in [
@@ -32,41 +35,40 @@ pub fn merge(mates: [&Segment; 2], first_is_forward: bool, merged: &mut Segment)
         (*base, *quality) = (winner, if *base == other_base { agreed } else { disputed });
     }
 
-    // Each mate's alignment is trusted on the side where the other has no say.
-    let (left, right) = (forward.blocks[joint.blocks[0]], reverse.blocks[joint.blocks[1]]);
-    merged.blocks.clear();
-    merged.blocks.extend_from_slice(&forward.blocks[..joint.blocks[0]]);
-    merged.blocks.push(Block { length: (right.end() - left.start) as usize, ..left });
-    merged.blocks.extend(
-        reverse.blocks[joint.blocks[1] + 1..]
-            .iter()
-            .map(|block| Block { first: block.first.wrapping_add_signed(joint.shift), ..*block }),
-    );
-    merged.turn = match first_is_forward {
-        true => forward.span().map_or(0, |span| span.end),
-        false => reverse.span().map_or(0, |span| span.start),
-    };
     true
 }
 
-/// Trims mates that stay apart, so that no position has both and neither runs into an adapter.
+/// Trims mates that stay apart, so that neither runs into an adapter, and no position has both
+/// unless the reverse one has a telling clip.
 pub fn separate(forward: &mut Segment, reverse: &mut Segment) {
     let Some(last) = reverse.blocks.last() else { return };
     let molecule_end = last.end() + (reverse.bases.len() - last.bases().end) as u64;
     forward.keep(0..forward.bases_before(molecule_end));
     if let Some((ours, theirs)) = forward.span().zip(reverse.span())
         && theirs.start < ours.end
+        && reverse.blocks[0].first < TELLING_CLIP
     {
         reverse.keep(reverse.bases_before(ours.end)..reverse.bases.len());
     }
 }
 
+/// A clip of this length may be all that shows the far end of an insertion. The positions that the
+/// mates share are then a chance match, or a duplication of which each has read one copy.
+const TELLING_CLIP: usize = 12;
+
 /// With fewer bases in common, mates might agree by chance.
 const LEAST_OVERLAP: usize = 12;
 
-/// A way to lay the mates over each other, which two of their blocks suggest.
+/// Where no alignment suggests a shift, hundreds are tried, so more bases must agree.
+const LEAST_MATCHES: usize = 20;
+
+/// If more bases than this lie between two mates' alignments, besides a gap, its place is unknown.
+const MOST_UNPLACED: usize = 4;
+
+/// A way to lay the mates over each other.
 struct Joint {
-    blocks: [usize; 2],
+    /// The block of each that suggests it, if any do.
+    blocks: Option<[usize; 2]>,
     /// The index in the forward mate of the reverse one's base 0.
     shift: isize,
 }
@@ -81,7 +83,7 @@ impl Joint {
                     continue;
                 }
                 let shift = (right.diagonal() - left.diagonal()) as isize;
-                let joint = Self { blocks: [i, j], shift };
+                let joint = Self { blocks: Some([i, j]), shift };
                 if let Some(discord) = joint.discord(forward, reverse)
                     && best.as_ref().is_none_or(|(least, _)| discord < *least)
                 {
@@ -94,6 +96,68 @@ impl Joint {
         let runs_through = joint.shift <= 0;
         let overlap = &forward.bases[joint.overlap(forward, reverse).0];
         (runs_through || !is_periodic(overlap)).then_some(joint)
+    }
+
+    /// The only shift at which the mates agree, whatever their alignments. Near the end of a read,
+    /// an aligner gives a clip or mismatches in place of a gap.
+    fn by_bases(forward: &Segment, reverse: &Segment) -> Option<Self> {
+        let shifts = forward.bases.len().saturating_sub(reverse.bases.len()) + 1
+            ..(forward.bases.len() + 1).saturating_sub(LEAST_OVERLAP);
+        let mut joints =
+            shifts.map(|shift| Self { blocks: None, shift: shift as isize }).filter(|it| {
+                let (ours, _) = it.overlap(forward, reverse);
+                4 * it.matches(forward, reverse) >= 3 * ours.len()
+                    && it.discord(forward, reverse).is_some()
+            });
+        let joint = joints.next()?;
+        let is_sure = joint.matches(forward, reverse) >= LEAST_MATCHES
+            && !is_periodic(&forward.bases[joint.overlap(forward, reverse).0])
+            && joints.next().is_none();
+        is_sure.then_some(joint)
+    }
+
+    /// Gives `merged` its blocks, and says whether it could. Each mate's alignment is trusted on
+    /// the side where the other has no say.
+    #[inline(always)]
+    fn align(&self, forward: &Segment, reverse: &Segment, merged: &mut Segment) -> bool {
+        let shifted =
+            |block: &Block| Block { first: block.first.wrapping_add_signed(self.shift), ..*block };
+        merged.blocks.clear();
+        if let Some([i, j]) = self.blocks {
+            let (left, right) = (forward.blocks[i], reverse.blocks[j]);
+            merged.blocks.extend_from_slice(&forward.blocks[..i]);
+            merged.blocks.push(Block { length: (right.end() - left.start) as usize, ..left });
+            merged.blocks.extend(reverse.blocks[j + 1..].iter().map(shifted));
+            return true;
+        }
+
+        // They meet near the middle of the overlap, with one gap if their diagonals differ.
+        let Some((last, first)) = forward.blocks.last().zip(reverse.blocks.first()) else {
+            return false;
+        };
+        let (ours, _) = self.overlap(forward, reverse);
+        let meeting = ours.start.midpoint(ours.end).max(shifted(first).first).min(last.bases().end);
+        merged.blocks.extend_from_slice(&forward.blocks);
+        merged.blocks.retain_mut(|block| block.narrow(0..meeting));
+        let Some(&left) = merged.blocks.last() else { return false };
+        let is_passed = |block: &Block| block.bases().end <= meeting || block.end() <= left.end();
+        let mut rest = reverse.blocks.iter().map(shifted).skip_while(is_passed);
+        let Some(right) = rest.next() else { return false };
+        let length =
+            (right.bases().end - left.bases().end).min((right.end() - left.end()) as usize);
+        if length > right.length + MOST_UNPLACED {
+            return false;
+        }
+        let (first, start) = (right.bases().end - length, right.end() - length as u64);
+        merged.push(Block { first, start, length });
+        merged.blocks.extend(rest);
+        true
+    }
+
+    fn matches(&self, forward: &Segment, reverse: &Segment) -> usize {
+        let (ours, theirs) = self.overlap(forward, reverse);
+        let bases = forward.bases[ours].iter().zip(&reverse.bases[theirs]);
+        bases.map(|(a, b)| u32::from(a == b)).sum::<u32>() as usize
     }
 
     /// The bases of each mate that the other has too.

@@ -81,10 +81,9 @@ impl Segment {
             text.drain(..bases.start);
         }
         self.blocks.retain_mut(|block| {
-            let (first, end) = (block.first.max(bases.start), block.bases().end.min(bases.end));
-            let start = block.start + (first - block.first) as u64;
-            *block = Block { first: first - bases.start, start, length: end.saturating_sub(first) };
-            block.length > 0
+            let is_left = block.narrow(bases.clone());
+            block.first -= bases.start;
+            is_left
         });
     }
 }
@@ -93,6 +92,14 @@ impl Block {
     /// The indexes of its bases.
     pub fn bases(self) -> Range<usize> {
         self.first..self.first + self.length
+    }
+
+    /// Keeps only those of its bases that are among these, and says whether any are.
+    pub fn narrow(&mut self, bases: Range<usize>) -> bool {
+        let (first, end) = (self.first.max(bases.start), self.bases().end.min(bases.end));
+        let start = self.start + (first - self.first) as u64;
+        *self = Self { first, start, length: end.saturating_sub(first) };
+        self.length > 0
     }
 
     /// One past its last position.

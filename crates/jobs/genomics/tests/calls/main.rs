@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod alt;
+mod amplicons;
 mod cohort;
 mod gvcf;
 mod haplotypes;

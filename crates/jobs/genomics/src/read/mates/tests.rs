@@ -10,7 +10,7 @@ fn read(start: u64, bases: &str) -> Segment {
 
 fn merged(forward: &Segment, reverse: &Segment) -> Option<Segment> {
     let mut merged = Segment::default();
-    merge([forward, reverse], true, &mut merged).then_some(merged)
+    merge([forward, reverse], &mut merged).then_some(merged)
 }
 
 #[test]
@@ -50,4 +50,32 @@ fn mates_that_meet_inside_a_repeat_stay_apart_and_share_no_position() {
     assert_eq!(merged(&forward, &reverse), None);
     separate(&mut forward, &mut reverse);
     assert_eq!([forward.span(), reverse.span()], [Some(100..144), Some(144..177)]);
+}
+
+/// Mates of a molecule with `inserted` after its 20th base, clipped at that. The reverse one starts
+/// at base `first` of the molecule, and its alignment takes in two inserted bases.
+fn clipped_at(inserted: &str, first: usize) -> (String, [Segment; 2]) {
+    let molecule = format!("{}{inserted}{}", &MOLECULE[..20], &MOLECULE[20..]);
+    let (mut forward, mut reverse) = (read(100, &molecule[..45]), read(0, &molecule[first..]));
+    forward.blocks[0].length = 20;
+    reverse.blocks = vec![Block { first: 18 + inserted.len() - first, start: 118, length: 31 }];
+    (molecule, [forward, reverse])
+}
+
+const INSERTED: &str = "CCGTAATCGGCTTAGGACTCAAGTGCCTAA";
+
+#[test]
+fn mates_that_are_clipped_at_an_insertion_are_merged_across_it() {
+    let (molecule, [forward, reverse]) = clipped_at(INSERTED, 22);
+    let merged = merged(&forward, &reverse).unwrap();
+    assert_eq!(merged.bases, molecule.as_bytes());
+    assert_eq!(merged.blocks, [forward.blocks[0], Block { first: 50, start: 120, length: 29 }]);
+}
+
+#[test]
+fn a_clip_outlasts_a_chance_overlap_of_mates_that_stay_apart() {
+    let (molecule, [mut forward, mut reverse]) = clipped_at(INSERTED, 35);
+    assert_eq!(merged(&forward, &reverse), None);
+    separate(&mut forward, &mut reverse);
+    assert_eq!((&reverse.bases[..], reverse.span()), (&molecule.as_bytes()[35..], Some(118..149)));
 }

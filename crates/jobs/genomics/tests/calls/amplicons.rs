@@ -1,0 +1,69 @@
+//! Amplicons whose mates overlap. All pairs of an allele are alike, so none makes up for another.
+
+use logstep_genomics::Caller::Builtin;
+
+use crate::cohort::{Cohort, reverse_complement};
+
+const AMPLICONS: usize = 70;
+const SPACING: usize = 400;
+const LENGTH: usize = 150;
+
+/// The records of each amplicon, 240 deep from both strands. One chromosome has an insertion of so
+/// many `bases`, each time a base further on. It may also have a SNP in the mates' overlap.
+fn call(bases: usize, has_snp: bool) -> Vec<Vec<Vec<String>>> {
+    let mut cohort = Cohort::new(&[SPACING * AMPLICONS], &[]);
+    let (mut rng, mut fragments) = (fastrand::Rng::with_seed(2), Vec::new());
+    for number in 0..AMPLICONS {
+        let start = number * SPACING + 100;
+        let inserted: String =
+            (0..bases).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])).collect();
+        let mut edits = vec![(start + 40 + number, 0, &*inserted)];
+        let snp = start + if number < 35 { 92 } else { 58 };
+        edits.extend(has_snp.then(|| (snp, 1, cohort.other_base(snp))));
+        edits.sort_unstable();
+        for edits in [&edits[..], &[]] {
+            let amplicon = cohort.chromosome(start..start + LENGTH, edits);
+            fragments.extend([reverse_complement(&amplicon), amplicon]);
+        }
+    }
+    cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(60));
+    let mut amplicons = vec![Vec::new(); AMPLICONS];
+    for record in cohort.call(Builtin, "--keep-duplicates") {
+        amplicons[record[1].parse::<usize>().unwrap() / SPACING].push(record);
+    }
+    amplicons
+}
+
+/// The bases that each record adds. All must be heterozygotes that pass.
+fn changes(records: &[Vec<String>]) -> Vec<usize> {
+    let change = |record: &Vec<String>| {
+        assert_eq!([&record[6], &record[9][..3]], ["PASS", "0/1"], "{record:?}");
+        record[4].len() - record[3].len()
+    };
+    let mut changes: Vec<_> = records.iter().map(change).collect();
+    changes.sort_unstable();
+    changes
+}
+
+#[test]
+fn an_indel_does_not_put_the_alleles_on_different_strands() {
+    for (number, records) in call(12, true).iter().enumerate() {
+        assert_eq!(changes(records), [0, 12], "{number}: {records:?}");
+    }
+}
+
+#[test]
+fn an_insertion_at_which_both_mates_are_clipped_is_called() {
+    for bases in [25, 30] {
+        for (number, records) in call(bases, false).iter().enumerate() {
+            assert_eq!(changes(records), [bases], "{number}: {records:?}");
+        }
+    }
+}
+
+/// The mates then share five bases, and neither may reach far enough beyond the insertion.
+#[test]
+#[should_panic(expected = "an insertion is missed")]
+fn an_insertion_that_is_nearly_as_long_as_the_overlap_is_called() {
+    assert!(call(45, false).iter().all(|records| !records.is_empty()), "an insertion is missed");
+}

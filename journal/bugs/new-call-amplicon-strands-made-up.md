@@ -1,0 +1,23 @@
+# Merged mates put an amplicon's alleles on different strands
+
+**Showed.** At 300x, true heterozygotes beside an indel were filtered as `StrandBias`, or had no record, though both strands had read them.
+
+**Found by.** A tester of `call`.
+
+**Cause.** In the mates' overlap, the strand of the first read counts. But the overlap was that of the alignments, which an indel or a clip moves for one allele only.
+And mates that stayed apart counted as forward there. All of an amplicon's pairs are alike, so nothing evened that out.
+
+**Fix.** The strand turns where the first read would end without gaps or clips, reckoned from where the sequencer began it. That is the same for all alleles,
+and holds for mates that stay apart too (`reach` in `read/fragment.rs`).
+
+| Amplicons of about 220 bases, 300x | `StrandBias` before | after | SNPs missed before | after |
+| --- | --- | --- | --- | --- |
+| 700 around HG001's indels | 5 | 0 | 11 | 0 |
+| 300 with clusters of variants | 94 | 2 | 76 | 5 |
+| 300 with tandem duplications | 71 | 0 | 84 | 10 |
+
+An indel so near an amplicon's end that the read's start is clipped still moves the turn by its length.
+
+**Test.** `amplicons::an_indel_does_not_put_the_alleles_on_different_strands`.
+
+**Cost.** Beside an indel, a few bases count for the other mate's strand. Under `--cram`, a few more pairs cross the shuffle in both forms.

@@ -176,3 +176,15 @@ fn one_pair_that_comes_again_in_another_slice_is_refused() {
     job.run("--serial").assert_refused(&["two primary records"]);
     job.run("--serial --task-size 20KiB").assert_refused(&["in.bam", "two primary records"]);
 }
+
+#[test]
+fn joined_cram_files_that_store_no_names_keep_their_pairs_apart() {
+    let job = tiny_campaign();
+    job.sh("logstep call --reference ref.fa --samples sim/samples.csv --serial --cram --output whole &&
+            for half in 0 1; do
+                samtools view -T ref.fa -e \"(pos + pnext) % 2 == $half\" whole/samples/*.cram \\
+                    -O cram,lossy_names -o $half.cram || exit
+            done && samtools cat -o in 0.cram 1.cram");
+    job.run("--serial").assert_success();
+    assert_eq!(job.sh("cut -f2,3 out/qc.tsv"), job.sh("cut -f2,3 whole/qc.tsv"));
+}

@@ -184,6 +184,18 @@ fn as_sequenced(line: &str) -> String {
     format!("{} {flags} {group} {letters}", fields[0])
 }
 
+/// Numbers the made-up names of some lines as they first come, so only which reads share one counts.
+fn renumberer() -> impl FnMut(String) -> String {
+    let mut numbers = std::collections::HashMap::new();
+    move |line| match line.split_once(' ') {
+        Some((name, rest)) if name.starts_with("logstep:") => {
+            let next = numbers.len();
+            format!("logstep:{} {rest}", numbers.entry(name.to_owned()).or_insert(next))
+        }
+        _ => line,
+    }
+}
+
 fn limits(most_bytes: usize) -> Limits<'static> {
     Limits { usual_bytes: most_bytes, most_bytes, take_turn: &|| Box::new(()) }
 }
@@ -200,9 +212,10 @@ fn every_format_gives_the_reads_that_samtools_does() {
             }
             sample.convert(source, format);
             let expected = sample.sh("samtools view -T ref.fa logstep");
-            let mut expected = str::from_utf8(&expected).unwrap().lines().map(as_sequenced);
+            let expected = str::from_utf8(&expected).unwrap().lines().map(as_sequenced);
+            let (mut expected, mut renumber) = (expected.map(renumberer()), renumberer());
             let case = format!("{format} of {source}, seed {seed}");
-            let take = |line| assert_eq!(Some(line), expected.next(), "{case}");
+            let take = |line| assert_eq!(Some(renumber(line)), expected.next(), "{case}");
             sample.read(30_000, limits(64 << 20), take).expect(&case);
             assert_eq!(expected.next(), None, "{case}");
         }

@@ -70,8 +70,8 @@ struct SliceHead {
     /// From 1.
     span: Range<u64>,
     records: usize,
-    /// How many reads the file has before these.
-    counter: u64,
+    /// Where it is in the file. Its counter of reads starts again in each of some joined files.
+    offset: u64,
     blocks: usize,
     /// The block that holds the reference under the span, unless it is negative.
     embedded: i32,
@@ -238,16 +238,17 @@ impl Containers {
     }
 
     fn slice_head(&mut self, allowance: &mut Allowance) -> Result<SliceHead> {
+        let offset = self.source.offset();
         let mut bytes = &self.block_of_kind(SLICE_HEAD, allowance)?[..];
         let (contig, start, length) = (bytes.itf8()?, bytes.size()? as u64, bytes.size()? as u64);
         let records = bytes.size()?;
-        let counter = if self.is_version_3 { bytes.ltf8()? } else { bytes.size()? as u64 };
+        let _counter = if self.is_version_3 { bytes.ltf8()? } else { bytes.size()? as u64 };
         let blocks = bytes.size()?;
         for _id in 0..bytes.size()? {
             bytes.itf8()?;
         }
         let (span, embedded, md5) = (start..start + length, bytes.itf8()?, bytes.array()?);
-        Ok(SliceHead { contig, span, records, counter, blocks, embedded, md5 })
+        Ok(SliceHead { contig, span, records, offset, blocks, embedded, md5 })
     }
 
     fn block_of_kind(&mut self, kind: u8, allowance: &mut Allowance) -> Result<Vec<u8>> {

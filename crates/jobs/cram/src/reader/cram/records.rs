@@ -155,8 +155,7 @@ impl<'a> Records<'a> {
             read.flags |= flags::PAIRED;
         }
         if read.name.is_empty() {
-            let number = self.head.counter.wrapping_add(u64::from(first_mate) + 1);
-            read.name = format!("logstep:{number}").into_bytes().into();
+            read.name = format!("logstep:{}:{first_mate}", self.head.offset).into_bytes().into();
         }
         ensure!(read.name.len() <= LONGEST_NAME, CORRUPT);
         Ok(())

@@ -5,7 +5,7 @@ the files. The copies were marked as duplicates, so the calls change only under 
 
 **Cause.** Paths are compared as text. The files of each pattern are found apart from all others, on any node.
 
-**Fix.** Each lane's first task sends a hash of its first batch of reads to its sample's reducer, where equal ones meet. The job
+**Fix.** Each lane's first task sends a hash of its first batch of reads to its sample's reducer, where equal ones meet ([and more](new-call-twin-lanes-in-another-order.md)). The job
 names two such files on stderr and in its report, whatever their paths, and copies as well as links. The second copy of each read is
 a duplicate, so the calls are those of one copy, though `qc.tsv` and the CRAM file have both. That is allowed, since a rehearsal is made of such links.
 Under `--keep-duplicates` the copies changed every record of a real sample, so there the job refuses. Within one pattern, or one sample's plain rows,

@@ -188,3 +188,19 @@ fn joined_cram_files_that_store_no_names_keep_their_pairs_apart() {
     job.run("--serial").assert_success();
     assert_eq!(job.sh("cut -f2,3 out/qc.tsv"), job.sh("cut -f2,3 whole/qc.tsv"));
 }
+
+#[test]
+fn a_lane_that_comes_again_in_another_format_and_order_never_counts_twice() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 20 && logstep index ref.fa &&
+            for m in 1 2; do gzip -dc reads/*/*_R$m.fq.gz >$m.fq; done &&
+            logstep call --reference ref.fa --samples samples.csv --serial --cram --output old &&
+            samtools view -T ref.fa -o in.bam old/samples/*.cram");
+    let rows = "p,s,1,1.fq,2.fq,\np,s,2,,,in.bam\n";
+    job.write("sheet.csv", format!("patient,sample,lane,fastq_1,fastq_2,bam\n{rows}"));
+    for options in ["--serial", "--nodes 2 --task-size 20KiB"] {
+        job.reset();
+        let refusal = ["1.fq and in.bam", "--keep-duplicates would count them twice"];
+        job.run(&format!("{options} --keep-duplicates")).assert_refused(&refusal);
+    }
+}

@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::{router::Router, splits::Splits};
 use crate::{
@@ -26,6 +26,15 @@ use crate::{
 
 /// The report's counter for each [`Method`](logstep_align::Method).
 const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_by_minibwa"];
+
+/// Hashes of the names and bases of a task's reads.
+#[derive(Clone, Copy)]
+pub struct Hashes {
+    /// That of its first batch.
+    pub opening: u64,
+    /// The sum of each read's. Over a lane's tasks, it depends on no order, format or slicing.
+    pub sum: u64,
+}
 
 /// One lane on its way through the aligner.
 pub struct Task<'a> {
@@ -49,6 +58,7 @@ impl<'a> Task<'a> {
         let outlet = Mutex::new(Outlet {
             router,
             batches: 0,
+            hashes: Hashes { opening: 0, sum: 0 },
             align_cpu_ns: 0,
             reads_by_method: [0; 3],
             error: None,
@@ -57,13 +67,13 @@ impl<'a> Task<'a> {
     }
 
     /// Aligns and emits every read, with help from as much of the `crew` as is idle.
-    /// Gives a hash of the first batch, unless there are no reads.
-    pub fn run(self, crew: &Crew) -> Result<Option<u64>> {
+    /// Gives their hashes, unless there are none.
+    pub fn run(self, crew: &Crew) -> Result<Option<Hashes>> {
         let _place = crew.join();
         let mut worker = Worker::new(self.index);
         let paired = lock(&self.outlet).router.is_paired();
         let mut more = self.step(&mut worker, paired.then_some(insert::UNKNOWN));
-        let opening = more.then(|| worker.hash_of_batch());
+        let has_reads = more;
         let insert = paired.then(|| insert::estimate(&worker.hits, worker.batch.len()));
         let is_thorough = !worker.has_many_foreign_reads();
         worker.aligner.set_thorough(is_thorough);
@@ -89,13 +99,14 @@ impl<'a> Task<'a> {
             self.cx.count(name, reads);
         }
         outlet.router.finish(self.cx)?;
-        Ok(opening)
+        Ok(has_reads.then_some(outlet.hashes))
     }
 
     /// Takes one batch from end to end, and says whether there may be more.
     fn step(&self, worker: &mut Worker, insert: Option<InsertSize>) -> bool {
         let (turn, filled) = lock(&self.intake).fill(&mut worker.batch);
         let cpu_ns = if filled.is_ok() { worker.align(insert, self.finds_splits) } else { 0 };
+        let hash = if filled.is_ok() { worker.hash_of_batch() } else { 0 };
 
         let waiting = self.turn_taken.wait_while(lock(&self.outlet), |out| out.batches != turn);
         let mut outlet = waiting.unwrap_or_else(PoisonError::into_inner);
@@ -109,6 +120,10 @@ impl<'a> Task<'a> {
             });
             outlet.error = routed.err();
         }
+        if turn == 0 {
+            outlet.hashes.opening = hash;
+        }
+        outlet.hashes.sum = outlet.hashes.sum.wrapping_add(hash);
         outlet.batches += 1;
         outlet.align_cpu_ns += cpu_ns;
         self.turn_taken.notify_all();
@@ -125,6 +140,7 @@ struct Intake<'a> {
 struct Outlet<'a> {
     router: Router<'a>,
     batches: u64,
+    hashes: Hashes,
     align_cpu_ns: u64,
     reads_by_method: [u64; 3],
     error: Option<anyhow::Error>,
@@ -162,8 +178,8 @@ impl<'a> Worker<'a> {
 
     fn hash_of_batch(&self) -> u64 {
         let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
-        let parts = reads.flat_map(|read| [read.name.to_bytes(), read.bases]);
-        parts.fold(0, |hash, part| xxh3_64_with_seed(part, hash))
+        let hashes = reads.map(|read| xxh3_64_with_seed(read.name.to_bytes(), xxh3_64(read.bases)));
+        hashes.fold(0, u64::wrapping_add)
     }
 
     /// Whether a tenth of the batch has no place, as in saliva. The most sensitive search would then

@@ -4,6 +4,7 @@ mod joint;
 mod plan;
 mod proportions;
 mod relay;
+mod twins;
 mod weigher;
 mod work;
 
@@ -147,10 +148,8 @@ impl Campaign {
             let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
-            match align::Task::new(index, reads, router, cx).run(&self.crew)? {
-                Some(opening) if slice.index == 0 => relay::note_opening(lane, opening, out),
-                _ => Ok(()),
-            }
+            let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
+            hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
         };
         match (lane.format, &lane.files[..]) {
             (Format::Bam, &[(ref path, stamp)]) => {

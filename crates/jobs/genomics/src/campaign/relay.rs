@@ -10,7 +10,9 @@ use anyhow::{bail, ensure};
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Result, Values};
 
+use super::twins::{Lanes, Note};
 use crate::{
+    align::Hashes,
     archive::{self, Archived, Chunk, Receipt, Section},
     baseline::{self, REGION_WINDOWS},
     cram::{ArchivedCram, Checksums},
@@ -18,6 +20,7 @@ use crate::{
     grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey, window_start},
     qc::{Profile, Tally},
     sheet::{Digest, Inventory, Lane},
+    slice::Slice,
     study::Study,
     vcf::Gvcf,
 };
@@ -46,13 +49,18 @@ const INVENTORY: u64 = CRAM + 1;
 /// The order of a slice's [seams](crate::fastq::Reader::seams) among its sample's tallies.
 const SEAMS: u64 = INVENTORY + 1;
 
-/// From this order on, a sample's tallies are the paths of its lanes, each at a hash of its first reads.
-const OPENINGS: u64 = 1 << 63;
+/// The order of a [`Note`] among its sample's tallies.
+const NOTE: u64 = SEAMS + 1;
 
 /// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths.
-pub fn note_opening(lane: &Lane, hash: u64, out: &mut dyn Emit) -> Result<()> {
-    let (key, path) = (ReadKey::Tally { sample: lane.sample }, lane.files[0].0.to_string_lossy());
-    out.emit_ordered(&key.encode(), OPENINGS | hash, path.as_bytes())
+pub fn note_reads(lane: &Lane, slice: Slice, hashes: Hashes, out: &mut dyn Emit) -> Result<()> {
+    let note = Note {
+        lane: lane.files[0].0.to_string_lossy().into_owned(),
+        opening: (slice.index == 0).then_some(hashes.opening),
+        sum: hashes.sum,
+    };
+    let key = ReadKey::Tally { sample: lane.sample }.encode();
+    out.emit_ordered(&key, NOTE, &postcard::to_stdvec(&note)?)
 }
 
 /// Lets the sample's reducer check that the slices of each of its lanes fit together.
@@ -143,19 +151,12 @@ impl<'a> Sender<'a> {
     /// Adds up the sample's tallies, and passes on the inventory that comes with them.
     pub fn sum_tallies(&mut self, values: &mut Values, out: &mut dyn Emit) -> Result<Tally> {
         let (mut sum, mut seams) = (Tally::default(), Wrapping(0));
-        let mut last_opening = None;
+        let mut lanes = Lanes::default();
         while let Some(pair) = values.next_pair()? {
             match pair.order {
                 INVENTORY => out.emit_ordered(&self.file_key, INVENTORY, pair.value)?,
                 SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
-                OPENINGS.. => {
-                    let path = String::from_utf8_lossy(pair.value).into_owned();
-                    if let Some((order, other)) = last_opening.replace((pair.order, path.clone()))
-                        && order == pair.order
-                    {
-                        self.profile.twins.get_or_insert([other, path]);
-                    }
-                }
+                NOTE => lanes.add(postcard::from_bytes(pair.value)?),
                 _ => sum += postcard::from_bytes(pair.value)?,
             }
         }
@@ -165,6 +166,7 @@ impl<'a> Sender<'a> {
              some were read. Check the sample's large files, touch them, and run again with --overwrite",
             self.study.samples[self.sample as usize].name
         );
+        self.profile.twins = lanes.twins();
         Ok(sum)
     }
 
@@ -172,8 +174,9 @@ impl<'a> Sender<'a> {
     pub fn refuse_twins(&self) -> Result<()> {
         let Some([one, other]) = &self.profile.twins else { return Ok(()) };
         bail!(
-            "sample {}: {one} and {other} start with the same reads, and --keep-duplicates would \
-             count them twice. Take one of them out of the sheet, and run again with --overwrite",
+            "sample {}: {one} and {other} have the same reads, or start with them, and \
+             --keep-duplicates would count them twice. Take one of them out of the sheet, and \
+             run again with --overwrite",
             self.study.samples[self.sample as usize].name
         )
     }

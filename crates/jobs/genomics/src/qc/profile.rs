@@ -9,7 +9,7 @@ use crate::{evidence::Evidence, grid, study::Study};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Profile {
     pub tally: Tally,
-    /// The paths of two lanes that start with the same reads, if any do.
+    /// The paths of two lanes that have the same reads, or start with them, if any do.
     pub twins: Option<[String; 2]>,
     pub(super) depths: Depths,
     pub(super) fingerprint: Fingerprint,

@@ -55,8 +55,9 @@ pub fn of_all(samples: &[Sample], profiles: &[Profile], metrics: &[Metrics]) -> 
 pub fn of_twins((Sample { name, .. }, profile): (&Sample, &Profile)) -> Option<String> {
     let [one, other] = profile.twins.as_ref()?;
     Some(format!(
-        "sample {name}: {one} and {other} start with the same reads, so those come twice, and \
-         the copies are taken for duplicates. Unless that is meant, take one of them out of the sheet"
+        "sample {name}: {one} and {other} have the same reads, or start with them, so those \
+         come twice, and the copies are taken for duplicates. Unless that is meant, \
+         take one of them out of the sheet"
     ))
 }
 

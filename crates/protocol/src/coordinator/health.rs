@@ -217,7 +217,16 @@ impl Health {
         now: Duration,
     ) {
         let crashes = self.orphans.review(scheduler.pending(), &scheduler.second_attempts, members);
+        // A task that has just failed beside its hung attempt need not wait as long again as that has hung.
+        let hung = report.delays.longest.as_ref().filter(|it| it.silence > UNTIMED_STRAGGLING);
+        let hung =
+            hung.and_then(|it| it.work.task()).filter(|&it| !self.orphans.suspects().contains(it));
         for failure in mem::take(&mut self.failures.early).into_iter().chain(report.failures) {
+            if let Some(task) =
+                hung.filter(|_| failure.attempt.work.task() == hung && failure.age < OVERDUE)
+            {
+                scheduler.second_attempts.start_over(&task.into());
+            }
             self.handle_failure(failure, members, now);
         }
         crashes.into_iter().for_each(|crash| self.handle_finding(crash, members, now));

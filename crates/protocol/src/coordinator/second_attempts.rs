@@ -68,7 +68,7 @@ impl SecondAttempts {
         self.wait_again(tasks, 2, 0);
     }
 
-    /// Takes tasks whose hung attempt is given up. The time that it took does not lengthen their waits.
+    /// Takes tasks with an attempt that has hung. The time that it has taken does not lengthen their waits.
     pub fn start_over(&mut self, tasks: &RangeSet) {
         self.waits.iter_mut().for_each(|wait| wait.tasks.remove(tasks));
     }

@@ -245,7 +245,7 @@ impl FailedTasks {
             });
             // Only the leader remembers where an orphan was sent, so it is the last to try one.
             let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);
-            let hung_on = case.hung_on(task, self.stalled.iter());
+            let hung_on = case.hung_on(task, self.stalled.iter().chain(&self.idle));
             let flaws = |&MemberHost { id, address, .. }| {
                 let hangs = HANG_WEIGHT * usize::from(hung_on.contains(&id));
                 let failures = case.failures_on(id) + orphans.losses_at(task, address) + hangs;

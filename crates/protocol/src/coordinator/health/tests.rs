@@ -801,6 +801,20 @@ fn the_time_for_which_it_has_hung_does_not_delay_its_further_attempts() {
 }
 
 #[test]
+fn nor_does_an_attempt_that_still_hangs_once_another_has_failed() {
+    for (has_failed, due) in [(false, 0), (true, 1)] {
+        let mut bench = Bench::new();
+        bench.scheduler.second_attempts.hold_back(&7.into());
+        let crash = bench.failure(1, Work::Map(7.into()), Cause::Crash { alone: true });
+        let delays =
+            Delays { longest: Some(running(2, Work::Map(7.into()), 61)), ..<_>::default() };
+        let failures = Vec::from_iter(has_failed.then_some(crash));
+        bench.tick(Claims::default(), HealthReport { failures, delays, ..<_>::default() });
+        assert_eq!(bench.scheduler.second_attempts.take_due(&7.into()).len(), due);
+    }
+}
+
+#[test]
 fn a_failing_task_is_named_while_its_attempt_on_the_last_host_still_hangs() {
     for is_computing in [true, false] {
         let mut bench = Bench::of(3);

@@ -203,3 +203,20 @@ fn a_cached_listing_that_lacks_a_file_is_no_damage() {
     let job = Job::grouping(b"b\na\n");
     job.finish([job.start_under(&["env", &job.preload("early_listings")], "--nodes 1")]);
 }
+
+#[test]
+fn a_commit_that_a_later_epoch_has_cleared_away_does_not_end_that_epoch() {
+    let (job, hosts) = (Job::numbered(2, "", ""), Job::loopback_hosts(2));
+    let options = |index| format!("{hosts} --host-index {index} --nodes 1 --start-wait 5m");
+    job.write("hold", "");
+    // Each epoch is held as it writes its list.
+    let lists = Calls { name: "open64", path: "*.staging/checksums.tsv", numbers: 1..=2 };
+    let leader = job.start_faulty(lists, Fault::Hold, &options(0));
+    let other = job.start(&options(1));
+    wait_until("the first epoch is held", || job.matching_calls() == 1);
+    other.kill();
+    let is_swept = || job.sh("ls out.state/out | grep -c staging") == "1\n";
+    wait_until("the second has swept its folder", || job.matching_calls() == 2 && is_swept());
+    job.sh("rm hold");
+    job.finish([leader]);
+}

@@ -40,9 +40,13 @@ impl NodeFiles {
         self.epoch.store(epoch.0, Relaxed);
     }
 
+    /// The latest that the node has entered.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.epoch.load(Relaxed))
+    }
+
     /// A name for a new file of this node's own.
     pub fn new_name(&self, kind: Own) -> String {
-        let epoch = Epoch(self.epoch.load(Relaxed));
-        own_name(epoch, self.node, self.made.fetch_add(1, Relaxed), kind)
+        own_name(self.epoch(), self.node, self.made.fetch_add(1, Relaxed), kind)
     }
 }

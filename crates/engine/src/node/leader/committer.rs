@@ -271,6 +271,9 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Halt(Halt::Failed(_))
             if writer.opening.view.hosts.len() == 1 && hand_over(runtime, None) => {}
         Stop::Halt(halt) => writer.halt(halt.clone()),
+        // A later epoch may have swept this one's files away, and will meet any error that is real.
+        Stop::Error(_) | Stop::Sealed(Err(_))
+            if node_state.files.epoch() > writer.opening.view.epoch => {}
         Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(runtime, Some(error)) => {}
         // Such an error may be this host's alone, which it finds out before it ends the launch.
         Stop::Error(error) | Stop::Sealed(Err(error))

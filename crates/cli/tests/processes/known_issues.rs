@@ -10,6 +10,7 @@ mod launching;
 mod links;
 mod output;
 mod pauses;
+mod seeds;
 mod state;
 mod storage;
 mod stream;

@@ -359,17 +359,16 @@ impl Case {
     /// others are too busy to try it, then it waits for the others, however long that takes.
     fn is_at_fault(&self, hangs: usize, failing: &FailingHosts, members: &Members) -> bool {
         let fails_everything = |it: &Failure| failing.fails_everything(it.node.host);
+        // A hang counts only if it has failed where other tasks succeed. Otherwise it may be long, and be
+        // on the only host that can run it.
+        let hangs = if self.failures.iter().any(|it| it.has_worked) { hangs } else { 0 };
         self.host_names().len() + hangs >= members.hosts().len().min(HOSTS)
             && (!self.failures.iter().all(fails_everything)
                 || members.hosts().iter().all(|host| failing.is_doubted(host.id)))
     }
 
-    /// The other hosts on which the `task` has hung. That counts only if it computed nothing there, and has
-    /// failed where other tasks succeed. Otherwise it may be long, and be on the only host that can run it.
+    /// The other hosts on which the `task` has hung, and computed nothing. One that computes may be long.
     fn hung_on<'a>(&self, task: u64, stalls: impl Iterator<Item = &'a Stall>) -> BTreeSet<HostId> {
-        if !self.failures.iter().any(|it| it.has_worked) {
-            return BTreeSet::new();
-        }
         let hung = stalls.filter(|stall| stall.was_idle && stall.tasks == task.into());
         hung.map(|stall| stall.host).filter(|&host| self.failures_on(host) == 0).collect()
     }

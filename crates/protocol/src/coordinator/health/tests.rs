@@ -788,6 +788,17 @@ fn a_task_that_crashes_does_not_go_back_to_where_it_has_hung() {
 }
 
 #[test]
+fn nor_does_one_whose_node_was_killed_before_its_host_had_finished_any_task() {
+    let (mut bench, task) = (Bench::of(2), || Work::Map(7.into()));
+    let hang = Failure { origin: Origin::Idle, ..bench.failure(1, task(), Cause::Stall) };
+    let kill =
+        Failure { has_worked: false, ..bench.failure(0, task(), Cause::Crash { alone: true }) };
+    let report = HealthReport { failures: vec![kill, hang], ..HealthReport::default() };
+    let retries = bench.tick(Claims { returned: 7.into(), ..Claims::default() }, report);
+    assert_eq!(retries[0].0, Rank(0));
+}
+
+#[test]
 fn the_time_for_which_it_has_hung_does_not_delay_its_further_attempts() {
     let mut bench = Bench::new();
     bench.scheduler.handle_saved(&(0..1000).into(), &(900..1000).into());

@@ -113,6 +113,8 @@ class Output:
             self._sign.unlink()
         # Another host has done it, or the state folder of a finished job is read-only.
         with suppress(OSError):
+            if self._link.is_symlink() and os.readlink(self._link) != str(self._path):
+                self._link.unlink()  # The project has been moved or copied.
             self._link.symlink_to(self._path)
 
     def _is_due(self, last: Result) -> bool:

@@ -77,8 +77,11 @@ pub fn state_folder(path: &Path) -> PathBuf {
 fn read(state: &Path) -> Result<Status> {
     let step = latest_step(state);
     let mut status = status::read(&step)?;
-    if step != state && status.state == State::Complete {
-        status.output = published_output(state);
+    // Once the project has been moved, a step misses its own output. The script's is what counts.
+    let published = published_output(state);
+    let is_moved = status.state == State::Failed && published.is_some();
+    if step != state && (status.state == State::Complete || is_moved) {
+        (status.state, status.error, status.output) = (State::Complete, None, published);
         match status.output.as_deref().map(logstep_engine::check_sizes) {
             Some(Ok(())) => {}
             Some(Err(error)) => {

@@ -10,6 +10,7 @@ use crate::{
         machine, procfs, wait_until,
     },
     publishing::{ON_ANOTHER_MACHINE, change, edited_job, job},
+    python::PYTHON,
 };
 
 const ONE: &str = "--threads 1";
@@ -460,4 +461,25 @@ fn the_report_of_an_overwritten_run_goes_as_the_new_one_begins() {
     job.sh("rm hold-new");
     job.finish([host]);
     assert!(files.iter().all(|file| file.exists()));
+}
+
+#[test]
+fn a_python_project_that_has_been_moved_is_complete_once_its_script_has_run_there() {
+    let job = Job::new();
+    job.sh("mkdir here");
+    job.write(
+        "here/job.py",
+        "import logstep
+with logstep.Job('out', nodes=1) as job:
+    job.run(range(2), map=lambda n: [(n, n)])",
+    );
+    let python = PYTHON.join(" ");
+    job.sh(&format!(
+        "(cd here && {python} job.py) && mv here there && cd there && {python} job.py"
+    ));
+    let status = job.sh("logstep status there/out");
+    assert!(
+        status.starts_with("state        complete") && status.contains("there/out"),
+        "{status}"
+    );
 }

@@ -112,7 +112,7 @@ impl<'a> Candidates<'a> {
             return;
         }
         let Some(events) = Event::all(self.reference, self.span.clone(), &bases) else { return };
-        let shifts = shifts(&events);
+        let shifts = shifts(&events, self.reference);
         let mut misfits: Vec<_> =
             self.reads.iter().map(|read| self.place(read, &bases, &shifts).0).collect();
         let (duplicated, mut doubled_reads) =
@@ -160,7 +160,8 @@ impl<'a> Candidates<'a> {
     /// Haplotype `host` as spelt by the vote of the reads that fit it better than `rival`.
     pub fn consensus(&self, host: usize, rival: usize) -> Vec<u8> {
         let (host, rival) = (&self.haplotypes[host], &self.haplotypes[rival]);
-        let (shifts, mut votes) = (shifts(&host.events), vec![[0u32; 4]; host.bases.len()]);
+        let (shifts, mut votes) =
+            (shifts(&host.events, self.reference), vec![[0u32; 4]; host.bases.len()]);
         for (index, read) in self.reads.iter().enumerate() {
             if host.misfits[index] < rival.misfits[index] {
                 let (bases, costs) = self.text(index);
@@ -187,7 +188,8 @@ impl<'a> Candidates<'a> {
     pub fn reaches(&self, read: &Excerpt, haplotype: &Haplotype, site: Range<i32>) -> bool {
         let earlier = haplotype.events.iter().filter(|event| event.position < site.start);
         let origin = self.span.start - earlier.map(Event::change).sum::<i32>();
-        let offset = self.place(read, &haplotype.bases, &shifts(&haplotype.events)).1;
+        let offset =
+            self.place(read, &haplotype.bases, &shifts(&haplotype.events, self.reference)).1;
         let start = origin + offset as i32;
         start < site.end && site.start < start + read.bases.len() as i32
     }
@@ -241,10 +243,14 @@ impl<'a> Candidates<'a> {
 }
 
 /// How far a base of the reference has moved, before the first gap of `events` and after each.
-fn shifts(events: &[Event]) -> SmallVec<[i32; 4]> {
+/// A base that is copied several times has moved to each copy.
+fn shifts(events: &[Event], reference: &Reference) -> SmallVec<[i32; 4]> {
     let mut shifts = SmallVec::from_slice(&[0]);
-    for change in events.iter().map(Event::change).filter(|&change| change != 0) {
-        shifts.push(shifts[shifts.len() - 1] + change);
+    for event in events.iter().filter(|event| event.change() != 0) {
+        let steps = duplication::copies(event, reference).unwrap_or(1) as i32;
+        for _ in 0..steps {
+            shifts.push(shifts[shifts.len() - 1] + event.change() / steps);
+        }
     }
     shifts
 }

@@ -57,20 +57,20 @@ pub fn source(event: &Event, reference: &Reference) -> Option<Range<i32>> {
 
 /// The bases that `events` add by long duplications.
 pub fn bases(events: &[Event], reference: &Reference) -> usize {
-    let copies = events.iter().filter(|event| adds_copies(event, reference));
-    copies.map(|event| event.allele.inserted().len()).sum()
+    let copying = events.iter().filter(|event| copies(event, reference).is_some());
+    copying.map(|event| event.allele.inserted().len()).sum()
 }
 
-/// Whether `event` is a long duplication, or several of one stretch. Those fit nearly all the reads of
-/// a single one, and would beat it if they did not have to answer for the number of reads too.
-fn adds_copies(event: &Event, reference: &Reference) -> bool {
+/// How many copies of a long stretch `event` adds, if that is what it does. Several fit nearly all the
+/// reads of one, and would beat it if they did not have to answer for the number of reads too.
+pub fn copies(event: &Event, reference: &Reference) -> Option<usize> {
     let inserted = event.allele.inserted();
     let is_copy = |bases: &[u8]| {
         source(&Event { allele: Allele::Insertion(bases.into()), ..*event }, reference).is_some()
     };
-    let mut counts =
-        (1..=inserted.len() / SHORTEST).filter(|&it| inserted.len().is_multiple_of(it));
-    counts.any(|count| inserted.chunks(inserted.len() / count).all(is_copy))
+    (1..=inserted.len() / SHORTEST)
+        .filter(|&count| inserted.len().is_multiple_of(count))
+        .find(|count| inserted.chunks(inserted.len() / count).all(is_copy))
 }
 
 /// Other spellings of each duplication among `events`: an exact copy, and one whose first copy alone

@@ -220,7 +220,12 @@ impl<'a> Locus<'a> {
                 |&(haplotype, &allele): &(&Haplotype, &usize)| (haplotype.misfits[index], allele);
             let Some((best, &allele)) = each.clone().min_by_key(fit) else { continue };
             let least = best.misfits[index];
-            let mut others = each.map(|it| fit(&it)).filter(|it| it.1 != allele);
+            // Few reads tell one further copy from two. The rest count for the likelier, which comes first.
+            let is_sibling = |other: &Haplotype| {
+                has_long && allele != 0 && best.duplicated > 0 && other.duplicated > 0
+            };
+            let mut others =
+                each.filter(|it| !is_sibling(it.0)).map(|it| fit(&it)).filter(|it| it.1 != allele);
             let read = &pile.reads[excerpt.read];
             let covers = read.span.contains(&self.position);
             // A read may tell the haplotypes apart by their other events, and never reach this one.

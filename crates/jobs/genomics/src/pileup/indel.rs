@@ -58,7 +58,11 @@ pub fn ambit(event: &Event, reference: &Reference) -> Range<i32> {
     });
     let right = resemblance(|step| reference.at(end + step) == reference.at(end + step - shift));
     let (start, end) = (event.position - left, end + right + 1);
-    let copied = duplication::source(event, reference).unwrap_or(start..end);
+    // Only what a read has beyond the second copy can tell whether there is a third. No read has enough
+    // beyond a longer one.
+    let beyond = if shift < 120 { shift.min(60) } else { 0 };
+    let copied = duplication::source(event, reference);
+    let copied = copied.map_or(start..end, |it| it.start - beyond..it.end + beyond);
     let (start, end) = (start.min(copied.start), end.max(copied.end));
 
     // A read that ends in a neighbouring repeat cannot show how long that is, nor so where the gap is.

@@ -378,3 +378,25 @@ fn a_repeat_that_has_grown_by_more_than_an_assemblys_first_bases_gets_its_true_l
     let right = calls.iter().filter(|call| *call == "36 0/1").count();
     assert!(right >= 36, "{right} of 40: {calls:?}");
 }
+
+#[test]
+fn two_further_copies_of_a_long_stretch_are_both_called() {
+    let mut cohort = Cohort::new(&[11_000], &[]);
+    let copies =
+        |step: usize| (1000 * step, cohort.genome[1000 * step..][..42 + 6 * step].repeat(2));
+    let copies: Vec<_> = (1..=10).map(copies).collect();
+    let edits: Vec<Edit> = copies.iter().map(|(at, bases)| (*at, 0, &**bases)).collect();
+    shotgun(&mut cohort, [&edits, &[]], 300);
+    let expected: Vec<_> = copies.iter().map(|it| format!("{} 0/1", it.1.len())).collect();
+    assert_eq!(passing_changes(&cohort), expected);
+}
+
+/// An open bug: see `journal/bugs/new-call-triplication-called-as-duplication.md`.
+#[test]
+#[should_panic(expected = "a copy is missing")]
+fn two_further_copies_that_no_read_reaches_across_are_both_called() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    let copies = cohort.genome[1500..1680].repeat(2);
+    shotgun(&mut cohort, [&[(1500, 0, &copies)], &[]], 300);
+    assert_eq!(passing_changes(&cohort), ["360 0/1"], "a copy is missing");
+}

@@ -1,0 +1,17 @@
+# Two further copies of a stretch are called as one
+
+**Showed.** Of 100 tandem triplications of 45 to 120 bases, none was right at any depth. Each had no record, or passed as a duplication.
+
+**Found by** the author, in checking [another fix](new-call-duplication-called-twice.md).
+
+**Cause.** The window ended 44 bases into the second copy, so no read showed a third. Nor could a read be laid on the middle copy.
+
+**Fix.** The window of a duplication of under 120 bases is wider, and reads are laid on each copy. A read that cannot tell one further copy from two counts for the
+likelier. Of 300 such triplications, 282 are right at 30x and 293 at 300x. Duplications are called as well as before.
+
+**Open.** From about a read's length, no read has both junctions, and two further copies on one chromosome give the same reads as one on each.
+Of 300 of 120 to 250 bases, 43 are right at 300x, and the others pass as duplications. Widening their windows too mended none to speak of, and lost a few true duplications.
+
+**Test.** `two_further_copies_of_a_long_stretch_are_both_called`. Expected to fail: `two_further_copies_that_no_read_reaches_across_are_both_called`.
+
+**Cost.** Those windows are up to 120 bases longer.

@@ -47,7 +47,8 @@ which saves 6 more errors in the duplications, and 2 in the paralogues.
 ## After a tester's finds
 
 The fixes for [shares of clear reads](bugs/new-call-shares-of-clear-reads.md), [many copies](bugs/new-call-many-copies-not-masked.md),
-[doubled duplications](bugs/new-call-duplication-called-twice.md) and [grown repeats](bugs/new-call-grown-repeat-wrong-length.md), on sets made in the same way.
+[doubled duplications](bugs/new-call-duplication-called-twice.md), [grown repeats](bugs/new-call-grown-repeat-wrong-length.md),
+[triplications](bugs/new-call-triplication-called-as-duplication.md) and [rival alleles](bugs/new-call-rival-alleles-hide-a-site.md), on sets made in the same way.
 These are sums over seeds 561204, 830917 and 294466, and rows with a star have only the first. HLA was looked at in choosing between two forms of the second fix.
 
 | | Of | 30x, before | after | 300x, before | after |
@@ -58,7 +59,7 @@ These are sums over seeds 561204, 830917 and 294466, and rows with a star have o
 | One at 10% | 12,307 | 141 | 141 | 86 | 87 |
 | Both at 10% | 12,590 | 158 | 158 | 100 | 98 |
 | HLA | 16,890 and 18,710 | 1,427 | 1,427 | 1,717 | 1,754 |
-| *H. pylori* | 11,342 | 2,242 | 2,244 | 2,142 | 2,142 |
+| *H. pylori* | 11,342 | 2,242 | 2,244 | 2,142 | 2,141 |
 | Segmental duplications\* | 897 | 158 | 158 | 143 | 143 |
 | Missing paralogues | 2,668 | 518 | 510 | 484 | 481 |
 | Beside structural variants | 1,975 | 2 | 2 | 2 | 2 |

@@ -81,8 +81,12 @@ impl Evidence {
     /// The alleles that this sample may carry, each with the decibels that speak for it.
     pub fn suggestions(&self) -> impl Iterator<Item = (&Site, &Allele, u32)> {
         self.sites.iter().flat_map(|site| {
+            // Two alleles may explain the reads about as well. That is no reason to look at neither.
+            let strongest = (1..site.alleles.len()).max_by_key(|&index| site.evidence_for(index));
             site.alleles.iter().enumerate().skip(1).filter_map(move |(index, (allele, _))| {
                 let decibels = site.evidence_for(index);
+                let is_best = Some(index) == strongest && decibels >= 0;
+                let decibels = if is_best { site.likelihoods[0].into() } else { decibels };
                 (decibels > 0).then_some((site, allele, decibels as u32))
             })
         })
@@ -165,5 +169,21 @@ impl Evidence {
             crossing.min(usual)
         });
         Depth { sure, unsure }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn doubt_between_two_alleles_does_not_weaken_what_speaks_against_the_reference() {
+        let alleles = [Allele::Reference, Allele::Deletion(2), Allele::Deletion(4)];
+        let alleles = alleles.map(|allele| (allele, Support::default(), Weight::default()));
+        let mut site = Site::from_weights(0, Kind::Indel, alleles.into_iter());
+        site.likelihoods[..6].copy_from_slice(&[570, 0, 300, 5, 300, 300]);
+        let evidence = Evidence { sites: vec![site], ..Evidence::default() };
+        let suggested: Vec<_> = evidence.suggestions().map(|it| (it.1.change(), it.2)).collect();
+        assert_eq!(suggested, [(-2, 570)]);
     }
 }

@@ -68,6 +68,10 @@ These are sums over seeds 561204, 830917 and 294466, and rows with a star have o
 
 HLA is 2% worse at 300x, and worse with each seed. With the first, nearly all of that is one place, where strays are a fifth of the reads.
 
+The table is from before [a change to the merging of mates](bugs/new-call-amplicon-insertion-lost.md). With that, HLA has 1,444 errors at 30x and 1,944 at 300x,
+and the paralogues have 492 at 300x. No other figure moves by more than 4. At 300x, HLA has 1,828 if clipped mates that stay apart give up their overlap again,
+and 1,754 if mates are not merged by their bases either.
+
 ## The cost
 
 The evidence grows by 0.1% at 30x and 0.7% at 300x, and by 16 bytes for each file of reads. Its format is now 2, and `--reuse` refuses older outputs.

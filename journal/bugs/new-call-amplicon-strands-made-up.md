@@ -14,7 +14,7 @@ and holds for mates that stay apart too (`reach` in `read/fragment.rs`).
 | --- | --- | --- | --- | --- |
 | 700 around HG001's indels | 5 | 0 | 11 | 0 |
 | 300 with clusters of variants | 94 | 2 | 76 | 5 |
-| 300 with tandem duplications | 71 | 0 | 84 | 10 |
+| 300 with tandem duplications | 71 | 0 | 84 | 13 |
 
 An indel so near an amplicon's end that the read's start is clipped still moves the turn by its length.
 

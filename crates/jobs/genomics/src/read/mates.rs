@@ -2,7 +2,7 @@
 //!
 //! They are merged into one longer read, which is surer where both have seen a base, crosses longer
 //! repeats, and ends where the molecule does, before any adapter. Mates that cannot be merged safely
-//! stay apart, and the reverse one usually gives up the overlap.
+//! stay apart, and the reverse one gives up the overlap.
 
 use super::segment::{Block, Segment};
 
@@ -38,23 +38,25 @@ pub fn merge(mates: [&Segment; 2], merged: &mut Segment) -> bool {
     true
 }
 
-/// Trims mates that stay apart, so that neither runs into an adapter, and no position has both
-/// unless the reverse one has a telling clip.
+/// Trims mates that stay apart, so that no position has both and neither runs into an adapter.
 pub fn separate(forward: &mut Segment, reverse: &mut Segment) {
     let Some(last) = reverse.blocks.last() else { return };
     let molecule_end = last.end() + (reverse.bases.len() - last.bases().end) as u64;
     forward.keep(0..forward.bases_before(molecule_end));
     if let Some((ours, theirs)) = forward.span().zip(reverse.span())
         && theirs.start < ours.end
-        && reverse.blocks[0].first < TELLING_CLIP
     {
-        reverse.keep(reverse.bases_before(ours.end)..reverse.bases.len());
+        let own = reverse.bases_before(ours.end)..reverse.bases.len();
+        // Mates that are clipped at the two ends of an insertion may share a few positions by
+        // chance. The clip is then all that shows the insertion's end.
+        let clip = reverse.blocks[0].first;
+        if clip >= LEAST_OVERLAP && ours.end - theirs.start < LEAST_OVERLAP as u64 {
+            reverse.blocks.retain_mut(|block| block.narrow(own.clone()));
+        } else {
+            reverse.keep(own);
+        }
     }
 }
-
-/// A clip of this length may be all that shows the far end of an insertion. The positions that the
-/// mates share are then a chance match, or a duplication of which each has read one copy.
-const TELLING_CLIP: usize = 12;
 
 /// With fewer bases in common, mates might agree by chance.
 const LEAST_OVERLAP: usize = 12;

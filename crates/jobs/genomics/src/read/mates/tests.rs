@@ -77,5 +77,5 @@ fn a_clip_outlasts_a_chance_overlap_of_mates_that_stay_apart() {
     let (molecule, [mut forward, mut reverse]) = clipped_at(INSERTED, 35);
     assert_eq!(merged(&forward, &reverse), None);
     separate(&mut forward, &mut reverse);
-    assert_eq!((&reverse.bases[..], reverse.span()), (&molecule.as_bytes()[35..], Some(118..149)));
+    assert_eq!((&reverse.bases[..], reverse.span()), (&molecule.as_bytes()[35..], Some(120..149)));
 }

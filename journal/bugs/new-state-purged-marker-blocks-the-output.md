@@ -6,7 +6,7 @@
 
 **Cause.** Nothing is read there without the marker. A new launch makes that again, but a sealed job needs none.
 
-**Fix.** A host that sees the sealed folder, whose name has the launch's id, makes the marker again. The marker is now a folder, too, which most purges leave alone.
+**Fix.** A host that sees the sealed folder, whose name has the launch's id, makes the marker again.
 A job that is running as it goes may still fail, and the same command resumes it.
 
 **Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder`.

@@ -289,6 +289,16 @@ fn a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_fol
 }
 
 #[test]
+fn a_purge_of_empty_folders_fails_no_job() {
+    let job = job("old");
+    job.write("hold-old", "");
+    let host = job.start(ONE);
+    wait_until("it maps", || job.path("ran").exists());
+    job.sh("cd out.state; find manifests out -type d -empty -delete; rm ../hold-old");
+    job.finish([host]);
+}
+
+#[test]
 fn a_manifest_that_is_made_during_the_last_clean_up_is_deleted() {
     let job = job("old");
     job.write("hold", "");

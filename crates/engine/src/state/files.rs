@@ -119,19 +119,20 @@ impl Folders {
     /// The same for a launch that overwrites a job which was `sealed` in that epoch, if any. That job's
     /// clean-up may still be at work, so each folder gets a lease in the name of the next epoch.
     pub fn create_after(&self, sealed: Option<Epoch>) -> Result<()> {
-        let lease = sealed.map(|Epoch(last)| (last + 1).to_string());
+        // Other launches take one too, or a purge of empty folders would remove the marker.
+        let lease = sealed.map_or(0, |Epoch(last)| last + 1).to_string();
         let make = |folder: &Folder| {
             if !folder.path().starts_with(self.runs.anchor().home()) {
                 ownership::claim(folder.path())?;
             }
-            match folder.make(lease.as_deref()) {
+            match folder.make(&lease) {
                 Err(error) if WrongMount::of(&error).is_some() && folder.is_on_shared_storage() => {
                     Ok(())
                 }
                 made => made.with_context(|| format!("cannot create {}", folder.path().display())),
             }
         };
-        let was_removed = |it: &Error| lease.is_some() && (is_not_found(it) || is_trouble(it));
+        let was_removed = |it: &Error| sealed.is_some() && (is_not_found(it) || is_trouble(it));
         self.all().into_iter().try_for_each(|folder| {
             for pause in UNSEEN.pauses() {
                 match make(folder) {

@@ -255,9 +255,9 @@ impl Folder {
     /// Makes the folder and its marker durably, unless they exist. A [confined](Anchor::confine) folder
     /// is for the caller to make.
     ///
-    /// A `lease` names an empty file in the marker. While that is there neither can be removed, however
+    /// The `lease` names an empty file in the marker. While that is there neither can be removed, however
     /// late another process tries. This fails with "not found" if such a removal comes first.
-    pub fn make(&self, lease: Option<&str>) -> io::Result<()> {
+    pub fn make(&self, lease: &str) -> io::Result<()> {
         if !self.anchor.is_confined() {
             fs::create_dir_all(&self.path)?;
         }
@@ -266,7 +266,7 @@ impl Folder {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 created => created?,
             }
-            lease.map(|name| open_below(&marker.join(name), 0)).transpose()?;
+            open_below(&marker.join(lease), 0)?;
         }
         self.anchor.sync_dir(&self.path)?;
         self.anchor.sync_dir(self.anchor.home())

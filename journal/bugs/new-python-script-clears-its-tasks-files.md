@@ -7,7 +7,11 @@
 **Cause.** What a step writes is no input, so nothing compared it.
 
 **Fix.** Each worker notes the first three files that it leaves behind (`_made`). A step has changed if the script has removed one on its way there, from Python or by a command with `rm`. Logs are left out.
+So are files that it had removed after the step: a tester showed that the first fix refused a loop that clears its scratch folder. Each host looks again before it publishes, since only one may have cleared.
 
-**Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the test after it, in `python/tests/test_resumes.py`.
+**Open.** Files that a program names by itself are not noted, and a launch that clears the folder and ends before it reaches the step leaves no sign. Refusing whenever a noted file is gone would mend the second,
+but a later step's program may have used the files up, and that job must resume.
 
-**Cost.** Such a script is refused, with a way out, or does the step again under `overwrite=True`. A removal by other means, or of other files alone, is [not seen](jobs-03-python-resume-misses-unseen-inputs.md).
+**Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the tests after it, in `python/tests/test_resumes.py`. Those of the two open cases are expected to fail.
+
+**Cost.** Such a script is refused, with a way out, or does the step again under `overwrite=True`.

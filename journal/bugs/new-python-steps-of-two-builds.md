@@ -6,8 +6,8 @@
 
 **Cause.** Only the engine compared the builds' digests, and it is not started for a saved step.
 
-**Fix.** The script compares them too.
+**Fix.** The script compares them too, and refuses. At first `overwrite=True` did the step again, and a tester showed that this strands the job between the two builds.
 
 **Test.** `test_a_step_that_another_build_has_saved_is_not_reused` in `python/tests/test_faults.py`.
 
-**Cost.** One call of `logstep --version`. After an upgrade, a Python job takes the old build or `overwrite=True`.
+**Cost.** One call of `logstep --version`. After an upgrade, an unfinished Python job takes the old build.

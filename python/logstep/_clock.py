@@ -16,28 +16,32 @@ def coarse_time() -> int:
 
 
 _script_began = coarse_time()
-# By how much the server's clock is known to be ahead of this host's.
-_lead = 0
+# For a device, by how much its server's clock is known to be ahead of this host's.
+_leads: dict[int, int] = {}
 
 
 def compare_with_server(folder: Path) -> None:
     """By the date of a new file in one of its folders."""
-    global _lead
     probe = folder / f"draft-{secrets.token_hex(8)}"
     # A host that cannot write runs no work of its own.
     with suppress(OSError):
         before = coarse_time()
         probe.touch()
-        after, date = time.time_ns(), probe.stat().st_mtime_ns
-        # Some file systems keep whole seconds.
-        latest = date + _SECOND * (date % _SECOND == 0)
-        _lead = max(date - after, 0) + min(latest - before, 0)
+        after, status = time.time_ns(), probe.stat()
+        date = status.st_mtime_ns
+        latest = date + _SECOND * is_whole_second(date)
+        _leads[status.st_dev] = max(date - after, 0) + min(latest - before, 0)
         probe.unlink()
 
 
-def server_time(host_time: int) -> int:
-    return host_time + _lead
+def is_whole_second(date: int) -> bool:
+    """Some file systems keep no more."""
+    return date % _SECOND == 0
 
 
-def script_began() -> int:
-    return server_time(_script_began)
+def server_time(host_time: int, device: int) -> int:
+    return host_time + _leads.get(device, 0)
+
+
+def script_began(device: int) -> int:
+    return server_time(_script_began, device)

@@ -75,7 +75,7 @@ def _is_hinted_at(name: str, frame: FrameType) -> bool:
 
 @lru_cache(maxsize=10_000)
 def _hints_at(name: str, text: str) -> bool:
-    is_start = text.endswith("_") and name.startswith(text)
+    is_start = text.endswith("_") and text.strip("_") != "" and name.startswith(text)
     return is_start or text == name or bool(re.search(rf"\{{{re.escape(name)}\b", text))
 
 

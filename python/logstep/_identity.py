@@ -22,7 +22,9 @@ _HINT_FILES = 100
 _HINT_CONTENT_BYTES = 1 << 20
 
 RUN, EARLIER, SCRIPT = "the job's run", "the step before", "the script"
+_SUPERSEDED = "writes over its files"
 _IN_WORDS = {
+    _SUPERSEDED: "another version of it has written over its files",
     RUN: "the job has been started afresh",
     EARLIER: "an earlier step has changed or been done again",
     SCRIPT: "the script has changed above it",
@@ -77,6 +79,8 @@ class Identity:
             self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
         self.opened = Opened(notes / f"opened-{mapping}", self.inputs, lives)
         self.settings.update(self.opened.changes(paths, options))
+        if times := lives.times_superseded(version_of(self.settings, self.inputs.digest())):
+            self.settings[_SUPERSEDED] = str(times)
 
         if hints := self._hints(paths):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
@@ -105,8 +109,6 @@ class Identity:
         ]
         if RUN in differing:
             return _IN_WORDS[RUN]
-        if any(saved._settings.get(name) != it for name, it in _engine.builds().items()):
-            return "logstep has been replaced by another build"
         for part, _, variable in (name.partition(": ") for name in differing):
             is_order = variable == ADDRESSES or variable == SALT and not _salt.is_fixed()
             if part in self._prints and not (but_for_sets and is_order):
@@ -152,6 +154,12 @@ class Identity:
             if version := stamp(path, _HINT_CONTENT_BYTES):
                 hints[f"the file {path}"] = version
         return hints
+
+
+def version_of(settings: dict[str, str], inputs: str | None) -> str:
+    """The same for a step as for its saved result, however often it has been done."""
+    left_out = _SUPERSEDED, *_engine.builds()
+    return digest([sorted(it for it in settings.items() if it[0] not in left_out), inputs])
 
 
 def _changed_modules(code: Code, record: Path) -> dict[str, str]:

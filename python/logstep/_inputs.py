@@ -167,7 +167,7 @@ class Inputs:
 
     def __init__(self, texts: set[Any], folders: list[str], notes: Path, lives: Lives) -> None:
         self._folder, self._lives = notes, lives
-        self._notes = Notes(notes.with_name(f"{notes.name}-uses"))
+        self._notes = Notes(notes.with_name(f"{notes.name}-uses"), are_durable=False)
         self._texts, self._folders = texts, folders
         self._here = os.getcwd()
         self._limit, self._pages = CONTENT_BYTES, 0
@@ -364,14 +364,16 @@ class Inputs:
             for text in self._texts & {root, name if folder in self._folders else root}:
                 self._roots_of.setdefault(text, set()).add(root)
         roots = set(self._ledger).union(*self._roots_of.values())
-        arrivals = Arrivals()
-        return {root: dict(_files(root, self._lives.own, arrivals)) for root in sorted(roots)}
+        arrivals = self._lives.arrivals()
+        found = {root: dict(_files(root, self._lives.own, arrivals)) for root in sorted(roots)}
+        arrivals.save()
+        return found
 
     def _judge(
         self, found: dict[str, dict[str, _File]], has_just_run: bool
     ) -> tuple[list[list[Any]], list[str]]:
         """New entries for the ledger, and those changes that only their dates show to be the job's."""
-        page, doubts, judge, began = [], [], None, self._lives.job_began()
+        page, doubts, judge, began = [], [], None, self._lives.job_began
         for root, files in found.items():
             known = self._ledger.get(root, {})
             # Only inputs are worth reading.
@@ -390,10 +392,6 @@ class Inputs:
                 )
                 own = {it for it in changed if self._is_rewritten_later(it, files.get(it))}
                 others = [it for it in changed if it not in own]
-                if not has_just_run:
-                    others = [
-                        it for it in others if not self._predates_job(it, files.get(it), judge)
-                    ]
                 own |= judge.own_changes(root, others, files, known, doubts)
             for path in changed:
                 if path in files and path not in inputs and path not in own:
@@ -404,10 +402,6 @@ class Inputs:
                 )
                 page.append([root, path, stamps.get(path), version, is_intermediate])
         return page, doubts
-
-    def _predates_job(self, path: str, file: _File | None, judge: _Judge) -> bool:
-        """So it has come with some folder above it, and is no work of the job's."""
-        return bool(file) and self._lives.is_before_job(file.arrived) and not judge.is_seen(path)
 
     def _is_rewritten_later(self, path: str, file: _File | None) -> bool:
         return self._lives.is_rewritten_later(os.path.abspath(path), file and file.arrived)
@@ -443,13 +437,13 @@ class _Judge(NamedTuple):
             return set(changed)
         has_inputs = any(it.version not in (None, _FOLDER) for it in known.values())
         own = {path for path in changed if self._is_own(root, path, files.get(path), known, False)}
-        unseen = [path for path in sorted(own & files.keys()) if not self.is_seen(path)]
+        unseen = [path for path in sorted(own & files.keys()) if not self._is_seen(path)]
         # After a kill, the last second's files come after the last sign of life. That excuses them
         # only where the job's other programs are known to write.
         is_for_output = bool(unseen) or not has_inputs
         for path in set(changed) - own:
             is_likely = (
-                is_for_output or self.is_seen(path) or path in known and not known[path].version
+                is_for_output or self._is_seen(path) or path in known and not known[path].version
             )
             if is_likely and self._is_own(root, path, files.get(path), known, True):
                 own.add(path)
@@ -458,7 +452,7 @@ class _Judge(NamedTuple):
             doubts += [f"{it} changed" for it in unseen if known.get(it, _UNKNOWN).version][:1]
         return own
 
-    def is_seen(self, path: str) -> bool:
+    def _is_seen(self, path: str) -> bool:
         return bool(self.notes.get(path, set()) - {READ})
 
     def _is_own(
@@ -468,7 +462,7 @@ class _Judge(NamedTuple):
         if WRITTEN in uses or file is None:
             return WRITTEN in uses or _USED_UP in uses or not is_input
         if not is_input:
-            is_the_scripts = path in known and file.arrived >= script_began()
+            is_the_scripts = path in known and file.arrived >= script_began(file.inode[0])
             return is_the_scripts or self.script.covers(file.arrived, is_lenient)
         may_be_written = UPDATED in uses or path != root and READ not in uses
         return may_be_written and self.step.covers(file.arrived, is_lenient)

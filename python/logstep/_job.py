@@ -12,18 +12,20 @@ from ._calls import Step
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
 from ._fingerprint import texts_in
-from ._identity import EARLIER, RUN, Identity
+from ._identity import EARLIER, RUN, Identity, version_of
 from ._inherited import refuse_lost_pools
 from ._keys import Key
 from ._life import Lives
+from ._made import Made
 from ._outline import Outline
 from ._output import Output
-from ._result import REPAIR, Result
+from ._result import LIST, REPAIR, Result
 from ._runs import Runs
-from ._storage import digest, exists, patiently
+from ._storage import digest, exists, patiently, wait_for
 from ._worker import serve
 
 _NOTHING: Any = object()
+_CACHE_SECONDS = 4
 
 
 class Job:
@@ -51,6 +53,8 @@ class Job:
         self._options = cluster_options
         self._overwrites = bool(cluster_options.get("overwrite"))
         self._results: list[Result] = []
+        # For each of those.
+        self._made: list[Made] = []
         self._is_open = False
         self._outline = Outline()
         self._has_worked = False
@@ -115,6 +119,12 @@ class Job:
 
     def _publish(self) -> None:
         self._runs.check_folder()
+        for number, made in enumerate(self._made, 1):
+            if made.is_outdated():
+                raise JobFailed(
+                    f"another host's script has removed files that the saved step {number} had "
+                    "made: pass overwrite=True to do the work again"
+                )
         self._destination.publish(self._results[-1], self._run, self._place)
         if self._overwrites:
             self._runs.note_leaving(self._run, self._place)
@@ -171,10 +181,17 @@ class Job:
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
         patiently(self._runs.check_folder)
-        lives = Lives(self._state, self._output, self._run, number, lambda: not self._place.launch)
+        for made in self._made:
+            patiently(made.look_after_step)
+        lives = patiently(
+            lambda: Lives(
+                self._state, self._output, self._run, number, lambda: not self._place.launch
+            )
+        )
         context, code = patiently(lambda: self._context(chunksize, lives)), self._outline.so_far()
         identity = patiently(lambda: Identity(parts, number, context, code, lives, self._options))
 
+        patiently(lambda: self._look_at_saved(folder, identity, lives))
         if self._overwrites:
             is_saved = patiently(lambda: self._holds(folder, identity, explains=True))
         else:
@@ -183,6 +200,8 @@ class Job:
         is_saved = is_saved and not is_damaged
         if self._series.must_run(is_saved):
             self._launch(step, identity, folder, lives, is_saved, repair, is_damaged)
+            # A client may remember the folder that has just been replaced.
+            patiently(lambda: wait_for(lambda: exists(os.path.join(folder, LIST)), _CACHE_SECONDS))
         try:
             result = patiently(lambda: Result(folder, identity.classes, is_step=True))
         except (OSError, ValueError) as error:
@@ -207,6 +226,7 @@ class Job:
         if is_saved:
             say(f"logstep: step {number} is reused from {folder}\n")
         self._results.append(result)
+        self._made.append(identity.opened.made)
         self._lives = lives
         lives.mark_between_steps(True)
         return result
@@ -222,6 +242,23 @@ class Job:
         if chunksize:
             context["tasks: chunksize"] = str(chunksize)
         return context
+
+    def _look_at_saved(self, folder: str, identity: Identity, lives: Lives) -> None:
+        """Refuses another build's work on this run, and tells `lives` of a result that is to go."""
+        try:
+            saved = Result(folder)
+        except (FileNotFoundError, ValueError):
+            return
+        if saved._settings.get(RUN) != str(self._run):
+            return
+        if not _engine.builds().items() <= saved._settings.items():
+            remedy = "pass overwrite=True" if self._was_finished else f"remove {self._state}"
+            raise JobFailed(
+                f"{folder} was saved by another build of logstep: use that one, or {remedy} to "
+                "start again"
+            )
+        if self._overwrites and identity.changes_from(saved):
+            lives.replaces = version_of(saved._settings, saved._inputs), digest(saved._list)
 
     def _holds(self, folder: str, identity: Identity, *, explains: bool = False) -> bool:
         """If not, the engine decides what to discard, together with the other hosts."""

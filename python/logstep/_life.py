@@ -12,7 +12,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Callable, Iterable, NamedTuple
 
-from ._clock import coarse_time
+from ._clock import coarse_time, is_whole_second
 from ._notes import Notes
 from ._storage import digest, exists, names_in, recall, refresh_name, remember, status_of
 
@@ -43,7 +43,12 @@ class Lives:
         self._between_steps = Path(state, "inputs", "between-steps")
         self._rewrites = Notes(Path(state, "inputs", f"rewrites-{run}"))
         self._single_inputs = Notes(Path(state, "inputs", f"single-inputs-{run}"))
+        self._folders = Notes(Path(state, "inputs", f"folders-{run}-{step}"))
+        self._superseded = Notes(Path(state, "inputs", f"superseded-{run}-{step}"))
+        # The version and the list of a saved result that this launch sets out to replace.
+        self.replaces: tuple[str, str] | None = None
         self._run = run
+        self.job_began: int = recall(Path(state, "runs", "began"))
 
     def mark(self, what: str) -> None:
         """`step` when this step's workers have ended, and `script` if it was the script's latest."""
@@ -94,6 +99,8 @@ class Lives:
         self.mark("script")
         self.mark_between_steps(False)
         marked = time.time_ns()
+        if is_whole_second(self.job_began):
+            time.sleep(1)
         while 0 <= marked - coarse_time() < 10**8:
             time.sleep(0.001)
 
@@ -115,6 +122,11 @@ class Lives:
     def note_writing(self) -> None:
         """This step writes files, or runs other code that may."""
         remember(self._writing(self._step), None)
+        self._superseded.add([self.replaces] if self.replaces else [])
+
+    def times_superseded(self, version: str) -> int:
+        """How often another version of the step has begun to write over this one's files."""
+        return len(self._superseded.read().get(version, ()))
 
     def may_earlier_step_write(self) -> bool:
         """The one just before."""
@@ -163,16 +175,8 @@ class Lives:
         """The user makes this to say that no step's answer depends on a file or a variable."""
         return Path(self.state, "inputs", f"ignored-{self._run}-{digest(name)}")
 
-    def job_began(self) -> int:
-        return self._began
-
-    @cached_property
-    def _began(self) -> int:
-        return recall(Path(self.state, "runs", "began"))
-
-    def is_before_job(self, date: int) -> bool:
-        """Surely, though another file system may have coarser dates."""
-        return date < self._began - _SIGN_SECONDS * 10**9
+    def arrivals(self) -> Arrivals:
+        return Arrivals(self._folders)
 
     def has_later_step(self) -> bool:
         return exists(Path(self.state, f"step-{self._step + 1}.state"))
@@ -212,29 +216,48 @@ class Lives:
 
 class Arrivals:
     """When files came to be as they are at their paths. A folder that is moved, or a link that is
-    changed, brings along files whose own dates are older."""
+    turned, brings along files whose own dates are older. So each folder's inode is noted."""
 
-    def __init__(self) -> None:
+    def __init__(self, notes: Notes) -> None:
         self._here = os.path.join(os.getcwd(), "")
+        self._notes, self._inodes = notes, notes.read()
+        self._unsaved: list[tuple[str, str]] = []
         self._folders: dict[str, int] = {}
 
     def of(self, path: str, status: os.stat_result) -> int:
         path = os.path.abspath(path)
-        return max(status.st_ctime_ns, self._of_link(path), self._of_folder(os.path.dirname(path)))
+        return max(status.st_ctime_ns, self._of_link(path), self.of_folder(os.path.dirname(path)))
 
-    def _of_folder(self, folder: str) -> int:
+    def of_folder(self, folder: str) -> int:
+        """Of an absolute path. 0 if nothing shows that it has been moved."""
         # The project may be moved as a whole.
         if self._here.startswith(os.path.join(folder, "")):
             return 0
         if folder not in self._folders:
             # A link may lead back here.
             self._folders[folder] = 0
-            status = status_of(folder)
-            # A change to its entries sets both dates.
-            moved = status.st_ctime_ns if status and status.st_ctime_ns != status.st_mtime_ns else 0
-            above = self._of_folder(os.path.dirname(folder))
-            self._folders[folder] = max(moved, self._of_link(folder), above)
+            self._folders[folder] = max(
+                self._moved(folder), self.of_folder(os.path.dirname(folder))
+            )
         return self._folders[folder]
+
+    def save(self) -> None:
+        # The state folder of a finished job may be read-only.
+        with suppress(OSError):
+            self._notes.add(sorted(self._unsaved))
+        self._unsaved.clear()
+
+    def _moved(self, folder: str) -> int:
+        if not (status := status_of(folder)):
+            return 0
+        name, inode = os.path.relpath(folder, self._here), str(status.st_ino)
+        known = self._inodes.get(name, set())
+        if known == {inode}:
+            return 0
+        self._unsaved += [] if inode in known else [(name, inode)]
+        # Of one that is seen for the first time, only the dates tell. A new entry sets both.
+        is_moved = known or status.st_ctime_ns != status.st_mtime_ns
+        return max(status.st_ctime_ns if is_moved else 0, self._of_link(folder))
 
     def _of_link(self, path: str) -> int:
         """And of the way to its target. 0 for what is no link."""
@@ -242,7 +265,7 @@ class Arrivals:
             if stat.S_ISLNK((status := os.lstat(path)).st_mode):
                 target = os.path.normpath(os.path.join(os.path.dirname(path), os.readlink(path)))
                 way = target if os.path.islink(target) else os.path.dirname(target)
-                return max(status.st_ctime_ns, self._of_folder(way))
+                return max(status.st_ctime_ns, self.of_folder(way))
         return 0
 
 

@@ -42,10 +42,6 @@ def literal_reads(source: bytes) -> dict[tuple[int, str], bool]:
     return reads
 
 
-def is_log(name: str) -> bool:
-    return bool(_LOG.search(name))
-
-
 def _variable_read_by(node: Any) -> str | None:
     key = None
     if isinstance(node, ast.Subscript) and _name(node.value) == "environ":

@@ -13,7 +13,7 @@ from __future__ import annotations
 from itertools import count
 from pathlib import Path
 
-from ._storage import digest, exists, names_in, recall, remember, wait_for
+from ._storage import digest, exists, jot, names_in, recall, remember, wait_for
 
 _FEW_FILES = 32
 # Another host's turn at merging is overdue after this, and the time to read the files at this rate.
@@ -22,17 +22,18 @@ _FILES_A_SECOND = 200
 
 
 class Notes:
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    """Saved work depends on durable ones. The others are cheap, and a crash of storage may lose them."""
+
+    def __init__(self, folder: Path, *, are_durable: bool = True) -> None:
+        self._folder, self._are_durable = folder, are_durable
         self._found: dict[str, set[str]] = {}
         self._files_read: set[str] = set()
         self._merged: set[str] = set()
         self._pages = 0
 
     def add(self, pairs: list[tuple[str, str]]) -> None:
-        """Durably, since the work that depends on them may be saved next."""
         if pairs and not exists(path := self._folder / f"note-{digest(pairs)}"):
-            remember(path, pairs)
+            (remember if self._are_durable else jot)(path, pairs)
 
     def read(self) -> dict[str, set[str]]:
         """Everybody's, by their first string."""
@@ -65,7 +66,9 @@ class Notes:
         return False
 
     def _pairs_in(self, names: set[str]) -> list[list[str]]:
-        return [pair for name in sorted(names) for pair in recall(self._folder / name)]
+        paths = [self._folder / name for name in sorted(names)]
+        kept = [it for it in paths if self._are_durable or it.stat().st_size]
+        return [pair for path in kept for pair in recall(path)]
 
     def _take(self, names: set[str], pairs: list[list[str]]) -> None:
         self._files_read |= names

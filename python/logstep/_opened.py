@@ -28,7 +28,7 @@ from . import _environment, _inherited, _result, _script_reads
 from ._clock import script_began, server_time
 from ._errors import JobFailed, warn
 from ._inputs import READ, UPDATED, WRITTEN, Inputs, accesses, own_logs, patterns_in, shell_command
-from ._life import Arrivals, Lives
+from ._life import Lives
 from ._made import Made
 from ._notes import Notes
 from ._outline import read_sources, source_of
@@ -90,11 +90,11 @@ class Opened:
         # The task of the present call. None in a reducer, and in the script.
         self._task: int | None = None
         self._notes = Notes(folder)
-        self._made = Made(self._record("made"))
+        self.made = Made(self._record("made"))
         self._here = os.path.join(os.getcwd(), "")
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
-        self._step_began = server_time(time.time_ns())
-        self._arrivals = Arrivals()
+        self._step_began = time.time_ns()
+        self._arrivals = lives.arrivals()
         self._versions = self._notes.read()
         self._environment = _environment.Environment()
         self._variables_in_call: set[str] = set()
@@ -125,12 +125,13 @@ class Opened:
         `options` are the job's.
         """
         changed = {**self._edits(mentioned), **self._edits_for_script(options)}
-        changed.update(self._made.changes())
+        changed.update(self.made.changes())
         for path, versions in sorted(self._versions.items()):
             if path.startswith(_VARIABLE):
                 changed.update(self._change_of_variable(path[len(_VARIABLE) :], versions))
             elif WRITTEN not in versions and (now := self._change(path, versions)):
                 changed[path] = now
+        self._arrivals.save()
         self._changed = self._without_waived(changed, mentioned)
         pairs = sorted(self._changed.items())
         settings = {f"map: {name}": version for name, version in pairs[:_FILES_NAMED]}
@@ -186,7 +187,7 @@ class Opened:
         if not (now := self._version(whole, status)):
             return None
         is_listing = now.startswith(_LISTING)
-        if status.st_mtime_ns >= script_began() and len(versions) == 1:
+        if status.st_mtime_ns >= script_began(status.st_dev) and len(versions) == 1:
             # The script has made it again, as in every launch, so its date says nothing.
             if _is_made_alike(min(versions), now):
                 return None
@@ -196,13 +197,13 @@ class Opened:
         arrived = self._arrivals.of(whole, status)
         if self._lives.is_rewritten_later(whole, arrived):
             return None
+        if self._inputs.covers(whole, None) and self._lives.is_rewritten(whole):
+            # The task that names it has written it.
+            return None
         if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
             # The job itself adds files. If it has not added this one, that must be remembered.
-            is_lenient = does_grow or not is_listing
-            is_others = self._lives.is_before_job(arrived) or self._lives.changed_while_stopped(
-                arrived, is_lenient=is_lenient
-            )
-            if not is_others:
+            is_lenient = does_grow or versions == {_ABSENT}
+            if not self._lives.changed_while_stopped(arrived, is_lenient=is_lenient):
                 return None
             self._notes.add([(path, now)])
         return now
@@ -230,7 +231,7 @@ class Opened:
             if self._lives.is_rewritten(path):
                 return self._was_stopped(date, is_lenient=True)
             # One that differs and is older than the job is this host's own.
-            return date >= self._lives.job_began() and (
+            return date >= self._lives.job_began and (
                 self._lives.was_in_step(date) or self._was_stopped(date, is_lenient=False)
             )
 
@@ -256,23 +257,24 @@ class Opened:
     ) -> dict[str, str]:
         """For files that no worker has noted, and of which only a change's date tells who made it."""
         sources = {os.path.abspath(it) for it in read_sources().values()}
-        now, dates, arrivals = {}, {}, {}
+        now, is_older, arrivals = {}, {}, {}
         for path in map(os.path.abspath, paths):
             name, status = self._name(path), status_of(path)
             if status and stat.S_ISREG(status.st_mode) and path not in sources:
                 if self._is_data(path, name) and (version := version_of(path, status)):
-                    now[name], dates[name] = version, status.st_ctime_ns
+                    now[name] = version
+                    is_older[name] = status.st_ctime_ns < script_began(status.st_dev)
                     arrivals[name] = self._arrivals.of(path, status)
         if not now:
             return {}
-        first = {name: version for name, version in now.items() if dates[name] < script_began()}
+        first = {name: version for name, version in now.items() if is_older[name]}
         first = remember(self._record(record), first)
         edits = {}
         for name in sorted(now.keys() & first.keys() - self._versions.keys()):
             if now[name] != first[name]:
                 # The verdict is kept, since the date will come to fall within the job's life.
                 verdict = self._record(digest([record, name, now[name]]))
-                if not exists(verdict) and dates[name] < script_began():
+                if not exists(verdict) and is_older[name]:
                     is_edited = is_edit(os.path.abspath(name), arrivals[name])
                     # The state folder of a finished job may be read-only.
                     if is_edited or not self._lives.is_step_saved():
@@ -290,6 +292,7 @@ class Opened:
             written = [path for path, how in accesses(event, arguments) if how != READ]
             for path in filter(self._is_older_data, written):
                 self._lives.note_rewrite(path)
+            self._new += [it for it in written if self.made.has_room() and not os.path.exists(it)]
             may_write = (
                 event in _HANDED_ON or event == _USED or not all(map(self._is_the_jobs, written))
             )
@@ -302,7 +305,7 @@ class Opened:
                 self._remember_content(path)
             if command := _shell_command(event, arguments):
                 self._variables_in_call.update(_variables_in(command))
-            if not (uses := _uses(event, arguments)):
+            if not (uses := [it for it in _uses(event, arguments) if not self._is_the_jobs(it[0])]):
                 return
             caller = getattr(sys._getframe().f_back, "f_globals", {})
             # A result that the script has counts by its pairs, and an import by its module.
@@ -310,14 +313,13 @@ class Opened:
                 return
             if uses[0][1] == _LISTED and "importlib" in str(caller.get("__name__")):
                 return
-            if event == "os.scandir" and _may_ask_sizes(caller):
+            if event == "os.scandir" and _may_ask_sizes(caller) and f"{uses[0][0]}/" != self._here:
                 uses += [(it, _GIVEN) for it in self._entries_of(uses[0][0])]
             for path, how in uses:
                 if how == _GIVEN and path not in self._before:
                     self._before[path] = glance(path)
                 if how == WRITTEN and not os.path.exists(path) and path not in self._in_call:
                     # A new file is never taken for an input, by its date.
-                    self._new.append(path)
                     continue
                 if how == READ:
                     self._read.add(path)
@@ -383,8 +385,9 @@ class Opened:
             new += filter(None, map(self._note_on_variable, sorted(self._variables_in_call)))
             self._room -= len(new)
             self._notes.add(new)
+            self._arrivals.save()
             self._new += [path for path, before in self._before.items() if before is None]
-            self._made.note([self._name(it) for it in self._new if not self._is_the_jobs(it)])
+            self.made.note([self._name(it) for it in self._new if not self._is_the_jobs(it)])
             self._new.clear()
             self._in_call.clear()
             self._before.clear()
@@ -415,7 +418,7 @@ class Opened:
             if before is None or os.path.isdir(path):
                 return None
             how = WRITTEN
-            if before[2] < self._step_began:
+            if before[2] < server_time(self._step_began, before[3]):
                 self._lives.note_rewrite(path)
         path = path if how == WRITTEN else _source_of(path)
         name = self._name(path)
@@ -427,7 +430,7 @@ class Opened:
             )
         known = self._versions.get(name, set())
         if how == _LISTED and _GROWS not in known and self._is_data(path, name):
-            if (status := status_of(path)) and status.st_ctime_ns >= self._step_began:
+            if (status := status_of(path)) and self._is_new(status):
                 self._versions.setdefault(name, set()).add(_GROWS)
                 return name, _GROWS
         known = known - {_GROWS}
@@ -435,7 +438,7 @@ class Opened:
         if is_settled or not self._is_data(path, name):
             return None
         status = status_of(path)
-        is_new = status is not None and status.st_ctime_ns >= self._step_began
+        is_new = status is not None and self._is_new(status)
         if status is None:
             is_missed = how in (READ, _LISTED) and not path.startswith(_LOCAL[:3])
             version = _ABSENT if is_missed else None
@@ -451,6 +454,9 @@ class Opened:
             version = self._version(path, status)
         if version is None:
             return None
+        if version == _ABSENT or how == _LISTED:
+            # Only a date will tell who has changed it.
+            self._arrivals.of_folder(os.path.dirname(path))
         self._versions.setdefault(name, set()).add(version)
         return name, version
 
@@ -474,11 +480,12 @@ class Opened:
     def _is_the_jobs(self, path: str) -> bool:
         return f"{path}/".startswith(tuple(f"{folder}/" for folder in self._lives.own))
 
+    def _is_new(self, status: os.stat_result) -> bool:
+        return status.st_ctime_ns >= server_time(self._step_began, status.st_dev)
+
     def _is_older_data(self, path: str) -> bool:
         status = None if path.startswith(f"{self._lives.state}/") else status_of(path)
-        return (
-            bool(status) and stat.S_ISREG(status.st_mode) and status.st_ctime_ns < self._step_began
-        )
+        return bool(status) and stat.S_ISREG(status.st_mode) and not self._is_new(status)
 
     def _version(self, path: str, status: os.stat_result) -> str | None:
         """None for what another host or launch cannot be expected to find the same."""
@@ -492,7 +499,7 @@ class Opened:
         # It may be this host's own copy, with a date of its own.
         is_elsewhere = status.st_dev not in self._devices
         version += "" if is_elsewhere else f"{_DATED}{status.st_mtime_ns}"
-        if _script_reads.was_at_work(status.st_mtime_ns):
+        if _script_reads.was_at_work(status):
             version += f"{_MADE}{digest(sys.argv[1:])} as {_checksum(path, glance(path))}"
         return version
 
@@ -542,7 +549,8 @@ def _report_sizes(function: str) -> None:
 
 def _may_ask_sizes(module: dict[str, Any]) -> bool:
     """Of the entries that `os.scandir` gives it, which nothing can watch."""
-    return is_own(module.get("__name__")) and b".stat(" in source_of(str(module.get("__file__")))
+    source = source_of(str(module.get("__file__"))) if is_own(module.get("__name__")) else b""
+    return b".stat()" in source or b".stat(follow_symlinks" in source
 
 
 def _put_in_os(name: str, function: Callable[..., Any]) -> None:

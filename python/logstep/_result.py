@@ -112,7 +112,7 @@ class Result:
         """Of which there is a sign. Whoever left that may have read wrongly."""
         status = self._damage_sign and status_of(self._damage_sign)
         # The hosts that have left a newer one have given up.
-        if not status or status.st_mtime_ns >= script_began():
+        if not status or status.st_mtime_ns >= script_began(status.st_dev):
             return False
         try:
             if (task := recall(self._damage_sign)) is not None:

@@ -29,6 +29,7 @@ _REMOVALS = "os.remove", "shutil.rmtree", "os.system", "subprocess.Popen"
 _REMOVED: set[str] = set()
 _PAUSES: list[tuple[int, int]] = []
 _is_listening = True
+_tries_at_removal = 0
 
 
 def listen() -> None:
@@ -43,7 +44,9 @@ def listen() -> None:
                     _PATHS[path] = None
 
     def on_removal(event: str, arguments: tuple[Any, ...]) -> None:
+        global _tries_at_removal
         if event in _REMOVALS and _is_listening:
+            _tries_at_removal += 1
             # The script may have removed the folder that it is in.
             with suppress(OSError, TypeError):
                 _REMOVED.update(
@@ -67,6 +70,11 @@ def _has_data(path: str) -> bool:
     return os.path.isfile(path) or any(files for _, _, files in os.walk(path))
 
 
+def tries_at_removal() -> int:
+    """How many calls the script has made that may remove a file."""
+    return _tries_at_removal
+
+
 def has_removed(path: str) -> bool:
     """This absolute path or a folder above it, in this launch."""
     return not _REMOVED.isdisjoint([path, *map(str, Path(path).parents)])
@@ -85,10 +93,11 @@ def paused() -> Iterator[None]:
         _is_listening = was_listening
 
 
-def was_at_work(date: int) -> bool:
-    """Whether the script's own code ran at this date, and no step."""
-    pauses = (range(server_time(start), server_time(end)) for start, end in _PAUSES)
-    return date >= script_began() and not any(date in pause for pause in pauses)
+def was_at_work(status: os.stat_result) -> bool:
+    """Whether the script's own code ran at a file's date, and no step."""
+    date, device = status.st_mtime_ns, status.st_dev
+    pauses = (range(server_time(start, device), server_time(end, device)) for start, end in _PAUSES)
+    return date >= script_began(device) and not any(date in pause for pause in pauses)
 
 
 def paths() -> list[str]:

@@ -75,10 +75,10 @@ def status_of(path: str | Path) -> os.stat_result | None:
         raise
 
 
-def glance(path: str) -> tuple[int, int, int] | None:
+def glance(path: str) -> tuple[int, int, int, int] | None:
     """Changes whenever the file does, and costs little."""
     status = status_of(path)
-    return status and (status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+    return status and (status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_dev)
 
 
 def stamp(path: str, content_bytes: int = CONTENT_BYTES) -> str | None:
@@ -132,6 +132,16 @@ def remember(path: Path, value: Any) -> Any:
         sync(path.parent)
         refresh_name(path)
     return recall(path)
+
+
+def jot(path: Path, value: Any) -> None:
+    """As `remember`, but it syncs nothing."""
+    make_folder(path.parent)
+    draft = path.with_name(f"draft-{secrets.token_hex(8)}")
+    draft.write_text(json.dumps(value))
+    with suppress(FileExistsError):
+        os.link(draft, path)
+    draft.unlink()
 
 
 def revise(path: Path, value: Any) -> None:

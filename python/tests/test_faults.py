@@ -525,7 +525,7 @@ def test_a_sound_part_of_another_run_is_damage(run):
     assert run(script, "new").startswith("[(0, 'new')]")
 
 
-def test_a_step_that_another_build_has_saved_is_not_reused(run, monkeypatch):
+def test_a_step_that_another_build_has_saved_is_not_reused(run, monkeypatch, tmp_path):
     script = """
         with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
             job.run([(0, 0)])
@@ -537,7 +537,24 @@ def test_a_step_that_another_build_has_saved_is_not_reused(run, monkeypatch):
         source.write("# Another release.\n")
     monkeypatch.setenv("PYTHONPATH", os.path.abspath("new"), prepend=":")
     assert "another build" in run(script, status=1)
-    assert "is reused" not in run(script, "overwrite", status=3)
+    assert "another build" in run(script, "overwrite", status=1)
+    monkeypatch.undo(), monkeypatch.chdir(tmp_path)
+    assert "is reused" in run(script, status=3)
+
+
+def test_an_edit_that_is_undone_after_it_has_written_files_does_not_revive_the_saved_step(run):
+    script = """
+        def make(n):
+            open("made%d" % n, "w").write(VERSION)
+            assert n == 0 or VERSION == "old"
+            yield n, n
+        with logstep.Job("out", threads=1, overwrite=True, keep_going=True) as job:
+            job.run([0, 1], map=make)
+            sys.exit(3)
+    """
+    old, new = (f"        VERSION = {it!r}{script}" for it in ("old", "new"))
+    run(old, status=3), run(new, status=1), run(old, status=3)
+    assert Path("made0").read_text() == "old" and "is reused" in run(old, status=3)
 
 
 def test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence(run):

@@ -26,6 +26,18 @@ with logstep.Job("out", threads=1, keep_going=True) as job:
 """
 
 
+class Mixed(Exception):
+    """An output has pairs from two versions of something."""
+
+
+class Stale(Exception):
+    """A result that no longer holds has been reused."""
+
+
+class Refused(Exception):
+    """A sound script has failed."""
+
+
 def stop_edit_and_resume(run, definitions, edit, status=1):
     run(definitions + HALF, status=1)
     assert saved_tasks() == 1
@@ -206,7 +218,100 @@ def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(
     assert run(script, "overwrite").startswith("[(0, 2)]")
 
 
-def test_but_it_does_if_the_script_had_removed_them_after_it_anyway(run):
+@pytest.mark.parametrize(
+    "make",
+    [
+        "os.system('echo >work/%d' % n)",
+        "open('work/logits%d' % n, 'w').close()",
+        pytest.param(
+            "os.system('echo | split - work/%d' % n)",
+            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="nothing names the file"),
+        ),
+    ],
+)
+def test_that_is_so_however_the_files_were_made(start, run, make):
+    script = CLEARING.format(before="shutil.rmtree('work')", between="")
+    script = script.replace('open("work/%d" % n, "w").write("x")', make)
+    run(script, status=3)
+    Path("go").touch()
+    if start(script).communicate(timeout=120)[0].startswith("[(0, 0)]"):
+        raise Stale
+    assert "the script then removed" in run(script, status=1)
+
+
+@pytest.mark.xfail(strict=True, raises=Stale, reason="that launch left no sign")
+def test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step(run):
+    script = CLEARING.format(before="shutil.rmtree('work'); assert not sys.argv[1:]", between="")
+    run(script, status=3), run(script, "fails", status=1)
+    Path("go").touch()
+    if run(script).startswith("[(0, 0)]"):
+        raise Stale
+
+
+def test_no_host_publishes_once_another_has_removed_them(start, run):
+    script = CLEARING.format(
+        before="if sys.argv[1:] == ['clear']: shutil.rmtree('work')",
+        between="while sys.argv[1:] == ['wait'] and open('waits', 'w') and os.listdir('work'): pass",
+    ).replace("        print(list", "        while not os.path.exists('noted'): time.sleep(0.01)\n        print(list")
+    run(script, status=3)
+    Path("go").touch()
+    first = start(script, "wait")
+    await_true(lambda: os.path.exists("waits"))
+    run(script, "clear", status=1)
+    Path("noted").touch()
+    assert "another host's script has removed" in first.communicate(timeout=120)[1]
+
+
+def test_a_script_resumes_that_clears_its_scratch_folder_after_each_step(run):
+    script = """
+        import shutil
+        def work(n, turn):
+            open("scratch/%d" % n, "w").close()
+            assert turn < 2 or os.path.exists("go")
+            yield n, turn
+        with logstep.Job("out", threads=1) as job:
+            for turn in range(3):
+                os.makedirs("scratch", exist_ok=True)
+                job.run([0], map=work, shared=turn)
+                shutil.rmtree("scratch")
+    """
+    run(script, status=1)
+    Path("go").touch()
+    assert run(script).count("is reused") == 2
+
+
+def test_a_task_that_writes_many_files_still_has_its_reads_noted(run):
+    script = """
+        logstep._opened._FILES_A_WORKER = 20
+        def work(folder):
+            assert folder == "d0" or os.path.exists("go")
+            for n in range(20): open(f"{folder}/{n}", "w").close()
+            yield folder, open("table%d" % 0).read()
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run(["d0", "d1"], map=work)
+    """
+    write("d0/a", ""), write("d1/a", ""), write("table0", "old")
+    run(script, status=1)
+    write("table0", "new"), write("go", "")
+    assert "map: table0" in run(script, status=1)
+
+
+def test_tasks_may_ask_the_sizes_of_files_that_other_tasks_rewrite(run):
+    script = """
+        def work(path):
+            assert path != "d/2" or os.path.exists("go")
+            yield path, [os.path.getsize("d/%d" % n) for n in range(3)]
+            open(path, "a").write("more")
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run(["d/0", "d/1", "d/2"], map=work)
+    """
+    write("d/0", ""), write("d/1", ""), write("d/2", "")
+    run(script, status=1)
+    Path("go").touch()
+    run(script)
+
+
+def test_a_step_holds_if_the_script_had_removed_them_after_it_anyway(run):
     script = CLEARING.format(before="shutil.rmtree('work')", between="shutil.rmtree('work')")
     run(script, status=3)
     Path("go").touch()
@@ -267,6 +372,7 @@ FOLDERS = """
     "chore",
     [
         "mv data old; mv new data",
+        "mv data old; mv new data; touch data/README",
         "rm -r data; ln -s new data",
         "cp -rn new/. data; cp -r out.state copy; rm -r out.state; mv copy out.state",
         "cp -rn new/. data; find out.state -type f -exec touch {} +",
@@ -281,25 +387,17 @@ def test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates(r
     assert f"data/{folder}" in run(FOLDERS, status=1)
 
 
-def test_an_unchanged_job_resumes_from_a_copy_that_has_new_dates(run):
-    write("data/0/a", ""), write("data/1/a", ""), write("data/more/a", "")
+@pytest.mark.parametrize(
+    "chore",
+    ["cp -r out.state copy; rm -r out.state; mv copy out.state", "ln -sfn d data", "chmod +t d"],
+)
+def test_an_unchanged_job_resumes_after_a_chore_that_gives_new_dates(run, chore):
+    write("d/0/a", ""), write("d/1/a", ""), write("d/more/a", ""), os.symlink("d", "data")
     script = FOLDERS.replace("ls {folder}/", "echo {folder} >>ran; touch {folder}/made")
     run(script, status=1)
-    assert os.system("cp -r out.state copy; rm -r out.state; mv copy out.state; touch go") == 0
+    assert os.system(f"{chore}; touch go") == 0
     run(script)
     assert ran() == ["data/0", "data/1"]
-
-
-class Mixed(Exception):
-    """An output has pairs from two versions of something."""
-
-
-class Stale(Exception):
-    """A result that no longer holds has been reused."""
-
-
-class Refused(Exception):
-    """A sound script has failed."""
 
 
 @pytest.mark.xfail(strict=True, raises=Mixed, reason="only what passes through Python is seen")

@@ -6,11 +6,12 @@ command again. Both exited 0 and left the old output, though the second could se
 **Cause.** One host checked a finished job's inputs for all (`launch/rerun.rs`). A refusal got a second opinion, but a pass did not.
 
 **Fix.** The hosts that take another's pass share a second look, one for each table of mounts, the passer's too. It refuses an input that is new or edited,
-and the hosts with that table exit 1, or do the work again under `--overwrite`. What it cannot find or read says nothing. Only the first eight tables get one, or a cluster whose
+and the hosts with that table exit 1. They do so under `--overwrite` too, since they may be the ones that lack a mount: at first they did the work again, and a stray lane in a bare
+mount point then cost the right output. For the same reason, a host with other mounts that finds the job unchanged is never outvoted on `--overwrite`. What it cannot find or read says nothing. Only the first eight tables get one, or a cluster whose
 hosts all differ would list every lane on each. The host that passed still exits 0, as [one that is alone](new-launch-all-who-are-asked-lack-a-mount.md) must.
 
-**Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the two after it, in `crates/cli/tests/processes/views.rs`.
+**Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the three after it, in `crates/cli/tests/processes/views.rs`.
 `rerun::tests::a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts`.
 
 **Cost.** The rerun of a finished job on several hosts takes up to twice as long, and lists the inputs two to nine times in place of once. A host whose
-own look hangs waits for its storage, as the first always did.
+own look hangs waits for its storage, as the first always did. One host that lacks the mount of a new input now stops `--overwrite` for all.

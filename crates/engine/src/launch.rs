@@ -493,6 +493,15 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     share_check(spec, launch, Errand::CheckInputs, check)
 }
 
+/// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
+/// no reason to overwrite.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the hosts see different files, and the output stays as it is. Check their mounts, then run the \
+     same command again. Another host has found this job unchanged, but here"
+)]
+pub struct Disputed;
+
 /// Has one host make a `check` of a finished `launch` for all. If it passes the inputs, others look for
 /// what it may have missed for want of a mount.
 fn share_check(
@@ -504,7 +513,8 @@ fn share_check(
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
     match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
         (Some(pass), Errand::CheckInputs) => pass
-            .look_again(|tick| check_visible_items(spec, &check_visible_plan(spec, launch)?, tick)),
+            .look_again(|tick| check_visible_items(spec, &check_visible_plan(spec, launch)?, tick))
+            .context(Disputed),
         _ => Ok(()),
     }
 }

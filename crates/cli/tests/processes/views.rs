@@ -866,7 +866,7 @@ fn a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_moun
 }
 
 #[test]
-fn so_is_a_new_lane_which_the_other_hosts_then_call_if_they_are_to_overwrite() {
+fn so_is_a_new_lane_but_only_a_run_that_no_host_has_passed_overwrites() {
     if !machine::have_root() {
         return;
     }
@@ -878,7 +878,31 @@ fn so_is_a_new_lane_which_the_other_hosts_then_call_if_they_are_to_overwrite() {
     let blind = start_without(&job, "data/run2", &format!("{list} --host-index 0"));
     blind.wait().assert_success();
     await_verdict(&job);
-    job.finish([1, 2].map(|index| job.start(&format!("{list} --host-index {index}"))));
+    let others = || [1, 2].map(|index| job.start(&format!("{list} --host-index {index}")));
+    for host in others() {
+        host.wait().assert_refused(&["the hosts see different files", "is a new input"]);
+    }
+    job.finish(others());
+}
+
+#[test]
+fn most_hosts_cannot_overwrite_a_job_that_one_with_other_mounts_finds_unchanged() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    job.run("").assert_success();
+    let list = format!("{} --threads 1 --start-wait 5m --overwrite", Job::loopback_hosts(3));
+    let blind = [0, 1].map(|at| {
+        let host = start_without(&job, "data/run2", &format!("{list} --host-index {at}"));
+        wait_until("it has found the job changed", || !host.nodes().is_empty());
+        await_verdict(&job);
+        host
+    });
+    let _sound = job.start(&format!("{list} --host-index 2"));
+    for host in blind {
+        host.wait().assert_refused(&["the hosts see different files", "nothing has changed"]);
+    }
 }
 
 #[test]

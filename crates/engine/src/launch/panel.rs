@@ -284,6 +284,11 @@ impl Finding {
         let error = match looked {
             Ok(sight) => return Some(Self::Sight(sight)),
             Err(error) if wrong_mount_in(error).is_some() => return None,
+            // It finds all that the output was made of, which hosts that lack a mount must not discard.
+            Err(error) if super::is_needless(error) => {
+                let inputs = Coverage { count: u64::MAX, ..Coverage::default() };
+                return Some(Self::Refusal { why: format!("{error:#}"), inputs });
+            }
             Err(error) => error,
         };
         match system_errors(error).last().map(std::io::Error::kind) {

@@ -78,6 +78,16 @@ fn a_folder_is_missed_by_a_launch_without_the_host_that_has_stopped_the_last_one
     assert_has_both_folders(&job, [blind.remove(0), blind.remove(0)]);
 }
 
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_if_its_only_host_refuses_a_file_in_it() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    job.sh("seq 9999 | gzip | head -c 999 >in/b/2.gz");
+    let mut hosts = start(&job, 3, (&[0, 1], "in/b"), "");
+    assert_has_both_folders(&job, [hosts.remove(0), hosts.remove(0)]);
+}
+
 fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {
     let is_refused = hosts.map(|host| host.wait().status.success()) == [false; 2];
     let is_right = is_refused || job.sh("cat results/out/part-*").contains("49");

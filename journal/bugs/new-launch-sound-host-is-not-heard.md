@@ -1,0 +1,21 @@
+# More ways in which the only host with a mount is not heard
+
+**Showed.** In each of the first four, the output lacked that mount's files or was stale, and all hosts exited 0.
+
+1. A file in that mount must be refused, such as a truncated `.gz`. The host is excluded.
+2. Its storage gives errors for a second as the job starts. It stays a member, and is not asked again.
+3. It is the first host, and is excluded for planning slowly. For `call`, any exclusion at the launch will do.
+4. A wrong mount hides the log from the host that checks a finished `call` job, after its first look. It compares the lanes with nothing.
+5. The rerun of a finished job does not exit on a host whose [second look](new-launch-rerun-passed-by-a-blind-host.md) hangs. That came with the second look.
+
+**Found by** a tester of the fixes for [hosts that lack a mount](new-launch-all-who-are-asked-lack-a-mount.md).
+
+**Cause.** 1: a refusal has a `Coverage` only if the job has changed. 2: a failed check of the plan is repeated only in the next epoch, and an envoy that fails twice counts as heard.
+3: the output waits for no excluded host. 4: `check_sources` takes an empty log for no saved work. 5: the look has no limit.
+
+**Open.** No fix has been tried. 1: a refusal that no missing mount can cause should contest. 2: both should be repeated with a backoff, and hold the output. 3: an excluded host whose table was never
+heard should count as late. 4: a finished job without a ledger is a wrong mount. 5: a limit needs signs of progress from planning, or it would pass a stale output.
+
+**Test.** Expected to fail, for the first only: `known_issues::inputs::a_folder_is_missed_if_its_only_host_refuses_a_file_in_it`.
+
+**Cost.** None.

@@ -13,7 +13,7 @@ Names of files are not compared, or one host that sees a marker in the place of 
 **Open.** Only a sample of 32 folders is compared. So a host that has a mount of its own and also lacks a larger one may still be outvoted, if its own is a small part of
 many folders, or if the others find some file in each of its folders. For a source, the folder of a single task does not count, since `--reuse` lists an archive in the place of reads that it cannot find.
 
-**Test.** `nor_one_that_finds_other_inputs_though_they_are_no_more_in_number` and the two after it, in `crates/cli/tests/processes/views.rs`.
+**Test.** `nor_one_that_finds_other_inputs_though_they_are_no_more_in_number` and the three after it, in `crates/cli/tests/processes/views.rs`.
 Expected to fail: `known_issues::inputs::a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_marker_there`.
 
 **Cost.** Up to 160 bytes for each listing and each epoch's record. One host with other mounts now stops the job if it has a larger copy of an input, or inputs in a folder that a mount hides from the others.

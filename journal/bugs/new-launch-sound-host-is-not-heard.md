@@ -13,9 +13,12 @@
 **Cause.** 1: a refusal has a `Coverage` only if the job has changed. 2: a failed check of the plan is repeated only in the next epoch, and an envoy that fails twice counts as heard.
 3: the output waits for no excluded host. 4: `check_sources` takes an empty log for no saved work. 5: the look has no limit.
 
-**Open.** No fix has been tried. 1: a refusal that no missing mount can cause should contest. 2: both should be repeated with a backoff, and hold the output. 3: an excluded host whose table was never
-heard should count as late. 4: a finished job without a ledger is a wrong mount. 5: a limit needs signs of progress from planning, or it would pass a stale output.
+**Fix.** 2, for the plan: the check is repeated for 30 s while storage gives errors, and holds the output. 4: a finished job without a ledger is taken for a wrong mount.
 
-**Test.** Expected to fail, for the first only: `known_issues::inputs::a_folder_is_missed_if_its_only_host_refuses_a_file_in_it`.
+**Open.** No fix has been tried for the rest. 1: a refusal that no missing mount can cause should contest. 2, for lanes: an envoy's error should leave it a last call, after a pause. 3: an excluded host whose table was never
+heard should count as late. 5: a limit needs signs of progress from planning, or it would pass a stale output.
 
-**Cost.** None.
+**Test.** `nor_one_whose_first_looks_fail` and `a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them`, in `crates/cli/tests/processes/views.rs`.
+Expected to fail, for 1 only: `known_issues::inputs::a_folder_is_missed_if_its_only_host_refuses_a_file_in_it`.
+
+**Cost.** A host with new mounts whose errors last delays the output by up to 30 s.

@@ -762,8 +762,10 @@ fn check_contents(
         refuse(&spec.state, edits::find(spec, &work, planned)?.differences)?;
     }
     if !plan.sources.is_empty() {
-        let ledger = commit_log.ledger(commit_log.count()?)?;
-        checks::all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;
+        // A finished job has listed its sources, so a log that says otherwise is not the job's.
+        let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
+        let ledger = commit_log.ledger(commit_log.count()?)?.ok_or_else(hidden)?;
+        checks::all(&*spec.job, &plan.sources, Some(&ledger), &spec.state)?;
     }
     Ok(())
 }

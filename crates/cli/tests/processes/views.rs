@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use crate::harness::{
     Host, Job, Signal,
     file_faults::{Calls, Fault},
-    machine, wait_until,
+    machine, procfs, wait_until,
 };
 
 /// A grouping of the folder `in`, half of which lies in `in/b`. Its output is `results/out`.
@@ -127,6 +127,21 @@ fn nor_one_that_finds_other_inputs_though_they_are_no_more_in_number() {
         for host in start_after(&job, [others, others, "mount --bind b in/b"]) {
             host.wait().assert_refused(&["the hosts see different files"]);
         }
+    }
+}
+
+#[test]
+fn nor_one_whose_first_looks_fail() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+    let looks = Calls { numbers: 1..=3, ..Calls::all("opendir", "in/b") };
+    let _sound =
+        job.start_faulty(looks, Fault::Error(Errno::IO), &format!("{list} --host-index 2"));
+    for host in [0, 1].map(|at| start_without(&job, "in/b", &format!("{list} --host-index {at}"))) {
+        host.wait().assert_refused(&["the hosts see different files"]);
     }
 }
 
@@ -903,6 +918,22 @@ fn most_hosts_cannot_overwrite_a_job_that_one_with_other_mounts_finds_unchanged(
     for host in blind {
         host.wait().assert_refused(&["the hosts see different files", "nothing has changed"]);
     }
+}
+
+#[test]
+fn a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    job.run("").assert_success();
+    job.sh("rm $(ls data/run2/*/*_R1.fq.gz | tail -n 1 | sed s/_R1/_R?/)");
+    let read = Calls::first("open64", "*samples.csv");
+    let host = job.start_faulty_under(&["unshare", "--mount"], read, Fault::Stop, "");
+    wait_until("it plans", || procfs::is_stopped(host.pid()));
+    job.sh(&format!("nsenter -t {} --mount --wd mount -t tmpfs none out.state/log", host.pid()));
+    host.signal_all(Signal::CONT);
+    host.wait().assert_refused(&["out.state/log"]);
 }
 
 #[test]

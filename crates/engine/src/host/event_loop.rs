@@ -17,6 +17,7 @@ use logstep_collective::{
 };
 use logstep_io::{
     process::{self, Signal, Signals},
+    thread,
     time::{Instant, interval, sleep_until, timeout},
 };
 use logstep_launcher::Placement;
@@ -33,7 +34,7 @@ use logstep_store::{
     anchor::{Anchor, WrongMount},
     storage::refresh,
 };
-use logstep_timing::{FAREWELL, SECOND_OPINION, STORAGE_WAIT};
+use logstep_timing::{FAREWELL, POLL, SECOND_OPINION, STORAGE_WAIT};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -773,10 +774,19 @@ impl EventLoop {
         }
         let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
         detached(move || {
-            let hosts = epoch.view.hosts.iter().map(|host| (host.address, host.mounts)).collect();
-            let checked = witness.with_panel(me, hosts, |workload, state, panel| {
-                workload.second(state, &epoch.launch, panel)
-            });
+            // A calm job has no next epoch in which to check again, so errors that may pass are waited out.
+            let deadline = Instant::now() + STORAGE_WAIT;
+            let checked = loop {
+                let hosts = epoch.view.hosts.iter().map(|it| (it.address, it.mounts)).collect();
+                match witness.with_panel(me, hosts, |workload, state, panel| {
+                    workload.second(state, &epoch.launch, panel)
+                }) {
+                    Err(error) if is_trouble(&error) && Instant::now() < deadline => {
+                        thread::sleep(POLL.limit);
+                    }
+                    checked => break checked,
+                }
+            };
             let _ = events.send(match checked {
                 Ok(()) => Event::Seconded(id),
                 Err(error) => Event::NotSeconded(id, error),

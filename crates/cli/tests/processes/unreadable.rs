@@ -106,3 +106,13 @@ fn an_outage_that_ends_during_the_last_check_withdraws_nothing() {
         assert_eq!(job.sh("stat -c %i out"), folder, "{name}");
     }
 }
+
+#[test]
+fn a_failed_look_at_the_folder_above_a_new_state_folder_fails_nothing() {
+    for number in 1..=4 {
+        let job = Job::grouping(b"b\na\n");
+        job.sh("mkdir above");
+        let look = Calls { name: "statx", path: "*/above", numbers: number..=number };
+        job.finish([job.start_faulty(look, Fault::Error(Errno::IO), "--state above/state")]);
+    }
+}

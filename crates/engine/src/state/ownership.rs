@@ -111,9 +111,19 @@ pub fn check_are_apart(state: &Path, output: &Path) -> Result<()> {
 
 fn create(path: &Path) -> Result<(File, Metadata)> {
     let parent = path.parent().unwrap_or(path);
-    let create = || match create_dir_durably(parent).and_then(|()| fs::create_private_dir(path)) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        created => created,
+    let create = || {
+        create_dir_durably(parent).map_err(|error| match error.kind() {
+            // So it says of a folder that is there, if its look at that has failed.
+            ErrorKind::AlreadyExists => match fs::metadata(parent) {
+                Ok(found) if found.is_dir() => ErrorKind::Interrupted.into(),
+                found => found.err().unwrap_or(error),
+            },
+            _ => error,
+        })?;
+        match fs::create_private_dir(path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            created => created,
+        }
     };
     patiently(create).with_context(|| format!("cannot create {}", path.display()))?;
     let look = || {

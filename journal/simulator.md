@@ -2,6 +2,7 @@
 
     cargo run -p logstep-sim -- seeds 1000      # on all cores
     cargo run -p logstep-sim -- replay 7249     # add --calls for every file call, --log debug for the engine's log
+    cargo run -p logstep-sim -- seeds 1000 --faults BadMount,Pause      # only these, and several in each seed
 
 ## The problem
 The bugs that matter in recovery need two or three things to happen within milliseconds of each other. Tests on real

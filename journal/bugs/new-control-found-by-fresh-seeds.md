@@ -1,6 +1,6 @@
 # Rare false failures, exclusions and long waits in fresh seeds of the simulator
 
-**Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With the fixes below, about one in 5,000 still does, so `make simulate` does not pass. None gave a wrong answer.
+**Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With all the fixes below but the last, 2 of 28,000 did, and the last mends one of those two. None gave a wrong answer.
 
 **Cause.** Mended: [every thread hangs](new-control-every-thread-hangs.md), [a stop's save fails](new-control-failed-save-spoils-a-stop.md),
 [a power cut under `--overwrite`](new-control-power-cut-leaves-a-marker.md), [a lone host's old failure](new-control-lone-host-blamed-later.md), [a cached listing](new-control-stale-listing-hides-sound-parts.md),
@@ -10,16 +10,22 @@
 [a full disk beside a missing mount](new-control-full-disk-hides-a-missing-mount.md). Besides, stalls of storage added up against a host that was loading,
 a host waited out each round of a check that had no verdict, and the simulator itself damaged an old output by another name.
 
-**Open.** For these no fix has been tried. The same command mends each failure, and each excluded host returns by its trial.
+Later sweeps found more, some of them narrowed with `--faults`: [attempts that go back to a hung host](new-control-attempts-go-back-to-a-hung-host.md),
+[an input that is hidden for a moment](new-control-input-hidden-for-a-moment.md), [wrong mounts on all members](new-control-wrong-mounts-on-all-members.md),
+[errors that were retried](new-control-retried-errors-get-a-host-excluded.md), [a listing beside a hung host](new-control-listing-waits-for-a-hung-host.md),
+[an early listing](new-control-early-listing-withdraws-the-output.md), [a retry that outruns the verdict](new-control-retry-outruns-the-verdict.md), [a first look cut short](new-control-first-look-cut-short.md),
+[an old commit's error](new-control-old-commit-ends-a-later-epoch.md), and [a state folder that was never made](new-control-state-folder-never-made.md).
+A leader was once seen to exit 1 after the seal, for a file that another host had cleared away. That may have been an old commit's error: 8,000 seeds that hold leaders up there did not show it.
 
-- A mount that is wrong for a moment can end the launch on a sound host too: if most hosts of a few have a wrong one as they plan, or one of two does and cannot know it.
-- After one stall, an unrelated one in the same step of a wave is waited for ten times as long. It looks like work that is long wherever it runs.
-- A task that crashes on two hosts goes back to a third whose reads hang, and is waited for there for ten minutes. That may be [the only host that can run it](new-control-long-task-on-the-only-able-host.md).
-- Errors of storage that last over four seconds can get a host excluded that was loading or planning just then.
-- A leader that was held up after the seal can exit 1, for a file in the folders that another host has cleared away on finishing the job.
-- The simulator does not expect a lone host's commit to stall while its mount is gone, nor an exclusion that slow commits or a hang delay by over a minute.
-- [A first look that is cut short](new-control-first-look-cut-short.md) has a page of its own.
+The simulator's own expectations were wrong in five ways. It lost track of a damaged file that was joined. It did not allow a refusal if most voters lack the inputs for over four seconds,
+a lone host's stalled commit while its log is hidden, a late exclusion for reducers that did fail there, or a task's fourth failure if a sick machine had caused some.
 
-**Test.** `known_issues::seeds` has the first, and `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one` the second. `a_task_that_crashes_does_not_go_back_to_where_it_has_hung` has the third. Only the simulator shows the others, in `logstep-sim seeds 50000`.
+**Open.** `make simulate` has not been seen to pass.
 
-**Cost.** `make test` runs 800 seeds, so about one commit in eight meets one of these.
+- A last member fails at its first error in a save, and a host that is cut from storage then exits with it. A mount that was wrong for a moment can give such an error, which then names no mount. No fix has been tried.
+- A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
+- After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
+
+**Test.** In that order: `health::tests::a_lone_member_saves_again_after_an_error_that_may_have_passed`, `known_issues::seeds`, and `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`.
+
+**Cost.** `make test` runs 800 seeds, so at that rate about one commit in twenty meets a failure.

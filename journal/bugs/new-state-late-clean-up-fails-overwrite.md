@@ -15,4 +15,4 @@ Every other launch takes the lease `0`. Without it, a tester's purge of empty fo
 
 **Test.** `state_folder::a_slow_clean_up_leaves_the_folders_to_the_run_that_overwrites_its_job`, the two tests after it, and `a_purge_of_empty_folders_fails_no_job`.
 
-**Cost.** Four empty files for each such run. If it is given up before its first record, the empty folders stay until the job next finishes.
+**Cost.** Four empty files for each launch. They stay in the folders that do: those with listings, or with a grave. If it is given up before its first record, the empty folders stay until the job next finishes.

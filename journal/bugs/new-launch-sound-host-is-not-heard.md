@@ -19,6 +19,7 @@
 heard should count as late. 5: a limit needs signs of progress from planning, or it would pass a stale output.
 
 **Test.** `nor_one_whose_first_looks_fail` and `a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them`, in `crates/cli/tests/processes/views.rs`.
-Expected to fail, for 1 only: `known_issues::inputs::a_folder_is_missed_if_its_only_host_refuses_a_file_in_it`.
+Expected to fail: `known_issues::inputs::a_folder_is_missed_if_its_only_host_refuses_a_file_in_it`, and
+`known_issues::launching::the_output_waits_for_a_host_with_other_mounts_that_is_excluded_for_planning_slowly` with the two after it.
 
 **Cost.** A host with new mounts whose errors last delays the output by up to 30 s.

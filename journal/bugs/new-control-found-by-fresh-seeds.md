@@ -1,6 +1,6 @@
 # Rare false failures, exclusions and long waits in fresh seeds of the simulator
 
-**Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With all the fixes below but the last, 2 of 28,000 did, and the last mends one of those two. None gave a wrong answer.
+**Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With all the fixes below but the last, 2 of 28,000 did, and the last mends one of those two. With it, none of 9,700 more failed. None gave a wrong answer.
 
 **Cause.** Mended: [every thread hangs](new-control-every-thread-hangs.md), [a stop's save fails](new-control-failed-save-spoils-a-stop.md),
 [a power cut under `--overwrite`](new-control-power-cut-leaves-a-marker.md), [a lone host's old failure](new-control-lone-host-blamed-later.md), [a cached listing](new-control-stale-listing-hides-sound-parts.md),

@@ -9,7 +9,7 @@ a here-document, or in ten other ways, or it was also an input. So did a module 
 
 **Fix.** `scripts/names.rs` understands nothing. Any stretch of a text, or of a variable that it reads, may be a name, and a file counts if each step of its path is one. The lists of commands that read nothing are
 no longer asked. Only the word after a `>` is left out, and not the file, which may be named elsewhere. Logs are told from tables [by watching them](new-stream-resume-mixes-unnamed-data.md).
-An input that is named is such a file too, and so is a script that the command may write. The search for scripts starts from `$BASH_ENV` and the interpreters' paths too, and follows defaults and here-documents.
+An input that is named is such a file too, and so is a script that the command may write. `$BASH_ENV` and the modules on `$PYTHONPATH` are scripts, and the search follows defaults and here-documents. At first it [reached too far](new-stream-search-reached-too-far.md).
 A script that it still misses is compared by a resume, as long as it is named.
 
 **Test.** `a_file_is_a_bystander_however_a_text_names_it` and `a_script_is_found_however_its_path_is_put_together` in `jobs/stream`. In `streaming`:
@@ -17,4 +17,4 @@ A script that it still misses is compared by a resume, as long as it is named.
 `a_log_that_the_job_has_made_does_not_keep_it_from_resuming_after_a_kill` and `the_jobs_own_messages_do_not_keep_it_from_resuming_though_a_command_has_their_name`.
 
 **Cost.** More resumes are refused, with the way out: for a file whose name merely is some word of a script, for a mended input that is named, and for a log that the text names and that only killed attempts wrote.
-Planning lists each folder that is reached, and those of the `PATH`, but no more than 32 entries for each word. Each attempt has more files to `stat`. Hosts must have the same `$BASH_ENV`, unless it is the system's.
+Planning lists each folder that is reached, and those of the `PATH`, but no more than 32 entries for each word. Each attempt has more files to `stat`.

@@ -303,10 +303,100 @@ fn a_resume_never_mixes_two_versions_of_a_script_that_the_environment_leads_to()
     let job = partly_saved("python3 -B -c 'import own'", set_up, &wrapper);
     job.sh("cp lib/own.py kept; echo 'print(0)' >lib/own.py; echo K=2 >start");
     let refused = job.start_under(&wrapper, "--threads 1").wait();
-    refused.assert_refused(&["lib/own.py", "the script $BASH_ENV"]);
+    refused.assert_refused(&["$PYTHONPATH/own.py", "the script $BASH_ENV"]);
     job.sh("cp kept lib/own.py");
     job.finish([job.start_under(&["env", "PYTHONPATH=lib", "BASH_ENV=copy"], "--threads 1")]);
     assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_job_resumes_with_other_copies_of_what_the_environment_leads_to() {
+    let set_up = r#"for n in 1 2; do
+        mkdir $n; echo 'print(input())' >$n/own.py; echo "export SLURM_JOB_ID=$n" >$n/start
+        echo 'for f in "$SITE"/*.sh; do :; done' >>$n/start
+    done; : >submit.sh"#;
+    for later in ["BASH_ENV=2/start", "BASH_ENV="] {
+        let first = ["env", "PYTHONPATH=1", "BASH_ENV=1/start"];
+        let job = partly_saved("python3 -B -c 'import own'", set_up, &first);
+        job.sh("rm -r 1; echo : >submit.sh");
+        job.finish([job.start_under(&["env", "PYTHONPATH=2", later], "--threads 1")]);
+        assert_eq!(job.attempts(), [3]);
+    }
+}
+
+#[test]
+fn hosts_work_together_with_their_own_copies_of_what_the_environment_leads_to() {
+    let map = "python3 -B -c 'import own'; touch at-$SLURM_NODEID
+        until [ -e go ]; do sleep 0.1; done";
+    let job = Job::numbered(8, map, "");
+    job.sh("for n in 0 1; do mkdir $n; : >$n/own.py; echo SLURM_NODEID=$n >$n/start; done");
+    let hosts = Job::loopback_hosts(2);
+    let hosts = [0, 1].map(|index| {
+        let (modules, file) = (format!("PYTHONPATH={index}"), format!("BASH_ENV={index}/start"));
+        let options = format!("{hosts} --host-index {index} --threads 1");
+        job.start_under(&["env", &modules, &file], &options)
+    });
+    wait_until("both are at work", || job.path("at-0").exists() && job.path("at-1").exists());
+    job.write("go", "");
+    job.finish(hosts);
+}
+
+#[test]
+fn an_attempt_checks_the_module_that_its_own_environment_leads_to() {
+    for (text, is_same) in [("pass", true), ("other = 1", false)] {
+        // The copy that was planned gives way to another.
+        let map = "python3 -B -c 'import own'; [ ! -e later ] || { rmdir a; mv later a; rm b/*; }";
+        let job = Job::numbered(2, map, "");
+        job.sh(&format!(
+            "mkdir a b; echo pass >b/own.py; mkdir later; echo '{text}' >later/own.py"
+        ));
+        let host = job.start_under(&["env", "PYTHONPATH=a:b"], "--threads 1");
+        if is_same {
+            job.finish([host]);
+        } else {
+            host.wait().assert_refused(&["$PYTHONPATH/own.py differs"]);
+        }
+    }
+}
+
+#[test]
+fn a_large_package_on_the_pythonpath_is_planned_and_an_installed_one_is_left_out() {
+    // Each module is in a folder of its own, and imports the next.
+    let set_up = r#"mkdir -p deps/tool-1.dist-info deps/tool; : >deps/tool/core.py
+        echo tool/core.py,, >deps/tool-1.dist-info/RECORD
+        (cd deps; mkdir $(seq -f p%g 1000); for n in $(seq 1000); do
+            echo "if 0: import p$((n + 1)), tool" >p$n/__init__.py; done)"#;
+    let wrapper = ["env", "PYTHONPATH=deps"];
+    let job = partly_saved("python3 -B -c 'import p1' && cat", set_up, &wrapper);
+    job.sh("echo >>deps/tool/core.py");
+    job.finish([job.start_under(&wrapper, "--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_script_that_the_mapper_writes_for_itself_does_not_keep_a_job_from_resuming() {
+    let job = partly_saved(
+        "python3 m.py",
+        r#"mkdir work; cat >m.py <<E
+import os
+path = os.path.join("work", "plot.R")
+with open(path, "w") as file: file.write("echo " + input())
+os.system("sh " + path)
+E"#,
+        &[],
+    );
+    job.finish([job.start("--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn commands_do_not_read_the_bashrc_under_ssh() {
+    let as_sshd = r#"HOME=$PWD SSH_CLIENT='127.0.0.1 1 22' exec env -u SHLVL "$@""#;
+    for start_up in ["BASH_ENV=", "BASH_ENV=./start", "UNUSED="] {
+        let job = Job::grouping(b"a\nb\n").args(["--map", "cat"]);
+        job.sh("echo 'echo Welcome' >.bashrc; : >start");
+        job.finish([job.start_under(&["sh", "-c", as_sshd, "sh", start_up], "--threads 1")]);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! they name is in [`bystanders`].
 
 mod bystanders;
+mod environment;
 pub mod mentions;
 mod names;
 mod search;
@@ -16,7 +17,7 @@ use std::{
     env,
     ffi::OsStr,
     fs::File,
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     path::{Path, PathBuf},
 };
 
@@ -25,11 +26,12 @@ use logstep_api::{Binding, FileStamp, Setting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use self::bystanders::Bystander;
+use self::{bystanders::Bystander, environment::Origin};
 
 /// How the names of settings start.
 const SCRIPT: &str = "the script ";
 const VARIABLE: &str = "the variable $";
+const START_UP: &str = "$BASH_ENV";
 
 /// The scripts of one command.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -42,6 +44,7 @@ pub struct Scripts {
 #[derive(Debug, Serialize, Deserialize)]
 struct Script {
     path: PathBuf,
+    origin: Origin,
     /// Saves reading it again.
     stamp: FileStamp,
     version: String,
@@ -53,11 +56,12 @@ impl Scripts {
     pub fn of(option: &str, command: &str, is_known: &dyn Fn(&Path) -> bool) -> Result<Self> {
         let found = search::search(command)?;
         let mut all = Self::default();
-        for (path, binding) in found.scripts {
-            let stamp = FileStamp::of(&path)?;
-            let mut script = Script { stamp, path, version: String::new(), binding };
-            script.version = script.read(version_of)?;
-            all.scripts.push(script);
+        for (path, origin, binding) in found.scripts {
+            all.scripts.push(Script::plan(path, origin, binding)?);
+        }
+        if let Some(path) = environment::start_up()? {
+            let script = Script::plan(path, Origin::StartUp, Binding::Strict);
+            all.scripts.extend(search::unless_forbidden(script)?);
         }
         for (name, path) in found.files.iter().filter(|(_, path)| !is_known(path)) {
             let kind = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind);
@@ -86,12 +90,13 @@ impl Scripts {
 
     /// A setting for each script and bystander of the command that was given to `option`.
     pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
-        let scripts = self.scripts.iter().map(move |Script { path, version, binding, .. }| {
-            // A wrapper may write that one anew for each launch, under another name.
-            let is_bash_env = env::var_os("BASH_ENV").is_some_and(|it| it == *path);
-            let path = if is_bash_env { Path::new("$BASH_ENV") } else { path };
-            let name = format!("{SCRIPT}{} of {option}", path.display());
-            Setting { binding: *binding, ..Setting::new(&name, version) }
+        let scripts = self.scripts.iter().map(move |script| {
+            let name = format!("{SCRIPT}{} of {option}", script.name());
+            match script.origin {
+                // It is the site's as often as the user's, so a resume may be told to overlook it.
+                Origin::StartUp => Setting::while_still(&name, &script.version),
+                _ => Setting { binding: script.binding, ..Setting::new(&name, &script.version) },
+            }
         });
         scripts.chain(self.bystanders.iter().map(|it| it.setting.clone()))
     }
@@ -114,34 +119,69 @@ impl Scripts {
         let ran = run();
         // An edit explains a failure better than the command's own error does.
         for (script, before) in self.scripts.iter().zip(before) {
-            let path = script.path.display();
-            ensure!(check(script)? == before, "the script {path} was written while it ran");
+            let name = script.name();
+            ensure!(check(script)? == before, "the script {name} was written while it ran");
         }
         ran
     }
 }
 
 impl Script {
-    /// Fails if its content has changed. Gives its stamp, which shows an edit that was undone.
-    fn check(&self) -> Result<FileStamp> {
-        let (stamp, version) = self.read(|file| {
-            let stamp = FileStamp::from(&file.metadata()?);
-            Ok((stamp, if stamp == self.stamp { self.version.clone() } else { version_of(file)? }))
-        })?;
-        ensure!(
-            version == self.version,
-            "the script {} changed while the job ran: it was {}, and is {version}",
-            self.path.display(),
-            self.version
-        );
-        Ok(stamp)
+    fn plan(path: PathBuf, origin: Origin, binding: Binding) -> Result<Self> {
+        let stamp = FileStamp::of(&path)?;
+        let mut script = Self { stamp, path, origin, version: String::new(), binding };
+        script.version = read(&script.path, |file| script.version_in(file))?;
+        Ok(script)
     }
 
-    /// Opening the file anew makes a network file system drop what it has cached.
-    fn read<T>(&self, read: impl FnOnce(File) -> io::Result<T>) -> Result<T> {
-        let result = File::open(&self.path).and_then(read);
-        result.with_context(|| format!("cannot read the script {}", self.path.display()))
+    /// What it is called on every host and in every launch.
+    fn name(&self) -> String {
+        match &self.origin {
+            Origin::Path => self.path.display().to_string(),
+            Origin::Module { variable, within } => format!("${variable}/{}", within.display()),
+            Origin::StartUp => START_UP.to_owned(),
+        }
     }
+
+    /// Fails if this host's copy has other content. Gives its stamp, which shows an edit that was
+    /// undone.
+    fn check(&self) -> Result<Option<FileStamp>> {
+        let name = self.name();
+        let path = match &self.origin {
+            Origin::Path => self.path.clone(),
+            Origin::Module { variable, within } => environment::module(variable, within)?
+                .with_context(|| format!("cannot read the script {name}: this host has none"))?,
+            Origin::StartUp => match environment::start_up()? {
+                Some(path) => path,
+                None => return Ok(None),
+            },
+        };
+        let (stamp, version) = read(&path, |file| {
+            let stamp = FileStamp::from(&file.metadata()?);
+            let is_same = path == self.path && stamp == self.stamp;
+            Ok((stamp, if is_same { self.version.clone() } else { self.version_in(file)? }))
+        })?;
+        let how = if path == self.path { "changed while the job ran" } else { "differs by host" };
+        ensure!(
+            version == self.version,
+            "the script {name} {how}: it was {}, and is {version}",
+            self.version
+        );
+        Ok(Some(stamp))
+    }
+
+    fn version_in(&self, mut file: File) -> io::Result<String> {
+        let Origin::StartUp = self.origin else { return version_of(file) };
+        let mut text = Vec::new();
+        file.read_to_end(&mut text)?;
+        version_of(&environment::lasting_part(&text)[..])
+    }
+}
+
+/// Opening a script anew makes a network file system drop what it has cached.
+fn read<T>(path: &Path, read: impl FnOnce(File) -> io::Result<T>) -> Result<T> {
+    let result = File::open(path).and_then(read);
+    result.with_context(|| format!("cannot read the script {}", path.display()))
 }
 
 /// A setting for each variable of the environment that a command names. They are as much part of it
@@ -160,7 +200,7 @@ fn value_of(value: &OsStr) -> String {
     format!("a value with checksum {:016x}", xxh3_64(value.as_encoded_bytes()))
 }
 
-fn version_of(mut file: File) -> io::Result<String> {
+fn version_of(mut file: impl Read) -> io::Result<String> {
     let mut hash = Xxh3::new();
     let bytes = io::copy(&mut file, &mut hash)?;
     Ok(format!("{bytes} bytes with checksum {:016x}", hash.digest()))

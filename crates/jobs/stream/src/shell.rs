@@ -131,13 +131,14 @@ impl<'a> Shell<'a> {
 /// Runs a text with a copy of its stderr as descriptor 197, on which `stages.bash` reports.
 fn bash(text: &str) -> Command {
     let mut command = Command::new("bash");
-    command.arg("-c");
+    // Under `ssh host logstep ...`, bash would read `~/.bashrc` in place of `$BASH_ENV`.
+    command.args(["--norc", "-c"]);
     match env::var_os("BASH_ENV") {
         None => command.arg(format!("exec 197>&2; {text}")),
         // That file runs before any text, and may redirect stderr. So a shell without it makes the copy.
         Some(file) => command
             .env_remove("BASH_ENV")
-            .args([r#"BASH_ENV=$2 exec bash -c "$1" 197>&2"#, "bash", text])
+            .args([r#"BASH_ENV=$2 exec bash --norc -c "$1" 197>&2"#, "bash", text])
             .arg(file),
     };
     command

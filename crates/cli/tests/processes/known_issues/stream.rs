@@ -71,3 +71,26 @@ fn a_trap_from_bash_env_may_deal_with_a_failure_beside_a_debug_trap() {
     let is_blamed = job.sh("cat host-*.log").contains("a trap from $BASH_ENV");
     assert!(ended.status.success() || !is_blamed, "a harmless failure has failed the job");
 }
+
+#[test]
+#[should_panic(expected = "a file that is never read has blocked the resume")]
+fn a_quiet_log_that_a_variable_names_does_not_keep_a_job_from_resuming() {
+    let job = partly_saved("{ L=notes; cat 2>>$L; }", "echo started >notes", &[]);
+    job.sh("echo started >>notes");
+    let has_resumed = job.run("--threads 1").status.success();
+    let is_blamed = job.sh("cat host-*.log").contains("the file notes");
+    assert!(has_resumed || !is_blamed, "a file that is never read has blocked the resume");
+}
+
+#[test]
+#[should_panic(expected = "the output mixes two versions of a script")]
+fn a_job_never_mixes_two_versions_of_a_script_whose_path_is_joined() {
+    let edit = "[ $LOGSTEP_TASK != 2 ] || echo 'echo new' | dd status=none of=$(echo o?n/h.s?)";
+    let job = Job::numbered(4, &format!("{edit}; python3 m.py; exit"), "");
+    job.sh("mkdir own; echo 'echo old' >own/h.sh");
+    job.write("m.py", "import os\nos.system('sh ' + os.path.join('own', 'h.sh'))\n");
+    if job.run("--threads 1").status.success() {
+        let versions = job.sh("sort -u out/part-* | wc -l");
+        assert!(versions == "1\n", "the output mixes two versions of a script");
+    }
+}

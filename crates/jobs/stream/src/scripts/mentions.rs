@@ -39,6 +39,8 @@ const LOOKUPS: [&str; 6] = ["environ[", "environ.get(", "getenv(", "ENV{", "ENV[
 /// Bash takes their operands for sums.
 const INTEGER_COMMANDS: [&str; 4] = ["let ", "declare -i ", "local -i ", "typeset -i "];
 const COMPARISONS: [&str; 6] = ["-eq", "-ne", "-lt", "-le", "-gt", "-ge"];
+/// How the conditions start that make no output.
+const WAITS: [&str; 6] = ["[ ", "[[ ", "((", "test ", "grep -q", "mkdir "];
 
 /// The lines of a text that are not just comments.
 pub fn code_lines(text: &str) -> impl Iterator<Item = &str> {
@@ -106,6 +108,16 @@ pub fn imports(line: &str) -> Vec<&str> {
     names
 }
 
+/// The files of the modules that a line of Perl loads.
+pub fn perl_modules(line: &str) -> impl Iterator<Item = String> {
+    line.split(';').filter_map(|statement| {
+        let (verb, rest) = statement.trim_start().split_once(' ')?;
+        let name = rest.trim_start().split(|c| !is_in_name(&c) && c != ':').next()?;
+        let loads = ["use", "require"].contains(&verb) && name.starts_with(char::is_alphabetic);
+        loads.then(|| format!("{}.pm", name.replace("::", "/")))
+    })
+}
+
 /// The variables that a shell text names, and that should be the same in every launch.
 pub fn variables(text: &str) -> BTreeSet<String> {
     let after_dollars = code_lines(text).flat_map(|line| line.split('$').skip(1));
@@ -138,7 +150,7 @@ pub fn variables_of_script(text: &str, is_shell: bool) -> BTreeSet<String> {
     names
 }
 
-/// A shell text without its loops that only sleep. What those read decides when it ends, not how.
+/// A shell text without its loops that only test and sleep. What those read decides when it ends, not how.
 pub fn without_waits(text: &str) -> String {
     let (mut kept, mut rest) = (String::new(), text);
     while let Some((before, after)) = rest.split_once("sleep ") {
@@ -146,9 +158,12 @@ pub fn without_waits(text: &str) -> String {
             .split_once([';', '\n'])
             .is_some_and(|(_, it)| it.trim_start().starts_with("done"));
         let head = before.trim_end().strip_suffix("do").filter(|_| ends).unwrap_or_default();
-        let is_own =
-            |start: &usize| head[*start..].split([' ', '\t', '\n', ';']).all(|it| it != "do");
-        let start = head.rfind("until ").max(head.rfind("while ")).filter(is_own);
+        let only_waits = |start: &usize| {
+            let conditions = head[start + "until ".len()..].split([';', '\n', '&', '|']);
+            let mut conditions = conditions.map(|it| it.trim_start_matches([' ', '\t', '!']));
+            conditions.all(|it| it.is_empty() || WAITS.iter().any(|wait| it.starts_with(wait)))
+        };
+        let start = head.rfind("until ").max(head.rfind("while ")).filter(only_waits);
         kept.extend([&before[..start.unwrap_or(before.len())], "sleep "]);
         rest = after;
     }
@@ -202,7 +217,7 @@ fn parenthesis(text: &str) -> &str {
 
 /// `TMPDIR`, `HOSTNAME` and `LOCAL_RANK` are, but not `TEMP` or `HOST_GENOME`. A doubtful one is
 /// compared, since a refusal is seen, and a mixed answer is not.
-fn is_passing(name: &str) -> bool {
+pub fn is_passing(name: &str) -> bool {
     let stem = ["DIR", "NAME", "ID"].iter().find_map(|end| name.strip_suffix(end));
     let mut words = stem.unwrap_or(name).trim_end_matches('_').rsplit('_');
     let last = words.next().unwrap_or_default();

@@ -16,11 +16,13 @@ use anyhow::Result;
 
 use super::{
     mentions::code_lines,
-    search::{is_of_system, unless_forbidden},
+    search::{leads_to_system, unless_forbidden},
 };
 use crate::look;
 
 const SHARED: &str = "$LOGSTEP_SHARED";
+/// The endings of modules, and what a line has that loads one.
+const MODULES: [(&str, &[&str]); 2] = [("pm", &["use ", "require ", "-M"]), ("py", &["import "])];
 
 /// What some texts may mean by a file or a folder.
 #[derive(Default)]
@@ -39,9 +41,14 @@ impl Names {
             // A name may have blanks or odd characters, or be glued to them, so all cuts are tried.
             let cuts = line.split(is_quote).chain(line.split(ends_word));
             cuts.chain(line.split(|c| !is_plain(c))).for_each(|path| self.add_path(path));
-            // Perl's modules.
-            if line.contains("use ") || line.contains("require ") {
-                self.steps.extend(line.split(|c| !is_plain(c)).map(|name| format!("{name}.pm")));
+            // Modules are named without their ending.
+            for (ending, signs) in MODULES {
+                if signs.iter().any(|sign| line.contains(sign)) {
+                    let names = line.split(|c| !is_plain(c) || c == '.');
+                    let names = names.map(|name| name.trim_start_matches("-M"));
+                    self.steps.extend(names.flat_map(|it| [it.into(), format!("{it}.{ending}")]));
+                    self.steps.remove("");
+                }
             }
         }
     }
@@ -67,10 +74,11 @@ impl Names {
         }
     }
 
-    /// The regular files that they lead to from these folders. One may come by several paths.
-    pub fn files(&self, folders: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    /// The regular files that they lead to from the `folders`, or within the `libraries`. One may
+    /// come by several paths.
+    pub fn files(&self, folders: &[PathBuf], libraries: &[PathBuf]) -> Result<Vec<PathBuf>> {
         let outside = folders.iter().flat_map(|it| self.ways_out.iter().map(|way| it.join(way)));
-        let mut paths = VecDeque::from_iter(folders.iter().cloned());
+        let mut paths = VecDeque::from_iter(folders.iter().chain(libraries).cloned());
         paths.extend(BTreeSet::from_iter(outside));
         let (mut files, mut entered) = (Vec::new(), BTreeSet::new());
         while let Some(path) = paths.pop_front() {
@@ -81,7 +89,9 @@ impl Names {
             };
             if found.is_file() {
                 files.push(path);
-            } else if found.is_dir() && !is_of_system(&path) && entered.insert(entry_of(&reached)?)
+            } else if found.is_dir()
+                && !leads_to_system(&reached)?
+                && entered.insert(entry_of(&reached)?)
             {
                 paths.extend(look::entries_among(&path, &self.steps)?);
             }
@@ -126,7 +136,9 @@ fn without_targets(line: &str) -> String {
         rest = &rest[c.len_utf8()..];
         // `=>` and `->` write nothing, and `<>` reads too.
         if c == '>' && !kept.ends_with(['=', '-', '<']) {
-            rest = rest.trim_start_matches([' ', '"', '\'']).trim_start_matches(is_in_target);
+            // A quote with a blank after it closes a string, as in `grep '>' genome.fa`.
+            let target = rest.trim_start_matches(' ').trim_start_matches(['"', '\'']);
+            rest = target.trim_start_matches(is_in_target);
         }
         kept.push(c);
     }

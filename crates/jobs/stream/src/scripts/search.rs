@@ -5,6 +5,8 @@
 //! looks like a script, if the command or another script mentions it in any way: a path that is put
 //! together as the command runs is tried in every folder that is known. Any other file that they
 //! [name](super::names) is a [bystander](super::bystanders), and so is a script that they may write.
+//!
+//! Of the [`environment`], only `$BASH_ENV` and the modules that are imported count as scripts.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,6 +20,7 @@ use anyhow::{Context, Result};
 use logstep_api::Binding;
 
 use super::{
+    environment::{self, MODULE_PATHS, Origin},
     mentions::{self, WILDCARD},
     names::{Names, entry_of},
     words::Commands,
@@ -59,13 +62,13 @@ const SYSTEM_FOLDERS: [&str; 10] = [
 ];
 /// A Python text with one of these may load any module.
 const LOADERS: [&str; 4] = ["import_module", "__import__", "runpy", "spec_from_file_location"];
-/// Interpreters look for modules in the folders that these list.
-const MODULE_PATHS: [&str; 5] = ["PYTHONPATH", "PERL5LIB", "RUBYLIB", "NODE_PATH", "AWKPATH"];
 const SEARCHED_BYTES: u64 = 4 << 20;
+/// So many bystanders are searched for more names. A large tree's words would lead to all of it.
+const SEARCHED_BYSTANDERS: usize = 200;
 
 /// What a command depends on, as far as can be told without running it.
 pub struct Found {
-    pub scripts: BTreeMap<PathBuf, Binding>,
+    pub scripts: Vec<(PathBuf, Origin, Binding)>,
     /// Other files and installed programs, by what the user would call them.
     pub files: BTreeMap<String, PathBuf>,
     /// What the user would call the programs that the `PATH` has among the system's.
@@ -88,14 +91,14 @@ pub fn search(command: &str) -> Result<Found> {
     }
     let sure = (all.guesses == Guesses::Made).then(|| Search::of(command, Guesses::Barred));
     let sure = sure.transpose()?;
-    let scripts = all.found.into_iter().map(|(real, path)| {
+    let scripts = all.found.into_iter().map(|(real, (path, origin))| {
         let is_sure = sure.as_ref().is_none_or(|sure| sure.found.contains_key(&real));
-        (path, if is_sure { Binding::Strict } else { Binding::UnlessNew })
+        (path, origin, if is_sure { Binding::Strict } else { Binding::UnlessNew })
     });
     Ok(Found { scripts: scripts.collect(), files, system_programs, variables: all.variables })
 }
 
-/// Whether `$name.sh` stands for every `*.sh`, and the words `lib` and `h.sh` for `lib/h.sh`.
+/// Whether `$name.sh` stands for every `*.sh`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Guesses {
     #[default]
@@ -107,7 +110,9 @@ enum Guesses {
 #[derive(Default)]
 struct Search {
     /// Each script's canonical path, and the first path by which it was found.
-    found: BTreeMap<PathBuf, PathBuf>,
+    found: BTreeMap<PathBuf, (PathBuf, Origin)>,
+    /// The modules and packages to look for in the folders that each variable lists.
+    imports: BTreeSet<(&'static str, String)>,
     names: Names,
     /// The files that those names lead to.
     named: Vec<PathBuf>,
@@ -122,45 +127,113 @@ struct Search {
 impl Search {
     fn of(command: &str, guesses: Guesses) -> Result<Self> {
         let mut search = Self { folders: vec![PathBuf::new()], guesses, ..Self::default() };
-        for paths in MODULE_PATHS.iter().flat_map(env::var_os) {
-            let is_own = |it: &PathBuf| !is_of_package(it);
-            env::split_paths(&paths).filter(is_own).try_for_each(|it| search.add_folder(&it))?;
-        }
-        if let Ok(file) = env::var("BASH_ENV") {
-            let expanded = Commands::of(&format!(": \"{file}\"")).words.concat();
-            expanded.iter().skip(1).try_for_each(|file| search.add_named(file, true))?;
-        }
         search.shell_text(command)?;
+        search.follow_imports()?;
         if guesses != Guesses::Barred {
             search.follow_names()?;
         }
         // A file that the command may write for itself cannot be held to one version.
         for path in &search.written {
             let real = unless_forbidden(look::canonical(path))?.flatten();
-            search.named.extend(real.and_then(|real| search.found.remove(&real)));
+            search.named.extend(real.and_then(|real| search.found.remove(&real)).map(|it| it.0));
         }
         Ok(search)
     }
 
-    /// Finds the files that the texts name. The scripts among them may name more.
+    /// Adds the imported modules that the environment leads to, unless they are installed ones.
+    /// They may be many, so they add no folders, and only what they import is a script.
+    fn follow_imports(&mut self) -> Result<()> {
+        let mut installed = BTreeSet::new();
+        for folder in environment::folders("PYTHONPATH")? {
+            installed.extend(environment::installed_in(&folder)?);
+        }
+        let mut followed = BTreeSet::new();
+        while let Some((variable, name)) = self.imports.pop_first() {
+            if !followed.insert(name.clone()) {
+                continue;
+            }
+            for folder in environment::folders(variable)? {
+                let path = folder.join(&name);
+                if installed.contains(&path) {
+                    continue;
+                }
+                let files = if is_file(&path)? { vec![path] } else { modules_of(&path)? };
+                for file in files.iter().filter(|it| has_script_ending(it)) {
+                    self.add_module(variable, file.strip_prefix(&folder)?)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_module(&mut self, variable: &str, within: &Path) -> Result<()> {
+        let Some(path) = environment::module(variable, within)? else { return Ok(()) };
+        let real = fs::canonicalize(&path).with_context(|| unreadable(&path))?;
+        if is_of_system(&real) || is_of_package(&path) || self.found.contains_key(&real) {
+            return Ok(());
+        }
+        let Some(text) = unless_forbidden(text_of(&path))? else { return Ok(()) };
+        let origin = Origin::Module { variable: variable.to_owned(), within: within.to_owned() };
+        self.found.insert(real, (path, origin));
+        self.note_imports(&text);
+        self.add_names(&text, false);
+        Ok(())
+    }
+
+    fn note_imports(&mut self, text: &str) {
+        for line in mentions::code_lines(text) {
+            let python = mentions::imports(line).into_iter();
+            let python = python.flat_map(|name| [format!("{name}.py"), name.to_owned()]);
+            self.imports.extend(python.map(|name| ("PYTHONPATH", name)));
+            self.imports.extend(mentions::perl_modules(line).map(|name| ("PERL5LIB", name)));
+        }
+    }
+
+    /// Finds the files that the texts name. Those that look like scripts may name more, but stay
+    /// bystanders, since the command may as well write them.
     fn follow_names(&mut self) -> Result<()> {
+        if let Some(path) = environment::start_up()? {
+            let text = unless_forbidden(text_of(&path))?.unwrap_or_default();
+            let text = environment::lasting_part(text.as_bytes());
+            self.add_shell_names(&String::from_utf8_lossy(&text));
+        }
+        let mut libraries = Vec::new();
+        for variable in MODULE_PATHS {
+            for folder in environment::folders(variable)? {
+                if environment::installed_in(&folder)?.is_empty() {
+                    libraries.push(folder);
+                }
+            }
+        }
+        let mut searched = BTreeSet::new();
         loop {
-            let known = self.found.len();
-            self.named = self.names.files(&self.folders)?;
+            let known = searched.len();
+            self.named = self.names.files(&self.folders, &libraries)?;
             let is_script = |it: &PathBuf| has_script_ending(it) && !is_of_package(it);
             for path in self.named.clone().into_iter().filter(is_script) {
-                unless_forbidden(head(&path, 1))?.map_or(Ok(()), |_| self.add(path, false))?;
+                if searched.len() < SEARCHED_BYSTANDERS
+                    && !leads_to_system(&path)?
+                    && !self.has_found(&path)?
+                    && searched.insert(entry_of(&path)?)
+                {
+                    match unless_forbidden(text_of(&path))? {
+                        Some(text) if is_for_shell(&path, &text) => self.add_shell_names(&text),
+                        text => self.add_names(&text.unwrap_or_default(), false),
+                    }
+                }
             }
-            if self.found.len() == known {
+            if searched.len() == known {
                 return Ok(());
             }
-            self.guesses = Guesses::Made;
         }
     }
 
     /// The named files that are no scripts, by what the user would call them.
     fn bystanders(&self) -> Result<BTreeMap<String, PathBuf>> {
         let (mut files, mut entries) = (BTreeMap::new(), BTreeSet::new());
+        if let Some(path) = environment::start_up()? {
+            entries.insert(entry_of(&path)?);
+        }
         for path in &self.named {
             if !leads_to_system(path)? && !self.has_found(path)? && entries.insert(entry_of(path)?)
             {
@@ -183,13 +256,19 @@ impl Search {
             self.written.extend(self.places(&target));
         }
         self.any_text(text)?;
-
-        let text = mentions::without_waits(text);
-        // These have their variables expanded, as in `${genome}.fa`.
-        let Commands { words, assigned, .. } = Commands::of(&text);
-        words.iter().flatten().chain(&assigned).for_each(|word| self.names.add_path(word));
-        self.add_names(&text, true);
+        self.add_shell_names(text);
         Ok(())
+    }
+
+    fn add_shell_names(&mut self, text: &str) {
+        let text = mentions::without_waits(text);
+        // These have their variables expanded, as in `${genome}.fa` and `--ref=$genome.fa`.
+        let Commands { words, assigned, .. } = Commands::of(&text);
+        for word in words.iter().flatten().chain(&assigned) {
+            self.names.add_path(word);
+            self.names.add_text(word);
+        }
+        self.add_names(&text, true);
     }
 
     /// Adds the variables that a text reads, and the names in it and in their values.
@@ -282,7 +361,7 @@ impl Search {
 
     fn add_if_script(&mut self, word: &str) -> Result<()> {
         for path in self.files(word)? {
-            if looks_like_script(&path)? {
+            if !leads_to_system(&path)? && looks_like_script(&path)? {
                 self.add(path, false)?;
             }
         }
@@ -294,7 +373,7 @@ impl Search {
         if is_of_system(&path) || is_of_system(&real) || self.found.contains_key(&real) {
             return Ok(());
         }
-        self.found.insert(real.clone(), path.clone());
+        self.found.insert(real.clone(), (path.clone(), Origin::Path));
         if head(&path, 512)?.contains('\0') {
             return Ok(());
         }
@@ -303,10 +382,7 @@ impl Search {
             self.add_folder(folder)?;
         }
         let text = head(&path, SEARCHED_BYTES)?;
-        let first_line = text.lines().next().filter(|line| line.starts_with("#!")).unwrap_or("");
-        let extension = path.extension().unwrap_or_default();
-        let has_shell = first_line.split(' ').any(|word| SHELLS.contains(&program_name(word)));
-        if is_shell || has_shell || extension == "sh" || extension == "bash" {
+        if is_shell || is_for_shell(&path, &text) {
             self.shell_text(&text)
         } else {
             self.python_text(&text)
@@ -320,27 +396,18 @@ impl Search {
         for name in mentions::code_lines(text).flat_map(mentions::imports) {
             self.add_named(&format!("{name}.py"), false)?;
             for package in self.places(name) {
-                self.add_package(&package)?;
+                modules_of(&package)?.into_iter().try_for_each(|path| self.add(path, false))?;
             }
         }
+        for file in mentions::code_lines(text).flat_map(mentions::perl_modules) {
+            self.add_named(&file, false)?;
+        }
+        self.note_imports(text);
         if LOADERS.iter().any(|loader| text.contains(loader)) {
             self.add_mentioned("*.py")?;
         }
         self.any_text(text)?;
         self.add_names(text, false);
-        Ok(())
-    }
-
-    fn add_package(&mut self, folder: &Path) -> Result<()> {
-        for path in unless_forbidden(look::entries(folder))?.unwrap_or_default() {
-            match path.extension() {
-                Some(ending) if (ending == "py" || ending == "so") && is_file(&path)? => {
-                    self.add(path, false)?;
-                }
-                None if !path.is_symlink() => self.add_package(&path)?,
-                _ => {}
-            }
-        }
         Ok(())
     }
 
@@ -429,6 +496,27 @@ impl Search {
     }
 }
 
+/// All modules of a Python package.
+fn modules_of(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut modules = Vec::new();
+    for path in unless_forbidden(look::entries(folder))?.unwrap_or_default() {
+        match path.extension() {
+            Some(ending) if (ending == "py" || ending == "so") && is_file(&path)? => {
+                modules.push(path);
+            }
+            None if !path.is_symlink() => modules.extend(modules_of(&path)?),
+            _ => {}
+        }
+    }
+    Ok(modules)
+}
+
+fn is_for_shell(path: &Path, text: &str) -> bool {
+    let first_line = text.lines().next().filter(|line| line.starts_with("#!")).unwrap_or("");
+    first_line.split(' ').any(|word| SHELLS.contains(&program_name(word)))
+        || path.extension().is_some_and(|ending| ending == "sh" || ending == "bash")
+}
+
 /// The words of a command, from its name on.
 fn from_name(words: &[String]) -> &[String] {
     let leads_up = |word: &&String| {
@@ -463,16 +551,16 @@ fn is_short_option(word: &str, letter: char) -> bool {
     letters.is_some_and(|letters| letters.chars().all(|c| c.is_ascii_alphabetic()))
 }
 
-pub fn is_of_system(path: &Path) -> bool {
+fn is_of_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) && !path.starts_with("/dev/shm")
 }
 
 /// Installed packages are not the user's scripts, and may be thousands of files.
-fn is_of_package(path: &Path) -> bool {
+pub fn is_of_package(path: &Path) -> bool {
     path.iter().any(|step| step == "site-packages" || step == "dist-packages")
 }
 
-fn leads_to_system(path: &Path) -> Result<bool> {
+pub fn leads_to_system(path: &Path) -> Result<bool> {
     let real = unless_forbidden(look::canonical(path))?.flatten();
     Ok(is_of_system(path) || real.is_some_and(|real| is_of_system(&real)))
 }
@@ -494,7 +582,7 @@ fn looks_like_script(path: &Path) -> Result<bool> {
         || start == "\x7fELF" && may_run && !is_installed)
 }
 
-fn is_file(path: &Path) -> Result<bool> {
+pub fn is_file(path: &Path) -> Result<bool> {
     Ok(unless_forbidden(look::metadata(path))?.flatten().is_some_and(|it| it.is_file()))
 }
 
@@ -506,6 +594,11 @@ pub fn unless_forbidden<T>(looked: Result<T>) -> Result<Option<T>> {
         Err(error) if kind(&error) == Some(ErrorKind::PermissionDenied) => Ok(None),
         looked => looked.map(Some),
     }
+}
+
+/// What is searched of a file. A compiled one has no text.
+fn text_of(path: &Path) -> Result<String> {
+    if head(path, 512)?.contains('\0') { Ok(String::new()) } else { head(path, SEARCHED_BYTES) }
 }
 
 /// The start of a file.

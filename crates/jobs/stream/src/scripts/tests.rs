@@ -70,6 +70,15 @@ fn a_file_is_a_bystander_however_a_text_names_it() {
         ("t.tsv", "%files = (table => 't.tsv')"),
         ("ref/v1/t", "open(join('ref', 'v1', 't'))"),
         ("ref/t", "open(here + '/../ref/t')"),
+        ("own/h.sh", "run(['sh', join('own', 'h.sh')])"),
+        ("t.tsv", "#!/bin/sh\nkind=t; tool --table=$kind.tsv"),
+        ("t.tsv", "#!/bin/sh\n# Takes a while to run\ncat t.tsv\nfor i in 1; do sleep 1; done"),
+        ("t.tsv", "#!/bin/sh\nuntil tool t.tsv; do sleep 1; done"),
+        ("t.fa", r#"os.system("grep '>' t.fa")"#),
+        ("h.py", "#!/bin/sh\npython - <<E\nimport h\nE"),
+        ("H.pm", "#!/bin/sh\nperl -MH -e 1"),
+        ("t.tsv", "#!/bin/sh\nreadlink /proc/self/ns/net; cat t.tsv"),
+        ("t.tsv", "top = here + '/../'; proc, self, ns, net = open('t.tsv')"),
         ("run", "#!/bin/sh\n[ -e run ] || make >run; sh run"),
     ] {
         let dir = TempDir::new().unwrap();
@@ -155,7 +164,6 @@ fn a_script_is_found_however_its_path_is_put_together() {
         ("h", r#"awk -f "${NO_SUCH:-h}""#, "bash bin/m"),
         ("h", "cat <<'E'\nDon't run: m <in> h\nE\nsh h", "bash bin/m"),
         ("own/h", "readonly D=own; sh $D/h", "bash bin/m"),
-        ("own/h.sh", "run(['sh', join('own', 'h.sh')])", "python bin/m"),
         ("bin/Own/H.pm", "use Own::H;", "perl bin/m"),
         ("01/h", "", "01/h"),
         ("k=3/h", "", "./k=3/h"),

@@ -127,7 +127,7 @@ fn defined_at_start() -> Result<Vec<Function>> {
     if env::var_os("BASH_ENV").is_none() {
         return Ok(Vec::new());
     }
-    let said = Command::new("bash").args(["-c", LIST]).stdin(Stdio::null()).output();
+    let said = Command::new("bash").args(["--norc", "-c", LIST]).stdin(Stdio::null()).output();
     let said = said.context("cannot run bash")?;
     ensure!(said.status.code().is_some(), "bash was killed as it read $BASH_ENV");
     let function = |text: &str| {

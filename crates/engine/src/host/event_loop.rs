@@ -479,11 +479,16 @@ impl EventLoop {
     }
 
     fn tell_status(&mut self) {
+        let status = self.status();
+        self.nodes.tell_status(status);
+    }
+
+    fn status(&mut self) -> HostStatus {
         if let Some(epoch) = self.latest_epoch().filter(|_| self.progress_reporter.is_leading()) {
             let (applicants, now) = (self.membership.applicants(), self.started.elapsed());
             self.latecomers.handle_applicants(applicants, &epoch, now);
         }
-        self.nodes.tell_status(HostStatus {
+        HostStatus {
             is_epoch_due: self.membership.is_epoch_due(),
             is_storage_stalled: self.membership.is_storage_stalled(),
             is_checking_plan: self.is_checking_plan(),
@@ -492,7 +497,7 @@ impl EventLoop {
             has_storage_errors: self.membership.has_storage_errors(),
             is_checking_mount: self.fitness.is_checking_mount(),
             loaded_percent: self.files.loaded_percent(),
-        });
+        }
     }
 
     fn start_trial(&mut self) {
@@ -722,8 +727,6 @@ impl EventLoop {
         self.workload.check_input_options(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
-            let epoch = ToNode::Epoch { opening: Arc::clone(&opening), position };
-            self.nodes.enter(&host.nodes, opening.view.hosts.len(), &epoch);
             if self.owes_an_opinion(&opening, index) {
                 self.second(&opening);
             }
@@ -734,7 +737,9 @@ impl EventLoop {
                     self.recorder.report(true);
                 }
             }
-            self.tell_status();
+            let (status, epoch) =
+                (self.status(), ToNode::Epoch { opening: Arc::clone(&opening), position });
+            self.nodes.enter(&host.nodes, opening.view.hosts.len(), status, &epoch);
             let presence = || Presence::of(self.workload.state(), &opening);
             self.storage_threads.hold((index < presence::HOLDERS).then(presence));
         }

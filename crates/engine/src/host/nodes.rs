@@ -283,7 +283,7 @@ impl Nodes {
     }
 
     /// Tells those of `members` that are still alive of their new epoch.
-    pub fn enter(&mut self, members: &[Node], hosts: usize, epoch: &ToNode) {
+    pub fn enter(&mut self, members: &[Node], hosts: usize, status: HostStatus, epoch: &ToNode) {
         if let ToNode::Epoch { opening, .. } = epoch {
             (self.epoch, self.status) = (opening.view.epoch, None);
         }
@@ -302,14 +302,17 @@ impl Nodes {
             self.processes[&first.serial].send(&pipe::encode(&history));
         }
         self.write_coalescer.enter(hosts, members.len());
-        let frame = pipe::encode(epoch);
         for member in members {
             let process = self.processes.get_mut(&member.serial);
             if let Some(process) = process.filter(|process| process.is_alive()) {
                 process.lifecycle = Lifecycle::Working { port: member.port };
-                process.send(&frame);
             }
         }
+        // So does the status: the leader may begin the output as soon as it has that report.
+        self.tell_status(status);
+        let frame = pipe::encode(epoch);
+        let processes = members.iter().filter_map(|member| self.processes.get(&member.serial));
+        processes.filter(|process| process.is_alive()).for_each(|process| process.send(&frame));
         self.changed = true;
     }
 

@@ -7,7 +7,8 @@
 inputs with the launch's at the end, and needed a file for that. So did the report, for the inputs' size.
 
 **Fix.** The launch's record, which every host has in memory, holds the digest of its inputs and their size. The file is
-read only to name what differs, and for `provenance.json`.
+read only to name what differs, and for `provenance.json`. The check for hidden edits came to need the file again, until
+the digest covered the inputs' identities too.
 
 **Open.** That file alone is then missing, with a warning. The output is whole, and has its checksums. No fix was built: the list of inputs may have
 millions of entries, so the leader does not hold it, and the report is written where the job cannot be planned again.

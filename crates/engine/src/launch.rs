@@ -725,7 +725,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
 fn check_is_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
     match plan(spec) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
-            check_contents(spec, launch.id, commit_log, &planned)
+            check_sources(spec, commit_log, &planned.plan)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
         Err(error) => {
@@ -744,23 +744,16 @@ fn check_finished(
     planned: &Planned,
 ) -> Result<()> {
     resume::check_finished(&spec.state, launch, &planned.dependencies)?;
-    check_contents(spec, launch, commit_log, planned)
-}
-
-/// Refuses the changes to a finished job that its plan does not show: to the files of its sources, and
-/// hidden [`edits`].
-fn check_contents(
-    spec: &JobSpec,
-    launch: u64,
-    commit_log: &CommitLog,
-    planned: &Planned,
-) -> Result<()> {
-    let plan = &planned.plan;
     if !planned.dependencies.identities.is_empty() {
         let work =
             Work { commit_log, records: commit_log.count()?, launch, tasks: (0..u64::MAX).into() };
         refuse(&spec.state, edits::find(spec, &work, planned)?.differences)?;
     }
+    check_sources(spec, commit_log, &planned.plan)
+}
+
+/// Refuses any change to the files of a finished job's sources.
+fn check_sources(spec: &JobSpec, commit_log: &CommitLog, plan: &Plan) -> Result<()> {
     if !plan.sources.is_empty() {
         // A finished job has listed its sources, so a log that says otherwise is not the job's.
         let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));

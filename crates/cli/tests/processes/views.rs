@@ -736,6 +736,8 @@ fn a_host_that_started_after_an_input_was_edited_does_not_take_the_output_for_it
 #[test]
 fn a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_others_do() {
     let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    job.write("table", "a shared file, which is checked for hidden edits too");
+    let job = job.args(["--share", "table"]);
     let list = format!("{} --threads 1", Job::loopback_hosts(3));
     let early = [0, 1].map(|at| job.start(&format!("{list} --host-index {at} --start-wait 5s")));
     wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 2);

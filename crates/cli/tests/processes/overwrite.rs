@@ -378,11 +378,12 @@ fn a_job_is_found_finished_though_its_input_was_hidden_at_the_first_look() {
     job.assert_answer();
 }
 
-/// They may be as large as the whole output.
+/// They may be as large as the whole output. The first run ends once all its parts are saved.
 #[test]
 fn the_files_that_were_joined_from_discarded_work_are_deleted_before_the_next_assembly() {
     let mut job = job("old");
-    save_all_but_the_last(&job);
+    let (staging, denied) = (Calls::all("mkdir", "*.staging"), Fault::Error(Errno::ACCESS));
+    job.start_faulty(staging, denied, ONE).wait().assert_refused(&[".staging"]);
     let joined = job.state().join("out/1-0-0.joined");
     fs::write(&joined, "").unwrap();
     change(&mut job, "new");

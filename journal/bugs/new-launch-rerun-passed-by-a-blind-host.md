@@ -14,4 +14,4 @@ hosts all differ would list every lane on each. The host that passed still exits
 `rerun::tests::a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts`.
 
 **Cost.** The rerun of a finished job on several hosts takes up to twice as long, and lists the inputs two to nine times in place of once. A host whose
-own look hangs waits for its storage, as the first always did. One host that lacks the mount of a new input now stops `--overwrite` for all.
+own look hangs exits after 30 s or more, with a warning. One host that lacks the mount of a new input now stops `--overwrite` for all.

@@ -385,8 +385,9 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     /// The hosts that have lately asked to join, whether or not they are ready to.
     pub fn applicants(&self) -> impl Iterator<Item = &Host> {
         let HostState { roll, timing, now, .. } = &self.host_state;
-        let applicants = roll.is_open(*now, timing).then(|| roll.able_applicants());
-        applicants.into_iter().flatten().map(|(_, says)| &says.host)
+        let able = roll.able_applicants().map(|(_, says)| says);
+        let applicants = roll.is_open(*now, timing).then(|| able.chain(roll.failed_launchers()));
+        applicants.into_iter().flatten().map(|says| &says.host)
     }
 
     /// Which member accuses which of what, by their places in the view. It is for the debug log.

@@ -5,8 +5,9 @@ use std::io::{
     ErrorKind::{QuotaExceeded, StorageFull},
 };
 
-use anyhow::Error;
+use anyhow::{Error, Result};
 use logstep_api::{Damage, FullDisk};
+use logstep_io::{thread, time::Instant};
 use logstep_protocol::message::health::Origin;
 use logstep_store::{
     anchor::WrongMount,
@@ -14,6 +15,7 @@ use logstep_store::{
     run,
     storage::{self, is_cut_off, is_io_error},
 };
+use logstep_timing::{POLL, STORAGE_WAIT};
 
 /// What the system said, however the store or the job has passed that on.
 pub fn system_errors(error: &Error) -> impl Iterator<Item = &io::Error> {
@@ -38,6 +40,19 @@ pub fn is_not_found(error: &Error) -> bool {
 /// Whether it comes of a file server in trouble.
 pub fn is_trouble(error: &Error) -> bool {
     system_errors(error).any(storage::is_trouble)
+}
+
+/// Repeats a `look` while storage gives errors that may pass, for as long as a starting host would wait.
+pub fn outlast_trouble<T>(mut look: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + STORAGE_WAIT;
+    loop {
+        match look() {
+            Err(error) if is_trouble(&error) && Instant::now() < deadline => {
+                thread::sleep(POLL.limit)
+            }
+            looked => return looked,
+        }
+    }
 }
 
 /// Whether one host's mount may give it, while the same call works on another.

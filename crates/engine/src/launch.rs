@@ -512,9 +512,13 @@ fn share_check(
 ) -> Result<()> {
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
     match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
-        (Some(pass), Errand::CheckInputs) => pass
-            .look_again(|tick| check_visible_items(spec, &check_visible_plan(spec, launch)?, tick))
-            .context(Disputed),
+        (Some(pass), Errand::CheckInputs) => {
+            let (spec, launch) = (spec.clone(), launch.clone());
+            pass.look_again(move |tick| {
+                check_visible_items(&spec, &check_visible_plan(&spec, &launch)?, tick)
+            })
+            .context(Disputed)
+        }
         _ => Ok(()),
     }
 }

@@ -159,6 +159,53 @@ fn nor_one_that_finds_other_lanes() {
 }
 
 #[test]
+fn nor_one_that_must_refuse_a_file_which_only_it_finds() {
+    if !machine::have_root() {
+        return;
+    }
+    for blind in [[0, 1], [1, 2]] {
+        let job = two_folders("cat");
+        job.sh("seq 9999 | gzip | head -c 999 >in/b/2.gz");
+        for host in start(&job, 3, (&blind, "in/b"), "") {
+            host.wait().assert_refused(&["the hosts see different files", "in/b/2.gz"]);
+        }
+    }
+}
+
+#[test]
+fn nor_one_whose_first_listings_of_the_lanes_fail() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    job.sh("cd data; head -n 2 samples.csv >one.csv; mv one.csv samples.csv");
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(2));
+    let listings = Calls { numbers: 1..=8, ..Calls::all("opendir", "*run2/P0001*") };
+    let _sound =
+        job.start_faulty(listings, Fault::Error(Errno::IO), &format!("{list} --host-index 1"));
+    let blind = start_without(&job, "data/run2", &format!("{list} --host-index 0"));
+    blind.wait().assert_refused(&["the hosts see different files"]);
+}
+
+#[test]
+fn nor_the_first_host_if_it_is_overtaken_as_it_plans() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("touch begun; cat");
+    job.write("hold", "");
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+    let looks = Calls::all("opendir", "in/b");
+    let _sound = job.start_faulty(looks, Fault::Hold, &format!("{list} --host-index 0"));
+    let blind = [1, 2].map(|at| start_without(&job, "in/b", &format!("{list} --host-index {at}")));
+    wait_until("the others have launched", || job.path("begun").exists());
+    job.sh("rm hold");
+    for host in blind {
+        host.wait().assert_refused(&["Check their mounts"]);
+    }
+}
+
+#[test]
 fn but_one_that_finds_only_a_marker_in_the_place_of_a_mount_is_outvoted() {
     if !machine::have_root() {
         return;
@@ -936,6 +983,20 @@ fn a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them() {
     job.sh(&format!("nsenter -t {} --mount --wd mount -t tmpfs none out.state/log", host.pid()));
     host.signal_all(Signal::CONT);
     host.wait().assert_refused(&["out.state/log"]);
+}
+
+#[test]
+fn a_later_host_whose_inputs_hang_takes_the_first_ones_word() {
+    let job = two_folders("cat");
+    job.run("").assert_success();
+    let list = format!("{} --threads 1", Job::loopback_hosts(2));
+    job.run(&format!("{list} --host-index 0")).assert_success();
+    await_verdict(&job);
+    job.write("hold", "");
+    let looks = Calls::all("opendir", "in/b");
+    let hung = job.start_faulty(looks, Fault::Hold, &format!("{list} --host-index 1"));
+    wait_until("it gives up", || hung.stderr().contains("takes another host's word"));
+    hung.wait().assert_success();
 }
 
 #[test]

@@ -120,7 +120,17 @@ impl Outsider {
             let (address, trial) = (host_state.entry.address, Trial::Send { within: ROUND });
             // Calls that fail are tried again after pauses, which makes any planner slow.
             let is_own = !host_state.probe.has_errors(host_state.now);
-            self.yield_launch(is_own.then(|| Exclusion { address, reason: reason.into(), trial }));
+            // If no other has its mounts, it may be slow because it alone finds some inputs.
+            let alike = host_state
+                .roll
+                .able_applicants()
+                .filter(|(_, says)| says.host.mounts == host_state.entry.mounts);
+            let is_at_fault = is_own && alike.count() > 1;
+            self.yield_launch(is_at_fault.then(|| Exclusion {
+                address,
+                reason: reason.into(),
+                trial,
+            }));
         }
     }
 

@@ -17,7 +17,6 @@ use logstep_collective::{
 };
 use logstep_io::{
     process::{self, Signal, Signals},
-    thread,
     time::{Instant, interval, sleep_until, timeout},
 };
 use logstep_launcher::Placement;
@@ -34,7 +33,7 @@ use logstep_store::{
     anchor::{Anchor, WrongMount},
     storage::refresh,
 };
-use logstep_timing::{FAREWELL, POLL, SECOND_OPINION, STORAGE_WAIT};
+use logstep_timing::{FAREWELL, SECOND_OPINION, STORAGE_WAIT};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -64,7 +63,7 @@ use super::{
     witness::Witness,
 };
 use crate::{
-    errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in},
+    errors::{is_not_found, is_trouble, may_come_of_a_mount, outlast_trouble, wrong_mount_in},
     launch::panel::Objection,
     state::presence::{self, Presence},
 };
@@ -265,8 +264,7 @@ impl EventLoop {
         let is_outnumbered = view.excluded.len() >= view.hosts.len().max(2);
         // The output has not waited for this host, which may be the only one with some mount.
         let is_unheard = !launch.mounts.contains(&self.mounts)
-            && (self.is_checking_plan()
-                || self.entered.is_none() && !self.fitness.is_on_probation());
+            && (self.is_checking_plan() || self.entered.is_none());
         let doubts_inputs = is_late || is_unconfirmed || is_unheard;
         let doubts_output = is_unconfirmed || is_outnumbered;
         if !doubts_inputs && !doubts_output {
@@ -780,18 +778,12 @@ impl EventLoop {
         let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
         detached(move || {
             // A calm job has no next epoch in which to check again, so errors that may pass are waited out.
-            let deadline = Instant::now() + STORAGE_WAIT;
-            let checked = loop {
+            let checked = outlast_trouble(|| {
                 let hosts = epoch.view.hosts.iter().map(|it| (it.address, it.mounts)).collect();
-                match witness.with_panel(me, hosts, |workload, state, panel| {
+                witness.with_panel(me, hosts, |workload, state, panel| {
                     workload.second(state, &epoch.launch, panel)
-                }) {
-                    Err(error) if is_trouble(&error) && Instant::now() < deadline => {
-                        thread::sleep(POLL.limit);
-                    }
-                    checked => break checked,
-                }
-            };
+                })
+            });
             let _ = events.send(match checked {
                 Ok(()) => Event::Seconded(id),
                 Err(error) => Event::NotSeconded(id, error),

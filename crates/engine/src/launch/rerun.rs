@@ -13,20 +13,29 @@
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use anyhow::{Result, anyhow};
-use logstep_io::{fs, process, sync::Mutex, thread, time::Instant};
+use logstep_io::{
+    fs, process,
+    sync::{Mutex, mpsc},
+    thread,
+    time::Instant,
+};
 use logstep_protocol::ballot::MOST_ENVOYS;
 use logstep_store::storage::{refresh, replace};
-use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, ROUND, VERDICT_LIFE};
+use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, ROUND, SECOND_OPINION, VERDICT_LIFE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     errors::system_errors,
+    report,
     state::{
         files::{self, RERUNS},
         last_check,
@@ -39,15 +48,15 @@ const REFUSERS: u8 = 2;
 /// How long a verdict is awaited before another round begins.
 const PATIENCE: Backoff = Backoff { first: OVERDUE, factor: 2, limit: FOR_EVER };
 
+const UNCHECKED: &str = "this host's look at the inputs does not get on, so it takes another host's word that \
+    they are unchanged. Check its mounts";
+
 #[derive(Serialize, Deserialize)]
 enum Verdict {
-    Passed,
+    /// By a check that `took` so long.
+    Passed { took: Duration },
     /// Made `by` one host, which is the last of so many `hosts` to refuse.
-    Refused {
-        message: String,
-        hosts: u8,
-        by: u64,
-    },
+    Refused { message: String, hosts: u8, by: u64 },
 }
 
 /// What one host does for all. A verdict on one errand says nothing of another.
@@ -84,6 +93,8 @@ pub struct Pass {
     round: PathBuf,
     /// The host that has taken it.
     host: u64,
+    /// How long the check took.
+    took: Duration,
 }
 
 /// Gives the result of `check`, as made by host number `host`, or else the pass of another of the same run.
@@ -115,18 +126,41 @@ pub fn check_once_for_excluded(
 impl Pass {
     /// Gives the result of `look`, as made by one of the hosts that have taken this pass and have this
     /// one's mounts. Only the first few sets of mounts get a look, since every host may have its own.
-    pub fn look_again(&self, look: impl FnOnce(Tick) -> Result<()>) -> Result<()> {
-        self.look_again_for(with_own_mounts(0), look)
+    ///
+    /// If the look hangs, the pass stands. Planning does not tick, so it gets far longer than the check took.
+    pub fn look_again(self, look: impl FnOnce(Tick) -> Result<()> + Send + 'static) -> Result<()> {
+        let patience = 3 * self.took + SECOND_OPINION;
+        let ((sender, result), has_advanced) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
+        let advances = Arc::clone(&has_advanced);
+        thread::spawn("second-look", move || {
+            let tick = || advances.store(true, Relaxed);
+            let _ = sender.send(self.look_again_for(with_own_mounts(0), &tick, look));
+        })?;
+        loop {
+            match result.recv_timeout(patience) {
+                Ok(looked) => return looked,
+                Err(_) if has_advanced.swap(false, Relaxed) => {}
+                Err(_) => {
+                    report::warn(&[UNCHECKED.to_owned()]);
+                    return Ok(());
+                }
+            }
+        }
     }
 
-    fn look_again_for(&self, mounts: u64, look: impl FnOnce(Tick) -> Result<()>) -> Result<()> {
+    fn look_again_for(
+        &self,
+        mounts: u64,
+        tick: Tick,
+        look: impl FnOnce(Tick) -> Result<()>,
+    ) -> Result<()> {
         let is_taken = |place: usize| {
             let made = fs::File::create_new(self.round.join(format!("envoy-{place}")));
             made.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
         };
         let folder = self.round.join(format!("{mounts:016x}"));
         // A later round goes on with what the first has begun, and needs no place of its own.
-        take_ticking_turn(folder, self.host, &|| {}, |round, tick| match round {
+        take_ticking_turn(folder, self.host, tick, |round, tick| match round {
             Some(1) if (0..MOST_ENVOYS).all(is_taken) => Ok(()),
             _ => look(tick),
         })
@@ -180,14 +214,15 @@ fn take_turn(
     check: impl FnOnce(Option<u64>) -> Result<()>,
 ) -> Result<Option<Pass>> {
     match rounds.await_turn() {
-        Ok(Turn::Accept(round, Verdict::Passed)) => {
-            Ok(Some(Pass { round: rounds.path(round), host: rounds.host }))
+        Ok(Turn::Accept(round, Verdict::Passed { took })) => {
+            Ok(Some(Pass { round: rounds.path(round), host: rounds.host, took }))
         }
         Ok(Turn::Accept(_, Verdict::Refused { message, .. })) => Err(anyhow!(message)),
         Ok(Turn::Check { round, refusals }) => {
+            let began = Instant::now();
             let result = check(Some(round)).map(|()| None);
             let verdict = match &result {
-                Ok(_) => Verdict::Passed,
+                Ok(_) => Verdict::Passed { took: began.elapsed() },
                 // A storage failure says nothing about the inputs and may pass, so do not record it
                 // as a verdict.
                 Err(error) if is_storage_failure(error) => return result,
@@ -362,7 +397,7 @@ mod tests {
             parallel::each(0..50, |host| {
                 let pass = check_once(state.path(), Errand::CheckInputs, host, || Ok(())).unwrap();
                 let look = |_: Tick| Ok(_ = looks.fetch_add(1, Relaxed));
-                pass.map(|pass| pass.look_again_for(host % sets, look).unwrap())
+                pass.map(|pass| pass.look_again_for(host % sets, &|| {}, look).unwrap())
             });
             assert_eq!(looks.into_inner(), expected);
         }
@@ -407,12 +442,18 @@ mod tests {
             if looks.fetch_add(1, Relaxed) == 0 {
                 (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
                 let refusal = Verdict::Refused { message: String::new(), hosts: 1, by: 1 };
-                others.announce(1, &refusal).and(others.announce(3, &Verdict::Passed)).unwrap();
+                others
+                    .announce(1, &refusal)
+                    .and(others.announce(3, &Verdict::Passed { took: ROUND }))
+                    .unwrap();
             }
             None
         };
         fs::create_dir(others.path(1)).unwrap();
-        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(_, Verdict::Passed))));
+        assert!(matches!(
+            rounds(&progress).await_turn(),
+            Ok(Turn::Accept(_, Verdict::Passed { .. }))
+        ));
         assert_eq!(looks.load(Relaxed), 1);
     }
 
@@ -428,12 +469,15 @@ mod tests {
                 (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
                 (1..=2).for_each(|round| others.announce(round, &refusal).unwrap());
             } else {
-                others.announce(3, &Verdict::Passed).unwrap();
+                others.announce(3, &Verdict::Passed { took: ROUND }).unwrap();
             }
             None
         };
         fs::create_dir(others.path(1)).unwrap();
-        assert!(matches!(rounds(&progress).await_turn(), Ok(Turn::Accept(_, Verdict::Passed))));
+        assert!(matches!(
+            rounds(&progress).await_turn(),
+            Ok(Turn::Accept(_, Verdict::Passed { .. }))
+        ));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use super::{
     runtime::{JobRuntime, RuntimeSlot},
 };
 use crate::{
-    errors::wrong_mount_in,
+    errors::{outlast_trouble, wrong_mount_in},
     listing::{changes, pages::Writer},
 };
 
@@ -50,10 +50,11 @@ impl Lister {
         let (launch, finished, idle) = (self.launch, self.finished.clone(), self.idle.clone());
         drop(blocking(move || {
             let runtime = logstep_io::thread::block_on(runtime.wait());
+            let review =
+                || list(&batch, launch, (batch.id, &mut Writer::after(0)), |_| Ok(()), runtime);
             let listings = match batch.is_review {
-                true => {
-                    list(&batch, launch, (batch.id, &mut Writer::after(0)), |_| Ok(()), runtime)
-                }
+                true if batch.is_for_envoy => outlast_trouble(review),
+                true => review(),
                 false => list_durably(&batch, launch, &idle, runtime),
             };
             // That says nothing of the inputs, and must not outvote a sound host. It has raised the

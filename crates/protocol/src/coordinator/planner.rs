@@ -310,7 +310,8 @@ impl Planner {
                 let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
                 let is_review =
                     is_envoy || inquiry.is_review() || inquiry.awaits_the_other(members);
-                batches.push((rank, Batch { id, sources: sources.collect(), is_review }));
+                let sources = sources.collect();
+                batches.push((rank, Batch { id, sources, is_review, is_for_envoy: is_envoy }));
                 // Nobody takes an envoy's place, so it is given longer.
                 let stalls = inquiry.stalls.max(is_envoy.into());
                 let role = match is_envoy {

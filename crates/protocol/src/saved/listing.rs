@@ -74,6 +74,8 @@ pub struct Batch {
     pub sources: Vec<(u32, Option<Expected>)>,
     /// Whether their listings have been made already, so that only the totals are wanted.
     pub is_review: bool,
+    /// Whether it is for an envoy. No other host can take its place, so it waits for errors to pass.
+    pub is_for_envoy: bool,
 }
 
 /// What a new listing has to agree with.

@@ -79,13 +79,27 @@ fn a_folder_is_missed_by_a_launch_without_the_host_that_has_stopped_the_last_one
 }
 
 #[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_if_its_only_host_refuses_a_file_in_it() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    job.sh("seq 9999 | gzip | head -c 999 >in/b/2.gz");
-    let mut hosts = start(&job, 3, (&[0, 1], "in/b"), "");
-    assert_has_both_folders(&job, [hosts.remove(0), hosts.remove(0)]);
+#[should_panic(expected = "the output lacks some lanes")]
+fn lanes_are_missed_if_their_only_host_refuses_one_of_them() {
+    assert_lanes_are_heard(
+        "for run in data/run2/*; do cp $run/00001_R1.fq.gz $run/lone_R1.fq.gz; done",
+    );
+}
+
+#[test]
+#[should_panic(expected = "the output lacks some lanes")]
+fn lanes_are_missed_if_their_only_host_is_excluded_at_the_launch() {
+    assert_lanes_are_heard("mount --bind -o ro out.state out.state");
+}
+
+/// Only the third host has half of the lanes, and it starts after these commands.
+fn assert_lanes_are_heard(commands: &str) {
+    assert!(machine::have_root(), "the output lacks some lanes, but it takes root to show");
+    let (job, _data) = two_runs();
+    job.sh("mkdir -m 700 out.state");
+    let others = "mount -t tmpfs none data/run2";
+    let [blind, _second, _third] = start_after(&job, [others, others, commands]);
+    assert!(!blind.wait().status.success(), "the output lacks some lanes");
 }
 
 fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {

@@ -1,15 +1,16 @@
-# A launch that stopped because the hosts saw different files is forgotten
+# A launch that stopped because the hosts saw different files was forgotten
 
 **Showed.** Two hosts of three lacked a mount, so the job stopped and named both views. The same command on those two alone then left that mount's files out, and exited 0.
 
 **Found by** a tester of the engine.
 
-**Cause.** Each launch votes afresh, and nothing stores what an outnumbered host has found. So this is a case of [all hosts lacking a mount](new-launch-all-who-are-asked-lack-a-mount.md).
+**Cause.** Each launch voted afresh, and nothing stored what an outnumbered host had found.
 
-**Open.** No fix has been tried. The first launch exits 1, which the batch script does not requeue, so the second is somebody's choice. It looks just like one
-after the user has taken away a mount that was one too many, and so a fix has to ask. The stopped launch could store the larger view's `Coverage`, for the plan or for the source,
-and a later one that finds less would be refused without `--overwrite`, as for a file that has vanished.
+**Fix.** The stopped launch keeps a `Dispute`: which hosts found more, and the tables of mounts of those that found less. The next is refused if all its hosts have those tables and the finder is not among them.
+That looks just like a launch after the user has taken away a host with a mount too many, so the error names a file to make in that case.
 
-**Test.** Expected to fail: `known_issues::inputs::a_folder_is_missed_by_a_launch_without_the_host_that_has_stopped_the_last_one`.
+**Open.** A launch with the finder, or with any other table, ends the dispute though its hosts may lack the mount too. That is a case of [all hosts lacking a mount](new-launch-all-who-are-asked-lack-a-mount.md), whose tests show it.
 
-**Cost.** None. Mend the mounts that the error names, and do not just leave out the host that finds more.
+**Test.** `nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so`, in `crates/cli/tests/processes/views.rs`.
+
+**Cost.** A new kind of record in the log, and two reads for each launch. If the host that found more was wrong and is left out, the user has to say so once.

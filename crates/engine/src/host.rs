@@ -185,7 +185,9 @@ fn exit_status(ending: Ending) -> ExitCode {
     match ending {
         Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
         Ending::Halted(Halt::Stopped) => ExitCode::from(STOPPED),
-        Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. }) => {
+        Ending::Halted(
+            Halt::Failed(cause) | Halt::BadTasks { cause, .. } | Halt::Disputed { cause, .. },
+        ) => {
             process::print_line(&format!("logstep: {cause}"));
             ExitCode::FAILURE
         }

@@ -1,6 +1,7 @@
 //! What is checked and planned once, before a launch's first epoch.
 
 pub(crate) mod again;
+mod disputes;
 mod edits;
 pub(crate) mod overwrite;
 pub(crate) mod panel;
@@ -160,7 +161,9 @@ pub fn prepare(
     let (Outset { records, overwrites, hosts: (started, named) }, unix_ms) = (outset, unix_ms());
     let question = Question::Launch { command: command_of(spec)?, records, overwrites };
     let (survey, votes) = panel
-        .settle_patiently(&question, || survey(spec, anchor, records, overwrites.is_some()))?;
+        .settle_patiently(&question, || survey(spec, anchor, records, overwrites.is_some()))
+        .inspect_err(|_| disputes::remember(anchor, panel.dispute.take()))?;
+    disputes::settle(anchor, records, &panel.hosts)?;
     let Survey { planned, discard, replaces, last_mark, sealed, out, preview } = survey;
     let mounts = std::mem::take(&mut panel.heard);
     panel.asks_envoys = false;
@@ -262,6 +265,16 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Fi
 /// Gives a running launch an opinion that it has lacked: a second one, or one from a host with these
 /// mounts. The error is that of [`Panel::settle`].
 pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
+    compare_plans(spec, anchor, launch, panel)
+        .inspect_err(|_| disputes::remember(anchor, panel.dispute.take()))
+}
+
+fn compare_plans(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    launch: &Launch,
+    panel: &mut Panel,
+) -> Result<()> {
     let (planned, own) = (&launch.sight, plan_again(spec, anchor, launch.id));
     let is_content = |own: &Sight| match launch.lone_planner {
         Some(_) => own.digest == planned.digest,

@@ -225,11 +225,12 @@ impl Coordinator {
         }
         // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
         // stopped and not as failed.
-        let failure = || {
-            unlisted.err().or(report.failure).or_else(|| self.health.fatal(&self.members, false))
-        };
-        if let Some(halt) =
-            report.stop.then_some(Halt::Stopped).or_else(|| failure().map(Halt::Failed))
+        let failure = || report.failure.or_else(|| self.health.fatal(&self.members, false));
+        if let Some(halt) = report
+            .stop
+            .then_some(Halt::Stopped)
+            .or(unlisted.err())
+            .or_else(|| failure().map(Halt::Failed))
         {
             self.stop(halt, now);
         }

@@ -18,6 +18,7 @@ pub mod broker;
 pub mod budget;
 pub mod coordinator;
 pub mod coverage;
+pub mod dispute;
 pub mod file_names;
 pub mod judge;
 pub mod members;

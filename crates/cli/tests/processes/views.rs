@@ -105,6 +105,33 @@ fn most_hosts_cannot_outvote_one_with_other_mounts_that_finds_more() {
     }
 }
 
+#[test]
+fn nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so() {
+    if !machine::have_root() {
+        return;
+    }
+    for is_mended in [true, false] {
+        let (calling, _data) = two_runs();
+        for (job, hidden) in [(two_folders("cat"), "in/b"), (calling, "data/run2")] {
+            for host in start(&job, 3, (&[0, 1], hidden), "") {
+                host.wait().assert_refused(&["the hosts see different files"]);
+            }
+            for host in start(&job, 2, (&[0, 1], hidden), "") {
+                host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+            }
+            if is_mended {
+                job.finish(start(&job, 2, (&[], hidden), ""));
+            } else {
+                job.sh("touch $(find . -name '*.state')/dispute-overruled");
+                start(&job, 2, (&[0, 1], hidden), "")
+                    .into_iter()
+                    .for_each(|host| host.wait().assert_success());
+            }
+            assert_eq!(job.sh("find . -name 'dispute*'"), "");
+        }
+    }
+}
+
 /// Starts three hosts, each after its own commands.
 pub fn start_after(job: &Job, mounts: [&str; 3]) -> [Host; 3] {
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));

@@ -213,7 +213,10 @@ pub enum Ending {
 
 impl membership::Ending for Ending {
     fn is_failure(&self) -> bool {
-        matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. }))
+        matches!(
+            self,
+            Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. } | Halt::Disputed { .. })
+        )
     }
 }
 

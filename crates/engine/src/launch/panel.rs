@@ -17,6 +17,7 @@ use logstep_io::{
 use logstep_protocol::{
     ballot::{Ballot, Electorate},
     coverage::Coverage,
+    dispute::Dispute,
     message::record::Sight,
 };
 use logstep_timing::{ROUND, UNSEEN};
@@ -72,7 +73,7 @@ pub struct Panel<'a> {
     /// The host that asks.
     pub me: SocketAddr,
     /// It and all that it may ask, in the roster's order.
-    hosts: Vec<(SocketAddr, Mounts)>,
+    pub hosts: Vec<(SocketAddr, Mounts)>,
     /// Sends a question, and returns at once.
     ask: &'a dyn Fn(SocketAddr, Question, Answers),
     /// How much longer another host may take than it should.
@@ -87,6 +88,8 @@ pub struct Panel<'a> {
     pub asks_envoys: bool,
     /// The mounts of the hosts that have answered the last question.
     pub heard: Vec<Mounts>,
+    /// Who has found more, if a question could not be settled for that reason.
+    pub dispute: Option<Dispute>,
     /// Whether most of those could not find or use some file.
     were_most_blind: bool,
 }
@@ -121,6 +124,7 @@ impl<'a> Panel<'a> {
             dissenters,
             asks_envoys: true,
             heard,
+            dispute: None,
             were_most_blind: false,
         }
     }
@@ -252,6 +256,11 @@ impl<'a> Panel<'a> {
         let winner = ballot.winner().map(|(_, finding)| finding);
         let winner = winner.or(seeing.winner().map(|&(_, finding)| finding));
         let Some(winner) = winner.filter(|winner| !self.is_contested(winner, findings)) else {
+            // A host that cannot find some file will refuse by itself.
+            let seen = findings.iter().filter(|(_, finding)| finding.inputs().count > 0);
+            let views =
+                seen.filter_map(|(host, it)| Some((*host, self.mounts_of(*host)?, it.inputs())));
+            self.dispute = Dispute::among(&Vec::from_iter(views), Coverage::exceeds);
             return Err(Objection::Final(tie(findings)));
         };
         let reason = |odd: &Finding| match odd {

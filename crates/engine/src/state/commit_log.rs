@@ -5,6 +5,7 @@ use std::{ops::Range, path::Path};
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_protocol::{
+    dispute::Dispute,
     message::record::{BadTasks, Halt, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
     snapshot::Recovery,
@@ -109,6 +110,14 @@ impl CommitLog {
             }
         }
         Ok(())
+    }
+
+    /// The dispute that has ended the launch, if that is the last of the first `records`.
+    pub fn dispute(&self, records: u64) -> Result<Option<Dispute>> {
+        Ok(match self.backwards(records).next().transpose()? {
+            Some(Record::Halt(Halt::Disputed { dispute, .. })) => Some(dispute),
+            _ => None,
+        })
     }
 
     /// The tasks that have failed for good since the last phase among the first `records`.

@@ -11,6 +11,7 @@ use super::{
 use crate::{
     judge::Fault,
     members::Members,
+    message::record::Halt,
     message::{
         orders::Assignment,
         report::{Claims, Demand},
@@ -60,8 +61,12 @@ impl Map {
         results: Vec<BatchResult>,
         members: &Members,
         now: Duration,
-    ) -> Result<Vec<(HostId, Fault)>, String> {
-        self.planner.handle_results(results, members, now)
+    ) -> Result<Vec<(HostId, Fault)>, Halt> {
+        let outvoted = self.planner.handle_results(results, members, now);
+        outvoted.map_err(|cause| match self.planner.dispute().cloned() {
+            Some(dispute) => Halt::Disputed { cause, dispute },
+            None => Halt::Failed(cause),
+        })
     }
 
     /// Gives batches for nodes to list, and listings to commit.

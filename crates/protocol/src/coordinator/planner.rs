@@ -26,6 +26,7 @@ use logstep_timing::{Backoff, FOR_EVER, LISTING_COMMITS, OVERDUE};
 
 use self::inquiry::{Conclusion, Inquiry};
 use crate::{
+    dispute::Dispute,
     judge::Fault,
     members::{MemberHost, Members},
     saved::{
@@ -78,6 +79,8 @@ pub struct Planner {
     laggard: Option<SocketAddr>,
     /// Whether an inquiry has failed, so that the listing will never be complete.
     has_failed: bool,
+    /// What it has failed over, if that was the hosts' mounts.
+    dispute: Option<Dispute>,
     found: Vec<Listing>,
     last_commit: Option<Duration>,
     /// The tasks of the sources whose listings are committed.
@@ -145,6 +148,7 @@ impl Planner {
             stalled_envoys: BTreeSet::new(),
             laggard: None,
             has_failed: false,
+            dispute: None,
             found: Vec::new(),
             last_commit: None,
             sequences: ledger.shape().sequences().clone(),
@@ -171,6 +175,11 @@ impl Planner {
         let again = self.unseconded.len() + self.uninspected.len() + reviews;
         let left = self.uncommitted.len() + again as u64;
         left.max(self.has_failed.into())
+    }
+
+    /// The dispute behind the last error of [`handle_results`](Self::handle_results), if there is one.
+    pub fn dispute(&self) -> Option<&Dispute> {
+        self.dispute.as_ref()
     }
 
     /// Whether some last call has yet to be answered.
@@ -231,7 +240,7 @@ impl Planner {
             let silent = inquiry.silent_host(members).map(|host| (host, silence()));
             let may_call_again = inquiry.is_review() && !inquiry.is_last_call();
             let Conclusion { listings, dissenters } = inquiry.conclude().inspect_err(|_| {
-                self.has_failed = true;
+                (self.has_failed, self.dispute) = (true, inquiry.dispute());
             })?;
             let is_missed = |it: &&Listing| may_call_again && lacks_any(it, &self.mounts);
             self.missed.extend(listings.iter().filter(is_missed).cloned());

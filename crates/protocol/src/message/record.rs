@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
 use crate::coverage::Coverage;
+use crate::dispute::Dispute;
 use crate::saved::{entry::Entry, intake::Intake, ledger::Ledger, progress::Progress};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
@@ -172,6 +173,13 @@ pub enum Halt {
         /// The tasks.
         tasks: BadTasks,
     },
+    /// Because hosts with other mounts have listed other files.
+    Disputed {
+        /// The message for the user.
+        cause: String,
+        /// Who has found more.
+        dispute: Dispute,
+    },
 }
 
 /// Tasks that have failed for good.
@@ -188,7 +196,9 @@ impl Halt {
     pub fn cause(&self) -> Option<&str> {
         match self {
             Self::Stopped => None,
-            Self::Failed(cause) | Self::BadTasks { cause, .. } => Some(cause),
+            Self::Failed(cause) | Self::BadTasks { cause, .. } | Self::Disputed { cause, .. } => {
+                Some(cause)
+            }
         }
     }
 }

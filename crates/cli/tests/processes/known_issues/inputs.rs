@@ -2,7 +2,7 @@
 
 use crate::{
     harness::{Host, Job, Signal, machine, wait_until},
-    views::{start, start_after, start_without, two_folders, two_runs},
+    views::{start_after, start_without, two_folders, two_runs},
 };
 
 #[test]
@@ -64,18 +64,6 @@ fn a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_m
     let others = "mount --bind c in/c";
     let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/b"]);
     assert_has_both_folders(&job, blind);
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_by_a_launch_without_the_host_that_has_stopped_the_last_one() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    for host in start(&job, 3, (&[0, 1], "in/b"), "") {
-        host.wait().assert_refused(&["the hosts see different files"]);
-    }
-    let mut blind = start(&job, 2, (&[0, 1], "in/b"), "");
-    assert_has_both_folders(&job, [blind.remove(0), blind.remove(0)]);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use logstep_store::ranges::RangeSet;
 
 use crate::{
     ballot::Ballot,
+    dispute::Dispute,
     judge::Fault,
     members::{MemberHost, Members},
     saved::listing::Listing,
@@ -250,7 +251,7 @@ impl Inquiry {
     }
 
     /// Gives what most hosts have found, or a message for the user.
-    pub fn conclude(self) -> Result<Conclusion, String> {
+    pub fn conclude(&self) -> Result<Conclusion, String> {
         if let Purpose::Inspect { committed, .. } = &self.purpose {
             return self.conclude_inspection(committed);
         }
@@ -330,10 +331,15 @@ impl Inquiry {
     fn is_contested(&self, winner: &Found) -> bool {
         let backers = self.findings().filter(|&(_, found)| found == winner);
         let theirs = Vec::from_iter(backers.map(|(host, _)| self.mounts.get(&host)));
-        self.findings().any(|(host, found)| {
-            !theirs.contains(&self.mounts.get(&host))
-                && found.0.iter().zip(&winner.0).any(|(a, b)| a.totals.exceeds(&b.totals))
-        })
+        self.findings()
+            .any(|(host, found)| !theirs.contains(&self.mounts.get(&host)) && found.exceeds(winner))
+    }
+
+    /// Who has found more than hosts with other mounts.
+    pub fn dispute(&self) -> Option<Dispute> {
+        let views =
+            self.findings().filter_map(|(host, it)| Some((host, *self.mounts.get(&host)?, it)));
+        Dispute::among(&Vec::from_iter(views), |one, other| one.exceeds(other))
     }
 
     /// How many hosts have failed, and not voted since.
@@ -368,6 +374,11 @@ impl Inquiry {
 }
 
 impl Found {
+    /// Whether it has more in some source.
+    fn exceeds(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(ours, theirs)| ours.totals.exceeds(&theirs.totals))
+    }
+
     /// For a host that has found this, and has been outvoted.
     fn fault_against(&self, winner: &Self) -> Fault {
         let mut pairs = self.0.iter().zip(&winner.0);

@@ -11,6 +11,8 @@ That looks just like a launch after the user has taken away a host with a mount 
 
 **Open.** A launch with the finder, or with any other table, ends the dispute though its hosts may lack the mount too. That is a case of [all hosts lacking a mount](new-launch-all-who-are-asked-lack-a-mount.md), whose tests show it.
 
+The further reads moved seed 111 of the simulator to where one `ESTALE`, as the planner wrote its probe, ended the command. That write is now repeated as others are (`one_error_as_each_planner_writes_its_probe_does_not_end_the_job`).
+
 **Test.** `nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so`, in `crates/cli/tests/processes/views.rs`.
 
 **Cost.** A new kind of record in the log, and two reads for each launch. If the host that found more was wrong and is left out, the user has to say so once.

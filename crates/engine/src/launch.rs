@@ -380,7 +380,7 @@ fn check_all_have_moved(anchor: &Anchor, panel: &mut Panel) -> Result<()> {
 fn is_shared(folder: &Path, anchor: &Anchor, panel: &mut Panel) -> Result<bool> {
     // It is named as an old epoch's file, so a sweep of the output's folder deletes it too.
     let probe = folder.join(format!("0-{:016x}.probe", fastrand::u64(..)));
-    let write = fs::create_dir_all(folder).and_then(|()| fs::write(&probe, ""));
+    let write = patiently(|| fs::create_dir_all(folder).and_then(|()| fs::write(&probe, "")));
     write.with_context(|| format!("cannot write in {}", folder.display()))?;
     let settled =
         panel.settle(&Question::File(probe.clone()), None, || Ok(((), look_for(&probe, anchor)?)));

@@ -1013,6 +1013,23 @@ fn a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them() {
 }
 
 #[test]
+fn one_error_as_each_planner_writes_its_probe_does_not_end_the_job() {
+    let job = two_folders("cat");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(2));
+    let hosts = [0, 1].map(|index| {
+        let probes = Calls { numbers: 1..=2, ..Calls::all("open64", "*/plans/*.probe") };
+        job.start_faulty(
+            probes,
+            Fault::Error(Errno::STALE),
+            &format!("{list} --host-index {index}"),
+        )
+    });
+    job.finish(hosts);
+    assert!(job.matching_calls() > 2, "no probe was written again");
+    assert!(!job.sh("cat host-*.log").contains("Stale file handle"));
+}
+
+#[test]
 fn a_later_host_whose_inputs_hang_takes_the_first_ones_word() {
     let job = two_folders("cat");
     job.run("").assert_success();

@@ -6,7 +6,9 @@
 
 **Cause.** The vote was taken once.
 
-**Fix.** While most voters cannot find a file, the vote is repeated for four seconds. The refusal then names them. What most hosts find still counts, as the guide says:
+**Fix.** While most voters cannot find a file, the vote is repeated for four seconds. The refusal then names them.
+
+**Open.** If that lasts, the launch ends on a sound host too. What most hosts find counts, as the guide says:
 a file that one host alone goes on seeing looks like one on that host's own disk, and the job must not run there alone.
 
 **Test.** `views::an_input_that_is_hidden_from_most_hosts_for_a_moment_does_not_end_the_launch`, and the one after it.

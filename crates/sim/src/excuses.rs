@@ -10,6 +10,8 @@ use std::{
     time::Duration,
 };
 
+use logstep_timing::UNSEEN;
+
 use crate::{
     check::announcement,
     cluster::INPUTS,
@@ -39,7 +41,7 @@ pub enum Excuse {
     Failure(Vec<String>),
     /// The same, but only on the machine that the fault has struck.
     OwnFailure(String),
-    /// A host votes that the inputs are missing, for longer than a planner waits.
+    /// A host votes that the inputs are missing.
     BlindVote,
     /// A command saves and stops.
     Stop,
@@ -92,6 +94,8 @@ thread_local! {
     static GRANTS: RefCell<Vec<Grant>> = RefCell::default();
     /// The causes that have been excused since all processes were last gone.
     static CAUSES: RefCell<BTreeSet<String>> = RefCell::default();
+    /// When a machine has begun to plan the job, since then.
+    static PLANS: RefCell<Vec<(Duration, MachineId)>> = RefCell::default();
     /// For how long each command was last paused, and when it woke.
     static SLEEPS: RefCell<BTreeMap<Pid, (Duration, Duration)>> = RefCell::default();
 }
@@ -167,6 +171,33 @@ pub fn note_waking(command: Pid, slept: Duration) {
     SLEEPS.with_borrow_mut(|sleeps| sleeps.insert(command, (slept, executor::now())));
 }
 
+/// Takes in that the current machine begins to plan the job.
+pub fn note_plan() {
+    PLANS.with_borrow_mut(|plans| plans.push((executor::now(), machines::current())));
+}
+
+/// Whether these `voters` still lacked the inputs when a planner had waited its time, and were more than
+/// the others that were asked then.
+fn were_most_blind(voters: &[MachineId], slept: Duration) -> bool {
+    let plans = PLANS.with_borrow(Vec::clone);
+    let last = plans.iter().rfind(|(_, machine)| voters.contains(machine));
+    let (Some(&(first, _)), Some(&(last, _))) = (plans.first(), last) else { return false };
+    let is_blind = |machine| {
+        any(|it| {
+            it.excuse == Excuse::BlindVote
+                && it.is_for(machine)
+                && it.held_within(LAST_CALL + slept)
+                && it.held_within(executor::now() - (first + UNSEEN.pauses().sum()))
+        })
+    };
+    let last_pause = UNSEEN.pauses().last().unwrap_or_default();
+    let asked = plans.iter().filter(|&&(at, _)| last < at + last_pause).map(|&(_, it)| it);
+    last >= first + UNSEEN.pauses().sum()
+        && voters.len() > 1
+        && voters.iter().all(|&it| is_blind(it))
+        && voters.len() > BTreeSet::from_iter(asked.filter(|&it| !is_blind(it))).len()
+}
+
 /// Ends the excuses of the faults that have this term.
 pub fn lapse(term: Term) {
     GRANTS.with_borrow_mut(|grants| {
@@ -183,6 +214,7 @@ pub fn forget_the_past() {
     };
     GRANTS.with_borrow_mut(|grants| grants.retain(goes_on));
     CAUSES.take();
+    PLANS.take();
 }
 
 /// Notes that the seed needs an excuse if `is_needed`, and gives that back.
@@ -212,14 +244,9 @@ pub fn allow_failure(command: Pid, cause: &str) -> bool {
         return true;
     }
     // The guide says that what most hosts find counts, and that none of them is blamed.
-    let is_blind = |voter| {
-        any(|it| {
-            it.excuse == Excuse::BlindVote && it.is_for(voter) && it.held_within(LAST_CALL + slept)
-        })
-    };
-    let voters = Vec::from_iter(named_in(cause));
-    let were_most_blind = voters.len() > 1 && voters.into_iter().all(is_blind);
-    if needed("most voters lacked the inputs", were_most_blind && cause.contains(INPUTS)) {
+    let is_vote =
+        cause.contains(INPUTS) && were_most_blind(&Vec::from_iter(named_in(cause)), slept);
+    if needed("most voters lacked the inputs", is_vote) {
         return true;
     }
     // A host that has slept passes on the failure of the launch that it belonged to.

@@ -21,7 +21,7 @@ use logstep_io::fs::File;
 pub use spec::Spec;
 use spec::{HEADER, Item, SHARED_FILE, TRAILER};
 
-use crate::fake::storage::GONE;
+use crate::{excuses, fake::storage::GONE};
 
 impl Job for Spec {
     fn settings(&self) -> Vec<Setting> {
@@ -29,6 +29,7 @@ impl Job for Spec {
     }
 
     fn plan(&self) -> Result<Plan> {
+        excuses::note_plan();
         let input =
             |(path, tasks): (PathBuf, _)| Ok(Input::file(&path, FileStamp::of(&path)?, tasks));
         let tasks = match self.has_sources {

@@ -12,7 +12,6 @@ use std::{
 };
 
 use logstep_store::run::MARKER;
-use logstep_timing::UNSEEN;
 
 use crate::{
     chance,
@@ -104,7 +103,7 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
     if is_alone && ["log", ""].contains(&name) {
         Excuse::StalledCommit.grant(Whom::Only(vec![machine]), term);
     }
-    if name == INPUTS && !matches!(term, Term::For(time) if time < UNSEEN.limit) {
+    if name == INPUTS {
         Excuse::BlindVote.grant(Whom::Only(vec![machine]), term);
     }
     cure_after(term, move || server(|server| server.mend_mount(machine, &folder)));

@@ -11,7 +11,8 @@ a folder above the inputs that was swapped, or a link that was turned, to data t
 On the state folder's file system, the host's clock is corrected by the date of a new file there (`_clock`). Where dates are whole seconds, the script waits one as it exits.
 
 A tester broke the first fix, which went by the folders' dates alone and corrected the clock for all file systems. It missed a swapped folder once a file was added to that, and refused a job whose link was made again in each launch.
+Another broke the second: a folder's arrival is now noted with its inode, and so is its absence. One that is older than the job and yet has another inode came with another working folder.
 
 **Test.** `test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates`, `test_a_link_that_is_turned_to_an_older_file_is_a_change` and `test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads`, in `python/tests/test_resumes.py`.
 
-**Cost.** A few more requests a step on each host. What other programs wrote among a task's files counts as a change if the job was killed and its state then copied without its dates. The clocks of other file servers are taken to be the host's. Two clocks and whole seconds were tried on MooseFS by hand, and have no test.
+**Cost.** A few more requests a step on each host. What other programs wrote among a task's files counts as a change if the job was killed and its state then copied without its dates. The clocks of other file servers are taken to be the later of the host's and the state folder's. Two clocks and whole seconds were tried on MooseFS by hand, and have no test.

@@ -40,7 +40,9 @@ def is_whole_second(date: int) -> bool:
 
 
 def server_time(host_time: int, device: int) -> int:
-    return host_time + _leads.get(device, 0)
+    """Another file system may share the state folder's clock or the host's, so it gets the later
+    time. With the earlier, an input could pass for the step's own work."""
+    return host_time + _leads.get(device, max([0, *_leads.values()]))
 
 
 def script_began(device: int) -> int:

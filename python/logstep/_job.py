@@ -120,6 +120,7 @@ class Job:
     def _publish(self) -> None:
         self._runs.check_folder()
         for number, made in enumerate(self._made, 1):
+            made.look_after_step()
             if made.is_outdated():
                 raise JobFailed(
                     f"another host's script has removed files that the saved step {number} had "

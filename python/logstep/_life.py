@@ -12,7 +12,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Callable, Iterable, NamedTuple
 
-from ._clock import coarse_time, is_whole_second
+from ._clock import coarse_time, is_whole_second, script_began
 from ._notes import Notes
 from ._storage import digest, exists, names_in, recall, refresh_name, remember, status_of
 
@@ -176,7 +176,7 @@ class Lives:
         return Path(self.state, "inputs", f"ignored-{self._run}-{digest(name)}")
 
     def arrivals(self) -> Arrivals:
-        return Arrivals(self._folders)
+        return Arrivals(self._folders, self.job_began)
 
     def has_later_step(self) -> bool:
         return exists(Path(self.state, f"step-{self._step + 1}.state"))
@@ -218,8 +218,8 @@ class Arrivals:
     """When files came to be as they are at their paths. A folder that is moved, or a link that is
     turned, brings along files whose own dates are older. So each folder's inode is noted."""
 
-    def __init__(self, notes: Notes) -> None:
-        self._here = os.path.join(os.getcwd(), "")
+    def __init__(self, notes: Notes, job_began: int) -> None:
+        self._here, self._job_began = os.path.join(os.getcwd(), ""), job_began
         self._notes, self._inodes = notes, notes.read()
         self._unsaved: list[tuple[str, str]] = []
         self._folders: dict[str, int] = {}
@@ -248,16 +248,27 @@ class Arrivals:
         self._unsaved.clear()
 
     def _moved(self, folder: str) -> int:
-        if not (status := status_of(folder)):
-            return 0
-        name, inode = os.path.relpath(folder, self._here), str(status.st_ino)
-        known = self._inodes.get(name, set())
-        if known == {inode}:
-            return 0
-        self._unsaved += [] if inode in known else [(name, inode)]
-        # Of one that is seen for the first time, only the dates tell. A new entry sets both.
-        is_moved = known or status.st_ctime_ns != status.st_mtime_ns
-        return max(status.st_ctime_ns if is_moved else 0, self._of_link(folder))
+        """Each note has an inode, and when that came, since the next look cannot tell."""
+        name, status = os.path.relpath(folder, self._here), status_of(folder)
+        known = dict(it.split() for it in sorted(self._inodes.get(name, ())))
+        inode = str(status.st_ino) if status else "absent"
+        if inode not in known:
+            known[inode] = str(self._first_seen(name, status, bool(known)) if status else 0)
+            self._unsaved.append((name, f"{inode} {known[inode]}"))
+        if not status or len(known) == 1:
+            return int(known[inode])
+        # It may have been moved away and back.
+        return max(int(known[inode]), status.st_ctime_ns, self._of_link(folder))
+
+    def _first_seen(self, name: str, status: os.stat_result, is_replacement: bool) -> int:
+        # A new entry sets both dates.
+        is_moved = is_replacement or status.st_ctime_ns != status.st_mtime_ns
+        date = status.st_ctime_ns if is_moved else 0
+        date = max(date, self._of_link(os.path.normpath(os.path.join(self._here, name))))
+        if is_replacement and date < self._job_began and not name.startswith(".."):
+            # Then the working folder itself is another.
+            return script_began(status.st_dev) - 1
+        return date
 
     def _of_link(self, path: str) -> int:
         """And of the way to its target. 0 for what is no link."""

@@ -11,7 +11,6 @@ import re
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
-from typing import Callable
 
 from . import _script_reads
 from ._notes import Notes
@@ -20,7 +19,8 @@ from ._storage import exists
 # Whoever clears a folder is likely to remove these too.
 _FILES_A_WORKER = 3
 _FILES_LOOKED_FOR = 100
-_LOG = re.compile("(?i)(?<![a-z])logs?(?![a-z])")
+# As in `run.log`, `logs/3` or `logfile`, but not in `logits`.
+_LOG = re.compile(r"((?<![a-z])log|Log|(?<![A-Z])LOG)(s|file|ging|ger)?(?![a-z])|\.err$")
 _MADE, _REMOVED, _CLEARED = "made", "removed before the step", "removed after it"
 
 
@@ -31,8 +31,9 @@ class Made:
         self._notes, self._room = Notes(folder), _FILES_A_WORKER
         found = self._notes.read()
         self._removals = len(found.get(_REMOVED, ()))
-        self._is_cleared = str(self._removals) in found.get(_CLEARED, ())
-        if not self._is_cleared and self._has_lost_any(found, _script_reads.has_removed):
+        self._is_cleared = False
+        paths = map(os.path.abspath, self._uncleared(found))
+        if not all(map(exists, filter(_script_reads.has_removed, paths))):
             # The next launch will find nothing left to remove.
             self._notes.add([(_REMOVED, str(self._removals))])
             self._removals += 1
@@ -50,21 +51,24 @@ class Made:
         """Once they have gone, other files of their names may come and go."""
         tries, self._tries_seen = self._tries_seen, _script_reads.tries_at_removal()
         if not self._is_cleared and tries != self._tries_seen:
-            self._is_cleared = self._has_lost_any(self._notes.read(), lambda _: True)
+            paths = self._uncleared(self._notes.read())
+            gone = [it for it in paths if not exists(it)]
+            self._is_cleared = gone == paths
             # The state folder of a finished job may be read-only.
             with suppress(OSError):
-                self._notes.add([(_CLEARED, str(self._removals))] if self._is_cleared else [])
+                self._notes.add([(f"{_CLEARED} {self._removals}", it) for it in gone])
 
     def has_room(self) -> bool:
         return self._room > 0
 
     def note(self, paths: list[str]) -> None:
         """In a worker, after a call. These were not there before it."""
-        data = (it for it in dict.fromkeys(paths) if not _LOG.search(os.path.basename(it)))
+        data = (it for it in dict.fromkeys(paths) if not _LOG.search(it))
         left = list(islice(filter(os.path.isfile, data), self._room))
         self._notes.add([(f"{_MADE} {self._removals}", it) for it in left])
         self._room -= len(left)
 
-    def _has_lost_any(self, found: dict[str, set[str]], counts: Callable[[str], bool]) -> bool:
-        paths = map(os.path.abspath, sorted(found.get(f"{_MADE} {self._removals}", ())))
-        return not all(map(exists, islice(filter(counts, paths), _FILES_LOOKED_FOR)))
+    def _uncleared(self, found: dict[str, set[str]]) -> list[str]:
+        """Some of the files, without those that the script has removed after the step."""
+        made, cleared = (found.get(f"{it} {self._removals}", set()) for it in (_MADE, _CLEARED))
+        return [it for it in sorted(made)[:_FILES_LOOKED_FOR] if it not in cleared]

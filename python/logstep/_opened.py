@@ -52,6 +52,7 @@ _SYSTEM = "/bin/", "/etc/", "/lib/", "/lib64/", "/opt/", "/run/", "/sbin/", "/us
 _LOCAL = "/dev/", "/proc/", "/sys/", "/tmp/"
 # These lead to other files in each process. A new worker opens all of the script's by them.
 _DESCRIPTORS = "/dev/fd/", "/proc/"
+_NO_FILES = *_DESCRIPTORS, "/dev/null", "/dev/std"
 # For each audit event that hands paths to code which we cannot watch, the argument that has them.
 _HANDED_ON = {
     **dict.fromkeys(["os.system", "sqlite3.connect", "ctypes.dlopen"], 0),
@@ -65,13 +66,14 @@ _GROWS = "grows"
 _LISTING = "a listing "
 # How the name of a variable starts. No file's name does, since it is normalised.
 _VARIABLE = "./$"
-# An audit event of our own, for a path that is used in a way for which Python has none.
-_USED = "logstep.used"
+# Audit events of our own, for a path that is handed to a library in C, and for one whose size is asked.
+_USED, _SIZED = "logstep.used", "logstep.sized"
 # These call `os.stat` for whoever wants to know more than that a file exists.
 _STAT_HELPERS = ("genericpath", "getsize"), ("pathlib", "stat"), ("pathlib", "lstat")
 _EVENTS = {
     *("open", "os.truncate", "os.remove", "os.rename", "os.utime", "os.listdir", "os.scandir"),
     _USED,
+    _SIZED,
     *_HANDED_ON,
     _result.OUTPUT_READ,
 }
@@ -198,8 +200,9 @@ class Opened:
         if self._lives.is_rewritten_later(whole, arrived):
             return None
         if self._inputs.covers(whole, None) and self._lives.is_rewritten(whole):
-            # The task that names it has written it.
-            return None
+            if not self._lives.changed_while_stopped(arrived, is_lenient=True):
+                # The task that names it has written it.
+                return None
         if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
             # The job itself adds files. If it has not added this one, that must be remembered.
             is_lenient = does_grow or versions == {_ABSENT}
@@ -293,8 +296,8 @@ class Opened:
             for path in filter(self._is_older_data, written):
                 self._lives.note_rewrite(path)
             self._new += [it for it in written if self.made.has_room() and not os.path.exists(it)]
-            may_write = (
-                event in _HANDED_ON or event == _USED or not all(map(self._is_the_jobs, written))
+            may_write = event in (*_HANDED_ON, _USED) or any(
+                not it.startswith(_NO_FILES) and not self._is_the_jobs(it) for it in written
             )
             if may_write and not self._has_written:
                 self._has_written = True
@@ -313,7 +316,7 @@ class Opened:
                 return
             if uses[0][1] == _LISTED and "importlib" in str(caller.get("__name__")):
                 return
-            if event == "os.scandir" and _may_ask_sizes(caller) and f"{uses[0][0]}/" != self._here:
+            if event == "os.scandir" and _may_ask_sizes(caller):
                 uses += [(it, _GIVEN) for it in self._entries_of(uses[0][0])]
             for path, how in uses:
                 if how == _GIVEN and path not in self._before:
@@ -536,7 +539,7 @@ def _report_sizes(function: str) -> None:
             caller = caller.f_back
             module = str(caller.f_globals.get("__name__"))
         if is_own(module) and not isinstance(path, int) and options.get("dir_fd") is None:
-            sys.audit(_USED, path)
+            sys.audit(_SIZED, path)
         return status
 
     _put_in_os(function, reporting)
@@ -609,7 +612,7 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
         how, paths = _LISTED, [_folder_of(arguments[0])]
     elif event == _result.OUTPUT_READ:
         how, paths = READ, arguments
-    elif event == _USED:
+    elif event in (_USED, _SIZED):
         how, paths = _GIVEN, arguments
     elif event in _HANDED_ON:
         how, paths = _GIVEN, _paths_in_command(event, arguments)

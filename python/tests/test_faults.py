@@ -10,6 +10,11 @@ from pathlib import Path
 import logstep
 import pytest
 
+
+class GaveUp(Exception):
+    """A script has failed on a fault that a job should survive."""
+
+
 # The second step's tasks from 20 on wait for the file `go`.
 TWO_STEPS = """
     OFFSETS = {"a", "b", "c"}
@@ -301,10 +306,6 @@ def test_a_nodes_port_may_be_taken_between_steps(start):
     assert statuses == [0, 0], said
 
 
-class GaveUp(Exception):
-    """A script has failed on a fault that a job should survive."""
-
-
 @pytest.mark.parametrize(
     "call",
     [
@@ -555,6 +556,30 @@ def test_an_edit_that_is_undone_after_it_has_written_files_does_not_revive_the_s
     old, new = (f"        VERSION = {it!r}{script}" for it in ("old", "new"))
     run(old, status=3), run(new, status=1), run(old, status=3)
     assert Path("made0").read_text() == "old" and "is reused" in run(old, status=3)
+
+
+def test_but_it_does_if_it_has_written_none(run):
+    script = """
+        with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
+            job.run([1], map=lambda n: [(n, 1 / n)])
+            sys.exit(3)
+    """
+    run(script, status=3), run(script.replace("1 / n", "n / 0"), "overwrite", status=1)
+    assert "is reused" in run(script, status=3)
+
+
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="the file is older than the second launch")
+def test_a_damaged_step_is_done_again_though_a_later_one_has_written_its_own_file_twice(start, run):
+    script = """
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            first = job.run([(0, 0)])
+            job.run(first, map=lambda _: [(open("own", "w").close() or 0, os.stat("go").st_size)])
+            sys.exit(3)
+    """
+    run(script, status=1), Path("go").touch(), run(script, status=3)
+    Path("out.state/step-1/part-00000").unlink()
+    if "a later step has rewritten" in start(script).communicate(timeout=120)[1]:
+        raise GaveUp
 
 
 def test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence(run):

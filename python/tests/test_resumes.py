@@ -163,6 +163,7 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("subprocess.check_output(['bash', '-eo', 'pipefail', '-c', 'cat d/?'])", "d/0"),
         ("os.utime('d/%d' % 0) or read('d/%d' % 0)", "d/0"),
         ("os.listdir('d%s' % '')", "d/new"),
+        ("[it.stat().st_size for it in os.scandir() if it.name == 'a']", "a"),
         ("list(os.fwalk('d%s' % ''))", "d/new"),
         ("__import__('glob').glob('e/*')", "e/new"),
         ("[os.listdir('d%s' % ''), os.stat('d%s' % '').st_mode]", "d/new"),
@@ -177,7 +178,7 @@ def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it
         "def read(it):\n with contextlib.suppress(OSError): return open(it).read()\n"
         f"f = lambda n: {use}"
     )
-    write(".cache/0", "old"), write("d/0", "old"), write("d/a 0", "old")
+    write(".cache/0", "old"), write("d/0", "old"), write("d/a 0", "old"), write("a", "old")
     assert f"map: {path.replace('/new', '')}" in stop_edit_and_resume(
         run, script, lambda: write(path, "new")
     )
@@ -248,10 +249,34 @@ def test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step(ru
         raise Stale
 
 
+def test_and_if_the_script_removes_some_others_after_the_step(run):
+    script = CLEARING.format(before="shutil.rmtree('work')", between="os.system('rm -f work/0')")
+    run(script, status=3)
+    assert "the script then removed" in run(script, status=1)
+
+
+@pytest.mark.parametrize("name", ["logfile%d.txt", "logs/%d", "%d.err"])
+def test_but_not_for_logs(run, name):
+    before = "shutil.rmtree('work'); os.makedirs('work/logs')"
+    script = CLEARING.format(before=before, between="").replace("work/%d", f"work/{name}")
+    run(script, status=3)
+    assert "step 1 is reused" in run(script, status=3)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="a later step may need the files")
+def test_nor_for_the_scratch_files_of_a_step_that_was_stopped(start, run):
+    script = "import shutil\nshutil.rmtree('work', True); os.mkdir('work')\n"
+    script += "f = lambda n: open('work/%d' % n, 'w').close()" + HALF
+    run(script, status=1)
+    Path("go").touch()
+    if "the script then removed" in start(script).communicate(timeout=120)[1]:
+        raise Refused
+
+
 def test_no_host_publishes_once_another_has_removed_them(start, run):
     script = CLEARING.format(
         before="if sys.argv[1:] == ['clear']: shutil.rmtree('work')",
-        between="while sys.argv[1:] == ['wait'] and open('waits', 'w') and os.listdir('work'): pass",
+        between="while sys.argv[1:] == ['wait'] and open('waits', 'w') and glob.glob('work/*'): pass",
     ).replace("        print(list", "        while not os.path.exists('noted'): time.sleep(0.01)\n        print(list")
     run(script, status=3)
     Path("go").touch()
@@ -316,6 +341,51 @@ def test_a_step_holds_if_the_script_had_removed_them_after_it_anyway(run):
     run(script, status=3)
     Path("go").touch()
     assert "step 1 is reused" in run(script)
+
+
+@pytest.mark.parametrize(
+    "task, chore", [("more/0", "mv new more"), ("0", "mv new more; touch more/README")]
+)
+def test_a_folder_that_was_missing_and_is_moved_in_is_a_change(run, task, chore):
+    script = f"""
+        def work(task):
+            with __import__("contextlib").suppress(OSError): yield 0, open("more/%d" % 0 + "/a").read()
+        with logstep.Job("out", threads=1) as job:
+            job.run([{task!r}], map=work)
+            sys.exit(3)
+    """
+    write("new/0/a", "")
+    run(script, status=3)
+    os.system(chore)
+    assert "more/0" in run(script, status=1)
+
+
+def test_a_resume_from_another_project_folder_with_more_files_is_refused(run):
+    script = FOLDERS.replace('"out"', '"../out"').replace('"go"', '"../go"')
+    script = "    os.chdir(os.environb[b'PROJECT'])" + script
+    for path in "v1/data/0/a", "v1/data/1/a", "v1/data/more/a":
+        write(path, ""), write(path.replace("v1", "v2"), "")
+    write("v2/data/0/b", "")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PROJECT", "v1")
+        run(script, status=1)
+        patch.setenv("PROJECT", "v2"), write("go", "")
+        assert "data/0" in run(script, status=1)
+
+
+def test_an_edit_to_a_file_that_an_earlier_step_has_rewritten_is_refused(run):
+    script = """
+        def work(path):
+            assert path == "d/0" or os.path.exists("go")
+            yield path, open("d/%d" % 1).read()
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run([1], map=lambda n: [(n, open("d/%d" % n, "w").write("old"))])
+            job.run(["d/0", "d/1"], map=work)
+    """
+    write("d/0", ""), write("d/1", "")
+    run(script, status=1)
+    write("d/1", "new"), write("go", "")
+    assert "map: d/1" in run(script, status=1)
 
 
 def test_a_file_that_one_task_names_counts_for_the_others_that_read_it(run):

@@ -6,10 +6,14 @@ also among the README's [known issues](../../README.md#known-issues).
 
 ## What the fixes cost
 
-- **Speed.** On 32 quiet cores, 35ccb59 took 1.06x the time and 1.05x the CPU time of 27d24a8 to call eight patients of 2 Mb, and 0.99x to group 500 MB.
-  Those are medians of three runs of half a second, so within the noise. No large benchmark has been run since the fixes.
-- **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again.
-- **Planning and listing** read two or three times as much, since hosts vote on them.
+- **Speed,** on 32 quiet cores, in three alternating runs against bc4a6a6. `bench/genome` took 46.0 s (42.9 to 50.1) at db548c39, against 45.1 s (43.8 to 47.7).
+  Its SNPs scored the same, and its indels' recall fell from 0.9342 to 0.9333. Several fixes to `call` came later, and their CPU time was not measured.
+- **Storage.** `bench/gzip-cohort --patients 8 --seconds 40` moved 1.08x the input and output at cc93bea0, as at bc4a6a6. With a host killed it was 1.15x to 1.23x, against 1.13x to 1.30x.
+  The script has changed between the two, so its times do not compare.
+- **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again. Hosts of earlier versions cannot join a job.
+- **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [takes about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.
+- **Mounts.** One host whose mounts show more inputs than the others' stops the job, and the output may wait 30 s for it.
+- **Resumes** of `stream` and Python compare more, and so refuse some harmless changes, with a way out.
 - **`--overwrite`** runs a finished job of the user's own code again. After a `kill -9` it first waits for twice `--suspect-after`.
 - **The state folder** must be new or empty, and is private. Each host keeps a folder of links in its own `/tmp` while it runs.
 - **`stream`** refuses a few rare constructs of bash, and says what to write instead.

@@ -10,6 +10,7 @@
 That looks just like a launch after the user has taken away a host with a mount too many, so the error names a file to make in that case.
 
 **Open.** A launch with the finder, or with any other table, ends the dispute though its hosts may lack the mount too. That is a case of [all hosts lacking a mount](new-launch-all-who-are-asked-lack-a-mount.md), whose tests show it.
+Storing what the finder found, in place of the tables, would mend that. It was built, and not kept, since it had not been through the simulator in time, and refuses inputs that later shrink on purpose.
 
 The further reads moved seed 111 of the simulator to where one `ESTALE`, as the planner wrote its probe, ended the command. That write is now repeated as others are (`one_error_as_each_planner_writes_its_probe_does_not_end_the_job`).
 

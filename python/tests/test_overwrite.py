@@ -10,6 +10,7 @@ from pathlib import Path
 from textwrap import dedent
 
 import logstep
+import pytest
 from test_faults import await_true, ran
 
 TRIPWIRE = Path(__file__).parents[2] / "crates/cli/tests/processes/harness/tripwire.c"
@@ -161,3 +162,22 @@ def test_a_host_that_is_late_at_its_own_launch_does_not_start_the_work_again(sta
     assert "come late" in said and ran_since() == ["first", "second", "third"]
     both = [start(SCRIPT, *options[:2], f"host_index={index}") for index in (0, 1)]
     assert [it.wait(120) for it in both] == [0, 0] and set(ran()) == {"first", "second", "third"}
+
+
+class Discarded(Exception):
+    """A step that held has been done again."""
+
+
+@pytest.mark.xfail(strict=True, raises=Discarded, reason="it was saved as part of the finished run")
+def test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run(run, monkeypatch):
+    subnet = f"127.5.{random.randrange(256)}"
+    first, other = ([f"hosts={subnet}.{n}", "host_index=0", "start_wait=1s"] for n in (1, 2))
+    run(SCRIPT, *first)
+    # As if it had been killed just after it had published.
+    os.system("rm -r out.state/runs/1.left")
+    monkeypatch.setenv("FAIL", "1")
+    run(EDITED, *first, status=1)
+    ran_since()
+    run(EDITED, *other, status=1)
+    if ran_since():
+        raise Discarded

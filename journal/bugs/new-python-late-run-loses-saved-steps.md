@@ -1,0 +1,13 @@
+# Steps that were saved after a kill at the very end of a run are discarded
+
+**Showed.** A script with `overwrite=True` was killed just after it had published. It was edited, launched on the same hosts, and stopped. A launch on other hosts then did all its finished steps again. The answer was right.
+
+**Found by.** The check of the promises.
+
+**Cause.** No host had noted that it left, so all took themselves for late, and saved their work under the finished run's number. Other hosts are not late, and begin the next run.
+
+**Open.** No fix has been tried. A script that seems late, and yet finds that a step no longer holds, could begin the next run there and then.
+
+**Test.** Expected to fail: `test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run` in `python/tests/test_overwrite.py`.
+
+**Cost.** None.

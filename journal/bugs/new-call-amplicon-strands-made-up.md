@@ -7,8 +7,8 @@
 **Cause.** In the mates' overlap, the strand of the first read counts. But the overlap was that of the alignments, which an indel or a clip moves for one allele only.
 And mates that stayed apart counted as forward there. All of an amplicon's pairs are alike, so nothing evened that out.
 
-**Fix.** The strand turns where the first read would end without gaps or clips, reckoned from where the sequencer began it. That is the same for all alleles,
-and holds for mates that stay apart too (`reach` in `read/fragment.rs`).
+**Fix.** The strand turns where the first read would end without gaps or clips, reckoned from where the sequencer began it. That is the same for all alleles
+(`reach` in `read/fragment.rs`).
 
 | Amplicons of about 220 bases, 300x | `StrandBias` before | after | SNPs missed before | after |
 | --- | --- | --- | --- | --- |

@@ -204,3 +204,15 @@ fn a_lane_that_comes_again_in_another_format_and_order_never_counts_twice() {
         job.run(&format!("{options} --keep-duplicates")).assert_refused(&refusal);
     }
 }
+
+#[test]
+fn a_cram_file_without_names_that_comes_again_with_another_header_never_counts_twice() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 20 && logstep index ref.fa &&
+            logstep call --reference ref.fa --samples samples.csv --serial --cram --output old &&
+            samtools view -T ref.fa -O cram,lossy_names -o a.cram old/samples/*.cram &&
+            samtools view -H a.cram >header && printf '@CO\\tagain\\n' >>header &&
+            samtools reheader header a.cram >b.cram");
+    job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,a.cram\np,s,2,b.cram\n");
+    job.run("--serial --keep-duplicates").assert_refused(&["would count them twice"]);
+}

@@ -178,7 +178,12 @@ impl<'a> Worker<'a> {
 
     fn hash_of_batch(&self) -> u64 {
         let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
-        let hashes = reads.map(|read| xxh3_64_with_seed(read.name.to_bytes(), xxh3_64(read.bases)));
+        let hashes = reads.map(|read| {
+            // A made-up name differs between two copies of a file.
+            let name = read.name.to_bytes();
+            let is_made_up = name.starts_with(logstep_cram::MADE_UP_NAME.as_bytes());
+            xxh3_64_with_seed(if is_made_up { read.qualities } else { name }, xxh3_64(read.bases))
+        });
         hashes.fold(0, u64::wrapping_add)
     }
 

@@ -70,11 +70,11 @@ impl Fragment {
 
         let (a, b) = (&left.hit, &right.hit);
         if overlap(reads) {
-            // Where both mates have bases, the strand of the first counts, merged or not.
-            let turn = reach(reads[0]);
-            (forward.turn, reverse.turn, self.merged.turn) = (turn, turn, turn);
             if b.end - a.start <= LONGEST_SPAN && mates::merge([forward, reverse], &mut self.merged)
             {
+                // Where both mates have bases, the strand of the first counts. Mates that stay
+                // apart may disagree, so each of those keeps its own.
+                self.merged.turn = reach(reads[0]);
                 let mapping_quality = a.quality.max(b.quality);
                 let envelope = Envelope { mapping_quality, mate: Mate::Merged, ..envelope(left) };
                 return [Some((&mut self.merged, envelope)), None];

@@ -67,6 +67,10 @@ const LEAST_MATCHES: usize = 20;
 /// If more bases than this lie between two mates' alignments, besides a gap, its place is unknown.
 const MOST_UNPLACED: usize = 4;
 
+/// The longest gap that is put between two mates' alignments. Few pairs cross a longer insertion,
+/// and each would spell it with its own errors.
+const LONGEST_GAP: usize = 100;
+
 /// A way to lay the mates over each other.
 struct Joint {
     /// The block of each that suggests it, if any do.
@@ -103,19 +107,29 @@ impl Joint {
     /// The only shift at which the mates agree, whatever their alignments. Near the end of a read,
     /// an aligner gives a clip or mismatches in place of a gap.
     fn by_bases(forward: &Segment, reverse: &Segment) -> Option<Self> {
+        let aligned = Self::contradicted(forward, reverse)?;
         let shifts = forward.bases.len().saturating_sub(reverse.bases.len()) + 1
             ..(forward.bases.len() + 1).saturating_sub(LEAST_OVERLAP);
         let mut joints =
             shifts.map(|shift| Self { blocks: None, shift: shift as isize }).filter(|it| {
-                let (ours, _) = it.overlap(forward, reverse);
-                4 * it.matches(forward, reverse) >= 3 * ours.len()
-                    && it.discord(forward, reverse).is_some()
+                it.mostly_matches(forward, reverse) && it.discord(forward, reverse).is_some()
             });
         let joint = joints.next()?;
         let is_sure = joint.matches(forward, reverse) >= LEAST_MATCHES
+            && joint.shift.abs_diff(aligned.shift) <= LONGEST_GAP
             && !is_periodic(&forward.bases[joint.overlap(forward, reverse).0])
             && joints.next().is_none();
         is_sure.then_some(joint)
+    }
+
+    /// How the mates would lie with no gap between their alignments, if their bases rule that out.
+    /// If they do not, another shift may be just a unit of a tandem repeat further on.
+    fn contradicted(forward: &Segment, reverse: &Segment) -> Option<Self> {
+        let shift = reverse.blocks.first()?.diagonal() - forward.blocks.last()?.diagonal();
+        let joint = Self { blocks: None, shift: shift as isize };
+        let least = LEAST_OVERLAP as i64;
+        let shifts = least - reverse.bases.len() as i64..=forward.bases.len() as i64 - least;
+        (shifts.contains(&shift) && !joint.mostly_matches(forward, reverse)).then_some(joint)
     }
 
     /// Gives `merged` its blocks, and says whether it could. Each mate's alignment is trusted on
@@ -154,6 +168,10 @@ impl Joint {
         merged.push(Block { first, start, length });
         merged.blocks.extend(rest);
         true
+    }
+
+    fn mostly_matches(&self, forward: &Segment, reverse: &Segment) -> bool {
+        4 * self.matches(forward, reverse) >= 3 * self.overlap(forward, reverse).0.len()
     }
 
     fn matches(&self, forward: &Segment, reverse: &Segment) -> usize {

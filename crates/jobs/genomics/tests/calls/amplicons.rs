@@ -61,6 +61,24 @@ fn an_insertion_at_which_both_mates_are_clipped_is_called() {
     }
 }
 
+#[test]
+fn a_base_that_only_forward_mates_misread_is_not_called() {
+    let mut cohort = Cohort::new(&[SPACING], &[]);
+    let misread = cohort.chromosome(100..200, &[(185, 1, cohort.other_base(185))]);
+    let (mut first, mut second) = (Vec::new(), Vec::new());
+    for number in 0..300 {
+        let forward = if number % 5 < 3 { &misread } else { &cohort.genome[100..200] };
+        first.push(forward.to_owned());
+        second.push(reverse_complement(&cohort.genome[170..270]));
+        if number % 2 == 1 {
+            std::mem::swap(&mut first[number], &mut second[number]);
+        }
+    }
+    cohort.add_lane("a", &[first, second]);
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    assert!(records.iter().all(|record| record[6] != "PASS"), "{records:?}");
+}
+
 /// The mates then share five bases, and neither may reach far enough beyond the insertion.
 #[test]
 #[should_panic(expected = "an insertion is missed")]

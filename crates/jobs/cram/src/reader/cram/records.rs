@@ -155,7 +155,8 @@ impl<'a> Records<'a> {
             read.flags |= flags::PAIRED;
         }
         if read.name.is_empty() {
-            read.name = format!("logstep:{}:{first_mate}", self.head.offset).into_bytes().into();
+            let name = format!("{}{}:{first_mate}", crate::MADE_UP_NAME, self.head.offset);
+            read.name = name.into_bytes().into();
         }
         ensure!(read.name.len() <= LONGEST_NAME, CORRUPT);
         Ok(())

@@ -79,3 +79,27 @@ fn a_clip_outlasts_a_chance_overlap_of_mates_that_stay_apart() {
     separate(&mut forward, &mut reverse);
     assert_eq!((&reverse.bases[..], reverse.span()), (&molecule.as_bytes()[35..], Some(120..149)));
 }
+
+#[test]
+fn mates_that_barely_meet_in_a_repeat_are_not_merged_a_unit_further_on() {
+    let molecule = format!("{}{}{}", &MOLECULE[..20], INSERTED.repeat(3), &MOLECULE[20..]);
+    assert_eq!(
+        merged(&read(100, &molecule[..65]), &read(160, &molecule[60..])).map(|it| it.blocks),
+        None
+    );
+}
+
+#[test]
+fn no_single_pair_spells_a_very_long_insertion() {
+    for (length, is_merged) in [(90, true), (160, false)] {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let bases = (0..length + 80).filter_map(|_| rng.choice(['A', 'C', 'G', 'T']));
+        let molecule: String = bases.collect();
+        let middle = molecule.len() / 2;
+        let mut forward = read(100, &molecule[..middle + 15]);
+        let mut reverse = read(0, &molecule[middle - 15..]);
+        forward.blocks[0].length = 40;
+        reverse.blocks = vec![Block { first: reverse.bases.len() - 40, start: 140, length: 40 }];
+        assert_eq!(merged(&forward, &reverse).is_some(), is_merged, "{length}");
+    }
+}

@@ -18,6 +18,9 @@ And mates that stayed apart counted as forward there. All of an amplicon's pairs
 
 An indel so near an amplicon's end that the read's start is clipped still moves the turn by its length.
 
-**Test.** `amplicons::an_indel_does_not_put_the_alleles_on_different_strands`.
+**Open.** Where only one allele's mates stay apart, as in a repeat, its whole overlap counts as forward, and a true SNP there may be filtered or lost.
+Turning those mates' strands too was tried, and is in the table. It was taken out again, since it [let one strand's misreadings pass](new-call-mates-merged-wrongly.md).
+
+**Test.** `amplicons::an_indel_does_not_put_the_alleles_on_different_strands`. `mates_that_stay_apart_do_not_put_the_alleles_on_different_strands` is expected to fail.
 
 **Cost.** Beside an indel, a few bases count for the other mate's strand. Under `--cram`, a few more pairs cross the shuffle in both forms.

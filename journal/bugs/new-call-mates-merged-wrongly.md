@@ -15,7 +15,10 @@ even if that one's bases were thrown away for disagreeing (3).
 **Fix.** The search is made only if the alignments give an overlap of 12 bases or more, and a quarter of those differ. It bridges at most 100 bases (`read/mates.rs`).
 Mates that stay apart keep their own strands.
 
+**Open.** At 30x two of these remain, about as they were before those fixes. A base of Q30 that 60% of the forward mates misread passes in 30 amplicons of 40,
+since mates that stay apart lose the reverse one's bases. And 7 of 300 long insertions are misspelt, where 5 were before and 14 in between. At 300x neither was seen.
+
 **Test.** `mates_that_barely_meet_in_a_repeat_are_not_merged_a_unit_further_on` and `no_single_pair_spells_a_very_long_insertion` in `read/mates/tests.rs`,
-and `amplicons::a_base_that_only_forward_mates_misread_is_not_called`.
+and `amplicons::a_base_that_only_forward_mates_misread_is_not_called`. Its twin `..._at_30x` is expected to fail. No test shows the misspelt insertions yet.
 
 **Cost.** Fewer pairs are merged across a long indel, and a part of the bug in amplicons' strands is back. The counts on those two pages are from before this change.

@@ -61,12 +61,12 @@ fn an_insertion_at_which_both_mates_are_clipped_is_called() {
     }
 }
 
-#[test]
-fn a_base_that_only_forward_mates_misread_is_not_called() {
+/// Whether a base passes for a SNP that most forward mates misread, and no reverse one.
+fn is_misread_base_called(pairs: usize) -> bool {
     let mut cohort = Cohort::new(&[SPACING], &[]);
     let misread = cohort.chromosome(100..200, &[(185, 1, cohort.other_base(185))]);
     let (mut first, mut second) = (Vec::new(), Vec::new());
-    for number in 0..300 {
+    for number in 0..pairs {
         let forward = if number % 5 < 3 { &misread } else { &cohort.genome[100..200] };
         first.push(forward.to_owned());
         second.push(reverse_complement(&cohort.genome[170..270]));
@@ -75,8 +75,33 @@ fn a_base_that_only_forward_mates_misread_is_not_called() {
         }
     }
     cohort.add_lane("a", &[first, second]);
+    cohort.call(Builtin, "--keep-duplicates").iter().any(|record| record[6] == "PASS")
+}
+
+#[test]
+fn a_base_that_only_forward_mates_misread_is_not_called() {
+    assert!(!is_misread_base_called(300));
+}
+
+#[test]
+#[should_panic(expected = "a false SNP passes")]
+fn a_base_that_only_forward_mates_misread_is_not_called_at_30x() {
+    assert!(!is_misread_base_called(30), "a false SNP passes");
+}
+
+/// The SNP breaks a repeat that fills the overlap, so only its own mates are merged.
+#[test]
+#[should_panic(expected = "a true SNP is lost")]
+fn mates_that_stay_apart_do_not_put_the_alleles_on_different_strands() {
+    let mut cohort = Cohort::new(&[SPACING], &[(145, &"GATTCCGTCA".repeat(6))]);
+    let mut fragments = Vec::new();
+    for edits in [&[(153, 1, cohort.other_base(153))][..], &[]] {
+        let amplicon = cohort.chromosome(100..100 + LENGTH, edits);
+        fragments.extend([reverse_complement(&amplicon), amplicon]);
+    }
+    cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(60));
     let records = cohort.call(Builtin, "--keep-duplicates");
-    assert!(records.iter().all(|record| record[6] != "PASS"), "{records:?}");
+    assert!(records.iter().any(|record| record[6] == "PASS"), "a true SNP is lost: {records:?}");
 }
 
 /// The mates then share five bases, and neither may reach far enough beyond the insertion.

@@ -169,15 +169,19 @@ class Discarded(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=Discarded, reason="it was saved as part of the finished run")
-def test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run(run, monkeypatch):
+def test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run(start, monkeypatch):
     subnet = f"127.5.{random.randrange(256)}"
-    first, other = ([f"hosts={subnet}.{n}", "host_index=0", "start_wait=1s"] for n in (1, 2))
-    run(SCRIPT, *first)
+
+    def launch(script, second_host):
+        options = f"hosts={subnet}.1,{subnet}.{second_host}", "start_wait=10s"
+        for host in [start(script, *options, f"host_index={it}") for it in (0, 1)]:
+            host.communicate(timeout=120)
+        return ran_since()
+
+    launch(SCRIPT, 2)
     # As if it had been killed just after it had published.
-    os.system("rm -r out.state/runs/1.left")
+    assert os.system("rm -r out.state/runs/1.left") == 0
     monkeypatch.setenv("FAIL", "1")
-    run(EDITED, *first, status=1)
-    ran_since()
-    run(EDITED, *other, status=1)
-    if ran_since():
+    assert "second" in launch(EDITED, 2)
+    if "second" in launch(EDITED, 3):
         raise Discarded

@@ -25,6 +25,7 @@ a lone host's stalled commit while its log is hidden, a late exclusion for reduc
 - A last member fails at its first error in a save, and a host that is cut from storage then exits with it. A mount that was wrong for a moment can give such an error, which then names no mount. No fix has been tried.
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
+- With `--faults 'BadMount(Empty'`, 5 seeds of 3,000 fail: with several wrong mounts at once, a host that has the inputs exits 1 with another's error. That has not been traced, and has no test.
 
 **Test.** In that order: `health::tests::a_lone_member_saves_again_after_an_error_that_may_have_passed`, `known_issues::seeds`, and `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`.
 

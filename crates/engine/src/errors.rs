@@ -43,13 +43,13 @@ pub fn is_trouble(error: &Error) -> bool {
 }
 
 /// Repeats a `look` while storage gives errors that may pass, for as long as a starting host would wait.
+/// That counts from the first error, so a long look is repeated too.
 pub fn outlast_trouble<T>(mut look: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + STORAGE_WAIT;
+    let mut first_error = None;
+    let mut is_patient = || first_error.get_or_insert_with(Instant::now).elapsed() < STORAGE_WAIT;
     loop {
         match look() {
-            Err(error) if is_trouble(&error) && Instant::now() < deadline => {
-                thread::sleep(POLL.limit)
-            }
+            Err(error) if is_trouble(&error) && is_patient() => thread::sleep(POLL.limit),
             looked => return looked,
         }
     }

@@ -1,6 +1,11 @@
 //! Edits of large files that keep their size, their date and their excerpts.
 
-use crate::harness::{Job, MIB, data};
+use rustix::io::Errno;
+
+use crate::harness::{
+    Job, MIB, data,
+    file_faults::{Calls, Fault},
+};
 
 const OPTIONS: &str = "--nodes 3 --threads 1 --save-every 100ms";
 
@@ -70,4 +75,74 @@ fn overwrite_does_again_only_the_phases_that_have_read_the_old_bytes() {
     assert!(job.tasks_since(attempts) < 12);
     copy(&job, "in0");
     job.finish([job.start(OPTIONS)]);
+}
+
+#[test]
+fn a_copy_needs_no_plan_of_an_earlier_launch() {
+    let job = interrupted();
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    job.sh("rm $(ls -tr out.state/plans/*.basis | sed -n 1p)");
+    copy(&job, "in0");
+    job.finish([job.start(OPTIONS)]);
+    assert!(job.tasks_since(attempts) <= 12 - saved);
+}
+
+#[test]
+fn a_damaged_old_record_costs_only_the_tasks_that_it_told_of() {
+    let job = interrupted();
+    let attempts = job.attempts().len();
+    job.sh("printf ZZZZ | dd of=out.state/log/0000000001 bs=1 seek=50 conv=notrunc");
+    copy(&job, "in0");
+    copy(&job, "table");
+    job.run(OPTIONS).assert_refused(&["in0 may have been edited", "record 1", "--overwrite"]);
+    job.finish([job.start(&format!("{OPTIONS} --overwrite"))]);
+    assert!(job.tasks_since(attempts) < 12);
+}
+
+/// Runs `stream` on the folder `in`, which `script` fills. Tasks from `held` on fail until there is a file `go`.
+pub fn half_done(script: &str, held: u64, command: &str, options: &str) -> Job {
+    let map = format!("[ $LOGSTEP_TASK -lt {held} -o -e go ] && {command}");
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", &map]);
+    let job = job.args(options.split(' '));
+    job.sh(&format!("mkdir in; {script}"));
+    job.run("--nodes 1 --threads 1 --keep-going").assert_refused(&["saved phase"]);
+    job.sh("touch go");
+    job
+}
+
+/// Writes `EDITED` into a file, outside its excerpts.
+pub fn mark(job: &Job, file: &str) {
+    job.sh(&format!(
+        "touch -r {file} date; printf EDITED | dd of={file} bs=1 seek=80000 conv=notrunc; touch -r date {file}"
+    ));
+}
+
+#[test]
+fn one_error_in_reading_again_does_not_end_a_resume() {
+    let job = half_done("seq 1000000 1999999 >in/a; echo 1 >in/b", 1, "cat", "--whole-files");
+    copy(&job, "in/a");
+    // Planning reads only excerpts.
+    let (outer, calls) = (["env", "FAULT_LEAST_READ=10000"], Calls::first("pread*", "*/in/a"));
+    let host = job.start_faulty_under(&outer, calls, Fault::Error(Errno::IO), "--nodes 1");
+    host.wait().assert_success();
+    assert!(job.matching_calls() > 1);
+}
+
+#[test]
+fn an_edit_is_noticed_in_a_task_that_begins_with_a_compressed_file() {
+    let files = "echo first | gzip >in/a.gz; seq 100000 299999 >in/b; seq 1000000 2999999 >in/d
+                 for i in $(seq 10 45); do echo $i >in/c$i; done";
+    let job = half_done(files, 1, "cat", "--task-size 8MiB");
+    mark(&job, "in/b");
+    job.run("").assert_refused(&["in/b was edited"]);
+}
+
+#[test]
+fn an_edit_is_noticed_though_another_input_of_its_phase_has_changed() {
+    let files = "seq 1000000 1299999 >in/a; seq 2000000 2299999 >in/b; echo 1 >in/c";
+    let job = half_done(files, 2, "cat", "--task-size 8MiB");
+    job.sh("echo more >>in/b");
+    mark(&job, "in/a");
+    job.run("--overwrite").assert_success();
+    job.sh("grep -q EDITED out/part-*");
 }

@@ -159,12 +159,21 @@ fn nor_one_that_finds_other_inputs_though_they_are_no_more_in_number() {
 
 #[test]
 fn nor_one_whose_first_looks_fail() {
+    assert_is_heard_after_failed_looks(3);
+}
+
+#[test]
+fn nor_one_whose_looks_fail_for_over_half_a_minute() {
+    assert_is_heard_after_failed_looks(35);
+}
+
+fn assert_is_heard_after_failed_looks(failures: usize) {
     if !machine::have_root() {
         return;
     }
     let job = two_folders("cat");
     let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
-    let looks = Calls { numbers: 1..=3, ..Calls::all("opendir", "in/b") };
+    let looks = Calls { numbers: 1..=failures, ..Calls::all("opendir", "in/b") };
     let _sound =
         job.start_faulty(looks, Fault::Error(Errno::IO), &format!("{list} --host-index 2"));
     for host in [0, 1].map(|at| start_without(&job, "in/b", &format!("{list} --host-index {at}"))) {

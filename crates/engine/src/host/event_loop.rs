@@ -436,8 +436,13 @@ impl EventLoop {
                     Some(Objection::Outvoted(_)) if self.membership.is_member() => {
                         self.resign_until(Trial::Plan, error)?
                     }
-                    // It checks again in its next epoch.
-                    _ => self.seconded = None,
+                    // It checks again in its next epoch, or at once if the error may pass.
+                    _ => {
+                        let is_due = self.seconded.take().is_some() && is_trouble(&error);
+                        if let Some(epoch) = self.latest_epoch().filter(|_| is_due) {
+                            self.second(&epoch);
+                        }
+                    }
                 }
             }
             Event::NotSeconded(..) => {}

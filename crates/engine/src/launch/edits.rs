@@ -3,10 +3,12 @@
 //! Each phase records checksums of the bytes that were really read for it: those of the shared files, and
 //! the [`Intake`] of its tasks. No edit keeps a file's [identity](logstep_api::Plan::identities), so only
 //! where that has changed are they compared. A `chmod` or a copy costs that reading, and no saved work.
+//! What can no longer be compared counts as edited.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::BTreeMap,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use anyhow::{Context as _, Result};
@@ -17,15 +19,24 @@ use logstep_protocol::{
 };
 use logstep_store::ranges::RangeSet;
 
-use super::{Planned, resume};
+use super::Planned;
 use crate::{
-    JobSpec, panics,
+    JobSpec,
+    errors::outlast_trouble,
+    panics,
     state::{commit_log::CommitLog, plans},
 };
 
 /// How many tasks are read in one go, and the memory that the job is told it has for them.
 const BATCH: u64 = 4096;
 const MEMORY_BYTES: u64 = 16 << 20;
+
+/// How many records are read in one go.
+const RECORDS: usize = 32;
+
+const EDITED: &str = "was edited, though it has its old size and date";
+const UNCHECKABLE: &str =
+    "may have been edited, and shares its checksum with an input that has changed";
 
 /// Saved work that is to be held against a new plan.
 pub struct Work<'a> {
@@ -49,8 +60,10 @@ pub struct Edits {
 /// What the log says has been read.
 #[derive(Default)]
 struct Readings {
-    /// Each with its launch, the latest first. Those of tasks that have been given up or done again are left out.
-    intakes: Vec<(u64, Intake)>,
+    /// The latest first, each with those of its tasks that have not been given up or done again since.
+    intakes: Vec<(Intake, RangeSet)>,
+    /// The latest record that is damaged or missing, and the tasks that it may have told of.
+    loss: Option<(u64, RangeSet)>,
     /// The CRC of each shared file, as of the last phase.
     shared: BTreeMap<PathBuf, u32>,
 }
@@ -70,32 +83,34 @@ pub fn find(spec: &JobSpec, work: &Work, planned: &Planned) -> Result<Edits> {
     if touched.is_empty() {
         return Ok(edits);
     }
-    let Readings { intakes, shared } = Readings::of(work)?;
+    let Readings { intakes, loss, shared } = Readings::of(work)?;
     let (shared_files, own_files): (Vec<_>, Vec<_>) =
         touched.into_iter().partition(|it| shared.contains_key(Path::new(&it.name)));
     for file in shared_files {
         let path = Path::new(&file.name);
-        if Checksum::crc32_of(path)? != shared[path] {
-            edits.add(&(0..u64::MAX).into(), &[file]);
+        if outlast_trouble(|| Checksum::crc32_of(path))? != shared[path] {
+            edits.add(&(0..u64::MAX).into(), &[file], EDITED);
         }
     }
 
     let in_doubt: RangeSet = own_files.iter().map(|it| it.tasks.clone()).collect();
+    if let Some((position, mut unknown)) = loss {
+        let is_shared =
+            |it: &&Input| planned.shared.iter().any(|file| file.path == Path::new(&it.name));
+        if own_files.iter().any(is_shared) {
+            unknown = (0..u64::MAX).into();
+        }
+        let why = format!("may have been edited: record {position} of the log is damaged or gone");
+        edits.add(&unknown.within(&in_doubt), &own_files, &why);
+    }
     let cx =
         Context::new(NodeContext::new(planned.plan.data.clone(), PathBuf::new(), 1, MEMORY_BYTES));
-    let mut changed_since = BTreeMap::new();
-    for (launch, intake) in intakes.iter().filter(|(_, it)| it.tasks.meets(&in_doubt)) {
-        let changed = match changed_since.entry(launch) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => {
-                let then = plans::read_dependencies(&spec.state, *launch)?;
-                place.insert(resume::tasks_of_changed_inputs(&then, new))
-            }
-        };
-        // If some of its tasks have rightly been given another input, the sum says nothing of the rest.
-        if !intake.tasks.meets(changed) && read_again(spec, &intake.tasks, &cx)? != *intake {
-            let is_read = |it: &&Input| intake.tasks.meets(&it.tasks.clone().into());
-            edits.add(&intake.tasks, &Vec::from_iter(own_files.iter().copied().filter(is_read)));
+    let unplanned = RangeSet::from(planned.plan.tasks..u64::MAX);
+    for (intake, standing) in intakes.iter().filter(|(_, it)| it.meets(&in_doubt)) {
+        if intake.tasks.meets(&unplanned) || read_again(spec, &intake.tasks, &cx)? != *intake {
+            // Tasks that have been given up may rightly have another input, and the sum is theirs too.
+            let why = if *standing == intake.tasks { EDITED } else { UNCHECKABLE };
+            edits.add(standing, &own_files, why);
         }
     }
     Ok(edits)
@@ -103,26 +118,35 @@ pub fn find(spec: &JobSpec, work: &Work, planned: &Planned) -> Result<Edits> {
 
 fn read_again(spec: &JobSpec, tasks: &RangeSet, cx: &Context) -> Result<Intake> {
     let (mut left, mut intake) = (tasks.clone(), Intake::default());
+    // So that an outage is waited for once, and not for each task.
+    let has_failed = AtomicBool::new(false);
     let read = |&task: &u64| {
-        let checksum = panics::catch("plan", || spec.job.read_input(TaskId(task), &cx.fork()));
-        Ok((task, checksum.with_context(|| format!("cannot check the input of task {task}"))?))
+        let attempt = || panics::catch("plan", || spec.job.read_input(TaskId(task), &cx.fork()));
+        (!has_failed.load(Relaxed)).then(|| {
+            let checksum =
+                outlast_trouble(attempt).inspect_err(|_| has_failed.store(true, Relaxed));
+            Ok((task, checksum.with_context(|| format!("cannot check the input of task {task}"))?))
+        })
     };
     while !left.is_empty() {
         let batch = parallel::map(&Vec::from_iter(left.take(BATCH).iter()), read);
-        intake = intake.plus(&Intake::of(&batch.into_iter().collect::<Result<Vec<_>>>()?));
+        let checksums: Vec<_> = batch.into_iter().flatten().collect::<Result<_>>()?;
+        intake = intake.plus(&Intake::of(&checksums));
     }
     Ok(intake)
 }
 
 impl Edits {
-    /// One of `suspects` is no longer what `tasks` have read.
-    fn add(&mut self, tasks: &RangeSet, suspects: &[&Input]) {
-        let name = match suspects {
+    /// Those of `files` that `tasks` have read are not known to be the same, for the reason `why`.
+    fn add(&mut self, tasks: &RangeSet, files: &[&Input], why: &str) {
+        let suspects =
+            Vec::from_iter(files.iter().filter(|it| tasks.meets(&it.tasks.clone().into())));
+        let name = match suspects[..] {
             [only] => only.name.clone(),
             [first, .., last] => format!("one of the inputs from {} to {}", first.name, last.name),
-            [] => unreachable!("no task is read again without a suspect"),
+            [] => return,
         };
-        let difference = format!("{name} was edited, though it has its old size and date");
+        let difference = format!("{name} {why}");
         if !self.differences.contains(&difference) {
             self.differences.push(difference);
         }
@@ -132,34 +156,34 @@ impl Edits {
 
 impl Readings {
     fn of(work: &Work) -> Result<Self> {
-        enum Event {
-            Read(u64, Intake),
-            Discarded(RangeSet),
-        }
-        let (mut readings, mut events, mut latest) = (Self::default(), Vec::new(), None);
-        work.commit_log.replay(0..work.records, |record| match (record, &latest) {
-            (Record::Epoch(opening), _) => {
-                events.push(Event::Discarded(opening.launch.discards.clone()));
-                latest = Some(opening.launch);
-            }
-            (Record::Phase(SavedPhase { intake, shared_crcs, .. }), Some(launch)) => {
-                events.push(Event::Read(launch.id, intake));
-                let paths = launch.shared.iter().map(|file| file.path.clone());
-                readings.shared = paths.zip(shared_crcs).collect();
-            }
-            _ => {}
-        })?;
-        let mut unexplained = work.tasks.clone();
-        for event in events.into_iter().rev() {
-            match event {
-                Event::Discarded(tasks) => unexplained.remove(&tasks),
-                Event::Read(launch, intake) if intake.tasks.meets(&unexplained) => {
-                    unexplained.remove(&intake.tasks);
-                    readings.intakes.push((launch, intake));
+        let (mut readings, mut unexplained) = (Self::default(), work.tasks.clone());
+        let (mut lost, mut last_crcs) = (None, None);
+        let positions = Vec::from_iter((0..work.records).rev());
+        let read = |&position: &u64| (position, work.commit_log.read_unless_lost(position));
+        for (position, record) in positions.chunks(RECORDS).flat_map(|it| parallel::map(it, read)) {
+            match record? {
+                Some(Record::Epoch(opening)) => {
+                    unexplained.remove(&opening.launch.discards);
+                    if let Some(crcs) = last_crcs.take() {
+                        let paths = opening.launch.shared.iter().map(|file| file.path.clone());
+                        readings.shared = paths.zip(crcs).collect();
+                    }
                 }
-                Event::Read(..) => {}
+                Some(Record::Phase(SavedPhase { intake, shared_crcs, .. })) => {
+                    if readings.intakes.is_empty() && lost.is_none() {
+                        last_crcs = Some(shared_crcs);
+                    }
+                    let standing = intake.tasks.within(&unexplained);
+                    unexplained.remove(&standing);
+                    readings.intakes.push((intake, standing));
+                }
+                Some(_) => {}
+                None if lost.is_none() => lost = Some(position),
+                // Two may hide that tasks were given up and done again, so no earlier sum is sure.
+                None => break,
             }
         }
+        readings.loss = lost.map(|position| (position, unexplained));
         Ok(readings)
     }
 }

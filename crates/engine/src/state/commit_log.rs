@@ -1,6 +1,9 @@
 //! Reading and writing the commit log as records.
 
-use std::{ops::Range, path::Path};
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
@@ -12,13 +15,20 @@ use logstep_protocol::{
 };
 use logstep_store::{
     anchor::Anchor,
-    log::{Appended, Log, LogId},
+    log::{Appended, Log, LogError, LogId},
     storage::until_seen,
 };
 
 /// The commit log of one job.
 #[derive(Clone)]
 pub struct CommitLog(Log);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{} is missing: check this host's mount, restore the file, or start again with another --state",
+    .0.display()
+)]
+struct Missing(PathBuf);
 
 impl CommitLog {
     /// For a process that only reports. Touches nothing until it is used.
@@ -66,15 +76,21 @@ impl CommitLog {
             None => self.0.check_mount().map(|()| None),
             found => Ok(found),
         };
-        let Some(bytes) = until_seen(look)? else {
-            bail!(
-                "{} is missing: check this host's mount, restore the file, or start again with another --state",
-                path().display()
-            )
-        };
+        let Some(bytes) = until_seen(look)? else { bail!(Missing(path())) };
         postcard::from_bytes(&bytes).with_context(|| {
             format!("{} was written by another version of logstep: use that one", path().display())
         })
+    }
+
+    /// As [`Self::read`], but gives `None` for a record that is damaged or missing.
+    pub fn read_unless_lost(&self, position: u64) -> Result<Option<Record>> {
+        match self.read(position) {
+            Err(error) if error.is::<Missing>() => Ok(None),
+            Err(error) if matches!(error.downcast_ref(), Some(LogError::Damaged { .. })) => {
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
     }
 
     /// The first `records`, from the last to the first. Each is read only when it is asked for.

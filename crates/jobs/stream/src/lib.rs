@@ -211,7 +211,10 @@ impl Job for Stream {
         let source = |sink: Sink| {
             let checksum = read::task(&table, task, &self.parked, sink, cx)?;
             // Planning reads all of a compressed file in any case.
-            if table.task(task).is_some_and(|(file, _)| !file.is_compressed) {
+            let has_plain_file = table.task(task).is_some_and(|(first, _)| {
+                !first.is_compressed || table.batched_with(&first, task).any(|it| !it.is_compressed)
+            });
+            if has_plain_file {
                 cx.note_input(task, checksum);
             }
             anyhow::Ok(())

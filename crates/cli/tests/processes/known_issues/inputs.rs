@@ -1,7 +1,12 @@
 //! What a job cannot tell of its inputs.
 
 use crate::{
-    harness::{Host, Job, Signal, machine, wait_until},
+    edits::{half_done, mark},
+    harness::{
+        Host, Job, Signal,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
     views::{start_after, start_without, two_folders, two_runs},
 };
 
@@ -13,6 +18,56 @@ fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused() {
     job.sh("lane=$(ls -S data/run1/*/*_R1.fq.gz | sed -n 1p); touch -r $lane date
             printf edit | dd of=$lane bs=1 seek=4100 conv=notrunc; touch -r date $lane");
     assert!(!job.run("").status.success(), "the edit went unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "the edit went unnoticed")]
+fn an_edit_is_refused_though_the_mapper_has_stopped_reading_early() {
+    let files = "seq 1000000 2999999 >in/a; echo 1 >in/b";
+    let job = half_done(files, 1, "head -n 100000", "--whole-files");
+    mark(&job, "in/a");
+    assert!(!job.run("").status.success(), "the edit went unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "the output mixes two versions")]
+fn an_input_that_is_replaced_as_the_job_runs_is_not_mixed_with_the_old_one() {
+    let map = "cat; if [ -e new ]; then mv new in; fi";
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
+    job.sh("seq 1000000 1999999 >in; sed 's/^....500$/EDITED!/' in >new; touch -r in new");
+    let is_refused = !job.run("--nodes 1 --threads 1 --task-size 1MiB").status.success();
+    let edits = |files| job.sh(&format!("cat {files} | grep -c EDITED || true"));
+    let is_whole = || [edits("in"), edits("/dev/null")].contains(&edits("out/part-*"));
+    assert!(is_refused || is_whole(), "the output mixes two versions");
+}
+
+#[test]
+#[should_panic(expected = "the edit went unnoticed")]
+fn an_edit_just_after_another_hosts_rerun_is_refused() {
+    let job = Job::grouping(b"old\n");
+    job.finish([job.start("")]);
+    let list = Job::loopback_hosts(3);
+    job.finish([0, 1].map(|index| job.start(&format!("{list} --host-index {index}"))));
+    // The verdicts stay recent, however slow the test is.
+    job.sh("echo new >>in0; find out.state/reruns -name verdict -exec touch -d '1 hour' {} +");
+    assert!(
+        !job.run(&format!("{list} --host-index 2")).status.success(),
+        "the edit went unnoticed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a sound host was excluded")]
+fn a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded() {
+    let job = half_done("seq 1000000 1999999 >in/a; echo 1 >in/b", 1, "cat", "--whole-files");
+    job.sh("chmod g+w in/a; touch hold");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let (outer, reads) = (["env", "FAULT_LEAST_READ=10000"], Calls::first("pread*", "*/in/a"));
+    let _slow =
+        job.start_faulty_under(&outer, reads, Fault::Hold, &format!("{list} --host-index 0"));
+    let others = [1, 2].map(|index| job.start(&format!("{list} --host-index {index}")));
+    let is_blamed = others.map(|host| host.wait().stderr.contains("planned the job far sooner"));
+    assert!(is_blamed == [false; 2], "a sound host was excluded");
 }
 
 #[test]

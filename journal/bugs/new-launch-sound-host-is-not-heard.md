@@ -14,7 +14,7 @@
 3: the output waits for no excluded host. 4: `check_sources` takes an empty log for no saved work. 5: the look has no limit.
 
 **Fix.** 1, for `stream`: a file that is there and unfit is `Damage`, which no missing mount explains, so such a refusal contests the plan.
-2: the check of the plan, and an envoy's listing, are repeated for 30 s while storage gives errors, and hold the output.
+2: while storage gives errors, the check of the plan is repeated for as long as the host is a member, and an envoy's listing for 30 s. Both hold the output.
 3: a slow planner is excluded only if another host has its mounts. Otherwise the output waits for it, as for any late host. An excluded host whose mounts were not heard on the plan looks at the inputs as it exits.
 4: a finished job without a ledger is taken for a wrong mount. 5: the look may go 30 s, and three times as long as the first host's check took, without a sign of progress. The pass then stands, with a warning.
 
@@ -22,8 +22,8 @@
 3, for `call`: a host that the vote on the plan excludes, as for a read-only state folder, is never asked for its lanes, since only members list.
 Planning gives no signs of progress, so a host whose planning outlasts these limits exits 0 too.
 
-**Test.** In `crates/cli/tests/processes/views.rs`: `nor_one_whose_first_looks_fail`, `nor_one_that_must_refuse_a_file_which_only_it_finds` and the two after it,
+**Test.** In `crates/cli/tests/processes/views.rs`: `nor_one_whose_first_looks_fail`, `nor_one_whose_looks_fail_for_over_half_a_minute`, `nor_one_that_must_refuse_a_file_which_only_it_finds` and the two after it,
 `a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them`, and `a_later_host_whose_inputs_hang_takes_the_first_ones_word`.
 Expected to fail: `known_issues::inputs::lanes_are_missed_if_their_only_host_refuses_one_of_them` and `lanes_are_missed_if_their_only_host_is_excluded_at_the_launch`.
 
-**Cost.** A host with new mounts whose errors last, or that is slow to plan, delays the output by up to 30 s. One with other mounts and a damaged copy of an input of `stream` stops the job.
+**Cost.** A host with new mounts whose errors last, or that is slow to plan, delays the output by up to 30 s, or `--suspect-after` if that is longer. One with other mounts and a damaged copy of an input of `stream` stops the job.

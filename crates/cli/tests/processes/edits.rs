@@ -34,6 +34,7 @@ fn interrupted() -> Job {
         let host = job.start(OPTIONS);
         job.await_saved_over(saved + 3);
         host.kill();
+        job.sh("[ -e first-records ] || ls out.state/log/?????????? >first-records");
     }
     job.allow_all();
     job
@@ -88,13 +89,19 @@ fn a_copy_needs_no_plan_of_an_earlier_launch() {
 }
 
 #[test]
-fn a_damaged_old_record_costs_only_the_tasks_that_it_told_of() {
+fn damaged_old_records_cost_only_the_tasks_that_they_told_of() {
     let job = interrupted();
     let attempts = job.attempts().len();
-    job.sh("printf ZZZZ | dd of=out.state/log/0000000001 bs=1 seek=50 conv=notrunc");
+    job.sh("for record in $(sed 1d first-records); do
+             printf ZZZZ | dd of=$record bs=1 seek=50 conv=notrunc
+         done");
     copy(&job, "in0");
     copy(&job, "table");
-    job.run(OPTIONS).assert_refused(&["in0 may have been edited", "record 1", "--overwrite"]);
+    job.run(OPTIONS).assert_refused(&[
+        "in0 may have been edited",
+        "damaged or gone",
+        "--overwrite",
+    ]);
     job.finish([job.start(&format!("{OPTIONS} --overwrite"))]);
     assert!(job.tasks_since(attempts) < 12);
 }

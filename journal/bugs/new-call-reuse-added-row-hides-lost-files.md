@@ -8,11 +8,9 @@
 
 **Fix.** The inventory also keeps each file's pattern and path, as the sheet spelt them. Before a sample is aligned again, each pattern that it still has must have
 all its old files, changed or not. Other rows may come and go. A pattern that is spelt in another way is a new one, which is the documented way to do without
-the files. The spelling is that of the run that aligned the sample, however often its evidence has been reused since.
+the files. The spelling is that of the last run that found all of the sample's files. At first it was that of the run that aligned them, so a move brought the bug back.
 
-**Open.** So once a sample's files have moved and been reused under a new pattern, a new row hides that this pattern has lost files. The task that copies the evidence
-would have to write the inventory afresh, which its item does not hold. That has not been tried.
-
-**Test.** `reuse::other_rows_do_not_hide_that_a_pattern_has_lost_files`. `other_rows_do_not_hide_a_loss_from_a_pattern_that_was_respelt_at_the_last_reuse` is expected to fail.
+**Test.** `reuse::other_rows_do_not_hide_that_a_pattern_has_lost_files`, and `other_rows_do_not_hide_a_loss_from_a_pattern_that_was_respelt_at_the_last_reuse`.
 
 **Cost.** The evidence has format 3, with 32 bytes for each file where it had 16. A sample whose rows have changed has 12 KiB of each file read once more.
+So has one that is reused under another spelling, whose item then holds its inventory.

@@ -338,11 +338,10 @@ fn other_rows_do_not_hide_that_a_pattern_has_lost_files() {
 }
 
 #[test]
-#[should_panic(expected = "a lost file goes unnoticed")]
 fn other_rows_do_not_hide_a_loss_from_a_pattern_that_was_respelt_at_the_last_reuse() {
     let job = sample_that_comes_in_parts();
     let name_runs = |runs: &[&str]| {
-        let rows = runs.iter().map(|run| format!("p,s,{run},../{run}/*.fq.gz,\n"));
+        let rows = runs.iter().map(|run| format!("p,s,1,../{run}/*.fq.gz,\n"));
         job.write("sim/sheet.csv", HEADER.to_owned() + &rows.collect::<String>());
     };
     job.sh("mkdir a b; cp sim/reads/P0001/00000_* a; cp sim/reads/P0001/00001_R1* b");
@@ -351,8 +350,8 @@ fn other_rows_do_not_hide_a_loss_from_a_pattern_that_was_respelt_at_the_last_reu
     job.sh("mv a moved");
     name_runs(&["moved"]);
     keep_output_as(&job, "old", "--reuse first");
-    job.sh("rm moved/00000_R1.fq.gz");
+    keep_output_as(&job, "scratch", "");
+    job.sh("diff -r old/evidence scratch/evidence && rm moved/00000_R1.fq.gz");
     name_runs(&["moved", "b"]);
-    let said = job.run("--serial --reuse old").stderr;
-    assert!(said.contains("neither is the whole sample"), "a lost file goes unnoticed: {said}");
+    job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
 }

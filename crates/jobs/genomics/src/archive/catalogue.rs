@@ -29,6 +29,8 @@ pub struct Archived {
     pub receipt: Receipt,
     /// Those of its CRAM file, if that is to be copied.
     pub cram: Option<Checksums>,
+    /// Its inventory as this sheet spells it, if that is another way and all its files were found.
+    pub(super) respelt: Option<Vec<u8>>,
 }
 
 /// Evidence that may be a sample's. Whether it is depends on the sample's files.
@@ -38,6 +40,8 @@ pub struct Candidate {
     /// Whether it cannot do, since a CRAM file is wanted, and it has none with the sample's names.
     pub lacks_cram: bool,
     pub(super) likeness: Likeness,
+    /// Whether its sheet had the sample's rows letter for letter.
+    pub(super) is_spelt_alike: bool,
 }
 
 /// What a sample has in common with one of an earlier sheet.
@@ -111,8 +115,15 @@ impl<'a> Catalogue<'a> {
                 .as_ref()
                 .filter(|it| needs_cram && *name == sample.name && it.read_groups == sample.lanes);
             let (output, receipt) = (output.into(), receipt.clone());
-            let archived = Archived { output, receipt, cram: cram.map(|it| it.checksums) };
-            Candidate { archived, lacks_cram: needs_cram && cram.is_none(), likeness }
+            let archived =
+                Archived { output, receipt, cram: cram.map(|it| it.checksums), respelt: None };
+            let is_spelt_alike = as_written.files == paths.as_written.files;
+            Candidate {
+                archived,
+                lacks_cram: needs_cram && cram.is_none(),
+                likeness,
+                is_spelt_alike,
+            }
         };
         indexes.into_iter().map(candidate).collect()
     }
@@ -125,6 +136,9 @@ impl Archived {
 
     /// The files that it was made from.
     pub fn inventory(&self) -> Result<Inventory> {
-        pack::read_inventory(&self.path(), &self.receipt)
+        match &self.respelt {
+            Some(bytes) => Ok(Inventory::from_bytes(bytes)),
+            None => pack::read_inventory(&self.path(), &self.receipt),
+        }
     }
 }

@@ -39,7 +39,14 @@ pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> R
         choose_by_files(&of_same_rows, &left()?, &sample)?
     };
     if let Some(candidate) = evidence {
-        return Ok(Choice::Evidence(candidate.archived.clone()));
+        let mut archived = candidate.archived.clone();
+        // The next reuse must know the patterns as they are spelt now, to see if they lose files.
+        if !candidate.is_spelt_alike && is_unchanged(&candidate) {
+            let (now, then) = (left()?, archived.inventory().context("--reuse")?);
+            archived.respelt =
+                (now.includes(&then) && then.includes(&now)).then(|| now.bytes().to_vec());
+        }
+        return Ok(Choice::Evidence(archived));
     }
     let lanes = lanes?;
     // Other rows may have come or gone beside a pattern that has lost files.

@@ -400,3 +400,28 @@ fn two_further_copies_that_no_read_reaches_across_are_both_called() {
     shotgun(&mut cohort, [&[(1500, 0, &copies)], &[]], 300);
     assert_eq!(passing_changes(&cohort), ["360 0/1"], "a copy is missing");
 }
+
+#[test]
+#[should_panic(expected = "an insertion is misspelt")]
+fn a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x() {
+    const LOCI: usize = 100;
+    let mut cohort = Cohort::new(&[1000 * LOCI], &[]);
+    let mut rng = fastrand::Rng::with_seed(3);
+    let base = |rng: &mut fastrand::Rng| rng.choice(['A', 'C', 'G', 'T']).unwrap();
+    let inserted: Vec<String> =
+        (0..LOCI).map(|_| (0..180).map(|_| base(&mut rng)).collect()).collect();
+    let edits: Vec<_> = (0..LOCI).map(|it| (1000 * it + 500, 0, &*inserted[it])).collect();
+    let longer = cohort.chromosome(0..1000 * LOCI, &edits);
+    let mut reads = Vec::new();
+    for chromosome in [&cohort.genome, &longer] {
+        for _ in 0..chromosome.len() / 10 {
+            let bases = chromosome[rng.usize(..chromosome.len() - 150)..][..150].chars();
+            reads.push(bases.map(|it| if rng.u8(..) == 0 { base(&mut rng) } else { it }).collect());
+        }
+    }
+    cohort.add_lane("a", &[reads]);
+    for record in cohort.call(Builtin, "").iter().filter(|it| it[6] == "PASS" && it[4].len() > 150)
+    {
+        assert!(longer.contains(&record[4]), "an insertion is misspelt: {record:?}");
+    }
+}

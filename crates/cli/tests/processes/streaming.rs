@@ -310,6 +310,32 @@ fn a_resume_never_mixes_two_versions_of_a_script_that_the_environment_leads_to()
 }
 
 #[test]
+fn a_start_up_file_that_comes_or_goes_as_the_job_runs_does_not_pass_for_unchanged() {
+    for (set_up, map, error) in [
+        ("echo K=1 >start", "rm -f start", "$BASH_ENV: this host has none"),
+        (":", "echo K=1 >start", "$BASH_ENV changed"),
+    ] {
+        let job = Job::numbered(2, map, "");
+        job.sh(set_up);
+        job.start_under(&["env", "BASH_ENV=start"], "--threads 1").wait().assert_refused(&[error]);
+    }
+}
+
+#[test]
+fn a_start_up_file_that_comes_or_goes_before_a_resume_does_not_pass_for_unchanged() {
+    let wrapper = ["env", "BASH_ENV=start"];
+    let (make, delete) = ("echo K=1 >start", "rm -f start");
+    for (before, after) in [(make, delete), (delete, make)] {
+        let job = partly_saved("cat", before, &wrapper);
+        job.sh(after);
+        job.start_under(&wrapper, "--threads 1").wait().assert_refused(&["the script $BASH_ENV"]);
+        job.sh(before);
+        job.finish([job.start_under(&wrapper, "--threads 1")]);
+        assert_eq!(job.attempts(), [3]);
+    }
+}
+
+#[test]
 fn a_job_resumes_with_other_copies_of_what_the_environment_leads_to() {
     let set_up = r#"for n in 1 2; do
         mkdir $n; echo 'print(input())' >$n/own.py; echo "export SLURM_JOB_ID=$n" >$n/start

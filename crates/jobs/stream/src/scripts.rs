@@ -21,7 +21,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Binding, FileStamp, Setting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -45,8 +45,8 @@ pub struct Scripts {
 struct Script {
     path: PathBuf,
     origin: Origin,
-    /// Saves reading it again.
-    stamp: FileStamp,
+    /// Saves reading it again. A missing `$BASH_ENV` has none.
+    stamp: Option<FileStamp>,
     version: String,
     binding: Binding,
 }
@@ -59,8 +59,8 @@ impl Scripts {
         for (path, origin, binding) in found.scripts {
             all.scripts.push(Script::plan(path, origin, binding)?);
         }
-        if let Some(path) = environment::start_up()? {
-            let script = Script::plan(path, Origin::StartUp, Binding::Strict);
+        if let Some(path) = environment::start_up_path()? {
+            let script = Script::plan_start_up(path);
             all.scripts.extend(search::unless_forbidden(script)?);
         }
         for (name, path) in found.files.iter().filter(|(_, path)| !is_known(path)) {
@@ -128,10 +128,19 @@ impl Scripts {
 
 impl Script {
     fn plan(path: PathBuf, origin: Origin, binding: Binding) -> Result<Self> {
-        let stamp = FileStamp::of(&path)?;
+        let stamp = Some(FileStamp::of(&path)?);
         let mut script = Self { stamp, path, origin, version: String::new(), binding };
         script.version = read(&script.path, |file| script.version_in(file))?;
         Ok(script)
+    }
+
+    /// A missing one is planned too, since another host or an earlier launch may have it.
+    fn plan_start_up(path: PathBuf) -> Result<Self> {
+        let (origin, binding) = (Origin::StartUp, Binding::Strict);
+        if search::is_file(&path)? {
+            return Self::plan(path, origin, binding);
+        }
+        Ok(Self { path, origin, stamp: None, version: version_of(io::empty())?, binding })
     }
 
     /// What it is called on every host and in every launch.
@@ -153,12 +162,13 @@ impl Script {
                 .with_context(|| format!("cannot read the script {name}: this host has none"))?,
             Origin::StartUp => match environment::start_up()? {
                 Some(path) => path,
-                None => return Ok(None),
+                None if self.version == version_of(io::empty())? => return Ok(None),
+                None => bail!("cannot read the script {name}: this host has none"),
             },
         };
         let (stamp, version) = read(&path, |file| {
             let stamp = FileStamp::from(&file.metadata()?);
-            let is_same = path == self.path && stamp == self.stamp;
+            let is_same = path == self.path && self.stamp.as_ref() == Some(&stamp);
             Ok((stamp, if is_same { self.version.clone() } else { self.version_in(file)? }))
         })?;
         let how = if path == self.path { "changed while the job ran" } else { "differs by host" };

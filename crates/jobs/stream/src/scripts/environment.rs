@@ -27,7 +27,7 @@ pub enum Origin {
     Path,
     /// In the first of the variable's folders that has it.
     Module { variable: String, within: PathBuf },
-    /// As the file `$BASH_ENV`, if it has one.
+    /// As the file `$BASH_ENV`. To have none is to have an empty one, as it is for bash.
     StartUp,
 }
 
@@ -71,11 +71,19 @@ pub fn installed_in(folder: &Path) -> Result<BTreeSet<PathBuf>> {
 
 /// The file that bash reads before each command, unless it is the system's.
 pub fn start_up() -> Result<Option<PathBuf>> {
-    let Ok(given) = env::var("BASH_ENV") else { return Ok(None) };
+    let Some(path) = start_up_path()? else { return Ok(None) };
+    Ok(is_file(&path)?.then_some(path))
+}
+
+/// Where bash looks for that file, which may be missing.
+pub fn start_up_path() -> Result<Option<PathBuf>> {
+    let Some(given) = env::var("BASH_ENV").ok().filter(|it| !it.is_empty()) else {
+        return Ok(None);
+    };
     let given = given.strip_prefix("~/").map_or(given.clone(), |rest| format!("$HOME/{rest}"));
     let words = Commands::of(&format!(": \"{given}\"")).words.concat();
     let Some(path) = words.last().map(PathBuf::from) else { return Ok(None) };
-    Ok((is_file(&path)? && !leads_to_system(&path)?).then_some(path))
+    Ok((!leads_to_system(&path)?).then_some(path))
 }
 
 /// The text of that file, without the lines that only set a variable that is bound to differ.

@@ -336,6 +336,38 @@ fn a_start_up_file_that_comes_or_goes_before_a_resume_does_not_pass_for_unchange
 }
 
 #[test]
+fn a_resume_never_mixes_two_versions_of_a_file_that_a_module_names() {
+    let wrapper = ["env", "PYTHONPATH=top/lib"];
+    for (file, set_up) in [
+        ("data/table", r#"echo '"/../data/table"' >lib/own.py"#),
+        ("data/table", r#"echo '"table"' >data/own.py; ln -s ../data/own.py lib"#),
+        (
+            "lib/table",
+            r#"echo '"table"' >lib/own.py; mkdir lib/a.dist-info; echo a.py,, >lib/a.dist-info/RECORD"#,
+        ),
+    ] {
+        let set_up = format!("mkdir -p top/lib top/data; cd top; echo old >{file}; {set_up}");
+        let job = partly_saved("python3 -B -c 'import own' && cat", &set_up, &wrapper);
+        job.sh(&format!("echo new >top/{file}"));
+        job.start_under(&wrapper, "--threads 1").wait().assert_refused(&[file]);
+    }
+}
+
+#[test]
+fn a_module_is_held_to_one_version_however_it_is_loaded_by_name() {
+    for (map, text, file) in [
+        ("python3 -B m", r#"__import__("own")"#, "own.py"),
+        ("perl m", r#"require "own.pl";"#, "own.pl"),
+        ("perl m", "use parent qw(Own);", "Own.pm"),
+    ] {
+        let job = Job::numbered(2, &format!("{map}; sed -i s/1/11/ l?b/*"), "");
+        job.sh(&format!("mkdir lib; echo '1;' >lib/{file}; echo '{text}' >m"));
+        let host = job.start_under(&["env", "PYTHONPATH=lib", "PERL5LIB=lib"], "--threads 1");
+        host.wait().assert_refused(&[&format!("{file} changed")]);
+    }
+}
+
+#[test]
 fn a_job_resumes_with_other_copies_of_what_the_environment_leads_to() {
     let set_up = r#"for n in 1 2; do
         mkdir $n; echo 'print(input())' >$n/own.py; echo "export SLURM_JOB_ID=$n" >$n/start

@@ -33,6 +33,37 @@ fn hosts_never_mix_two_values_of_a_variable_that_a_script_reads() {
 }
 
 #[test]
+#[should_panic(expected = "an edit to a module has gone unseen")]
+fn a_job_never_mixes_two_versions_of_a_module_on_the_awkpath() {
+    let job = Job::numbered(2, "if false; then awk -f own.awk; fi; sed -i s/1/11/ l?b/*", "");
+    job.sh("mkdir lib; echo 1 >lib/own.awk");
+    let ended = job.start_under(&["env", "AWKPATH=lib"], "--threads 1").wait();
+    assert!(!ended.status.success(), "an edit to a module has gone unseen");
+}
+
+#[test]
+#[should_panic(expected = "an edit to a module has gone unseen")]
+fn a_resume_never_mixes_two_versions_of_a_module_whose_name_is_in_a_variable() {
+    let wrapper = ["env", "PYTHONPATH=lib"];
+    let set_up = r#"mkdir lib; : >lib/own.py; printf 'name = "own"\n__import__(name)' >m.py"#;
+    let job = partly_saved("python3 -B m.py && cat", set_up, &wrapper);
+    job.write("lib/own.py", "print(1)\n");
+    let ended = job.start_under(&wrapper, "--threads 1").wait();
+    assert!(!ended.status.success(), "an edit to a module has gone unseen");
+}
+
+#[test]
+#[should_panic(expected = "a finished job has passed for unchanged")]
+fn a_finished_job_does_not_pass_for_unchanged_after_an_edit_of_its_start_up_file() {
+    let job = Job::numbered(2, ":", "");
+    let run = || job.start_under(&["env", "BASH_ENV=start"], "--threads 1").wait();
+    job.write("start", "K=1\n");
+    run().assert_success();
+    job.write("start", "K=2\n");
+    assert!(!run().status.success(), "a finished job has passed for unchanged");
+}
+
+#[test]
 #[should_panic(expected = "a script that is never run has blocked the resume")]
 fn an_edit_to_a_script_that_is_never_run_does_not_keep_a_job_from_resuming() {
     let job = partly_saved("for x in m; do sh $x.sh; done", "echo cat | tee plot.sh >m.sh", &[]);

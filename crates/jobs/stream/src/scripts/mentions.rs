@@ -108,14 +108,33 @@ pub fn imports(line: &str) -> Vec<&str> {
     names
 }
 
-/// The files of the modules that a line of Perl loads.
+/// The modules and packages that the strings in a line of Python may stand for.
+pub fn quoted_modules(line: &str) -> impl Iterator<Item = &str> {
+    let strings = line.split(['"', '\'']).skip(1).step_by(2);
+    let names = strings.filter_map(|string| string.split('.').find(|part| !part.is_empty()));
+    names.filter(|name| name.chars().all(|c| is_in_name(&c)))
+}
+
+/// The files that a line of Perl loads from the folders for modules.
 pub fn perl_modules(line: &str) -> impl Iterator<Item = String> {
-    line.split(';').filter_map(|statement| {
-        let (verb, rest) = statement.trim_start().split_once(' ')?;
-        let name = rest.trim_start().split(|c| !is_in_name(&c) && c != ':').next()?;
-        let loads = ["use", "require"].contains(&verb) && name.starts_with(char::is_alphabetic);
-        loads.then(|| format!("{}.pm", name.replace("::", "/")))
-    })
+    let mut files = Vec::new();
+    for (verb, rest) in line.split(';').filter_map(|it| it.trim_start().split_once(' ')) {
+        let rest = rest.trim_start();
+        let is_name = |word: &&str| word.starts_with(char::is_alphabetic);
+        let file_of = |name: &str| format!("{}.pm", name.replace("::", "/"));
+        let mut words = rest.split(|c| !is_in_name(&c) && c != ':');
+        match (verb, words.next().filter(is_name)) {
+            ("use", Some("parent" | "base")) => files.extend(words.filter(is_name).map(file_of)),
+            ("use" | "require", Some(name)) => files.push(file_of(name)),
+            ("require" | "do", None) => {
+                let is_perl = |file: &&str| file.ends_with(".pl") || file.ends_with(".pm");
+                let file = rest.split(['"', '\'']).nth(1).filter(is_name).filter(is_perl);
+                files.extend(file.map(str::to_owned));
+            }
+            _ => {}
+        }
+    }
+    files.into_iter()
 }
 
 /// The variables that a shell text names, and that should be the same in every launch.

@@ -31,6 +31,8 @@ pub struct Names {
     steps: BTreeSet<String>,
     /// Paths that lead out of the known folders, by starting with `/` or `..`.
     ways_out: BTreeSet<PathBuf>,
+    /// Where modules lead from their own folders, in which no other text's paths are tried.
+    from_modules: BTreeSet<PathBuf>,
 }
 
 impl Names {
@@ -51,6 +53,14 @@ impl Names {
                 }
             }
         }
+    }
+
+    /// Adds where a module's text leads from the `folder` that it is in.
+    pub fn add_module_in(&mut self, folder: &Path, text: &str) {
+        let mut own = Self::default();
+        own.add_text(text);
+        self.from_modules.insert(folder.to_owned());
+        self.from_modules.extend(own.ways_out.iter().map(|way| folder.join(way)));
     }
 
     pub fn add_path(&mut self, path: &str) {
@@ -75,11 +85,16 @@ impl Names {
     }
 
     /// The regular files that they lead to from the `folders`, or within the `libraries`. One may
-    /// come by several paths.
-    pub fn files(&self, folders: &[PathBuf], libraries: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    /// come by several paths. No step leads to what is `installed`.
+    pub fn files(
+        &self,
+        folders: &[PathBuf],
+        libraries: &[PathBuf],
+        installed: &BTreeSet<PathBuf>,
+    ) -> Result<Vec<PathBuf>> {
         let outside = folders.iter().flat_map(|it| self.ways_out.iter().map(|way| it.join(way)));
         let mut paths = VecDeque::from_iter(folders.iter().chain(libraries).cloned());
-        paths.extend(BTreeSet::from_iter(outside));
+        paths.extend(BTreeSet::from_iter(outside.chain(self.from_modules.iter().cloned())));
         let (mut files, mut entered) = (Vec::new(), BTreeSet::new());
         while let Some(path) = paths.pop_front() {
             // The empty path is the working folder.
@@ -93,7 +108,8 @@ impl Names {
                 && !leads_to_system(&reached)?
                 && entered.insert(entry_of(&reached)?)
             {
-                paths.extend(look::entries_among(&path, &self.steps)?);
+                let entries = look::entries_among(&path, &self.steps)?;
+                paths.extend(entries.into_iter().filter(|it| !installed.contains(it)));
             }
         }
         Ok(files)

@@ -174,6 +174,11 @@ impl Search {
         }
         let Some(text) = unless_forbidden(text_of(&path))? else { return Ok(()) };
         let origin = Origin::Module { variable: variable.to_owned(), within: within.to_owned() };
+        // Behind a link, it may look for its files in either folder.
+        let homes = [Some(&path), path.is_symlink().then_some(&real)];
+        for folder in homes.into_iter().flatten().filter_map(|it| it.parent()) {
+            self.names.add_module_in(folder, &text);
+        }
         self.found.insert(real, (path, origin));
         self.note_imports(&text);
         self.add_names(&text, false);
@@ -182,7 +187,9 @@ impl Search {
 
     fn note_imports(&mut self, text: &str) {
         for line in mentions::code_lines(text) {
-            let python = mentions::imports(line).into_iter();
+            let loads = LOADERS.iter().any(|loader| line.contains(loader));
+            let loaded = mentions::quoted_modules(line).filter(|_| loads);
+            let python = mentions::imports(line).into_iter().chain(loaded);
             let python = python.flat_map(|name| [format!("{name}.py"), name.to_owned()]);
             self.imports.extend(python.map(|name| ("PYTHONPATH", name)));
             self.imports.extend(mentions::perl_modules(line).map(|name| ("PERL5LIB", name)));
@@ -197,18 +204,20 @@ impl Search {
             let text = environment::lasting_part(text.as_bytes());
             self.add_shell_names(&String::from_utf8_lossy(&text));
         }
-        let mut libraries = Vec::new();
+        let (mut libraries, mut installed) = (Vec::new(), BTreeSet::new());
         for variable in MODULE_PATHS {
             for folder in environment::folders(variable)? {
-                if environment::installed_in(&folder)?.is_empty() {
-                    libraries.push(folder);
+                // Where a script is, the user's files may share a folder with installed ones.
+                if !self.folders.contains(&folder) {
+                    installed.extend(environment::installed_in(&folder)?);
                 }
+                libraries.push(folder);
             }
         }
         let mut searched = BTreeSet::new();
         loop {
             let known = searched.len();
-            self.named = self.names.files(&self.folders, &libraries)?;
+            self.named = self.names.files(&self.folders, &libraries, &installed)?;
             let is_script = |it: &PathBuf| has_script_ending(it) && !is_of_package(it);
             for path in self.named.clone().into_iter().filter(is_script) {
                 if searched.len() < SEARCHED_BYSTANDERS

@@ -1,0 +1,18 @@
+# Modules that were loaded in other ways, and the files beside them, were not compared
+
+**Showed.** A resume mixed two versions of a module from `import_module("plug")`, or of a file that a module on `$PYTHONPATH` named by way of `..`, beside its link's target, or in a folder where `pip` had installed something.
+A running job mixed two versions of what Perl loaded from `$PERL5LIB` by `require "h.pl"` or `use parent "H"`.
+
+**Found by** a tester of [the fix before](new-stream-search-reached-too-far.md), which caused it.
+
+**Cause.** Since that fix, not every word is tried in the folders for modules. What replaced that knew too few ways to load one, and did not start from a module's own folder.
+
+**Fix.** Those ways of loading count as imports. A module's own paths are tried from its own folder, and from its target's. Of a folder with installed packages, only those are left out.
+
+**Open.** An edit *while the job runs* goes unseen in code on `$RUBYLIB`, `$NODE_PATH` or `$AWKPATH`, and a resume sees it only if the file is named with its ending.
+A module whose name is computed, as in `import_module(name)`, may not be compared at all. Trying every word in those folders is what made planning hang.
+
+**Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_file_that_a_module_names` and `a_module_is_held_to_one_version_however_it_is_loaded_by_name`.
+Expected to fail: `a_job_never_mixes_two_versions_of_a_module_on_the_awkpath` and `a_resume_never_mixes_two_versions_of_a_module_whose_name_is_in_a_variable`.
+
+**Cost.** Planning scans each such module twice, and looks in its folder.

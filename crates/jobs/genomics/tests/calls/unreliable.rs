@@ -140,6 +140,30 @@ fn copies_so_many_that_the_references_reads_seem_strays_are_masked() {
     }
 }
 
+/// The homozygous SNPs of a hot spot of `depth` in a genome of 30x, and its calls, if 8% of its reads are strays.
+fn hot_spot_with_strays(depth: usize) -> (Vec<usize>, Calls) {
+    let (mut lab, own) = (Lab::of_one_contig(), snps(ODD, 300));
+    let strays = depth * 8 / 100;
+    lab.copy("a", 0..GENOME, 30, &own);
+    lab.copy("a", ODD, depth - 30 - strays, &own);
+    lab.copy("a", ODD, strays, &[]);
+    (own, lab.call(Builtin, "--keep-duplicates"))
+}
+
+#[test]
+fn a_hot_spot_with_a_few_strays_keeps_its_homozygotes() {
+    let (own, calls) = hot_spot_with_strays(150);
+    assert_eq!(calls.passing, own);
+}
+
+/// An open bug: see `journal/bugs/new-call-hot-spot-with-strays-masked.md`.
+#[test]
+#[should_panic(expected = "true homozygotes are masked")]
+fn a_hot_spot_whose_strays_are_as_deep_as_the_genome_keeps_its_homozygotes() {
+    let (own, calls) = hot_spot_with_strays(375);
+    assert_eq!(calls.passing, own, "true homozygotes are masked");
+}
+
 #[test]
 fn the_relative_depth_is_that_before_thinning() {
     for depth in [150, 300, 600] {

@@ -210,7 +210,10 @@ impl Het {
         let [major, minor] = [major_reads, minor_reads].map(|it| stands_for * f64::from(it));
         let is_piled_up = major + minor > 3.0 * baseline.usual;
         // So small a share is a whole chromosome's only among many copies. Elsewhere it is a few strays.
-        if site.is_lopsided && !is_piled_up {
+        // So it is if it falls far short of one chromosome's reads, or for the reference's allele of both.
+        let is_variant = site.alleles[0].1.reads != major_reads;
+        let expected = if is_variant { baseline.usual } else { baseline.usual / 2.0 };
+        if site.is_lopsided && (!is_piled_up || minor < 0.6 * expected) {
             return None;
         }
 

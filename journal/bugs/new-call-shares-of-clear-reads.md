@@ -8,8 +8,8 @@ A short repeat that had grown by 21 bases had no record in 7 of 12 sets of reads
 **Cause.** A read counted for an allele only if it fitted no candidate haplotype of another, even one that had no chance. A deep pile has many such
 near-copies, and they resemble the variant and not the reference. [The rule against strays](new-call-strays-pass-at-300x.md) then went by the few reads that were left.
 
-**Fix.** A read that a likely haplotype explains need only tell the likely ones apart (`haplotype/sites.rs`), which also mends `AD`. The rule counts the
-reads that still show no allele as the rarer allele's, in place of its exception for long repeats. It does not apply under a long deletion.
+**Fix.** A read that a likely haplotype explains need only tell the likely ones apart (`haplotype/sites.rs`), which also mends `AD`. The rule does not apply
+under a long deletion. To count the reads that still show no allele as the rarer allele's was tried too, and [taken out again](new-call-strays-in-short-repeats.md).
 
 **Test.** `a_deep_snp_is_heterozygous_under_the_other_chromosomes_duplication_or_deletion` and `near_copies_that_errors_spell_do_not_hide_a_grown_repeat_in_a_deep_pile`.
 

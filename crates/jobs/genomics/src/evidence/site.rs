@@ -86,11 +86,13 @@ impl Site {
 
     /// Lets the homozygote of one allele stand in for a heterozygote whose other has [too few reads](imbalance).
     pub fn allow_for_imbalance(&mut self) {
+        // Then the site is a long repeat, and fewer reads cross its longer allele.
+        if self.reads() < self.depth / 2 {
+            return;
+        }
         let Some(mut pair) = self.likeliest().filter(|[a, b]| a != b) else { return };
         pair.sort_by_key(|&allele| self.alleles[allele].1.reads);
         let [minor, major] = pair.map(|allele| self.alleles[allele].1.reads);
-        // The reads that show no allele may all be the rarer one's, as where few cross a longer repeat.
-        let minor = minor + self.depth.saturating_sub(self.reads());
         let minority = if pair[0] == 0 { Minority::Nearer } else { Minority::Further };
         let Some(most) = imbalance::most_for_heterozygote(major, minor, minority) else { return };
         // They may yet be all that is left of a chromosome's reads, so a variant is not ruled out.

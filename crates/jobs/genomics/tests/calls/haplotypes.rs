@@ -425,3 +425,19 @@ fn a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x() {
         assert!(longer.contains(&record[4]), "an insertion is misspelt: {record:?}");
     }
 }
+
+#[test]
+fn reads_that_end_in_a_short_repeat_do_not_make_strays_a_heterozygote() {
+    let units = ["CA", "GATA", "CAG", "TTTG"].repeat(3);
+    let repeats: Vec<_> =
+        units.iter().map(|it| format!("T{}C", it.repeat(36 / it.len()))).collect();
+    let planted: Vec<_> = (1..).zip(&repeats).map(|(step, it)| (1000 * step, &**it)).collect();
+    let mut cohort = Cohort::new(&[13_000], &planted);
+    let grown = |(&(at, _), unit): (&(usize, &str), &&str)| (at + 1, unit.repeat(2));
+    let grown: Vec<_> = planted.iter().zip(&units).map(grown).collect();
+    let edits: Vec<Edit> = grown.iter().map(|(at, bases)| (*at, 0, &**bases)).collect();
+    shotgun(&mut cohort, [&edits, &edits], 276);
+    shotgun(&mut cohort, [&[], &[]], 24);
+    let expected: Vec<_> = grown.iter().map(|it| format!("{} 1/1", it.1.len())).collect();
+    assert_eq!(passing_changes(&cohort), expected);
+}

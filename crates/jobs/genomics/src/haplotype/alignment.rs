@@ -23,10 +23,8 @@ pub fn gaps(reference: &[u8], bases: &[u8]) -> Option<Vec<Gap>> {
         Vec::new()
     } else if theirs.is_empty() || ours.is_empty() {
         vec![Gap { position: 0, deleted: theirs.len(), inserted: ours.len() }]
-    } else if theirs.len() + ours.len() <= MOST_BASES
-        && (theirs.len() + 1) * Band::new(theirs.len(), ours.len()).width <= MOST_CELLS
-    {
-        gotoh(theirs, ours)
+    } else if theirs.len() + ours.len() <= MOST_BASES {
+        gotoh(theirs, ours, Band::widest(theirs.len(), ours.len())?)
     } else {
         return None;
     };
@@ -87,11 +85,16 @@ struct Band {
 }
 
 impl Band {
-    const SLACK: usize = 32;
+    /// The cells on either side. An insertion and a deletion that both exceed them cannot be spelt.
+    const SLACKS: [usize; 3] = [128, 64, 32];
 
-    fn new(reference: usize, bases: usize) -> Self {
-        let width = (reference.abs_diff(bases) + 2 * Self::SLACK).min(bases) + 1;
-        Self { left: reference.saturating_sub(bases) + Self::SLACK, width, columns: bases + 1 }
+    /// The widest that has at most [`MOST_CELLS`].
+    fn widest(reference: usize, bases: usize) -> Option<Self> {
+        let with = |slack: usize| {
+            let width = (reference.abs_diff(bases) + 2 * slack).min(bases) + 1;
+            Self { left: reference.saturating_sub(bases) + slack, width, columns: bases + 1 }
+        };
+        Self::SLACKS.into_iter().map(with).find(|band| (reference + 1) * band.width <= MOST_CELLS)
     }
 
     fn row(self, row: usize) -> Range<usize> {
@@ -112,8 +115,7 @@ type Row = [Vec<i16>; 3];
 const NEVER: i16 = i16::MAX;
 
 /// Global alignment with affine gaps, no two of which touch.
-fn gotoh(reference: &[u8], bases: &[u8]) -> Vec<Gap> {
-    let band = Band::new(reference.len(), bases.len());
+fn gotoh(reference: &[u8], bases: &[u8], band: Band) -> Vec<Gap> {
     // For each cell, two bits for each state: the state before it.
     let mut trace = vec![0u8; (reference.len() + 1) * band.width];
     let [mut above, mut row]: [Row; 2] = from_fn(|_| from_fn(|_| vec![NEVER; band.columns + 1]));

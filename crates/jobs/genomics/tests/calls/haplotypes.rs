@@ -441,3 +441,18 @@ fn reads_that_end_in_a_short_repeat_do_not_make_strays_a_heterozygote() {
     let expected: Vec<_> = grown.iter().map(|it| format!("{} 1/1", it.1.len())).collect();
     assert_eq!(passing_changes(&cohort), expected);
 }
+
+#[test]
+fn a_duplication_and_a_long_deletion_on_one_chromosome_are_not_spelt_as_a_cluster() {
+    let mut cohort = Cohort::new(&[11_000], &[]);
+    let genome = cohort.genome.clone();
+    let (mut both, mut deletions, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+    for (at, length) in (1..=10).map(|step| (1000 * step, 45 + 6 * step)) {
+        let deletion = (at + length + 80, 50, "");
+        both.extend([(at, 0, &genome[at..][..length]), deletion]);
+        deletions.push(deletion);
+        expected.extend([format!("{length} 0/1"), "-50 1/1".into()]);
+    }
+    shotgun(&mut cohort, [&both, &deletions], 300);
+    assert_eq!(passing_changes(&cohort), expected);
+}

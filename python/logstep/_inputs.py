@@ -15,6 +15,7 @@ import stat
 import sys
 import tempfile
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import Any, Iterable, Iterator, NamedTuple
 
@@ -366,6 +367,10 @@ class Inputs:
         roots = set(self._ledger).union(*self._roots_of.values())
         arrivals = self._lives.arrivals()
         found = {root: dict(_files(root, self._lives.own, arrivals)) for root in sorted(roots)}
+        # Tasks may name outputs that are yet to come, and their folders must be known by then.
+        parents = {os.path.dirname(it) for it in self._texts} if not self._pages else set()
+        for _, parent in islice(existing(parents), _CONTENT_FILES):
+            arrivals.of_folder(os.path.abspath(parent))
         arrivals.save()
         return found
 

@@ -24,6 +24,11 @@ _LOG = re.compile(r"((?<![a-z])log|Log|(?<![A-Z])LOG)(s|file|ging|ger)?(?![a-z])
 _MADE, _REMOVED, _CLEARED = "made", "removed before the step", "removed after it"
 
 
+def is_log(path: str) -> bool:
+    folder, name = os.path.split(path)
+    return bool(_LOG.search(name)) or os.path.basename(folder) in ("log", "logs")
+
+
 class Made:
     """Of one step. Each note says how often the files had been removed before the step."""
 
@@ -63,7 +68,7 @@ class Made:
 
     def note(self, paths: list[str]) -> None:
         """In a worker, after a call. These were not there before it."""
-        data = (it for it in dict.fromkeys(paths) if not _LOG.search(it))
+        data = (it for it in dict.fromkeys(paths) if not is_log(it))
         left = list(islice(filter(os.path.isfile, data), self._room))
         self._notes.add([(f"{_MADE} {self._removals}", it) for it in left])
         self._room -= len(left)

@@ -224,6 +224,7 @@ def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(
     [
         "os.system('echo >work/%d' % n)",
         "open('work/logits%d' % n, 'w').close()",
+        "os.makedirs('work/old_logs', exist_ok=True) or open('work/old_logs/%d' % n, 'w').close()",
         pytest.param(
             "os.system('echo | split - work/%d' % n)",
             marks=pytest.mark.xfail(strict=True, raises=Stale, reason="nothing names the file"),
@@ -386,6 +387,42 @@ def test_an_edit_to_a_file_that_an_earlier_step_has_rewritten_is_refused(run):
     run(script, status=1)
     write("d/1", "new"), write("go", "")
     assert "map: d/1" in run(script, status=1)
+
+
+def test_a_job_resumes_if_the_link_to_its_tasks_outputs_is_made_again(run):
+    script = """
+        def work(path):
+            assert path == "made/0" or os.path.exists("go")
+            yield path, os.system(f"echo | tee {path}")
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run(["made/0", "made/1"], map=work)
+    """
+    os.system("mkdir big; ln -s big made")
+    run(script, status=1)
+    os.system("ln -sfn big made; touch go")
+    run(script)
+
+
+def test_a_log_does_not_count_among_the_working_folders_sizes(run):
+    write("launches.log", "first")
+    script = "f = lambda n: [it.stat().st_size for it in os.scandir() if it.name == 'a']"
+    stop_edit_and_resume(run, script, lambda: write("launches.log", "second"), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="it looks like a folder that was moved in")
+def test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_then_made(start, run):
+    script = """
+        def work(n):
+            with __import__("contextlib").suppress(OSError): yield n, open("cache/%d" % n).read()
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=work)
+            os.path.exists("cache") or os.system("mkdir cache; touch cache/0")
+            sys.exit(3)
+    """
+    run(script, status=3)
+    write("cache/NOTES", "")
+    if "cache/0" in start(script).communicate(timeout=120)[1]:
+        raise Refused
 
 
 def test_a_file_that_one_task_names_counts_for_the_others_that_read_it(run):

@@ -14,6 +14,10 @@ Storing what the finder found, in place of the tables, would mend that. It was b
 
 The further reads moved seed 111 of the simulator to where one `ESTALE`, as the planner wrote its probe, ended the command. That write is now repeated as others are (`one_error_as_each_planner_writes_its_probe_does_not_end_the_job`).
 
+**Open.** A dispute also outlives its cause, since only the tables of mounts are compared. The other hosts are refused though the files have been copied in, or the command is another, even with `--overwrite`.
+The error gives the way out. The dispute should keep the command and what was found; no such fix has been made.
+
 **Test.** `nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so`, in `crates/cli/tests/processes/views.rs`.
+Expected to fail: `known_issues::launching::a_dispute_ends_once_the_missing_files_have_been_copied_in`.
 
 **Cost.** A new kind of record in the log, and two reads for each launch. If the host that found more was wrong and is left out, the user has to say so once.

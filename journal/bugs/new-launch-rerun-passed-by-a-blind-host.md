@@ -10,8 +10,12 @@ and the hosts with that table exit 1. They do so under `--overwrite` too, since 
 mount point then cost the right output. For the same reason, a host with other mounts that finds the job unchanged is never outvoted on `--overwrite`. What it cannot find or read says nothing. Only the first eight tables get one, or a cluster whose
 hosts all differ would list every lane on each. The host that passed still exits 0, as [one that is alone](new-launch-all-who-are-asked-lack-a-mount.md) must.
 
+**Open.** The second look is given up after 30 s and three times as long as the first host's check took, so that one that hangs ends. But planning gives no signs of progress, and the first host may have had little to plan.
+So a host that is only slow, as with many new gzip files, passes the stale output, with a warning. That came with the limit. Planning should tick; no fix has been tried.
+
 **Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the three after it, in `crates/cli/tests/processes/views.rs`.
 `rerun::tests::a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts`.
+Expected to fail: `known_issues::launching::the_only_host_with_a_new_input_refuses_a_finished_job_though_it_plans_slowly`.
 
 **Cost.** The rerun of a finished job on several hosts takes up to twice as long, and lists the inputs two to nine times in place of once. A host whose
 own look hangs exits after 30 s or more, with a warning. One host that lacks the mount of a new input now stops `--overwrite` for all.

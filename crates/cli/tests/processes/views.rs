@@ -241,6 +241,29 @@ fn nor_the_first_host_if_it_is_overtaken_as_it_plans() {
     }
 }
 
+/// The `sound` host of three meets a `fault` as it looks in a folder that is `hidden` from the others.
+pub fn assert_output_waits_for(job: &Job, sound: usize, hidden: &str, fault: Fault) {
+    assert!(machine::have_root(), "the output has not waited, but it takes root to show");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let options = |index| format!("{list} --host-index {index}");
+    job.write("hold", "");
+    let _sound = job.start_faulty(
+        Calls::all("opendir", &format!("*{}*", hidden.trim_start_matches("data/"))),
+        fault,
+        &options(sound),
+    );
+    let blind = [1, 2].map(|step| start_without(job, hidden, &options((sound + step) % 3)));
+    let has_waited = blind.map(|host| host.wait().stderr.contains("waits no longer"));
+    assert!(has_waited.contains(&true), "the output has not waited");
+}
+
+#[test]
+fn the_output_waits_for_a_host_with_other_mounts_whose_planning_hangs() {
+    if machine::have_root() {
+        assert_output_waits_for(&two_folders("cat"), 0, "in/b", Fault::Hold);
+    }
+}
+
 #[test]
 fn but_one_that_finds_only_a_marker_in_the_place_of_a_mount_is_outvoted() {
     if !machine::have_root() {
@@ -250,6 +273,29 @@ fn but_one_that_finds_only_a_marker_in_the_place_of_a_mount_is_outvoted() {
     job.sh("mkdir -p b/below; mv in/b/1 b/below; echo none >in/b/NOT_MOUNTED");
     let sound = "mount --bind b in/b";
     finish_without(&job, start_after(&job, ["true", sound, sound]).into(), &[0]);
+}
+
+/// The host at `place` has a truncated copy of the file `in/1.gz`, and the other two have a sound one.
+pub fn start_with_a_damaged_copy(input: &str, place: usize) -> (Job, [Host; 3]) {
+    let job = Job::new().args(["logstep", "stream", "--input", input, "--map", "cat"]);
+    job.sh(
+        "mkdir in own; seq 1000 9999 | tee expected | gzip >in/1.gz; head -c 999 in/1.gz >own/1.gz",
+    );
+    let mut mounts = ["true"; 3];
+    mounts[place] = "mount --bind own in";
+    let hosts = start_after(&job, mounts);
+    (job, hosts)
+}
+
+#[test]
+fn and_so_is_one_with_a_damaged_copy_of_a_file_that_is_named() {
+    if !machine::have_root() {
+        return;
+    }
+    for place in [0, 2] {
+        let (job, hosts) = start_with_a_damaged_copy("in/1.gz", place);
+        finish_without(&job, hosts.into(), &[place]);
+    }
 }
 
 #[test]

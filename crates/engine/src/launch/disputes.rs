@@ -52,9 +52,9 @@ pub fn settle(anchor: &Anchor, records: u64, hosts: &[(SocketAddr, Mounts)]) -> 
         && !patiently(|| fs::try_exists(&overruled))?
     {
         bail!(Objection::Final(format!(
-            "the last launch stopped because host {} found inputs that hosts with these mounts did not. \
-             Mend the mounts, or run with that host again. If its inputs are not wanted, first run \
-             `touch {}`",
+            "the last launch stopped because host {} found inputs that hosts with these mounts did not, \
+             or a damaged one that they may lack. Mend the mounts, or run with that host again. If its \
+             inputs are not wanted, first run `touch {}`",
             finder.ip(),
             overruled.display()
         )));

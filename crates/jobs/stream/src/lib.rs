@@ -31,7 +31,9 @@ use std::{
 };
 
 use anyhow::Context as _;
-use logstep_api::{Context, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId};
+use logstep_api::{
+    Context, Damage, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use crate::tasks::TaskSize;
@@ -189,7 +191,12 @@ impl Job for Stream {
         let settings = (commands.map.settings("--map").into_iter())
             .chain(commands.combine.settings("--combine"))
             .chain(of_reduce.map(Setting::for_last_reduce));
-        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
+        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size);
+        // Other hosts may be missing an unfit file, unless it is named. Then they can outvote this one.
+        let plan = plan.map_err(|error| match inputs.iter().all(|input| input.is_file()) {
+            true => error,
+            false => Damage::unless_io(error),
+        })?;
         let all = [&commands.map, &commands.combine, &commands.reduce];
         Ok(Plan {
             combine: combine.is_some(),

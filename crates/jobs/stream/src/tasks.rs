@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Damage, Input, Plan, parallel};
+use logstep_api::{Input, Plan, parallel};
 use logstep_compressed::Format;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -48,10 +48,10 @@ pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
     let look_at =
         if size == TaskSize::WholeFile { InputFile::opaque } else { InputFile::recognise };
     let files = parallel::map_on(FILES_AT_ONCE, &paths, |path| look_at(path));
-    let files = files.into_iter().collect::<Result<Vec<_>>>().map_err(Damage::unless_io)?;
+    let files = files.into_iter().collect::<Result<Vec<_>>>()?;
     let cut = size.settle(files.iter().map(InputFile::estimate).sum());
     let surveys = parallel::map_on(FILES_AT_ONCE, &files, |file| file.survey(cut));
-    let surveys = surveys.into_iter().collect::<Result<Vec<_>>>().map_err(Damage::unless_io)?;
+    let surveys = surveys.into_iter().collect::<Result<Vec<_>>>()?;
 
     let mut planner = Planner {
         cut,

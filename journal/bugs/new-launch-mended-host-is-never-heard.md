@@ -8,6 +8,6 @@
 
 **Open.** No fix has been tried. Such an answer should not count as heard, and a trial that finds more should object.
 
-**Test.** None yet. The tester's script showed it in three runs of three.
+**Test.** Expected to fail: `known_issues::inputs::the_only_host_with_a_mount_is_heard_though_it_is_denied_its_first_look`.
 
 **Cost.** None. The warning that the host is excluded is the only sign.

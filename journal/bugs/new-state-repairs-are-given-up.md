@@ -11,7 +11,9 @@ read. No wave met that, since nodes remember their own pieces.
 **Fix.** A report does not count if its repair gives up work that the epoch has not lost before. That is finite, so storage that does keep damaging files still fails the job.
 After a discard that has found no work, the leader reports the damaged manifests, and they get their second opinion.
 
+**Open.** Over 20 damaged spills of unsaved tasks, met one by one, still end the launch. That has no test.
+
 **Test.** `saved_work::a_spill_that_is_lost_together_with_its_manifest_is_made_again`, the test after it, and
 `only_work_that_is_lost_again_shows_that_storage_keeps_damaging_files`.
 
-**Cost.** Each damaged run that a node meets still costs the start of a wave. Over 20 spills of unsaved tasks, met one by one, still end the launch.
+**Cost.** Each damaged run that a node meets still costs the start of a wave.

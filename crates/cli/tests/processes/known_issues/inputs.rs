@@ -150,3 +150,17 @@ fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {
     let is_right = is_refused || job.sh("cat results/out/part-*").contains("49");
     assert!(is_right, "the output lacks a folder");
 }
+
+#[test]
+#[should_panic(expected = "its files are left out")]
+fn the_only_host_with_a_mount_is_heard_though_it_is_denied_its_first_look() {
+    assert!(machine::have_root(), "its files are left out, but it takes root to show");
+    let job = two_folders("cat");
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+    let look = Calls { numbers: 1..=1, ..Calls::all("opendir", "in/b") };
+    let denial = Fault::Error(rustix::io::Errno::ACCESS);
+    let _sound = job.start_faulty(look, denial, &format!("{list} --host-index 2"));
+    for host in [0, 1].map(|at| start_without(&job, "in/b", &format!("{list} --host-index {at}"))) {
+        assert!(!host.wait().status.success(), "its files are left out");
+    }
+}

@@ -22,71 +22,98 @@ also among the README's [known issues](../../README.md#known-issues).
 
 - known 3: [An error makes `--overwrite` discard a finished job](known-03-error-discards-finished-job.md).
 - known 11: [Damage after a byte's last reading is published](known-11-damage-after-the-last-reading.md). **Open.**
-- large-outputs 1: [Damage that the file system reports as an error blocked the job for good](large-outputs-01-unreadable-file-blocks-job.md). **Partly open.**
-- large-outputs 2: [Assembling the output starts from nothing after each failure](large-outputs-02-assembly-restarts-from-zero.md). **Open.**
-- large-outputs 3: [After the seal, a failure left the last check to hosts that kept no progress](large-outputs-03-last-check-restarts-from-zero.md). **Partly open.**
+- large-outputs 1: [Damage that the file system reports as an error blocked the job for good](large-outputs-01-unreadable-file-blocks-job.md). **Open.**
+- large-outputs 2: [Assembling the output started from nothing after each failure](large-outputs-02-assembly-restarts-from-zero.md). **Open.**
+- large-outputs 3: [After the seal, a failure left the last check to hosts that kept no progress](large-outputs-03-last-check-restarts-from-zero.md).
 - large-outputs 4: [`status` said "stopped" while a new launch made the last check](large-outputs-04-status-stopped-while-publishing.md).
 - large-outputs 5: [A file that stays locked after a stall of storage holds up its node's commands](large-outputs-05-locked-file-holds-up-commands.md). **Open.**
+- mounts 11: [A host whose log was hidden exited instead of being excluded](mounts-11-hidden-log-ends-a-host.md).
 - mounts 11: [A sealed folder that is deleted loses the job](mounts-11-sealed-folder-deleted.md).
+- new: [The rounds of a join met damaged sections one by one](new-output-damaged-sections-met-one-by-one.md).
 - new: [If the leader dies in the last check, every host makes that check at once](new-output-every-host-publishes.md).
+- new: [Files that were joined from discarded work took up space until the next assembly](new-output-joined-files-outlive-overwrite.md).
 - new: [No output can be replaced on a mount that forbids `chmod` or ACLs](new-output-mount-forbids-chmod.md).
+- new: [The thread that starts commands lost signals, and had its children killed](new-output-starter-loses-signals-and-kills-children.md).
+- new: [The estimate for `ulimit -u` left out the threads that wait for commands](new-output-waiting-threads-not-counted.md).
 - new: [A rerun deletes in a folder that is no longer the job's](new-state-clean-up-in-a-foreign-folder.md).
+- new: [The last clean-up deleted a user's copies of the report](new-state-copies-of-the-report-deleted.md).
 - new: [Under `--overwrite`, a passing error makes a finished job look changed](new-state-error-taken-for-change.md).
+- new: [An excluded host exited 1 while the others published the output](new-state-excluded-host-fails-at-the-seal.md).
 - new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md). **Open.**
+- new: [A full disk under stderr failed the job](new-state-full-disk-under-stderr.md).
+- new: [A launch wrote its epoch into a gap in the log](new-state-gap-in-log-is-filled.md).
+- new: [Kills leave drafts and probes in a finished state folder](new-state-kills-leave-drafts-and-probes.md).
 - new: [The last host to plan ends the others with its own wrong mount](new-state-last-planner-blames-its-mount.md).
+- new: [The clean-up of a finished job failed the run that overwrote it](new-state-late-clean-up-fails-overwrite.md).
+- new: [A log that was spliced from two histories was believed](new-state-log-of-two-histories.md).
+- new: [`status` called a moved Python project failed](new-state-moved-project-shows-as-failed.md).
+- new: [Before Linux 5.8, work was saved in a private folder of the same file system](new-state-old-kernel-confuses-mounts.md).
 - new: [`chmod g+rx` on the state folder lets the group write in it](new-state-opened-folder-is-writable.md).
 - new: [A clean-up that is paused deletes the next job's work](new-state-paused-clean-up.md).
 - new: [`--overwrite` discards the work of a job that is paused on another machine](new-state-paused-job-overwritten.md). **Open.**
-- new: [A leader that wakes as the job ends may leave a manifest](new-state-woken-leader-leaves-a-manifest.md). **Open.**
+- new: [A sealed job could never be finished once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md). **Open.**
+- new: [One mishap was taken for storage that keeps damaging files](new-state-repairs-are-given-up.md). **Open.**
+- new: [The report of an overwritten run stayed while the new one ran](new-state-report-outlives-its-run.md).
+- new: [One unreadable lane failed its sample's listing, even with `--keep-going`](new-state-unreadable-lane-fails-listing.md).
+- new: [A leader that wakes as the job ends may leave a manifest](new-state-woken-leader-leaves-a-manifest.md).
 - new: [A planner with a wrong mount ends a sound host that is paused](new-state-wrong-mount-ends-a-paused-host.md).
+- new: [A wrong mount on the leader failed `--overwrite` on every host](new-state-wrong-mount-fails-the-replacement.md).
 - storage 1: [The old output passes for the new one, which is deleted](storage-01-old-output-taken-for-new.md).
 - storage 2: [An output inside the state folder is deleted](storage-02-output-inside-state.md).
 - storage 3: [`--overwrite` discards the work of a job that runs on another machine](storage-03-running-job-overwritten.md).
 - storage 4: [`--overwrite` deletes inputs that lie in the output](storage-04-overwrite-deletes-input.md).
 - storage 5: [`--overwrite` deletes an archive behind a link](storage-05-overwrite-follows-link.md).
 - storage 6: [A job that outlives its state folder commits into the next job's log](storage-06-old-job-writes-into-new-state.md).
+- storage 7: [A host joined a launch of other inputs, and exited 0](storage-07-joiner-ignores-its-inputs.md).
 - storage 8: [A sync that fails with EROFS counts as a success](storage-08-fsync-erofs-ignored.md).
+- storage 9: [One failed look at a script made `--overwrite` discard all saved work](storage-09-unseen-script-discards-work.md).
 - storage 10: [A refused first start later deletes the whole state folder](storage-10-late-host-deletes-state.md).
 - storage 11: [`--serial --overwrite` deletes both outputs](storage-11-serial-overwrite-loses-both.md).
 - storage 12: [A gap in the log is filled in, and the job hangs](storage-12-missing-log-record-hangs.md).
 - storage 13: [`--overwrite` takes away files that the user keeps in the output](storage-13-overwrite-takes-users-file.md).
 - storage 14: [A user's folder is accepted as `--state`, and their `scratch/` is deleted](storage-14-users-folder-as-state.md).
 - storage 15: [An old grave blocks `--overwrite` for good](storage-15-stale-grave-blocks-overwrite.md).
+- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md). **Open.**
 - storage 17: [Folders that the job makes above its output are not synced](storage-17-output-parents-not-synced.md).
 
-## Launching and mounts
+## Launching, planning and mounts
 
-- jobs 1: [Tasks that each had a job of their own exited with 0, and no output](jobs-01-ranks-exit-0-without-output.md).
-- jobs 27: [Slurm hosts that share a machine made one vote](jobs-27-hosts-of-one-name.md).
 - known 7: [Under srun or mpirun, one host that did not start failed the launch](known-07-one-host-does-not-start.md).
-- large-inputs 2: [A resume dropped the lanes of a folder that had vanished](large-inputs-02-resume-drops-vanished-lanes.md).
-- large-inputs 6: [A lost listing and a repaired file stopped the job for good](large-inputs-06-lost-listing-blocks-overwrite.md).
 - mounts 1: [The output was published in one host's private folder](mounts-01-output-on-a-private-mount.md).
 - mounts 2: [`call` lost the lanes that one host could not see](mounts-02-listing-misses-a-mount.md).
 - mounts 3: [`stream` lost the files that the planning host could not see](mounts-03-plan-misses-a-mount.md).
 - mounts 4: [Commands missed their shared files while a mount was gone](mounts-04-shared-files-lost-with-the-mount.md).
 - mounts 7: [One or two hosts with a wrong view ended the launch for all](mounts-07-few-bad-hosts-end-the-launch.md).
 - mounts 9: [A host without the state's mount ran a job of its own](mounts-09-private-state-runs-its-own-job.md).
-- mounts 11: [A host whose log was hidden exited instead of being excluded](mounts-11-hidden-log-ends-a-host.md).
-- new: [A host that cannot use the log as it starts exits 1, though the others finish](new-errors-first-look-fails.md). **Open.**
-- new: [A host that cannot write as it starts exits 1, though the others finish](new-errors-host-fails-as-it-starts.md).
-- new: [A leader that alone cannot use one folder fails the job on all hosts](new-errors-leader-cannot-use-one-folder.md). **Partly open.**
-- new: [Inputs are left out if most of the hosts that are asked lack their mount](new-launch-all-who-are-asked-lack-a-mount.md). **Open.**
+- new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md). **Open.**
 - new: [A host exited 0 on the word of others, though it could see that the job was another](new-launch-complete-on-hearsay.md).
-- new: [An excluded host that came late exits 0 though a lane has changed](new-launch-excluded-host-skips-the-lanes.md). **Open.**
+- new: [A launch that stopped because the hosts saw different files was forgotten](new-launch-dispute-forgotten.md). **Open.**
+- new: [An excluded host that came late exited 0 though a lane had changed](new-launch-excluded-host-skips-the-lanes.md).
 - new: [A planner whose first writes hung held up the launch for good](new-launch-first-writes-hang.md).
 - new: [The guard of a killed host deleted whatever was in a folder of the right name](new-launch-guard-deletes-a-planted-folder.md).
-- new: [The last member's own fault ends the launch for hosts that are outside it](new-launch-last-member-fails-for-all.md). **Open.**
-- new: [A late host exits 1 from a complete job, if it cannot read the plans just then](new-launch-late-host-fails-at-the-end.md). **Open.**
-- new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md). **Partly open.**
-- new: [One host's wrong mount can end the launch for hosts that are paused or held up](new-launch-one-wrong-mount-ends-paused-hosts.md). **Open.**
+- new: [The last member's own fault ended the launch for hosts that were outside it](new-launch-last-member-fails-for-all.md).
+- new: [A late host exited 1 from a complete job, if it could not read the plans just then](new-launch-late-host-fails-at-the-end.md). **Open.**
+- new: [Each host writes a folder of links in its own `/tmp`](new-launch-links-in-tmp.md). **Open.**
+- new: [A host that missed its mount for a second is never heard](new-launch-mended-host-is-never-heard.md). **Open.**
+- new: [A host checked a finished job's inputs again, while another was doing so](new-launch-needless-third-opinion.md).
+- new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md). **Open.**
+- new: [One slow host with mounts of its own held up every listing](new-launch-one-host-sets-the-pace-of-listing.md).
+- new: [One host's wrong mount ended the launch for hosts that were paused or held up](new-launch-one-wrong-mount-ends-paused-hosts.md).
+- new: [The output was made just as the host that it had waited for was let in](new-launch-output-outruns-the-joiner.md).
+- new: [The only host with a mount was outvoted, unless it found a larger number of files](new-launch-outvoted-by-count.md). **Open.**
 - new: [A passing error of storage made all hosts refuse `--overwrite`](new-launch-passing-error-blocks-overwrite.md).
-- new: [One host of two whose writes hang holds up the listing](new-launch-second-lister-cannot-write.md). **Open.**
+- new: [A lone survivor was refused, where clients make up their own inode numbers](new-launch-remount-taken-for-a-copy.md).
+- new: [A finished job was taken to be up to date, if the host that checked it could not see the change](new-launch-rerun-passed-by-a-blind-host.md). **Open.**
+- new: [A host that lacks some inputs of a finished job exits 1, though the others exit 0](new-launch-rerun-refused-on-one-host.md). **Open.**
+- new: [One host of two whose writes hang held up the listing](new-launch-second-lister-cannot-write.md).
+- new: [A host with new mounts passed for heard if a listing was slow](new-launch-slow-listing-hides-new-mounts.md).
+- new: [More ways in which the only host with a mount is not heard](new-launch-sound-host-is-not-heard.md). **Open.**
+- new: [A host takes the pass of a rerun that it had no part in](new-launch-stale-pass.md). **Open.**
 - new: [Another account can stop a minority of the hosts as they start](new-launch-stranger-stops-a-minority.md). **Open.**
+- new: [The trial of a host that lacked inputs did not tell whether it was mended](new-launch-trial-ignores-lanes.md).
+- new: [`--overwrite` gave the earlier output, if a launcher's hosts had one name and one had been lost](new-launcher-hosts-of-one-name-seem-absent.md).
 - new: [A late host's call wiped out the list of the hosts that had met](new-launcher-late-host-replaces-list.md).
 - new: [A task that waited for its host's first could not be stopped](new-launcher-waiting-task-ignores-stop.md).
-- storage 7: [A host joined a launch of other inputs, and exited 0](storage-07-joiner-ignores-its-inputs.md).
-- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md). **Partly open.**
 
 ## The control plane
 
@@ -112,35 +139,75 @@ also among the README's [known issues](../../README.md#known-issues).
 - flaky 3: [A task that runs a while before it takes down its host takes down every host](flaky-03-slow-killer-task-takes-every-host.md).
 - flaky 4: [A task that crashes its node costs more than ten epochs](flaky-04-crashing-task-costs-many-epochs.md).
 - flaky 6: [A lock on the heartbeat file holds up the next epoch, a rerun and `status`](flaky-06-locked-heartbeat-holds-up-everyone.md).
+- flaky 7: [The harness held up its own tests for seconds](flaky-07-harness-holds-up-its-tests.md).
+- flaky 8: [Tests raced the jobs that they watched](flaky-08-tests-that-race-their-jobs.md).
 - known 9: [A crash of the leader that is bound to recur is repeated nine times for each node](known-09-leader-crash-loop.md).
-- new: [A bad task is never named if it hangs on one of only three hosts](new-control-bad-task-beside-a-hung-host.md). **Open.**
+- new: [Further attempts at a hung task went to the host on which it hung](new-control-attempts-go-back-to-a-hung-host.md).
+- new: [A bad task is named late, or never, if it hangs on one of only three hosts](new-control-bad-task-beside-a-hung-host.md). **Open.**
 - new: [A host that cannot see the input was let back in after ten seconds](new-control-blind-host-passes-write-trial.md).
+- new: [A cached listing had a sound output withdrawn](new-control-early-listing-withdraws-the-output.md).
+- new: [A job that was stopped as it began hung for ever on one call to the log](new-control-early-stop-hangs.md).
 - new: [A host that had been paused took the end of a new launch for that of the old](new-control-end-told-without-its-epoch.md).
+- new: [One host's errors in writing failed the job, if storage was slow](new-control-errors-outrun-the-mount-check.md).
+- new: [A job waited for ever once a task had hung on each of its threads](new-control-every-thread-hangs.md).
+- new: [One host's failed write lost all hosts' unsaved work at a stop](new-control-failed-save-spoils-a-stop.md).
 - new: [No job started if one call of the first host to the log never returned](new-control-first-applicant-hangs-in-one-call.md).
+- new: [Nobody launched the job while the first host could not read the log](new-control-first-host-cannot-read-the-log.md).
 - new: [A first host that cannot write the log keeps the job from being launched](new-control-first-host-cannot-write-the-log.md).
-- new: [Of two hosts, one that keeps falling silent is never named](new-control-flapping-host-of-two-unnamed.md). **Open.**
-- new: [Rare hangs and failures in fresh seeds of the simulator](new-control-found-by-fresh-seeds.md). **Open.**
+- new: [`--overwrite` was refused on a host whose log is hidden in the course of its first look](new-control-first-look-cut-short.md).
+- new: [One host whose writes failed half of the time failed the job for all](new-control-flaky-writes-fail-the-job.md).
+- new: [Of two hosts, one that kept being paused was never named](new-control-flapping-host-of-two-unnamed.md).
+- new: [Rare false failures, exclusions and long waits in fresh seeds of the simulator](new-control-found-by-fresh-seeds.md). **Open.**
+- new: [One host's missing shared file ended the launch if the disk was full just then](new-control-full-disk-hides-a-missing-mount.md).
 - new: [A leader whose folder of plans was hidden failed the job on all hosts](new-control-hidden-plans-fail-the-job.md).
+- new: [One host with the last release took a new job from all the others](new-control-host-of-another-version.md).
 - new: [A host whose storage stalls is dropped, and never excluded](new-control-host-with-stalled-storage-is-not-excluded.md).
-- new: [Of two hosts with a failing link, the junior is excluded, whichever end is bad](new-control-junior-of-two-is-blamed.md). **Open.**
+- new: [The only host left did not take over while its trial hung](new-control-hung-trial-blocks-a-takeover.md).
+- new: [An input that most hosts lacked for a moment ended the launch](new-control-input-hidden-for-a-moment.md). **Open.**
+- new: [Of two hosts with a failing link, the junior may be excluded, whichever end is bad](new-control-junior-of-two-is-blamed.md). **Open.**
 - new: [Several tasks that each take down their host take down all](new-control-killer-tasks-excuse-each-other.md).
 - new: [The only member holds the job though none of its reads returns](new-control-last-member-cannot-read.md).
 - new: [Errors of storage on the leader's host alone fail the job on all hosts](new-control-leader-with-storage-errors-fails-the-job.md).
+- new: [A listing waited for ever for a host whose writes hung](new-control-listing-waits-for-a-hung-host.md).
+- new: [A host was excluded for a reducer that it had made good alone](new-control-lone-host-blamed-later.md).
+- new: [A long task that only one host could run failed the job](new-control-long-task-on-the-only-able-host.md).
+- new: [A leader that lost its file server for a second ended all hosts](new-control-lost-server-is-no-trouble.md).
 - new: [A new leader forgets how long the loading has taken](new-control-new-leader-forgets-loading.md).
+- new: [The error of a commit that had been superseded ended the next epoch](new-control-old-commit-ends-a-later-epoch.md).
+- new: [A host whose storage hung exited with another's old error, while the job went on](new-control-old-failure-ends-a-stalled-host.md).
 - new: [One crash of the leader counted as several](new-control-one-crash-counts-for-several-commits.md).
+- new: [After a reducer had hung, a host whose reads hung held the job up for seven minutes](new-control-one-stall-lengthens-all-waits.md).
+- new: [A few errors of storage failed the loading of the shared files](new-control-outage-fails-the-loading.md).
 - new: [A member that was still planning an old launch could not propose an epoch](new-control-overtaken-planner-cannot-propose.md).
-- new: [Pauses of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md). **Open.**
+- new: [`--overwrite` exited 1 on a finished job in which nothing had changed](new-control-overwrite-fails-an-unchanged-job.md).
+- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md). **Open.**
+- new: [A mount that was mended as its host checked the plan ended the launch](new-control-plan-found-late-ends-the-launch.md).
 - new: [A burst of errors on all hosts got the planning host excluded](new-control-planner-excluded-for-errors-of-all.md).
+- new: [A power cut under `--overwrite` could leave a marker in the old output](new-control-power-cut-leaves-a-marker.md).
+- new: [A host that could not remove its probe failed its trial](new-control-probe-left-behind-fails-a-trial.md).
 - new: [Passing I/O errors elsewhere kept a host whose every task fails from being excluded](new-control-recoveries-hide-a-failing-host.md).
+- new: [Errors that were retried got a sound host excluded, and lasting ones got none named](new-control-retried-errors-get-a-host-excluded.md).
+- new: [A task that crashed was tried for ever, under a leader with a slow link](new-control-retry-outruns-the-verdict.md).
 - new: [The second opinion on a listing waited for a write that nobody needed](new-control-review-waits-for-a-write.md).
 - new: [A short save made a hung reducer look alive](new-control-short-save-hides-a-hung-reducer.md).
 - new: [A leader with a bad link gets a sound host excluded](new-control-slow-leader-gets-another-excluded.md).
+- new: [Sound files of a withdrawn output were made again](new-control-stale-listing-hides-sound-parts.md).
 - new: [A stall of all hosts' writes got the most senior hosts excluded](new-control-stall-of-all-writes-excludes-seniors.md).
 - new: [A reducer that was given up made the next stall take three times as long](new-control-stall-taken-for-harmless.md).
-- new: [A sound host can be excluded when storage is slow for all](new-control-successor-waits-for-a-slow-sync.md). **Open.**
-- new: [A task that stops its node was never named](new-control-task-that-stops-its-node.md). **Partly open.**
-- new: [No job starts if calls to the log hang on both of the first two hosts](new-control-two-applicants-hang.md). **Open.**
-- new: [A running host's wrong mount can still fail the job for all](new-control-wrong-mount-recorded-for-all.md). **Open.**
+- new: [One failed look kept the state folder from being made](new-control-state-folder-never-made.md).
+- new: [A sound host was excluded when storage was slow or failing for all](new-control-successor-waits-for-a-slow-sync.md).
+- new: [A suspended job's tasks timed out as it woke](new-control-suspension-counts-against-the-timeout.md).
+- new: [A task that stopped its node never ended](new-control-task-that-stops-its-node.md).
+- new: [No job started if calls to the log hung on both of the first two hosts](new-control-two-applicants-hang.md).
+- new: [A running host's wrong mount failed the job for all](new-control-wrong-mount-recorded-for-all.md).
+- new: [Wrong mounts on both members ended an excluded host too](new-control-wrong-mounts-on-all-members.md).
+- new: [A script that catches its last member's failure exits 1 if another host takes the step over](new-errors-caught-failure-is-taken-over.md). **Open.**
+- new: [A host that cannot use the state folder as it starts exits 1, though the others finish](new-errors-first-look-fails.md). **Open.**
+- new: [A host that cannot write as it starts exits 1, though the others finish](new-errors-host-fails-as-it-starts.md).
+- new: [A leader that alone cannot use one folder fails the job on all hosts](new-errors-leader-cannot-use-one-folder.md).
+- new: [Two listers with a wrong mount failed the job on the sound third](new-errors-listers-with-a-wrong-mount.md).
+- new: [One member's error in the middle of a shared file ended the launch for all](new-errors-shared-file-fails-on-one-host.md).
+- new: [A leader that met its error again as it stepped down failed the job for all](new-errors-stepping-down-twice.md).
 
 ## `call`
 
@@ -154,74 +221,39 @@ also among the README's [known issues](../../README.md#known-issues).
 - calls 8: [`--reuse --cram` kept the old read groups when lanes swapped names](calls-08-reuse-swapped-lanes.md).
 - calls 9: [A finished job's command failed once the reused output was deleted](calls-09-rerun-after-old-output-deleted.md).
 - calls 10: [Many contigs broke `--memory`](calls-10-many-contigs-memory.md).
-- calls 11: [A BAM with two primary records for a mate is not always refused](calls-11-bam-mate-twice.md). **Open.**
+- calls 11: [A BAM with two primary records for a mate is not always refused](calls-11-bam-mate-twice.md).
 - calls 12: [An indel beside another gap was not left-aligned](calls-12-indel-not-left-aligned.md).
 - large-inputs 1: [From 150x, false heterozygotes of a missing paralogue passed](large-inputs-01-no-mask-in-deep-samples.md).
+- large-inputs 2: [A resume dropped the lanes of a folder that had vanished](large-inputs-02-resume-drops-vanished-lanes.md).
 - large-inputs 3: [From 250x, homozygous long duplications were called heterozygous](large-inputs-03-deep-duplications-heterozygous.md).
 - large-inputs 4: [One failed look at the list of ALT contigs lost their calls](large-inputs-04-alt-list-missed.md).
 - large-inputs 5: [Under `--cram`, one row cost every sample's saved work](large-inputs-05-cram-row-costs-every-sample.md).
+- large-inputs 6: [A lost listing and a repaired file stopped the job for good](large-inputs-06-lost-listing-blocks-overwrite.md).
 - large-inputs 7: [Patterns paired the wrong files if an R1 and an R2 were both missing](large-inputs-07-patterns-pair-wrong-files.md).
 - large-inputs 8: [`logstep index` passed an edited reference, and a truncated one](large-inputs-08-reference-edit-unnoticed.md).
-- new: [At 300x, true homozygotes were filtered as `StrandBias`](new-call-deep-homozygotes-fail-strand-bias.md). **Partly open.**
-- new: [A file that is listed twice by way of a link may pass unnoticed](new-call-file-listed-twice-through-link.md). **Open.**
+- new: [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md). **Open.**
+- new: [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md). **Open.**
+- new: [A deep haploid genotype with mixed reads was decided by the prior](new-call-deep-haploid-genotype-by-prior.md).
+- new: [At 300x, true homozygotes were filtered as `StrandBias`](new-call-deep-homozygotes-fail-strand-bias.md).
+- new: [A duplication beside a long deletion was called as a cluster of false variants](new-call-duplication-beside-deletion.md).
+- new: [A deep duplication was called at twice its length, or not at all](new-call-duplication-called-twice.md).
+- new: [A file that is listed twice by way of a link may pass unnoticed](new-call-file-listed-twice-through-link.md).
+- new: [A repeat that had grown by about 30 bases was called too short](new-call-grown-repeat-wrong-length.md).
+- new: [The rules against strays lost true heterozygotes](new-call-grown-repeats-lost-in-deep-piles.md).
+- new: [A hot spot with stray reads has its true homozygotes masked](new-call-hot-spot-with-strays-masked.md). **Open.**
+- new: [Joined CRAM files that store no read names are refused](new-call-joined-cram-without-names.md).
+- new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
+- new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md). **Open.**
+- new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
+- new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).
+- new: [Under `--reuse`, a new row hides that a pattern has lost files](new-call-reuse-added-row-hides-lost-files.md).
+- new: [Under `--reuse`, a new file can pass for a lost one of its name, size and date](new-call-reuse-takes-a-twin-for-a-lost-file.md).
+- new: [A site had no record if two alleles explained its reads about as well](new-call-rival-alleles-hide-a-site.md).
+- new: [True heterozygotes were taken for strays, because their reads counted for no allele](new-call-shares-of-clear-reads.md).
+- new: [In short repeats, a few strays made a deep homozygote heterozygous](new-call-strays-in-short-repeats.md).
 - new: [Reads from elsewhere make false heterozygotes more surely at 300x than at 30x](new-call-strays-pass-at-300x.md). **Open.**
-
-## `stream`
-
-- jobs 2: [A program that is killed to the left of `&&` loses its lines](jobs-02-failure-before-and.md).
-- jobs 4: [An edit to a script left the old output in place](jobs-04-stale-scripts.md).
-- jobs 5: [A second attempt can spoil a file that a `stream` mapper writes](jobs-05-stream-second-attempt-spoils-file.md). **Open.**
-- jobs 6: [Rewriting a command changed its answer](jobs-06-rewriting-changes-the-answer.md).
-- jobs 9: [`--overwrite` dropped the files of a list that was a pipe](jobs-09-list-read-twice.md).
-- jobs 14: [The batch script believed an old state, or requeued for ever](jobs-14-batch-script.md).
-- jobs 15: [A compressed file that was cut to nothing passed for an empty input](jobs-15-empty-gzip.md).
-- jobs 16: [The word count in `stream --help` was not its pipeline's](jobs-16-help-example.md).
-- jobs 17: [Two files with no newline changed places unnoticed](jobs-17-swapped-files.md).
-- jobs 18: [A program in the background held its task for as long as it lived](jobs-18-daemon-holds-the-task.md).
-- new: [What `eval` or `source` was given could be skipped, with status 0](new-stream-eval-text-lost.md).
-- new: [`source env.sh; tool`, `module load` and `a | grep -q x && b` no longer ran](new-stream-everyday-idioms-refused.md).
-- new: [An exported function wrote wrong bytes if a sourced file called it](new-stream-exported-function-loses-accents.md).
-- new: [Some variables that a command names were not compared](new-stream-parameter-taken-for-a-host-name.md).
-- new: [A resume of `stream` mixes two versions of a data file that is not shared](new-stream-resume-mixes-unnamed-data.md). **Open.**
-- new: [A program that was killed in text that logstep had not seen cost lines](new-stream-text-that-runs-unseen.md). **Partly open.**
-- new: [A script that is never run keeps a job from resuming](new-stream-unrelated-script-blocks-resume.md). **Open.**
-- new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md). **Partly open.**
-- storage 9: [One failed look at a script made `--overwrite` discard all saved work](storage-09-unseen-script-discards-work.md).
-
-## Python
-
-- jobs 3: [A resume can mix two versions of what only other code reads](jobs-03-python-resume-misses-unseen-inputs.md). **Open.**
-- jobs 3: [Python reruns gave the old answer after an edit](jobs-03-python-stale-reruns.md).
-- jobs 5: [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md).
-- jobs 8: [`overwrite=True` deleted another job's output](jobs-08-python-replaces-foreign-output.md).
-- jobs 10: [An unchanged script was refused, and a mended input cost the whole step](jobs-10-python-refuses-to-resume.md).
-- jobs 11: [`logstep.read` gave copies of the script's classes](jobs-11-read-copies-classes.md).
-- jobs 12: [Python workers differed from each other, unnoticed](jobs-12-workers-differ-unnoticed.md).
-- jobs 13: [A damaged step became the output](jobs-13-python-publishes-damaged-step.md).
-- jobs 19: [A thread that closed a file near the fork killed every worker](jobs-19-thread-closes-file.md).
-- jobs 20: [A lock that a thread held at the fork stayed held in every worker](jobs-20-lock-held-at-fork.md).
-- jobs 21: [A value with a field `nbytes` failed its task](jobs-21-value-named-nbytes.md).
-- jobs 22: [A function's fork answered in its worker's place](jobs-22-fork-in-function.md).
-- jobs 23: [The restart at `import logstep` found stdin empty](jobs-23-restart-repeats-effects.md).
-- jobs 24: [`sys.exit(0)` in the `with` block gave status 0 and no output](jobs-24-exit-0-without-output.md).
-- jobs 25: [A big-endian array came back little-endian](jobs-25-byte-order.md).
-- jobs 26: [A buffer that was filled again gave its last value for every pair](jobs-26-value-changed-after-yield.md).
-- new: [A kill as a script published left a hidden copy of the output](new-python-draft-left-by-kill.md).
-- new: [A Python task that met a full shared disk got its host excluded](new-python-full-disk-blames-host.md).
-- new: [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md). **Open.**
-- new: [A Python resume missed edits in later steps, in `python -m`, and behind a frame](new-python-later-step-misses-edits.md).
-- new: [A script whose host lacks the output's mount can still publish there](new-python-lone-host-publishes-privately.md). **Open.**
-- new: [A script published on its own host's view](new-python-publishes-on-one-view.md).
-- new: [The README's k-mer example failed on an empty file](new-python-readme-example-on-empty-file.md).
-- new: [A Python resume mixed two versions of a file that it could have compared](new-python-resume-mixes-used-files.md).
-- new: [A Python resume can mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). **Open.**
-- new: [A resumed Python script reads the notes of every host](new-python-resume-reads-all-notes.md). **Open.**
-- new: [A `seed` on one generator can hide that tasks share another](new-python-seed-excuses-other-generators.md). **Open.**
-- new: [A script that was stopped between steps died by the signal](new-python-stop-between-steps.md).
-- new: [A Python step failed if a task's program removed the task's file](new-python-task-uses-up-its-file.md).
-- new: [Sound Python scripts failed, or did not resume](new-python-unchanged-script-refused.md).
-- new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md). **Open.**
-- new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md). **Open.**
+- new: [Two further copies of a stretch are called as one](new-call-triplication-called-as-duplication.md). **Open.**
+- new: [`--keep-duplicates` counts a lane twice if it comes again in another order](new-call-twin-lanes-in-another-order.md).
 
 ## Security
 
@@ -240,7 +272,86 @@ also among the README's [known issues](../../README.md#known-issues).
 - security 14: [An index or evidence whose checksums were forged crashed the job](security-14-forged-checksums.md). **Open.**
 - security 15: [A file's name could command the user's terminal](security-15-terminal-escapes.md).
 
-## The tests
+## `stream` and Python
 
-- flaky 7: [The harness held up its own tests for seconds](flaky-07-harness-holds-up-its-tests.md).
-- flaky 8: [Tests raced the jobs that they watched](flaky-08-tests-that-race-their-jobs.md).
+- jobs 1: [Tasks that each had a job of their own exited with 0, and no output](jobs-01-ranks-exit-0-without-output.md).
+- jobs 2: [A program that is killed to the left of `&&` loses its lines](jobs-02-failure-before-and.md).
+- jobs 3: [A resume can mix two versions of what only other code reads](jobs-03-python-resume-misses-unseen-inputs.md). **Open.**
+- jobs 3: [Python reruns gave the old answer after an edit](jobs-03-python-stale-reruns.md).
+- jobs 4: [An edit to a script left the old output in place](jobs-04-stale-scripts.md).
+- jobs 5: [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md).
+- jobs 5: [A second attempt could spoil a file that a `stream` mapper writes](jobs-05-stream-second-attempt-spoils-file.md).
+- jobs 6: [Rewriting a command changed its answer](jobs-06-rewriting-changes-the-answer.md).
+- jobs 8: [`overwrite=True` deleted another job's output](jobs-08-python-replaces-foreign-output.md).
+- jobs 9: [`--overwrite` dropped the files of a list that was a pipe](jobs-09-list-read-twice.md).
+- jobs 10: [An unchanged script was refused, and a mended input cost the whole step](jobs-10-python-refuses-to-resume.md).
+- jobs 11: [`logstep.read` gave copies of the script's classes](jobs-11-read-copies-classes.md).
+- jobs 12: [Python workers differed from each other, unnoticed](jobs-12-workers-differ-unnoticed.md).
+- jobs 13: [A damaged step became the output](jobs-13-python-publishes-damaged-step.md).
+- jobs 14: [The batch script believed an old state, or requeued for ever](jobs-14-batch-script.md).
+- jobs 15: [A compressed file that was cut to nothing passed for an empty input](jobs-15-empty-gzip.md).
+- jobs 16: [The word count in `stream --help` was not its pipeline's](jobs-16-help-example.md).
+- jobs 17: [Two files with no newline changed places unnoticed](jobs-17-swapped-files.md).
+- jobs 18: [A program in the background held its task for as long as it lived](jobs-18-daemon-holds-the-task.md).
+- jobs 19: [A thread that closed a file near the fork killed every worker](jobs-19-thread-closes-file.md).
+- jobs 20: [A lock that a thread held at the fork stayed held in every worker](jobs-20-lock-held-at-fork.md).
+- jobs 21: [A value with a field `nbytes` failed its task](jobs-21-value-named-nbytes.md).
+- jobs 22: [A function's fork answered in its worker's place](jobs-22-fork-in-function.md).
+- jobs 23: [The restart at `import logstep` found stdin empty](jobs-23-restart-repeats-effects.md).
+- jobs 24: [`sys.exit(0)` in the `with` block gave status 0 and no output](jobs-24-exit-0-without-output.md).
+- jobs 25: [A big-endian array came back little-endian](jobs-25-byte-order.md).
+- jobs 26: [A buffer that was filled again gave its last value for every pair](jobs-26-value-changed-after-yield.md).
+- jobs 27: [Slurm hosts that share a machine made one vote](jobs-27-hosts-of-one-name.md).
+- new: [A Python resume missed a command's files in other folders, and refused a folder that a task had removed](new-python-commands-and-used-up-folders.md).
+- new: [One flipped bit in a step's index gave the next step some pairs twice](new-python-damaged-index-repeats-pairs.md).
+- new: [A Python resume took other people's changes for the job's own, by their dates](new-python-dates-hide-a-change.md). **Open.**
+- new: [A kill as a script published left a hidden copy of the output](new-python-draft-left-by-kill.md).
+- new: [A Python task that met a full shared disk got its host excluded](new-python-full-disk-blames-host.md).
+- new: [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md). **Open.**
+- new: [Steps that were saved after a kill at the very end of a run are discarded](new-python-late-run-loses-saved-steps.md). **Open.**
+- new: [A Python resume missed edits in later steps, in `python -m`, and behind a frame](new-python-later-step-misses-edits.md).
+- new: [A script whose host lacked the output's mount could still publish there](new-python-lone-host-publishes-privately.md).
+- new: [The notes of what functions had read were not synced, and their loss hid an edit](new-python-notes-not-synced.md). **Open.**
+- new: [A resume mixed two values of a variable that seemed to be only logged, or two listings of a folder](new-python-parameter-taken-for-a-message.md).
+- new: [A Python script failed if a node's port was taken between two steps](new-python-port-taken-between-steps.md).
+- new: [A script published on its own host's view](new-python-publishes-on-one-view.md).
+- new: [The README's k-mer example failed on an empty file](new-python-readme-example-on-empty-file.md).
+- new: [A damaged step was done again with other files, and gave a wrong answer](new-python-repair-gives-another-answer.md).
+- new: [Hosts could not read a step that had just been done again](new-python-replaced-step-not-found.md).
+- new: [An output that was restored from a backup could never be replaced](new-python-restored-output-blocks-overwrite.md).
+- new: [A Python resume mixed two versions of a file that it could have compared](new-python-resume-mixes-used-files.md).
+- new: [A Python resume can mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). **Open.**
+- new: [A resumed Python script read the notes of every host](new-python-resume-reads-all-notes.md).
+- new: [A script that begins by clearing its folders resumed without its tasks' files](new-python-script-clears-its-tasks-files.md). **Open.**
+- new: [A `seed` on one generator hid that tasks shared another](new-python-seed-excuses-other-generators.md).
+- new: [A saved step's part from another run was believed](new-python-stale-part-believed.md).
+- new: [A damaged step was done again, and the later steps were kept though they no longer held](new-python-step-done-again-under-later-ones.md). **Open.**
+- new: [One build reused the steps that another had saved](new-python-steps-of-two-builds.md).
+- new: [A script that was stopped between steps died by the signal](new-python-stop-between-steps.md).
+- new: [A Python step failed if a task's program removed the task's file](new-python-task-uses-up-its-file.md).
+- new: [An unchanged Python job was refused, and could only go on by losing its work](new-python-unchanged-job-refused.md). **Open.**
+- new: [Sound Python scripts failed, or did not resume](new-python-unchanged-script-refused.md).
+- new: [An edit that was undone revived a step whose files it had written over](new-python-undone-edit-revives-a-step.md).
+- new: [A Python resume mixed versions of things that the guide says are compared](new-python-uses-that-were-not-noted.md).
+- new: [The hosts of a Python job can work with different values of a variable](new-python-variable-differs-by-host.md). **Open.**
+- new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md). **Open.**
+- new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md). **Open.**
+- new: [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md).
+- new: [A `$BASH_ENV` that redirected stderr hid failed stages, and hung `eval`](new-stream-bash-env-redirects-stderr.md).
+- new: [Under `ssh`, what `~/.bashrc` printed went into the output of `stream`](new-stream-bashrc-under-ssh.md).
+- new: [What `eval` or `source` was given could be skipped, with status 0](new-stream-eval-text-lost.md).
+- new: [`source env.sh; tool`, `module load` and `a | grep -q x && b` no longer ran](new-stream-everyday-idioms-refused.md).
+- new: [An exported function wrote wrong bytes if a sourced file called it](new-stream-exported-function-loses-accents.md).
+- new: [A mapper whose input never came, or whose retry hung, was not taken over](new-stream-hung-attempt-not-taken-over.md).
+- new: [`echo $MSG` was refused if the message began with a function's name](new-stream-message-taken-for-a-call.md).
+- new: [A missing `$BASH_ENV` passed for unchanged](new-stream-missing-start-up-file.md). **Open.**
+- new: [Modules that were loaded in other ways, and the files beside them, were not compared](new-stream-module-path-mixes.md). **Open.**
+- new: [A resume of `stream` mixed two versions of a file or a script that was named in full](new-stream-named-file-not-compared.md).
+- new: [Some variables that a command names were not compared](new-stream-parameter-taken-for-a-host-name.md).
+- new: [A resume of `stream` mixed two versions of a data file that is not shared](new-stream-resume-mixes-unnamed-data.md). **Open.**
+- new: [A last backslash, `eval break` and `caller` did not do what they do in bash](new-stream-rewriting-changes-meaning.md).
+- new: [The search for a command's files hung, refused unchanged jobs, and still missed some](new-stream-search-reached-too-far.md). **Open.**
+- new: [A program that was killed in text that logstep had not seen cost lines](new-stream-text-that-runs-unseen.md). **Open.**
+- new: [A harmless failure in a trap that `$BASH_ENV` sets failed the job](new-stream-trap-from-bash-env-fails-job.md). **Open.**
+- new: [A script that is never run kept a job from resuming](new-stream-unrelated-script-blocks-resume.md). **Open.**
+- new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md). **Open.**

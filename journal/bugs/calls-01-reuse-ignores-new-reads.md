@@ -3,6 +3,8 @@
 **Showed.** A sample's lanes were called and deleted, and new ones arrived under the same pattern. The job exited 0 with the old
 evidence. So it did if a new lane lacked its mate, or one file was gone and another had changed.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** Any error of listing was read as "no lanes", and fewer lanes than before as "some were deleted". The evidence had only
 a sum over the lanes, so the files that were left could not be checked.
 

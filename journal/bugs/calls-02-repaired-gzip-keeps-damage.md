@@ -3,6 +3,8 @@
 **Showed.** One bit of a sliced file flipped, and the last slice failed at the checksum. The file was restored with its old time.
 The same command then called the sound file corrupt, and once `STATE/scratch` was lost it exited 0 with the damaged reads.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** A lane's saved slices were dropped only if its stamp had changed, and its cursors carried the wrong running checksum.
 
 **Fix.** A task that finds its input malformed fails with `Damage`, and the log says which bad tasks did. A resume does their

@@ -2,6 +2,8 @@
 
 **Showed.** An amplicon of 100 pairs that overlapped one of 50,000 kept 2 reads, and its heterozygous SNP was called `0/0`.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** A read stayed with a chance of 250 over the mean depth along it, so one deep stretch condemned all of it.
 
 **Fix.** Where the depth along a read varies more than threefold, it takes its chance at each position, and is cut to the parts

@@ -3,6 +3,8 @@
 **Showed.** A quote that was not closed took all later rows into its cell. A row without its `lane` had its R2 called alone. A BED
 file with CR line ends gave one interval, and a byte order mark hid the first line of `--par`.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** The CSV reader ends a cell at the end of the file, short rows were allowed, and BED files were split at LF alone.
 
 **Fix.** A cell of several lines is refused if one of them has the commas of a row. So is a short row of single reads in which

@@ -3,6 +3,8 @@
 **Showed.** A read of ten exons aligned over 129,000 positions. The job exited 0, and samtools stopped at its container with an
 MD5 mismatch.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** htslib was lent the reference only to 120,000 positions past the region, and zeros beyond. The caller dropped such
 alignments, and the CRAM's writer took them.
 

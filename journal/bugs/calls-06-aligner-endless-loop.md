@@ -3,6 +3,8 @@
 **Showed.** With a reference whose length is a multiple of 64, and which starts with its longest run of T, one read of 300 T never
 came back from minibwa.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** minibwa's `mb_bwt_rank2a` counts a symbol even for the primary row. If that is the last row and the blocks are full, it
 reads past them, where our layout had ones. That T led to a row that maps to itself.
 

@@ -2,6 +2,8 @@
 
 **Showed.** The copied CRAM differed from that of a run from scratch.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** Only the set of lane names was compared.
 
 **Fix.** The digests of a sample's rows and of its files also say which has which lane. If that has changed, the sample is aligned

@@ -3,6 +3,8 @@
 **Showed.** The guide says to delete the old output. The same command then exited 1, with "cannot read
 old/evidence/manifest.json".
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** A rerun plans the job to see whether it has changed, and planning opens each output of `--reuse`.
 
 **Fix.** If the plan of a finished job fails, the job may check itself against its own output (`Job::plan_by_output`). A campaign

@@ -2,6 +2,8 @@
 
 **Showed.** With 300,000 contigs and `--memory 32MiB`, a node reached 291 MiB with `--cram` and 269 MiB with `--gvcf`.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** htslib parsed the whole header of each CRAM, and the gVCF's index was built twice over, with maps for each contig.
 
 **Fix.** The CRAM's header is written in pieces, without htslib. The index is written a contig at a time, from entries that are

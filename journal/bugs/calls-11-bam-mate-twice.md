@@ -2,6 +2,8 @@
 
 **Showed.** `samtools cat a.bam a.bam` was accepted, and every read counted twice.
 
+**Found by.** The review of `call`, at bc4a6a6.
+
 **Cause.** Only the next record of the same name was looked at, so the order 1, 2, 1, 2 passed. And the slices of a large file
 compared only their strays.
 

@@ -3,6 +3,8 @@
 **Showed.** The job stood still when no write of the leader's host returned, or of its successor's. Also `known` 4,
 `mounts` 5 and `flaky` 5.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** Only the most senior member proposed a view, and it was passed over only if a look-up of a name hung too.
 
 **Fix.** Each junior member in turn proposes, without the seniors that have failed to, and a host whose log thread is

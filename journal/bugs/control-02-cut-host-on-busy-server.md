@@ -3,6 +3,8 @@
 **Showed.** One host of four was cut off from a file server that paused for 2 s in every 8. Nothing was saved for as
 long as that lasted.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** A stalled host was dropped only once the proposer's own storage had been sound for all of `--suspect-after`,
 and one slow probe began that anew. So did the wait after which a junior proposes in a senior's place.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With each `fsync` of a manifest at 12 s: 68 epochs, 36 exclusions and no output.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** Only the leader commits, so a second stall was always a relapse and got no more time. Two stalls of any
 commits excluded it, and only its host knew of them.
 

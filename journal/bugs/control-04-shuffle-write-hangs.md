@@ -3,6 +3,8 @@
 **Showed.** With a giant key, and a host none of whose writes returned, the shuffle was done again for ever, and a sound
 host was named. Also `known` 5.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** A sender may be waiting for the router, so none counted as holding a shuffle up, even while it wrote or read.
 The stall was filed against whichever node had moved last, and each gave all work ten times as long.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Tasks failed once on each host while a new leader read the log. Every thread then stayed idle.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** A host said only once that it had recovered, and a leader could miss that. The trial that followed was no
 news to the host, and the drain had no limit.
 

@@ -2,6 +2,8 @@
 
 **Showed.** After an outage that the job had survived, one node was killed, and the job failed with no new attempt.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** Hosts repeat their failures to each leader, and a task whose unsaved result was lost was judged on those
 alone.
 

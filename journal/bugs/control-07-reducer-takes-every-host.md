@@ -3,6 +3,8 @@
 **Showed.** The reducer of one key cost 20 hosts of 20, and was never named. For tasks, see [flaky
 3](flaky-03-slow-killer-task-takes-every-host.md).
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** Only a host counted the crashes of its reducers, and a dead one says nothing.
 
 **Fix.** The leader remembers which keys each lost host had (`lost_reducers`). The job fails, naming them, once the same

@@ -2,6 +2,8 @@
 
 **Showed.** Tasks hung on one host of three, and look-ups took 0.3 s. 32 sound threads were idle for good.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** Hung tasks counted against the throttle's window, and in the end filled it.
 
 **Fix.** Overdue tasks, and those queued behind them, take no room in the window unless storage itself has stopped

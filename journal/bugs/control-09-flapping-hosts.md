@@ -3,6 +3,8 @@
 **Showed.** Two hosts that fell silent in turn cost 13 epochs, with no output. One with a firewall on its nodes' port
 was dropped again and again (`mounts` 10).
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** The epoch that dropped one let the other back in, and a dropped host had no trial to pass.
 
 **Fix.** Every host remembers evictions for half an hour. At the third, the proposer excludes the host, which then stays

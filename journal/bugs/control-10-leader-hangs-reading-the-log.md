@@ -2,6 +2,8 @@
 
 **Showed.** One read that never returned left the job at "mapping" for good.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** The reading was not watched, and a leader looked for no stalls until it had the ledger.
 
 **Fix.** It is watched as a commit, at a milestone of its own, and the vigil looks for stalls ([control

@@ -2,6 +2,8 @@
 
 **Showed.** Two sound hosts held 40 finished tasks, and none was saved.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** A leader that did not have the plan yet halted at once when asked to stop.
 
 **Fix.** It does so only once every node has reported, and none has a finished task. Otherwise it waits for the plan,

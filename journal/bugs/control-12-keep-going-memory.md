@@ -2,6 +2,8 @@
 
 **Showed.** With 3,000 tasks that failed with 8 KB of text each, the leader passed 100 MiB under `--memory 16MiB`.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** It kept the whole text of every failure, for each host's streak, each task and each verdict, though it prints
 only 20.
 

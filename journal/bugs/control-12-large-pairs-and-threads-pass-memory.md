@@ -3,6 +3,8 @@
 **Showed.** Under `--memory 32MiB`, 24 combiners of 7 MiB pairs held 165 MiB, a pair of 200 MiB that was saved under
 more memory was loaded without a word, and 1,024 threads held 146 MiB.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** Combiners took no turns to load large pairs, lest two deadlock. A pair's size was checked only when it was
 emitted. Nothing held the threads against the memory.
 

@@ -3,6 +3,8 @@
 **Showed.** Two hosts of three were killed and restarted in turn, and the job failed with "its whole host was lost".
 Also `known` 8.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** A restarted host has a new id, so it always looked untried, and was preferred to the steady one. Each of its
 losses counted.
 

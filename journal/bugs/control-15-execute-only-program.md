@@ -2,6 +2,8 @@
 
 **Showed.** Installed with mode 0711, a job of 100 lines said "epoch 1" and no more.
 
+**Found by.** The review of the control plane, at bc4a6a6.
+
 **Cause.** The kernel hides such a process's `/proc/PID/fd`, where the shared files are. The nodes took that for a dead
 host, and fell silent without exiting.
 

@@ -3,6 +3,8 @@
 **Showed.** `slow_hosts::so_is_the_leader_and_one_host_of_two` waited in vain in 3 runs of 49, while the job shuffled
 over a link of 2 Mbit/s.
 
+**Found by.** The review of the flaky tests, at bc4a6a6.
+
 **Cause.** A link does not say which of its ends is slow, so two hosts are judged by their writes, and only a save was
 timed. If the slow host held no unsaved task, nothing was. If the sound one held none, the slow write was its own
 standard.

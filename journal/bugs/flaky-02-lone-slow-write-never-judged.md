@@ -2,6 +2,8 @@
 
 **Showed.** A host that wrote 100 KB/s was not excluded, if it alone held a finished task when a save began.
 
+**Found by.** The review of the flaky tests, at bc4a6a6.
+
 **Cause.** Only hosts that hold tasks write, and no other save starts meanwhile. So the median write was the slow one.
 
 **Fix.** When overdue writes are most of the few that are known, the five most senior hosts each time a test write of 1

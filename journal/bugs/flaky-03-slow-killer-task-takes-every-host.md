@@ -2,6 +2,8 @@
 
 **Showed.** A task that killed its host after 2 s cost all 12, and was never named. Also the first half of `control` 7.
 
+**Found by.** The review of the flaky tests, at bc4a6a6.
+
 **Cause.** It was overdue, so each new epoch started it on an idle thread. When one host died it still ran on another,
 and so was never an orphan. And any task that was pending passed for an orphan, even one that had finished or was never
 dealt.

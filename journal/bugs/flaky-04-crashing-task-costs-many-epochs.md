@@ -2,6 +2,8 @@
 
 **Showed.** On a crowded core, `bad_tasks::a_task_that_crashes_its_node_is_named_within_ten_epochs` took 12 to 17.
 
+**Found by.** The review of the flaky tests, at bc4a6a6.
+
 **Cause.** A host waited only 1 s for the new node. A slower start cost one epoch to leave and one to join. Second
 attempts added crashes.
 

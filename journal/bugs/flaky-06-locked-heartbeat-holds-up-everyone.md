@@ -3,6 +3,8 @@
 **Showed.** A leader vanished in the middle of a write to `heartbeat`. MooseFS kept the file locked, and its successor
 waited 134 s. Also `mounts` 6, `large-outputs` 5a, and the hung read of `control` 1.
 
+**Found by.** The review of the flaky tests, at bc4a6a6.
+
 **Cause.** The file is only a hint, but every look at the log read it first, on the log's one thread and with no time
 limit.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Six process tests failed now and then on a crowded machine, with nothing wrong in the job.
 
+**Found by.** The review of the flaky tests, at bc4a6a6.
+
 **Cause.** Each relied on being quick enough. The table has the details.
 
 **Fix.** Each now waits for a sign, or holds its job.

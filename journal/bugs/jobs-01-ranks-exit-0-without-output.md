@@ -3,6 +3,8 @@
 **Showed.** Under `mpirun -n 3` with an input and an output for each rank, all three exited with 0, and only the first
 had an output.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** A host's first task runs the job, and the others exit with its status. Nothing compared what they had been
 told to do.
 

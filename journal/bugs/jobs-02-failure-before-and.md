@@ -3,6 +3,8 @@
 **Showed.** With `./tool >$t && cat $t; rm $t`, a killed tool cost the task its lines, with status 0. So did a function
 on that side, and a command's own ERR trap.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Last stages and lone programs were watched by an ERR trap. Bash turns that off to the left of `&&`, and the
 command can replace it.
 

@@ -7,6 +7,8 @@ and for one whose size a function asks. It is not for one of which it only asks 
 It remains for what a program finds by itself, as `find d | xargs cat` and `printenv K` do, and for a file that only the
 code names, if the edit is not clearly later than a kill.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Workers see only what passes through Python.
 
 **Open.** A look at `/proc/self/fd` after each call is kept, but sees no file that has been closed, and no other

@@ -4,6 +4,8 @@
 before had rewritten its files, a sample that was added after a kill was taken for output, and a file that was replaced
 in mid-step gave a mixture.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Reuse rested on finding all that a function depends on by following the names in its code.
 
 **Fix.** `overwrite=True` runs a finished job again: the number of the run is a setting of every step. A late host of

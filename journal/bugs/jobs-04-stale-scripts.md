@@ -3,6 +3,8 @@
 **Showed.** `stream` missed helpers such as `"$(dirname "$0")/h.sh"`, modules of a package, and exported variables. Even
 with `--overwrite` it exited 0 with the old output, and a resume mixed two versions.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Whatever the search of the command did not find counted as unchanged.
 
 **Fix.** A job now says what it cannot compare (`Job::uncompared`). If there is anything, `--overwrite` runs it again

@@ -3,6 +3,8 @@
 **Showed.** A slow task was started again on an idle thread. That attempt opened the file anew, and was killed when the
 first ended. The next step read a file with a hole.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Every job's overdue tasks were dealt a second time, whatever they did besides emitting pairs.
 
 **Fix.** `Job::has_side_effects` is true of Python steps, and their nodes report no task as overdue. So that a task that

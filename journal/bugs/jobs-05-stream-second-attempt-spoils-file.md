@@ -3,6 +3,8 @@
 **Showed.** With no fault, a slow mapper ran twice at once. The loser was killed, and a file that it was writing was left
 cut short. The job's own output was right.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** As [in Python](jobs-05-second-attempt-truncates-file.md): overdue tasks were dealt a second time. Reading the
 command for the files that it writes missed those that a script or a program names by itself.
 

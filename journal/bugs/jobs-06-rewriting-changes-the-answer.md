@@ -3,6 +3,8 @@
 **Showed.** `tool <&0 & wait` got no input, `$_` was `0`, nested backquotes gave nothing, and `eval` lost words. All
 exited 0.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** A watcher went into the background in the job's place, a DEBUG trap ran before every command, and the grammar
 was not bash's. What could not be parsed was run all the same.
 

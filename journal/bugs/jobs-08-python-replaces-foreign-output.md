@@ -2,6 +2,8 @@
 
 **Showed.** Given the folder of a finished `stream` job, a script replaced it and exited 0.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Any folder with a `checksums.tsv` was the job's, once its state folder had a step.
 
 **Fix.** Before the rename, the state folder records the output's path and the digest of its list. Any other folder is

@@ -3,6 +3,8 @@
 **Showed.** `--input a @<(find ...) --overwrite` replaced a finished output with one that lacked the list's files, with
 status 0.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** The job was planned twice, and the pipe was empty the second time. Any host may also have to plan.
 
 **Fix.** A list must be a regular file, as inputs must.

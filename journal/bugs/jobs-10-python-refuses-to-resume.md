@@ -3,6 +3,8 @@
 **Showed.** After a lost host, or with tasks that update a file in place, the job's own writes counted as changed
 inputs. After one bad file of ten was mended, all ten tasks ran again.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Any one script's exit marked the whole job as ended. `r+` was no write. All files made one setting of the
 step.
 

@@ -3,6 +3,8 @@
 **Showed.** Two hosts went through a set of objects in two orders. Tasks repeated each other's lines from a file inside
 a dict, and each other's draws if the code seeded some other generator.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Sets were compared sorted, though a hash by address follows no seed. Only a file that was itself a variable
 was watched, and any `seed` or `seek` excused every generator or file.
 

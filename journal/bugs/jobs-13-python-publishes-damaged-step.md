@@ -2,6 +2,8 @@
 
 **Showed.** The script exited 0, and `logstep verify` failed.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Only sizes were checked.
 
 **Fix.** The draft is verified just before the rename. Hosts take turns, so that only one reads it. A damaged step is

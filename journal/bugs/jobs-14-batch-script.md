@@ -3,6 +3,8 @@
 **Showed.** An `--overwrite` job that was killed as it planned exited 0 with the old output. A `--dry-run` was requeued
 without end.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** The script went by `logstep status` alone, which may be of an earlier job, or of none.
 
 **Fix.** If every task exits 0, so does the script. After a stop or a kill, an ending in the status counts only if it

@@ -2,6 +2,8 @@
 
 **Showed.** The empty word was counted once for each task.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** `tr -s` does not treat each line alone: it squeezes across line ends.
 
 **Fix.** The example drops empty lines.

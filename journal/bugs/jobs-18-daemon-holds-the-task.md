@@ -2,6 +2,8 @@
 
 **Showed.** `daemon >/dev/null &` hung the task if the word `wait` was anywhere in the command.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Its watcher held the task's output open, and a guess from that word decided whether it got one.
 
 **Fix.** Every background job has a watcher, which takes over the job's redirections. So it holds only what the job

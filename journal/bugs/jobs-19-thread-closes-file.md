@@ -2,6 +2,8 @@
 
 **Showed.** All attempts failed with "Bad file descriptor".
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** The descriptors were listed before the fork, while other threads still ran.
 
 **Fix.** They are listed in the fork.

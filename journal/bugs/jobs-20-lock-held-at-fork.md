@@ -2,6 +2,8 @@
 
 **Showed.** The step hung.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** A fork has the lock's state, but not the thread that would release it.
 
 **Fix.** The script takes every lock that the step can reach, forks, and releases them on both sides. If it cannot

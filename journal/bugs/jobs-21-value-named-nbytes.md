@@ -2,6 +2,8 @@
 
 **Showed.** A DataFrame with a column of that name raised a TypeError.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** A batch's size was estimated from any attribute `nbytes`.
 
 **Fix.** It counts only if the value's class has it, and it is an integer.

@@ -2,6 +2,8 @@
 
 **Showed.** A child that called `sys.exit(0)` failed the task. One that returned put its pairs in the output.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** It kept the node's socket, and ran on into the worker's loop.
 
 **Fix.** A fork loses that socket at once. If it comes back into the loop, it exits as Python would.

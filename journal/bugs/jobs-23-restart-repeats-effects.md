@@ -3,6 +3,8 @@
 **Showed.** After `from sys import stdin as x; list(x)`, the script ran with no tasks. A decorator ran twice, and under
 `ld.so python` the restart crashed.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Aliases, decorators and default arguments were not looked at, and the command line was taken for the
 interpreter's.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A workflow manager would have taken the job for done.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Any exception kept the output from being made, and this one passed on unchanged.
 
 **Fix.** It becomes `JobFailed`, which says to leave the block first. Publishing instead could make an output of a step

@@ -2,6 +2,8 @@
 
 **Showed.** Its numbers were equal, but `tobytes()` differed.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** NumPy turns the bytes round when it unpickles protocol 4.
 
 **Fix.** Such an array travels as a view in the machine's order, and is viewed back. Protocol 5 would have missed

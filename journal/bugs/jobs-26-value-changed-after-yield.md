@@ -2,6 +2,8 @@
 
 **Showed.** Three yields of one list came out as three equal values.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Values waited in a batch by reference, and were pickled later.
 
 **Fix.** A value that can change is copied when it is yielded.

@@ -2,6 +2,8 @@
 
 **Showed.** Under `rig/slurm.sh`, whose hosts have one machine's name, a Python job could never replace its output.
 
+**Found by.** The review of users' own jobs, at bc4a6a6.
+
 **Cause.** Hosts vote by `launcher::host_name`, which ignored the name that Slurm gives.
 
 **Fix.** It gives the launcher's name, as the roster does.

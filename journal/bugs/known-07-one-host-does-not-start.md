@@ -3,6 +3,8 @@
 **Showed.** With one host of three hung before the command started, the others waited five minutes and failed, whatever
 `--start-wait` said.
 
+**Found by.** The review of the known issues, at bc4a6a6.
+
 **Cause.** Only the first host collected the addresses, and it posted the roster only once every task had answered.
 
 **Fix.** Once no answer has come for `--start-wait`, the roster is posted with those that have, if they are at least

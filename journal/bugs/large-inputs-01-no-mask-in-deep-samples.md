@@ -3,6 +3,8 @@
 **Showed.** With a second copy of 5 kb that the reference lacks, 50 of 50 false sites passed at 150x and above. `unreliable.bed`
 was empty, and `RD` was 1.02 where the depth was double.
 
+**Found by.** The review of large inputs, at bc4a6a6.
+
 **Cause.** Every depth that the filter saw was counted after thinning, which makes the usual depth and its double both about 250.
 So were the depths by which a dip is followed in `pileup/shadows.rs`.
 

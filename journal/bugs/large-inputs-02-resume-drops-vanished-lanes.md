@@ -3,6 +3,8 @@
 **Showed.** The job failed for a file in a folder that every host had lost. The same command then exited 0 without those
 lanes.
 
+**Found by.** The review of large inputs, at bc4a6a6.
+
 **Cause.** A new listing was compared with the old only where tasks were saved.
 
 **Fix.** The ledger keeps its listings even with nothing saved. A file that was listed and is gone is named and refused,

@@ -2,6 +2,8 @@
 
 **Showed.** At 300x, half of 30 homozygous tandem duplications of 200 to 250 bases were `0/1`, and passed.
 
+**Found by.** The review of large inputs, at bc4a6a6.
+
 **Cause.** Only the number of reads tells one duplicated chromosome from two, and thinning took away just that surplus.
 
 **Fix.** Each read that is kept knows how many it stands for. The density beside the window is that before thinning, and is then

@@ -2,6 +2,8 @@
 
 **Showed.** One `ESTALE` on the planner, or one `ENOENT` on a node, gave exit 0 and none of the 20 calls under an ALT contig.
 
+**Found by.** The review of large inputs, at bc4a6a6.
+
 **Cause.** The planner looked for `ref.fa.alt` twice, and took any error for absence. Each node looked again, and chose its
 aligner in the same way. A pattern was also taken for one if its `stat` as a plain path failed.
 

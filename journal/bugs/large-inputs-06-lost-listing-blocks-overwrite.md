@@ -2,6 +2,8 @@
 
 **Showed.** Even with `--overwrite` it said to start again, which would lose the work of all other samples.
 
+**Found by.** The review of large inputs, at bc4a6a6.
+
 **Cause.** That case was a plain error, and `--overwrite` acts only on refusals.
 
 **Fix.** It is a refusal if the listing is damaged or gone, though not if storage has failed. `--overwrite` then

@@ -2,6 +2,8 @@
 
 **Showed.** With lane 03's R2 and lane 09's R1 missing, six R1 files were paired with the next lane's R2, and the job exited 0.
 
+**Found by.** The review of large inputs, at bc4a6a6.
+
 **Cause.** Two sorted lists were zipped, and their names were looked at only if their lengths differed.
 
 **Fix.** Files are paired by the text that the wildcards match (`sheet/mates.rs`). Where the wildcards take in the mate's mark

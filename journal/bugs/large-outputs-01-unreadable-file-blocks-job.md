@@ -2,6 +2,8 @@
 
 **Showed.** One byte of a saved part went bad on a MooseFS server, so every host got ENXIO. The job failed, and so did each rerun. ZFS and btrfs answer a bad block with EIO.
 
+**Found by.** The review of large outputs, at bc4a6a6.
+
 **Cause.** Only a missing, short or changed file counted as damaged. An error was a failed step, and no launch remembered it.
 
 **Fix.** A read of saved work that keeps failing for four seconds, while a sample of the job's other files can be read between the tries, is the flaw `Unreadable`.

@@ -2,6 +2,8 @@
 
 **Showed.** With a node dying every 8 s, neither the reading back of 24 parts nor the joining of 16 CRAMs ever ended, though each takes about 20 s.
 
+**Found by.** The review of large outputs, at bc4a6a6.
+
 **Cause.** Only a file of over 256 MiB had a bookmark. A join kept no progress at all, since each epoch fills a new staging folder. A new launch ignored bookmarks.
 
 **Fix.** Files are joined, and then read back, in rounds in which all nodes share a few files (`output/joining.rs`). Once every writer of a file has answered, the leader gives it a second name, from which

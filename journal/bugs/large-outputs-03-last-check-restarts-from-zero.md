@@ -2,6 +2,8 @@
 
 **Showed.** A sealed output that one host reads in 40 s never appeared in allocations of 25 s. Several hosts read all of it at once, and a leader that was reading steadily was taken for stalled.
 
+**Found by.** The review of large outputs, at bc4a6a6.
+
 **Cause.** The last check left no bookmarks. Hosts waited a fixed time for the one that checked. The leader counted its reading where its monitor did not look.
 
 **Fix.** The nodes read joined files back [before the seal](large-outputs-02-assembly-restarts-from-zero.md), so the last check only looks at their dates. Where it must read a file after all, it leaves a bookmark for each stretch, which holds while the file bears the date that the job gave it. The checking host shows that its reading advances, and the

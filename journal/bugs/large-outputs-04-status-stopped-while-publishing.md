@@ -2,6 +2,8 @@
 
 **Showed.** For as long as the check lasted, `status` told the user to start the job again, and the hosts said that they waited for the file system.
 
+**Found by.** The review of large outputs, at bc4a6a6.
+
 **Cause.** The check runs inside a host's first look at the log, before it has written any sign of life.
 
 **Fix.** A host that publishes without a leader renews the note that `status` reads, with how much it has read. Hosts that wait name the check too.

@@ -3,6 +3,8 @@
 **Showed.** After a stall of 25 s, MooseFS kept a file or two locked for 125 s. A node that had one open could start no mapper or reducer meanwhile, and its sound host was often excluded.
 A host whose `heartbeat` is locked cannot exit until the lock ends. ([Reading that file](flaky-06-locked-heartbeat-holds-up-everyone.md) no longer holds anybody up.)
 
+**Found by.** The review of large outputs, at bc4a6a6.
+
 **Cause.** A child inherits its parent's descriptors. Closing one, as `execve` and `exit` do, waits for a flush of the file.
 And Linux reports a process's exit only once all of its threads have gone, so a read or a write that the host has given up on still holds it.
 

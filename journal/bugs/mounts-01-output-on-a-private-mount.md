@@ -3,6 +3,8 @@
 **Showed.** The planning host lacked the mount of the output's folder. The sound hosts were excluded for not seeing its
 folder, it finished alone, the work was deleted, and all exited 0.
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** Where the output is assembled was one host's decision, and became the standard for the others.
 
 **Fix.** That folder is part of the plan on which hosts vote (`launch/panel`). If it lies outside the state folder, they

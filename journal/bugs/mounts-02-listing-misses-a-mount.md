@@ -3,6 +3,8 @@
 **Showed.** With a pattern over two folders, one of them not mounted on one host, the samples that this host listed lost
 reads. All exited 0.
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** Each source was listed once, by any node, and believed.
 
 **Fix.** Hosts that are far apart in the view list each batch until two of up to three, or else three, agree

@@ -3,6 +3,8 @@
 **Showed.** One host saw part of the input folder empty. If it planned, the output lacked those files, and all exited 0.
 It is also `known` 2.
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** Only the planning host walked the folders.
 
 **Fix.** One or two other hosts plan at the same time, and up to four if they differ (`launch/panel`). The plan that

@@ -3,6 +3,8 @@
 **Showed.** A mapper that read `$LOGSTEP_SHARED` inside `$(...)` found nothing while its host could not see the state
 folder, and its output counted. A node that started just then could not open the plan (`mounts` 8).
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** The files were in the host's memory, but the links that name them were on shared storage.
 
 **Fix.** The links are in a private folder in `/tmp`, `/dev/shm` or `/var/tmp`, whichever is first found to be the

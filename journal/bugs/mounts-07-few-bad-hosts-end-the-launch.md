@@ -3,6 +3,8 @@
 **Showed.** The first host saw the input folder empty, or the first two could not open the input, or the first could not
 under `--overwrite`. Every host exited 1. It is also the `plan` case of `known` 6.
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** A refusal that was no error of I/O counted on one host's word. Any other was passed on a fixed number of
 times, and the vote for `--overwrite` used up one of those.
 

@@ -3,6 +3,8 @@
 **Showed.** It made a state folder and a secret, announced phases that were on no shared storage, and could take the
 output's name. It is also the `private` case of `known` 6.
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** A host with another secret looked like any stranger, and a minority launches after a delay.
 
 **Fix.** A host that turns a caller away tells it a hash of the path of its own secret. If that path is the caller's,

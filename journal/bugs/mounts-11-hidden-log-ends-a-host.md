@@ -2,6 +2,8 @@
 
 **Showed.** It left in mid-job with status 1, and `status` did not name it.
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** Any error of the log's thread that may not pass ended the host.
 
 **Fix.** While it has a link to a member, a host that meets a wrong mount there resigns, or stays outside.

@@ -3,6 +3,8 @@
 **Showed.** After `rm -r STATE/out` between the seal and the rename, the same command refused for good. Two smaller faults were
 near it. A rerun just after `mv` on another machine exited 0, and a leader that woke after the end left a manifest.
 
+**Found by.** The review of mounts, at bc4a6a6.
+
 **Cause.** Nothing told a deleted folder from an output that had been published and moved. The look at the output believed cached
 names. A leader that was fenced left its last manifest for a sweep that had been.
 

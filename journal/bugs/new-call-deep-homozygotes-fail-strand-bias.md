@@ -2,6 +2,8 @@
 
 **Showed.** 6 of 20,122 true SNPs in one sample, and 6 of 897 variants in segmental duplications. All were homozygous.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Strays from a similar sequence showed the reference's allele, mostly on one strand. At 30x they are too few for an `FS` of 60.
 
 **Fix.** The filter spares a variant if every carrier has two alternate alleles, which an artefact of one strand would not give.

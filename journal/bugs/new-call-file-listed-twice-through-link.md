@@ -3,6 +3,8 @@
 **Showed.** Two rows of a sample had patterns in `reads/` and in a link to it. Every read counted twice in `qc.tsv`, and no line named
 the files. The copies were marked as duplicates, so the calls change only under `--keep-duplicates`.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Paths are compared as text. The files of each pattern are found apart from all others, on any node.
 
 **Fix.** Each lane's first task sends a hash of its first batch of reads to its sample's reducer, where equal ones meet ([and more](new-call-twin-lanes-in-another-order.md)). The job

@@ -3,6 +3,8 @@
 **Showed.** `run1/L1.fq` was called and deleted. `run2/L1.fq` came with other reads, and the same size and date to the nanosecond. `--reuse` took the
 old evidence, and ignored it.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The evidence knows a file by its name, size and date, so that files may move.
 
 **Fix.** A file's version in the evidence also covers its excerpts (`sheet/origin.rs`), which survive a move and a copy. A task has them from the listing. That also tells

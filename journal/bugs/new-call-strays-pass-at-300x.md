@@ -3,6 +3,8 @@
 **Showed.** In one HLA set of `bench/accuracy`, 300x gave 759 errors, and three tenths of the same reads gave 655, 675 and 696.
 With another seed it gave 440, against 432 and 453.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Not thinning, but depth. Short stretches gain reads that belong elsewhere: 204 false heterozygotes had an `AB` under 0.3,
 and only 19 true ones. A genotype has none, half or all of the reads, so enough strays outweigh the prior however small their share.
 At 30x they do so only by luck. The stretches are too short for `unreliable.bed`.

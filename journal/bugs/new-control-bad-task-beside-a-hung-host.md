@@ -3,6 +3,8 @@
 **Showed.** In the simulator, one task failed on two hosts, and no read of the third returned. The job waited for that
 attempt ever longer.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A task is given up only once it has failed on three hosts. An attempt that runs long is no failure, and says
 nothing of its host.
 

@@ -3,6 +3,8 @@
 **Showed.** `so_is_one_that_cannot_see_the_input_even_if_it_would_plan` failed 25 of 40 runs on a crowded machine, where
 its job lasts over 10 s. The blind host was a member again, and was dealt tasks whose input it lacked or saw otherwise.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host that is outvoted on a plan or a listing got the trial of a bad mount, a write in the state folder.
 That is not what had gone wrong, so it passed.
 

@@ -2,6 +2,8 @@
 
 **Showed.** In about one seed of 5,000, two reads never returned in a cluster of two threads. With a single thread one was enough, which the simulator excused.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The only remedy for a hung task was a second attempt on a free thread. A long task looks the same from outside, so none was ended.
 
 **Fix.** A node now reports whether its tasks compute. If no thread is free, all finished tasks are saved, and nothing has ended for a minute and ten times

@@ -2,6 +2,8 @@
 
 **Showed.** In a test of membership, the second host waited for ever for the first to launch the job.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The first applicant gave way if its planning was slow, or if its probes hung too. One stuck read before or
 after the planning is neither.
 

@@ -3,6 +3,8 @@
 **Showed.** Host 0 of three got `ESTALE` on every new record. It tried again for as long as that lasted, and the others
 waited.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** An error that may pass was retried with no limit, and the host kept its turn.
 
 **Fix.** After such a proposal it leaves the launch to the next applicant, until its next look at the log.

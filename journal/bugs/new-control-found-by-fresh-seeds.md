@@ -2,6 +2,8 @@
 
 **Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With all the fixes below but the last, 2 of 28,000 did, and the last mends one of those two. With it, none of 9,700 more failed. None gave a wrong answer.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Mended: [every thread hangs](new-control-every-thread-hangs.md), [a stop's save fails](new-control-failed-save-spoils-a-stop.md),
 [a power cut under `--overwrite`](new-control-power-cut-leaves-a-marker.md), [a lone host's old failure](new-control-lone-host-blamed-later.md), [a cached listing](new-control-stale-listing-hides-sound-parts.md),
 [errors in loading](new-control-outage-fails-the-loading.md), [a probe's name](new-control-probe-left-behind-fails-a-trial.md), [a hung trial](new-control-hung-trial-blocks-a-takeover.md),

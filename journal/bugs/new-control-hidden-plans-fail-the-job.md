@@ -3,6 +3,8 @@
 **Showed.** In the simulator, an empty folder was mounted over `plans` on the leader's host as it resumed a job. Every
 host exited 1, with "cannot read ... .basis".
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** After an error the leader looked for a wrong mount only over the folders that hold work.
 
 **Fix.** It checks those of the plans and of the log too, as a witness does, and so resigns.

@@ -3,6 +3,8 @@
 **Showed.** `slow_hosts::so_is_the_leader_and_one_host_of_two` failed 4 runs of 16. The slow leader was left out, but
 named only as lost, and was free to come back.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Its probe of storage took over `--suspect-after` before the judge had a verdict. Membership then dropped it
 with no reason and no trial.
 

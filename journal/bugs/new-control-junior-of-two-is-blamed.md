@@ -2,6 +2,8 @@
 
 **Showed.** With two hosts, the leader's link kept failing for a few seconds, and the sound host was excluded.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The leader sees only that the other's reports pause. It takes a third party to tell which end is at fault.
 
 **Open.** It is mended where the file server can be that party: a silence counts against the leader if its own requests to storage stop at the same moment.

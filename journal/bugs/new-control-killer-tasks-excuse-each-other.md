@@ -2,6 +2,8 @@
 
 **Showed.** Three such tasks cost all 24 hosts, and none was named.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A loss counts against a task only if it was unlikely at the rate at which other hosts are lost. Each task's
 victims were part of that rate for the others.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With `EIO` on the leader's reads of the log, or `ESTALE` on its listings, every host exited 1.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A commit's error was recorded as the job's failure at once. If even that failed, the host compared itself
 with others only by a write.
 

@@ -3,6 +3,8 @@
 **Showed.** A task failed on two small hosts, and on the third it waited for 75 s. Its first attempt there was ended as hung. The next three went to the small hosts, and the job failed.
 So it did if the task computed on the third host for a hundred times the usual time. Earlier versions had finished both jobs.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** An attempt that the engine had ended counted like one that had gone wrong, both in choosing the next host and in [giving the task up](new-control-bad-task-beside-a-hung-host.md).
 
 **Fix.** Among hosts with as many failures, a retry goes to one where the task only seemed to hang, and is given longer there. A stall in which the task computed counts for nothing.

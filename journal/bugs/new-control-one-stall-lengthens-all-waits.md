@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, a reducer hung once. Another host's reads then hung as the wave was planned again, and that was waited for twice, for 200 s each time.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Work that has stalled may just be long, and gets ten times as long. That went for every step of the wave, whichever had stalled.
 
 **Fix.** Planning, shuffling, reducing and assembling each count their own stalls. A host that stalls a second time is not given the long wait again. Its first stall [still gets it](new-control-found-by-fresh-seeds.md), after another in the same step.

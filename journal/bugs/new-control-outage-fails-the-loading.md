@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, errors that passed within a second failed a host that was reading a shared file, or making its links in the state folder.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Those calls were made once or twice, with no pause.
 
 **Fix.** They are repeated for four seconds, as other calls are.

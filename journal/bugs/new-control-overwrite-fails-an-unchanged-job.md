@@ -2,6 +2,8 @@
 
 **Showed.** An input was hidden at the first look, and was back when the job was planned. The command said that the job "could not be checked".
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The first look had set the seal aside, and planning had no way to say that there was nothing to do.
 
 **Fix.** It says so, and the hosts vote on that as on any refusal. Each then checks its own command and inputs against the finished job, and exits 0.

@@ -2,6 +2,8 @@
 
 **Showed.** The nodes of three hosts were paused for twice `--suspect-after`, again and again, under one long task. The fifth pause failed the job.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** So that [a task that stops its node](new-control-task-that-stops-its-node.md) was named, each silence counted as a crash of the node's calls.
 
 **Open.** Pauses by a signal are mended: the host has the node go on, and nothing counts against the task. A debugger or a frozen cgroup that holds one node

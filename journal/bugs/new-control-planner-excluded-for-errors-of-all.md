@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, a fifth of all calls failed for 3 s. The first host was excluded as slow to plan.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Its retries made it slow, and only the host that overtook it was asked whether storage had been in trouble.
 
 **Fix.** A planner whose own probes have failed lately gives way without asking to be excluded. If neither host's probe

@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, a reducer hung, and its node saved 40 s later. The reducer was not given up after its 200 s.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Bytes to or from storage show that a reducer is at work, unless a task or a save is running. But they are noted
 with the next report, and the save had ended by then. So the reducer's silence began anew, and its 40 s [passed for harmless](new-control-stall-taken-for-harmless.md).
 

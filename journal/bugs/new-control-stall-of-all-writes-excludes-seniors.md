@@ -3,6 +3,8 @@
 **Showed.** For 40 s no sync returned on any of 8 hosts, and one host died. Afterwards three sound hosts were excluded,
 and lost their unsaved work, since their storage "does not answer, while that of other hosts does".
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Each junior in turn proposed a view without its seniors, and had shown only that its look-ups returned. All
 those proposals waited for the server, and any of them could win once it recovered.
 

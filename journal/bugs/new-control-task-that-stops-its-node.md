@@ -2,6 +2,8 @@
 
 **Showed.** A mapper that sent its node `SIGSTOP` cost every node nine restarts. The hosts then gave up, and named no task.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host killed a silent node and started another, which the task stopped too. A parent is not told who has stopped its child.
 
 **Fix.** The leader hears which tasks a silent node was running, and watches them. If a node falls silent under a watched task, or has used up

@@ -3,6 +3,8 @@
 **Showed.** A host on which the log could not be read or synced at its start, or was hidden by a mount, said so and exited 1. The others
 finished with the right output, but under `srun` that one status fails the step.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host begins with a look at the log. Without it, it cannot tell a finished job from one that has yet to
 start, nor an earlier launch's ending from this one's.
 

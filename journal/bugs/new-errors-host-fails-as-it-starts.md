@@ -3,6 +3,8 @@
 **Showed.** A host whose syncs gave `EIO` exited at once. So did one over whose log a copy was mounted just before it
 wrote the launch's record. Under `srun`, that one status fails the step.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Every host had to be able to make the state folder and the secret, and to sync them, though one is enough. A
 hidden log was put up with only by a host that had a link to a member, and before a launch there is none.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With `ESTALE` on the leader's writes in `log`, or `EIO` on its opens in `out`, every host exited 1.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The leader compared itself with its witnesses by a chore that only read the log, and wrote in `runs`. It
 passed, so the error was taken for everybody's.
 

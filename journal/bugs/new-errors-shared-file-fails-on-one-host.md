@@ -2,6 +2,8 @@
 
 **Showed.** With `EACCES` on one host's large reads of a shared file, all three hosts exited 1. `EIO` did no harm in that test, since others took over its share while it tried again.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The chore by which a host compares itself with its witnesses reads only the first byte. It passed, so the error was taken for everybody's.
 
 **Fix.** After an error that a mount can give, the member [steps down](new-errors-leader-cannot-use-one-folder.md), and fetches the files from the others. If that fails too, it stands by and exits with them.

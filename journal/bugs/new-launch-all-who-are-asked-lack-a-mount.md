@@ -3,6 +3,8 @@
 **Showed.** Two hosts of three saw part of the input folder empty, or the first did and finished before another had
 checked its plan. The output lacked those files. The hosts that made it exited 0.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host cannot tell an empty mount point from an empty folder, and at most five hosts vote.
 
 **Fix.** Each host tells the others a digest of its table of mounts, which costs the file server nothing. Those with the

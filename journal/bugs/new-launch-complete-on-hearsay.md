@@ -3,6 +3,8 @@
 **Showed.** A host started after an input was edited, was excluded, and exited 0 with the old output. Another was still
 checking a lone plan, which lacked a folder, when the job ended, and exited 0 too.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** An excluded host skipped the last check of the inputs, since it may not see them. A check that had not ended
 counted as passed.
 

@@ -3,6 +3,8 @@
 **Showed.** A lane was added while `call` ran. A host started afterwards, was excluded, and exited 0 with the others. The
 output was right for the lanes that the job listed, and lacked the new one.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** An excluded host may lack a mount, so it is [spared the check of a rerun](new-launch-complete-on-hearsay.md).
 It compared the plan's inputs, and lanes are not among them.
 

@@ -2,6 +2,8 @@
 
 **Showed.** The first host's `fsync` never returned as it made the job's folders. The others waited, and said nothing.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host finds out that its writes hang by a test write in `plans`. That folder was not there yet, and an error
 counts as a return.
 

@@ -3,6 +3,8 @@
 **Showed.** Another account renamed a folder of its own in `/tmp`, which held a private folder of the user's, so that the
 name ended in the host's mark. After `kill -9` of the host, the user's files in it were gone.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The shell that removes [the links to the shared files](mounts-04-shared-files-lost-with-the-mount.md) ran
 `rm -rf` on every name with the mark, which any account can read.
 

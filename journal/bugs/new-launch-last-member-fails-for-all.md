@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, a sound host was cut off from storage while the only member had lost the mount of the inputs. Both exited 1.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** With one member, a task that fails everywhere cannot be told from a bad host. The failure was recorded, and every host passed it on.
 
 **Fix.** It is still recorded, with its bad tasks. But the failure of an epoch of one host [ends no other](new-launch-one-wrong-mount-ends-paused-hosts.md), whether

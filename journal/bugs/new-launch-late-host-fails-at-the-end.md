@@ -3,6 +3,8 @@
 **Showed.** A host joined late, lost its view of the state's `plans`, worked to the end, and exited 1 beside a good output. Under
 `srun` that fails the step. If the leader's host was struck so, there was no `report.json`, with a warning.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** It came with the fix of [storage 7](storage-07-joiner-ignores-its-inputs.md), whose bug was worse. A late host compares its
 inputs with the launch's at the end, and needed a file for that. So did the report, for the inputs' size.
 

@@ -3,6 +3,8 @@
 **Showed.** The guide promised that nothing is written outside the output and the state folder. A host now makes a private folder
 of links, and `kill -9` of the whole host can leave it until logstep next starts there. It holds names, and no data.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** It came with the fix of [mounts 4](mounts-04-shared-files-lost-with-the-mount.md), a wrong answer, which was worse.
 
 **Open.** Commands open shared files by name, so some folder must hold the names, and it must not depend on shared storage.

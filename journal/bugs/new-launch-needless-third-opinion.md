@@ -2,6 +2,8 @@
 
 **Showed.** `each_run_gets_a_check_of_its_own…` counted three checks for two, once, at a load of 200.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host joins all the rounds that it finds, so as to wait only once. If the first of them ended in a refusal, it opened a new
 one, though the second opinion was under way.
 

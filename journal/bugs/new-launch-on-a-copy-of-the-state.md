@@ -3,6 +3,8 @@
 **Showed.** The sound hosts did not find its epoch's record, and resigned. It published in the copy, and all exited 0.
 A host on a copy that opened a later epoch left a gap in the true log, which ended the job.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A copy has the same secret, log and inputs, so the hosts agreed on the plan. A member went on from a record
 that it had only heard of.
 

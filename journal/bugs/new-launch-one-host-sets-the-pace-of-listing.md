@@ -3,6 +3,8 @@
 **Showed.** In a test of the planner, an envoy took 15 s for each batch, where the voters took none. Every source waited for it, which at
 1,000 samples is hours. And where each host had a table of mounts of its own, the first three voted on every source.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** It came with [the envoys](new-launch-all-who-are-asked-lack-a-mount.md). Only one that was overdue was given up, and its own
 times counted towards what is overdue. Voters were taken from the commonest tables, however rare those were.
 

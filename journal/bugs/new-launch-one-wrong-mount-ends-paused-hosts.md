@@ -2,6 +2,8 @@
 
 **Showed.** In a test of membership, a host could not plan for want of an input while the other was paused. It sent its refusal to that one too.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host that gets no other's vote cannot tell its own missing mount from a mistake in the command, and passed its verdict on to hosts that had never looked.
 
 **Fix.** Such a host ends alone, and the others try for themselves. They do so together, so a real mistake is then confirmed by a vote, and ends all.

@@ -2,6 +2,8 @@
 
 **Showed.** Listings failed for ten seconds as four hosts started. All then said that too few had started or agreed.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host that could not plan left the launch to the next, and was then neither asked nor counted.
 
 **Fix.** If the view is no majority of the roster, the planner asks the whole roster. Hosts that agree count as started.

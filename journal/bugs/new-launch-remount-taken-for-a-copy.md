@@ -3,6 +3,8 @@
 **Showed.** One host of three resumed a job through a mount that numbers folders afresh, as FUSE, CIFS and overlays may. It exited 1,
 and called the state folder a copy.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** It came with the fix for [a copy of the state folder](new-launch-on-a-copy-of-the-state.md), which went by the folder's inode number alone.
 
 **Fix.** A launch also records when the inode of the secret last changed. The server keeps that time, and no copy can set it. A folder

@@ -3,6 +3,8 @@
 **Showed.** A file was added to the input folder of a finished `stream` job, on a mount that one of two hosts lacked. That host was the first to run the
 command again. Both exited 0 and left the old output, though the second could see the new file. It gave only the usual warning that the output is the earlier one.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** One host checked a finished job's inputs for all (`launch/rerun.rs`). A refusal got a second opinion, but a pass did not.
 
 **Fix.** The hosts that take another's pass share a second look, one for each table of mounts, the passer's too. It refuses an input that is new or edited,

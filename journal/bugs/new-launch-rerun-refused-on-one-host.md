@@ -3,6 +3,8 @@
 **Showed.** A finished job was run again on five hosts, two of which lacked half of the input folder. One of those exited 1 with "the job has
 changed", and advised `--overwrite`. The other four exited 0. Nothing is lost, but under `srun` that one status fails the step.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** One host checks a finished job's inputs for all (`launch/rerun.rs`). Its refusal binds the others only once a second host has made it
 too, but it exits on its own refusal at once. If the second also lacks the mount, all exit 1.
 

@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, a job resumed on two hosts, of which one could hardly write. After five minutes 9 of 13 sources were still to list.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Two hosts list each batch, and each wrote what it found. With no third to ask, every batch waited out three ever longer attempts
 of the bad host, and those did not count against it.
 

@@ -3,6 +3,8 @@
 **Showed.** In a test of the planner, a host joined that found more lanes than had been listed, and a source took over 20 s to list.
 The job went on without those lanes. If that host answered first instead, lanes that had only been added meanwhile stopped the job.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** It came with [the second listing for a late table of mounts](new-launch-all-who-are-asked-lack-a-mount.md). The new host was asked in the place
 of the slow one, and the first of the two answers ended the inquiry. The same held for the review of what one host had listed alone.
 

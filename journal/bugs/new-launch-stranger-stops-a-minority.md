@@ -3,6 +3,8 @@
 **Showed.** One host of two had started. A process without the job's secret listened on the other's port, and repeated
 what the first tells a caller that it turns away. The host exited 1, and blamed its mounts. No saved work is lost.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** That answer is how a host learns that it has [a state folder of its own](mounts-09-private-state-runs-its-own-job.md).
 The two ends then share no secret, so it cannot be signed.
 

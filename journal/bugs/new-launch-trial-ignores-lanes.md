@@ -3,6 +3,8 @@
 **Showed.** A host that was excluded for lacking a folder, and then mended, never returned if an input had been added meanwhile. One that
 lacked only lanes returned after ten seconds, though it was not mended.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The trial compared the host's plan with the launch's, and lanes are not in a plan.
 
 **Fix.** A host that finds more inputs than the launch passes if a member now finds the same. One that was outvoted on a listing must also list that one

@@ -5,6 +5,8 @@ rest, who had yet to read it, met again with task 0. So there were two rosters, 
 after any launch with a late host, `--overwrite` in a launch of the same identity gave the earlier output. That is a
 second command in one Slurm step, or any launch by MPICH outside Slurm.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Calls and lists share one file. Task 0 called at once, whatever was there. Any late host calls in the end, and
 from then on every task seemed to have been absent from the run, so none dared to start the job again.
 

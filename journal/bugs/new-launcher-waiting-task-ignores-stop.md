@@ -3,6 +3,8 @@
 **Showed.** If a stop fell between two steps of a Python script, the host's first task never started its engine, and the
 others waited five minutes for it.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** They blocked the stop signals before they had found it.
 
 **Fix.** They block them once they have, which is before it has anything to save.

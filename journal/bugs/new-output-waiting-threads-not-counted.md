@@ -2,6 +2,8 @@
 
 **Showed.** With 64 threads, under the very limit that the refusal asked for, a pipeline of four programs met "fork: retry", which it had not before.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Each running command and each node now has [a thread that waits for it](new-output-starter-loses-signals-and-kills-children.md), and the estimate had not grown.
 
 **Fix.** It counts two more for each worker, and two more for each node.

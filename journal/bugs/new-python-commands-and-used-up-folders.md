@@ -5,6 +5,8 @@ or in a folder with a space; to a module that is run by `python -W ignore -um`; 
 that a function finds by `__import__("__main__")`. And a sound step failed if a task's program removed the task's
 folder, or did not resume if it used up a file that is named with `~`.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The [earlier](new-python-later-step-misses-edits.md) [fixes](new-python-task-uses-up-its-file.md) each knew
 one spelling.
 

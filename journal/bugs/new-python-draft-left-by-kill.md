@@ -2,6 +2,8 @@
 
 **Showed.** `.out.logstep-*` stayed beside the output for good.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Only the script that had made a draft knew its name.
 
 **Fix.** A draft's name has the state folder's id and the run's number. Once a run is published, its drafts and earlier

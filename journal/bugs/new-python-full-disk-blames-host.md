@@ -2,6 +2,8 @@
 
 **Showed.** "tasks fail there, and succeed on other hosts", of a sound host, after `OSError` 28.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A worker's error reached the engine as mere text.
 
 **Fix.** A worker says so if the error is a quota's, or if the state folder's disk is 99% full. The node passes that on

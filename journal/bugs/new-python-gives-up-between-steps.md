@@ -4,6 +4,8 @@
 as an excluded host. A saved step whose result is damaged fails the script, instead of being done
 again at once. No answer is wrong.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Each step is an engine job. Between two, no engine is there to exclude a host, and a finished job has deleted
 the runs from which a part could be made again.
 

@@ -5,6 +5,8 @@ variable names and only C opens, in any step but the first; to a module that a f
 variable that a function finds by `__import__("__main__")` or in its caller's frame; to a file that a command
 names after `cd`.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A mark in the state folder excuses what a script writes between steps before a kill. The resume set that mark
 itself, as it reused the first step. A module's name is no path. Only the script's own names for a variable were followed.
 

@@ -3,6 +3,8 @@
 **Showed.** The state folder is shared, but one host lacks the output's mount, and the others die after the last step.
 That host put the output on its own disk, and exited 0.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Hosts [compared their views](new-python-publishes-on-one-view.md) only as they published, and one that heard
 of no other went on. Nor did a host wait if the bare mount point lay on the state folder's file system.
 

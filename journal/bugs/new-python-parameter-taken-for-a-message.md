@@ -3,6 +3,8 @@
 **Showed.** A function appended `$K` to a tool's settings, used it as `@k` in a query of pandas, or printed it under `redirect_stdout`. A resume with another value kept the saved work.
 So it did with a new file in a folder that a function had listed, if it had then called `os.stat` on that folder. And `os.stat` and `os.fspath` did not pickle in a worker.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** [Any file that is opened for appending](new-python-unchanged-job-refused.md) passed for a log, and any `print` for a message. The note of the `stat` replaced that of the listing.
 
 **Fix.** The expression that opens a log must have `log` at the start of a word. A function that calls `query` or `evaluate` may read its variables by name, and a module that redirects its output

@@ -3,6 +3,8 @@
 **Showed.** With `port=` given, another program took the port after it between two steps. That host's script failed with
 "port 7301 is in use", though a node that is started again should use any other.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Each step is a job of its own, and a job's first node that cannot start is taken to show a mistake.
 
 **Fix.** The nodes of a later step count as replacements, and get a second try on any port. The host's own port must

@@ -3,6 +3,8 @@
 **Showed.** A host that lacked the output's mount put a private copy there, and exited 0. A host with a wrong mount over
 `runs` in the state folder published an output that every later launch refused as foreign.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The engine's checks of mounts end with the last step, and the script had none of its own.
 
 **Fix.** `runs` must be on the state folder's file system. A host whose output is on another leaves a sign there, and

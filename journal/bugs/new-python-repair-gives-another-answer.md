@@ -4,6 +4,8 @@
 So it was if a later step had added to a folder that it lists. And one error of storage passed for the confirmation of damage, so that a sound step was discarded.
 After a repair, a finished job ended with status 0 though its output still had the damage.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** [The repair](new-python-gives-up-between-steps.md) asked only whether the saved step still holds. What later steps do is left out of that.
 
 **Fix.** A step is not done again once a later one has rewritten or removed a file, since the repair might read that or undo it. A step that is done again must give the pairs

@@ -6,6 +6,8 @@ that a function reads if it can.
 Also: a path with `~`, a variable or a space in a command; a large table that the script writes anew with other data; a
 constant that only a formula of numexpr's or patsy's names.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A file that only the code names might be a log, so it got a mere warning. A command's words were looked for
 in the wrong folder. A file that was gone counted as unchanged.
 

@@ -5,6 +5,8 @@ had pairs from both versions if the number reached the functions only as a packa
 precision; in an HDF5 file that the script writes; or in a written file of over 1 MiB, whose size and samples stayed the
 same.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** What the script itself read was not noted, h5py's files were not seen, and large files were only sampled.
 
 **Open.** All three are mended where the number comes from a file: those that the script reads now count

@@ -3,6 +3,8 @@
 **Showed.** After a stall of MooseFS, a resumed script waited 125 s to read one file in `inputs/step-1-*/opened-*`. And
 if each of 8,000 hosts had notes, a resume opened 64 million files for each step.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Each host appended to a file of its own in each launch, and every script read them all. The server keeps a
 stalled writer's file locked.
 

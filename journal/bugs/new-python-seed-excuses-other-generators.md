@@ -3,6 +3,8 @@
 **Showed.** A function seeded a generator of its own, and also drew from a global one. Each worker repeated the same
 draws, with status 0.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** If the code did not show which object it seeds, that might be the global one, so every generator was excused.
 
 **Fix.** Such a generator is watched in the worker. Its state must not change in a call before its own `seed` is called,

@@ -2,6 +2,8 @@
 
 **Showed.** SIGTERM gave -15, where 75 is promised.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Handlers were set only while the engine ran.
 
 **Fix.** From its first job on, a script with no handler of its own exits with 75 on SIGTERM or SIGUSR1, and within the

@@ -3,6 +3,8 @@
 **Showed.** A step whose tasks each run `gzip` on their own file did not finish, and was refused at its resume, since
 each file was "no longer an input".
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** An input that was gone counted as changed, unless Python had removed it. Even then, no task was taken to
 name it any more.
 

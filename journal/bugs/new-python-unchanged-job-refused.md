@@ -5,6 +5,8 @@ shell; if the script had read a file that a wrapper writes for each launch; or i
 own log or output folder. A mended input of step 2 refused step 1, if the script had looked at it first. The only remedy
 was `overwrite=True`. And a variable was missed, so that versions mixed, if other code had just listed the names.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** [Variables, patterns](jobs-03-python-resume-misses-unseen-inputs.md) and
 [the script's files](new-python-resume-mixes-what-the-script-makes.md) had come to be compared, whatever became of them.
 

@@ -6,6 +6,8 @@ shell's `>>` wrote to it.
 A function that calls a model's `eval()` depended on every number in the script, such as the time at which it began.
 Every file that the script had open counted as an input, under the name `/proc/self/fd/N`.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Which parts of a module count depended on which other modules were loaded. Any input that was gone had
 changed. Only `open` counted as writing.
 

@@ -3,6 +3,8 @@
 **Showed.** Two hosts that start together have different values of `$K`, which a function reads. The output has pairs of
 both, with status 0. Only a later launch warns of it.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** That a function reads the variable is only known once it has run, and by then the hosts have met.
 
 **Open.** [The comparison of variables](jobs-03-python-resume-misses-unseen-inputs.md) catches a host that comes late. In a

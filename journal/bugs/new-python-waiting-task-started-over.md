@@ -3,6 +3,8 @@
 **Showed.** Twelve tasks that slept for 70 s, among quick ones, were each ended after a minute and run again. The answer
 was right, but what they appended to a file was there twice. So it is with a `stream` mapper.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A task that uses no processor for a minute and for ten times the usual time is [taken for
 hung](jobs-05-second-attempt-truncates-file.md).
 

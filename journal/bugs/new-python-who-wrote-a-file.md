@@ -5,6 +5,8 @@ the step is reused, with a warning. The other way round, a step fails if several
 before, and a program such as `tee` or SQLite writes it. And a step was refused once a later one had rewritten or used
 up a file that it read, which is mended.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Only Python's own writes and a shell's `>` are seen. For the rest there is only the date.
 
 **Open.** Steps now note which older files they write or remove, in one place for the run. An earlier step reads that

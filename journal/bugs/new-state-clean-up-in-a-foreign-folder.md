@@ -3,6 +3,8 @@
 **Showed.** A finished job's state folder was moved, and another job took the old name. A rerun of the first deleted the second's sealed
 output. A rerun also deleted in a hidden folder beside the output that another account had made after the job's end.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The clean-up went to the path in the seal, and did not ask whose folder was there now.
 
 **Fix.** It goes to `out` in the state folder that it was given, or to the hidden folder of that very path, if that is the user's own.

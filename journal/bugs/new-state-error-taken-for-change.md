@@ -3,6 +3,8 @@
 **Showed.** The simulator edits a finished job in one seed of four, and runs it again with `--overwrite` and errors that last. A
 host that met one as it started later failed with "is finished, but could not be checked".
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Any error in the check of a finished job was taken for a change. The planner then found none.
 
 **Fix.** An error of a file server in trouble is tried again for 30 s, and then ends the command with its own cause. A wrong mount

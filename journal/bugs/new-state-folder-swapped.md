@@ -3,6 +3,8 @@
 **Showed.** In a project folder without the sticky bit, a member of the group renamed a running job's state folder, and made their own
 with a default ACL. The job wrote a part of its output there, which they read, though its owner's umask was 077.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The folder's owner is checked at the start, and files are made by their paths.
 
 **Open.** Mended for all that tells of the job's data. Runs, packs, parts, manifests, cursors, the commands' logs, the plan, the log's records and the report are written only once the state folder

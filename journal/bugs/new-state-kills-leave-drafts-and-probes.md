@@ -2,6 +2,8 @@
 
 **Showed.** After hosts had been killed, a finished state folder held `*.probe` folders in `log`, and drafts such as `report.html.9f3c` at its top.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Each is deleted by the process that made it. Sweeps went only through the folders of saved work.
 
 **Fix.** The last clean-up, and that of a rerun, also deletes the probes in `log` and `listings`, and the drafts of the report, the heartbeat,

@@ -2,6 +2,8 @@
 
 **Showed.** Under umask 002, the guide's way to let colleagues use `status` also let them change the log and the plans.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** What lies in the state folder follows the umask, and only the folder's own mode was looked at.
 
 **Fix.** A start refuses a folder if those who may enter it can write in one of its entries. It closes the folder again if they could

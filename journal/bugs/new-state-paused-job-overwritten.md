@@ -3,6 +3,8 @@
 **Showed.** A job of one host was stopped by a signal. After twice `--suspect-after`, an edited command with `--overwrite` on another
 machine discarded its saved work. The paused job is fenced, so no answer is wrong.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Its heartbeat stands still, and its port cannot be reached. Only a lock on the file server outlasts a pause and not a death.
 
 **Open.** Mended wherever the mount has locks. The first 16 hosts of an epoch hold one on `plans/lock` (`state/presence`), and `--overwrite` is

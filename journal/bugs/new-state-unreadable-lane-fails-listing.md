@@ -2,6 +2,8 @@
 
 **Showed.** Every read of one of 130 lanes failed. With `--keep-going`, none of the other 129 was saved.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A listing reads [excerpts](storage-16-swapped-inputs-unnoticed.md) of every lane, and its first error ended it.
 
 **Fix.** Such reads are repeated for four seconds. With `--keep-going`, the lane is then listed without excerpts, and fails its own task. The listing still fails

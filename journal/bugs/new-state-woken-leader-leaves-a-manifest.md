@@ -2,6 +2,8 @@
 
 **Showed.** Once in 346 jobs under faults, a finished state folder still held `manifests/1/1-1.manifest`. The output was right.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A leader writes its manifest before the record that names it, and only that record tells it that it has been replaced.
 A clean-up misses a manifest that is made after it has listed the folder.
 

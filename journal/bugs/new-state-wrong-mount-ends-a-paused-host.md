@@ -3,6 +3,8 @@
 **Showed.** In the simulator, one host of two lost the mount of `plans` as it planned a launch with `--overwrite`, while the other was
 paused. Both exited 1, with the first one's wrong mount as the cause.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** A host that cannot plan, and sees no other that can, sends its refusal over every link.
 
 **Fix.** If the cause is a wrong mount of the state folder, which is surely its own, it ends alone.

@@ -3,6 +3,8 @@
 **Showed.** If that file defined a function otherwise for some host or task, all ran the planner's version, with status 0. And what the file's `EXIT` trap
 printed was run as a command.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The definitions are listed once, at planning, and are then defined again with checks. The list had no end.
 
 **Fix.** An attempt whose shell has another definition fails, and says to `source` the file in the command. The list has an end.

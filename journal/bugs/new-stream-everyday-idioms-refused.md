@@ -4,6 +4,8 @@
 And `e=eval; $e 'tool | sort'` got past the refusal, so a killed tool lost its lines with status 0. So did one in an exported function
 that was called as `step=f; $step`.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Only text that was known at planning could be checked, and every status to the left of `&&` was taken for a failure.
 
 **Fix.** The shell hands what it is about to `eval` or `source` to the task's thread, and runs what the same rewriter makes of it

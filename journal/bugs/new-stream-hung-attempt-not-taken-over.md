@@ -3,6 +3,8 @@
 **Showed.** One read of a `stream` job's input never returned, and the job waited for ever beside idle threads. And ten hours into a job, a retry that hung
 would have been given a hundred hours.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Since [no mapper gets a second attempt](jobs-05-stream-second-attempt-spoils-file.md), a hung one must end before it is tried again. But only its own
 thread measured its idleness and reported its failure, and that thread was in the read. A retry was not told how often its task had failed, and so waited ten times the age of its node.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A resume or a host with another `N` in `head -n $((N * 4))`, or another `$TEMP`, `$RANK`, `$HOST_GENOME` or `$PMID`, was accepted, and the output mixed both.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Only names after a `$` were seen. Any name with a word such as `HOST` in it was taken for one that is bound to differ.
 
 **Fix.** Names in `((...))` count. Only a name's last word can exempt it, and `RANK`, `NODE` and `TEMP` need more, as in `LOCAL_RANK`.

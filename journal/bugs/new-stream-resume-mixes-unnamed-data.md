@@ -3,6 +3,8 @@
 **Showed.** A mapper read a table that was neither an input nor given with `--share`. It was edited between a stop and
 the resume, and the output had lines of both versions. An installed program that was upgraded did the same.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Only inputs, shared files, scripts and named variables were compared, since no text tells a table from a log.
 
 **Fix.** A table stands still while the job runs. So the plan has a version of each file that a command or its scripts name, and of each program that they find

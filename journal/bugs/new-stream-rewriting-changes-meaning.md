@@ -3,6 +3,8 @@
 **Showed.** A backslash at the end of a command, or of what `eval` or `source` ran, took in what logstep put after it. `eval break` failed the attempt. A sourced file was
 `/dev/fd/196` to `caller`, to `$BASH_ARGV` and within an `eval`.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Checks and a newline were appended to the text. Late text was rewritten as if no loop were around it, and was sourced from a here-string.
 
 **Fix.** Such a backslash is doubled, and the text is passed on to the byte. The request says how many loops there are. `source` is given the file's own name, and

@@ -3,6 +3,8 @@
 **Showed.** `e=eval; command $e './tool | cat'` ended with status 0 and without the lines of a tool that was killed. So did `${v@P}`, an alias or a function
 from `$BASH_ENV`, a function whose name is put together, `command_not_found_handle`, and more.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Checks are put into the text, and bash has endless ways to run text that no rewriting sees.
 
 **Fix.** The shell loads `reaper.c`, which stands in for `waitpid`, and so sees every child end. Each check tells it the status that it has judged. A failure that no

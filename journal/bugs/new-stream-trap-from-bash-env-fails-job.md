@@ -2,6 +2,8 @@
 
 **Showed.** With `trap 'rmdir absent || true' EXIT` in that file, every attempt failed.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** The trap had no checks, and [any failure in such text](new-stream-text-that-runs-unseen.md) fails the attempt.
 
 **Fix.** Before the command runs, the shell has its traps rewritten like the text of an `eval`, with the functions that they call. Nothing is refused.

@@ -2,6 +2,8 @@
 
 **Showed.** `--map 'for x in m; do sh $x.sh; done'` had saved some work. Once `plot.sh` was written in the same folder, the resume was refused.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Scripts are found by reading the command, so `$x.sh` stands for every `*.sh` there.
 
 **Fix.** A script that is found only in that way is no change if it is new, since no saved task can have run it (`Binding::UnlessNew`). One that a pattern such as `*.sh` takes still is.

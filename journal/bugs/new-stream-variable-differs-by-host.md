@@ -3,6 +3,8 @@
 **Showed.** `--map` named `$K`, which was 0 on two hosts and 1 on a third. The output had lines of both, with status 0, and the same commands
 were refused afterwards. A script that merely logged a variable of the session could never be resumed.
 
+**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+
 **Cause.** Only the planner's values were recorded, those of every variable in every script, and only the next planner compared them.
 
 **Fix.** The variables that the command itself names are settings, like its text, so a host with another value is refused as it joins, with the remedy.

@@ -3,6 +3,8 @@
 **Showed.** In a shared scratch folder another account made `calls.state`, or the hidden folder beside the output, with a default
 ACL. It could then read and change the output.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Nothing looked at a folder's owner or mode.
 
 **Fix.** `state::ownership` makes both folders with mode 0700, and closes an empty one that the user has made. Before anything in

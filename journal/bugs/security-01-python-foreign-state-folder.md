@@ -3,6 +3,8 @@
 **Showed.** A planted `out.state/step-1` was reused, and its code ran as the owner. A replaced output lost its mode and
 group. These are the Python sides of `security` 1, 2 and 7.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Nothing looked at the state folder's owner or mode, and the output was a copy of the step's folder.
 
 **Fix.** The state folder is made 0700. Before anything in it is read, it is refused if it is a link, another's,

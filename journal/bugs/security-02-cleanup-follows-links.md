@@ -3,6 +3,8 @@
 **Showed.** Under umask 002, links in the state folder had the job delete folders in its owner's home, write over a file there,
 and use a known secret.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** The state folder followed the umask, and listings and opens followed links.
 
 **Fix.** Nobody else can write in it ([security 1](security-01-foreign-state-folder.md)). Besides, `files::leftovers` lists no

@@ -3,6 +3,8 @@
 **Showed.** Another account left `.out.replaced/1/checksums.tsv` on a shared scratch, with the path of a file in the
 owner's home. The job deleted it.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Every folder of that name was taken for a grave, and its list could name any path.
 
 **Fix.** Graves lie in a private folder, whose name has the state folder's random id. Each is named for the digest of

@@ -3,6 +3,8 @@
 **Showed.** Once the dispatcher had died, another account could bind its abstract socket. It was sent the reducer's
 values, its reply became the output, and the script unpickled that. Also found as `jobs` 7.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Only the dispatcher checked who was at the other end.
 
 **Fix.** The node checks `SO_PEERCRED` too, before it sends or reads a byte.

@@ -3,6 +3,8 @@
 **Showed.** A CRAM whose soft clip is longer than its read, with its checksums in order, wrote past a buffer (`security`
 5). A BAM of 1 MB with one huge record made a node of 32 MiB hold 1,350 MiB (`security` 12).
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** htslib 1.19.1 decoded the inputs, and it believes the lengths that a file states. No newer one comes as a
 crate. noodles-cram is safe Rust, but it too allocates whatever a file names, needs whole chromosomes in memory, and
 cannot read CRAM 2.1. A check ahead of htslib would itself have to be a decoder.

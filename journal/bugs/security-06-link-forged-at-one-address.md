@@ -3,6 +3,8 @@
 **Showed.** Another account took a dead host's port, passed the survivor's handshake back to it, and wrote a frame that
 said "complete". The host exited with 0, and there was no output.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Any link to the caller's own IP address went without the cipher, and a call that expected no one in
 particular accepted the caller's own answer.
 

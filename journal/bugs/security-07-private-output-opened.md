@@ -3,6 +3,8 @@
 **Showed.** An output folder of mode 0700 was 0755 after the job, or after `--overwrite`. Checkpoints of private inputs could be
 read in `--state`.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** The staging folder replaced the output with its own mode, and the state folder followed the umask.
 
 **Fix.** Just before its rename, the staging folder takes the mode, group and ACLs of the folder that it replaces. If that is

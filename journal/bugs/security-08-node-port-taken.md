@@ -3,6 +3,8 @@
 **Showed.** One of four nodes was killed, and another account bound its port first. The host exited, with its three
 sound nodes.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Any node that could not listen ended the host, even a replacement, whose port was fixed.
 
 **Fix.** A replacement that cannot start is tried once more, on a port that the kernel chooses. The view carries each

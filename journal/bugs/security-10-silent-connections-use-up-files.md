@@ -2,6 +2,8 @@
 
 **Showed.** Under `ulimit -n 260`, which was accepted, 300 silent connections failed the job with "Too many open files".
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** The 256 connections that an endpoint holds before they prove themselves were not counted in what a process
 needs.
 

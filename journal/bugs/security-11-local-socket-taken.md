@@ -2,6 +2,8 @@
 
 **Showed.** It bound the abstract socket at which the tasks meet, and the job was refused.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** The name followed from the user and the job's step, so anyone could take it first.
 
 **Fix.** The name ends in a random number. The other tasks find it in the kernel's list of sockets, connect without

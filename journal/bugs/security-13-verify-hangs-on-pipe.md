@@ -2,6 +2,8 @@
 
 **Showed.** With `mkfifo` in the place of a part, `logstep verify` hung.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** It opened whatever had the name, and opening a pipe waits for a writer.
 
 **Fix.** It looks at each file's kind first, the list's too, and names any that is not a plain file.

@@ -3,6 +3,8 @@
 **Showed.** With its CRC mended, an altered `ref.fa.mbw` gave SIGSEGV or an endless loop (a). Evidence with a site
 beyond the genome, and a matching checksum, made genotyping panic (b).
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Both are believed once their checksums match. The index's blocks go to minibwa's C code as they are.
 
 **Open.** Mostly mended. (b) Reused evidence is held against the genome's size. (a) As a node opens the index, one pass checks each block's

@@ -2,6 +2,8 @@
 
 **Showed.** Escapes in an input's name, or in a CRAM's header, reached stderr and `logstep status` as they were.
 
+**Found by.** The review of security, at bc4a6a6.
+
 **Cause.** Messages quote names and content, and nothing looked at them.
 
 **Fix.** `print_line`, the progress bar, `status`, `logs` and `verify` spell out control characters, through

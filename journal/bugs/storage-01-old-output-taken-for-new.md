@@ -3,6 +3,8 @@
 **Showed.** Under `--overwrite`, a few failed listings of the sealed folder gave status 0 with the old output. The clean-up then
 deleted the new output and all work. A wrong mount, or a deleted folder, did the same.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** Any error counted as "not there", and an output was "in place" if it had some list of checksums and the sealed folder
 was not seen.
 

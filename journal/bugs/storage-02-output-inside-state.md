@@ -2,6 +2,8 @@
 
 **Showed.** `--state . --output scratch/counts` gave status 0 and no output.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** Only the reverse was refused, and only by the paths as they were written.
 
 **Fix.** `ownership::check_are_apart` resolves both paths, and refuses either inside the other before anything is made.

@@ -2,6 +2,8 @@
 
 **Showed.** An edited command on a login node at once discarded the saved tasks of a job that was running on a compute node.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** A refused connection was taken as proof of death. A job of one host listens only on its own machine, so it refuses
 every other.
 

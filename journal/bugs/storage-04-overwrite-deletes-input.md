@@ -3,6 +3,8 @@
 **Showed.** A sheet named a CRAM file in the old output. The job exited 0, and the only copy of those reads was gone. `stream`
 mapped its own result again at each rerun.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** Nothing compared the inputs with the folder that was to be replaced.
 
 **Fix.** `safeguards::check_inputs_outlive` resolves every input, script, shared file and listed file, and refuses one in the old output.

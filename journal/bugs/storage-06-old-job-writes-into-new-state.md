@@ -3,6 +3,8 @@
 **Showed.** A paused job's state folder was removed, and an edited command started. The old job woke, sealed its output in the new
 log, and the new command later exited 0 with that.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** No record said whose log it was for, and the two jobs used the same names.
 
 **Fix.** Every record has the id of its log, and a process that knows one log refuses the records of another. A writer makes its

@@ -3,6 +3,8 @@
 **Showed.** A command with another `--input` or `--samples`, or one started after an input was edited, joined a host of
 the earlier run and took its output for its own.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** A joiner compared only the settings, which do not name the inputs.
 
 **Fix.** A launch records the options that name its inputs (`Job::input_options`), and a host with others is refused. A

@@ -3,6 +3,8 @@
 **Showed.** After one EIO on `stat ./map.sh`, the script counted as gone, and the saved work was discarded. A script
 that was off the `PATH` for once did the same.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** The search took any error for absence. So did the looks at input folders.
 
 **Fix.** Every look goes through `look.rs`, where only "no such name" is absence, and any other error fails the plan. A

@@ -3,6 +3,8 @@
 **Showed.** A first start was refused, and its host was paused as it tidied up. It woke after the mended job had saved work, and
 took the state folder away.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** It looked that the folder was unused, and then renamed and deleted it whole.
 
 **Fix.** The folder is left. Any removal could come late, even that of the secret alone. The code that made a removed folder again

@@ -2,6 +2,8 @@
 
 **Showed.** A rename was carried out and reported as failed, or two failed in a row. Neither output was left.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** The old output was put in the scratch folder, which was removed whatever had happened.
 
 **Fix.** The old output is deleted only once the new one is in place and synced, and by its list. After a failure it is put back,

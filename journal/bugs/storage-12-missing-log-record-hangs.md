@@ -2,6 +2,8 @@
 
 **Showed.** With the last record but one missing, the job wrote a new record there, mapped saved tasks again, and never ended.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** The search for the log's end took the gap for it. The leader then lost a position to an old record, and its host waited
 for a new epoch that nobody had opened.
 

@@ -3,6 +3,8 @@
 **Showed.** A file that was saved in the old output during the new run was moved into the state folder without a word. So were
 hidden files, which `--serial` deleted.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** The output was checked only at the launch, and every hidden name passed.
 
 **Fix.** It is checked again just before its rename, and only `.snakemake_timestamp` passes. `--serial` deletes by the list too.

@@ -3,6 +3,8 @@
 **Showed.** `--state .` was accepted in a project. A later rerun deleted the `scratch/` and `runs/1/` that the user had made
 there. An unrelated file called `secret` turned off even the check of names (security 9).
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** A new state folder only had to lack fifteen names, or have one.
 
 **Fix.** A new state folder must be absent or empty. A job's is known by its first record, or by a secret with its own first line

@@ -2,6 +2,8 @@
 
 **Showed.** A resume mixed the saved work of one file with another file's content, and exited 0. It is also `known` 10.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** A file's version was its size and its date.
 
 **Fix.** Every input's version has a checksum of its first, middle and last 4 KiB, which survives `chmod` and

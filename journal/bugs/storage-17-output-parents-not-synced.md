@@ -2,6 +2,8 @@
 
 **Showed.** With `--output a/b/out`, and `--state` elsewhere or `--serial`, the folder `a` was never synced.
 
+**Found by.** The review of storage, at bc4a6a6.
+
 **Cause.** They were made with a plain `create_dir_all`.
 
 **Fix.** They are made with `create_dir_durably`.

@@ -10,6 +10,7 @@ also among the README's [known issues](../../README.md#known-issues).
   Its SNPs scored the same, and its indels' recall fell from 0.9342 to 0.9333. Several fixes to `call` came later, and their CPU time was not measured.
 - **Storage.** `bench/gzip-cohort --patients 8 --seconds 40` moved 1.08x the input and output at cc93bea0, as at bc4a6a6. With a host killed it was 1.15x to 1.23x, against 1.13x to 1.30x.
   The script has changed between the two, so its times do not compare.
+- **The real counts.** At cc93bea0, `bench/rehearsal --only runs` finished ten million lanes in 370 s on a crowded machine, with 42 million requests where it had made 0.8 million. With 10,000 patients, its slowest tick missed the goal of 50 ms, at 80.
 - **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again. Hosts of earlier versions cannot join a job.
 - **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [takes about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.
 - **Mounts.** One host whose mounts show more inputs than the others' stops the job, and the output may wait 30 s for it.
@@ -46,6 +47,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The last host to plan ends the others with its own wrong mount](new-state-last-planner-blames-its-mount.md).
 - new: [The clean-up of a finished job failed the run that overwrote it](new-state-late-clean-up-fails-overwrite.md).
 - new: [A log that was spliced from two histories was believed](new-state-log-of-two-histories.md).
+- new: [A damaged record of tasks that were done again hides an edit](new-state-lost-record-hides-redone-tasks.md). **Open.**
 - new: [`status` called a moved Python project failed](new-state-moved-project-shows-as-failed.md).
 - new: [Before Linux 5.8, work was saved in a private folder of the same file system](new-state-old-kernel-confuses-mounts.md).
 - new: [`chmod g+rx` on the state folder lets the group write in it](new-state-opened-folder-is-writable.md).
@@ -240,6 +242,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A file that is listed twice by way of a link may pass unnoticed](new-call-file-listed-twice-through-link.md).
 - new: [A repeat that had grown by about 30 bases was called too short](new-call-grown-repeat-wrong-length.md).
 - new: [The rules against strays lost true heterozygotes](new-call-grown-repeats-lost-in-deep-piles.md).
+- new: [A homozygous duplication with a SNP in one copy is called at twice its length](new-call-homozygous-duplication-doubled.md). **Open.**
 - new: [A hot spot with stray reads has its true homozygotes masked](new-call-hot-spot-with-strays-masked.md). **Open.**
 - new: [Joined CRAM files that store no read names are refused](new-call-joined-cram-without-names.md).
 - new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
@@ -247,6 +250,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
 - new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).
 - new: [Under `--reuse`, a new row hides that a pattern has lost files](new-call-reuse-added-row-hides-lost-files.md).
+- new: [Evidence that was reused under another spelling forgets its first one](new-call-reuse-forgets-a-spelling.md). **Open.**
 - new: [Under `--reuse`, a new file can pass for a lost one of its name, size and date](new-call-reuse-takes-a-twin-for-a-lost-file.md).
 - new: [A site had no record if two alleles explained its reads about as well](new-call-rival-alleles-hide-a-site.md).
 - new: [True heterozygotes were taken for strays, because their reads counted for no allele](new-call-shares-of-clear-reads.md).
@@ -346,6 +350,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [`echo $MSG` was refused if the message began with a function's name](new-stream-message-taken-for-a-call.md).
 - new: [A missing `$BASH_ENV` passed for unchanged](new-stream-missing-start-up-file.md). **Open.**
 - new: [Modules that were loaded in other ways, and the files beside them, were not compared](new-stream-module-path-mixes.md). **Open.**
+- new: [Three more spellings let `stream` mix two versions](new-stream-more-spellings-of-a-module.md). **Open.**
 - new: [A resume of `stream` mixed two versions of a file or a script that was named in full](new-stream-named-file-not-compared.md).
 - new: [Some variables that a command names were not compared](new-stream-parameter-taken-for-a-host-name.md).
 - new: [A resume of `stream` mixed two versions of a data file that is not shared](new-stream-resume-mixes-unnamed-data.md). **Open.**

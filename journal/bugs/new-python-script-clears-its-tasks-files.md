@@ -11,6 +11,7 @@ So are files that it had removed after the step: a tester showed that the first 
 
 **Open.** Files that a program names by itself are not noted, and a launch that clears the folder and ends before it reaches the step leaves no sign. Refusing whenever a noted file is gone would mend the second,
 but a later step's program may have used the files up, and that job must resume. And a step that is stopped half way is refused if the script then clears its tasks' files, though they may be mere scratch: nothing shows whether a later step needs them.
+So is one that clears logs which neither their own names nor a folder called `log` or `logs` show to be such.
 
 **Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the tests after it, in `python/tests/test_resumes.py`. Those of the three open cases are expected to fail.
 

@@ -12,4 +12,4 @@ a folder that was absent, or was listed by a descriptor; a file that is touched 
 **Test.** New cases of `test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it` and `test_a_change_in_a_variable_that_a_function_has_read_is_refused`,
 `test_a_new_output_of_another_job_that_a_function_reads_is_refused` and `test_a_file_that_one_task_names_counts_for_the_others_that_read_it`, in `python/tests/test_resumes.py`.
 
-**Cost.** A mended input that other tasks have read costs the step. A module that has `.stat()` in it depends on every file that it finds with `os.scandir`, and `{**os.environ, "K": ...}` on `$K`. A tester found four more needless refusals in the first fix, which are mended. [What only other code reads](jobs-03-python-resume-misses-unseen-inputs.md) is still unseen.
+**Cost.** A mended input that other tasks have read costs the step. A module that has `.stat()` in it depends on every file that it finds with `os.scandir`, even a log (leaving those out hid data of such names, and was undone), and `{**os.environ, "K": ...}` on `$K`. A tester found four more needless refusals in the first fix, which are mended. [What only other code reads](jobs-03-python-resume-misses-unseen-inputs.md) is still unseen.

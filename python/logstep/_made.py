@@ -24,7 +24,7 @@ _LOG = re.compile(r"((?<![a-z])log|Log|(?<![A-Z])LOG)(s|file|ging|ger)?(?![a-z])
 _MADE, _REMOVED, _CLEARED = "made", "removed before the step", "removed after it"
 
 
-def is_log(path: str) -> bool:
+def _is_log(path: str) -> bool:
     folder, name = os.path.split(path)
     return bool(_LOG.search(name)) or os.path.basename(folder) in ("log", "logs")
 
@@ -68,7 +68,7 @@ class Made:
 
     def note(self, paths: list[str]) -> None:
         """In a worker, after a call. These were not there before it."""
-        data = (it for it in dict.fromkeys(paths) if not is_log(it))
+        data = (it for it in dict.fromkeys(paths) if not _is_log(it))
         left = list(islice(filter(os.path.isfile, data), self._room))
         self._notes.add([(f"{_MADE} {self._removals}", it) for it in left])
         self._room -= len(left)

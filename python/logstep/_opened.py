@@ -29,7 +29,7 @@ from ._clock import script_began, server_time
 from ._errors import JobFailed, warn
 from ._inputs import READ, UPDATED, WRITTEN, Inputs, accesses, own_logs, patterns_in, shell_command
 from ._life import Lives
-from ._made import Made, is_log
+from ._made import Made
 from ._notes import Notes
 from ._outline import read_sources, source_of
 from ._own_code import is_own, is_own_file
@@ -358,11 +358,7 @@ class Opened:
     def _entries_of(self, folder: str) -> list[str]:
         """Few enough to leave room for other files."""
         with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-            names = names_in(folder)
-            if f"{folder}/" == self._here:
-                # It gets new logs in every launch.
-                names = [it for it in names if not is_log(it) and not it.endswith(".out")]
-            return [os.path.join(folder, it) for it in names[: self._room // 2]]
+            return [os.path.join(folder, it) for it in names_in(folder)[: self._room // 2]]
         return []
 
     def start(self) -> None:

@@ -403,10 +403,10 @@ def test_a_job_resumes_if_the_link_to_its_tasks_outputs_is_made_again(run):
     run(script)
 
 
-def test_a_log_does_not_count_among_the_working_folders_sizes(run):
-    write("launches.log", "first")
-    script = "f = lambda n: [it.stat().st_size for it in os.scandir() if it.name == 'a']"
-    stop_edit_and_resume(run, script, lambda: write("launches.log", "second"), 0)
+def test_the_size_of_a_file_counts_though_it_is_named_like_a_log(run):
+    write("data.log", "first")
+    script = "f = lambda n: [it.stat().st_size for it in os.scandir() if 'data' in it.name]"
+    assert "map: data.log" in stop_edit_and_resume(run, script, lambda: write("data.log", "second"))
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="it looks like a folder that was moved in")

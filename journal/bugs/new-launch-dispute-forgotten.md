@@ -6,18 +6,15 @@
 
 **Cause.** Each launch voted afresh, and nothing stored what an outnumbered host had found.
 
-**Fix.** The stopped launch keeps a `Dispute`: which hosts found more, and the tables of mounts of those that found less. The next is refused if all its hosts have those tables and the finder is not among them.
-That looks just like a launch after the user has taken away a host with a mount too many, so the error names a file to make in that case.
+**Fix.** The stopped launch keeps what each host found beyond the others: the sums of its plan, for those `--input` options, or of up to four sources (`launch/disputes`).
+The next is refused for as long as it finds less, whatever its hosts and their mounts. Each host that votes lists those sources for itself.
+That looks just like a launch after inputs have been removed on purpose, so the error names a file to make in that case.
+A host that has refused may not have seen everything. The next launch must then have that host, or find more than the others did.
 
-**Open.** A launch with the finder, or with any other table, ends the dispute though its hosts may lack the mount too. That is a case of [all hosts lacking a mount](new-launch-all-who-are-asked-lack-a-mount.md), whose tests show it.
-Storing what the finder found, in place of the tables, would mend that. It was built, and not kept, since it had not been through the simulator in time, and refuses inputs that later shrink on purpose.
+At first only the hosts' tables of mounts were kept. Any unrelated mount then erased the dispute, which gave a wrong answer in CI, and files that were copied in did not end it.
 
 The further reads moved seed 111 of the simulator to where one `ESTALE`, as the planner wrote its probe, ended the command. That write is now repeated as others are (`one_error_as_each_planner_writes_its_probe_does_not_end_the_job`).
 
-**Open.** A dispute also outlives its cause, since only the tables of mounts are compared. The other hosts are refused though the files have been copied in, or the command is another, even with `--overwrite`.
-The error gives the way out. The dispute should keep the command and what was found; no such fix has been made.
+**Test.** `nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so` and the two after it, in `crates/cli/tests/processes/views.rs`.
 
-**Test.** `nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so`, in `crates/cli/tests/processes/views.rs`.
-Expected to fail: `known_issues::launching::a_dispute_ends_once_the_missing_files_have_been_copied_in`.
-
-**Cost.** A new kind of record in the log, and two reads for each launch. If the host that found more was wrong and is left out, the user has to say so once.
+**Cost.** A new kind of record in the log, of a few kilobytes at most, and two reads for each launch. If the host that found more was wrong, the user has to say so once, even after mending it.

@@ -12,7 +12,7 @@ mod vanished;
 
 use std::{
     collections::BTreeMap,
-    io,
+    io, mem,
     path::{self, Path, PathBuf},
     sync::Arc,
 };
@@ -162,10 +162,10 @@ pub fn prepare(
     let question = Question::Launch { command: command_of(spec)?, records, overwrites };
     let (survey, votes) = panel
         .settle_patiently(&question, || survey(spec, anchor, records, overwrites.is_some()))
-        .inspect_err(|_| disputes::remember(anchor, panel.dispute.take()))?;
-    disputes::settle(anchor, records, &panel.hosts)?;
+        .inspect_err(|_| disputes::remember(spec, anchor, mem::take(&mut panel.demands)))?;
+    disputes::check_plan(spec, anchor, &survey.planned.coverage(), &panel.hosts)?;
     let Survey { planned, discard, replaces, last_mark, sealed, out, preview } = survey;
-    let mounts = std::mem::take(&mut panel.heard);
+    let mounts = mem::take(&mut panel.heard);
     panel.asks_envoys = false;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
@@ -206,6 +206,7 @@ pub fn prepare(
     };
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
+    disputes::forget(anchor);
     Ok(Launch {
         id,
         log: <_>::default(),
@@ -266,7 +267,7 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Fi
 /// mounts. The error is that of [`Panel::settle`].
 pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
     compare_plans(spec, anchor, launch, panel)
-        .inspect_err(|_| disputes::remember(anchor, panel.dispute.take()))
+        .inspect_err(|_| disputes::remember(spec, anchor, mem::take(&mut panel.demands)))
 }
 
 fn compare_plans(
@@ -475,6 +476,9 @@ fn survey(
             checks::preview(&*spec.job, sources, saved.as_ref(), state).map_err(count_inputs)?
         }
     };
+    if !plan.sources.is_empty() {
+        disputes::check_sources(spec, anchor, &plan.sources, &commit_log.claims(records)?)?;
+    }
     let sight = planned.sight(spec, &out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
     let (replaces, last_mark) = (history.old_output, history.state_mark);
@@ -714,9 +718,9 @@ pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
 /// Numbers a plan's sources, and stamps its shared files.
 pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     listing::set_numbers_aside(&mut plan)?;
-    let mut inputs = std::mem::take(&mut plan.inputs);
-    let mut identities = std::mem::take(&mut plan.identities);
-    let settings = [settings(spec), std::mem::take(&mut plan.settings)].concat();
+    let mut inputs = mem::take(&mut plan.inputs);
+    let mut identities = mem::take(&mut plan.identities);
+    let settings = [settings(spec), mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();
     for (name, file) in name_shared_files(&plan)? {
         let (path, stamp) = (path::absolute(file)?, FileStamp::of(file)?);

@@ -132,6 +132,47 @@ fn nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so() {
     }
 }
 
+#[test]
+fn nor_once_an_unrelated_mount_has_come_or_gone_or_the_finder_has_lost_its_own() {
+    if !machine::have_root() {
+        return;
+    }
+    let (calling, _data) = two_runs();
+    for (job, hidden) in [(two_folders("cat"), "in/b"), (calling, "data/run2")] {
+        job.sh("mkdir one other");
+        let blind = format!("mount -t tmpfs none {hidden}");
+        let [with_one, with_both] = ["one", "one && mount -t tmpfs none other"]
+            .map(|it| format!("{blind} && mount -t tmpfs none {it}"));
+        for host in start_after(&job, [&with_one, &with_one, "true"]) {
+            host.wait().assert_refused(&["the hosts see different files"]);
+        }
+        for mounts in [&with_both, &blind] {
+            for host in start_after(&job, [mounts; 3]) {
+                host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+            }
+        }
+        // Once most are mended, the first is outvoted like any other.
+        finish_without(&job, start_after(&job, [&blind, "true", "true"]).into(), &[0]);
+    }
+}
+
+#[test]
+fn a_dispute_ends_once_the_missing_files_have_been_copied_in_or_the_inputs_are_others() {
+    if !machine::have_root() {
+        return;
+    }
+    for (mend, input) in [("cp b/1 in/b", "in"), ("cp in/a/1 expected", "in/a")] {
+        let mut job = two_folders("cat");
+        job.sh("mv in/b b; mkdir in/b");
+        for host in start_after(&job, ["true", "true", "mount --bind b in/b"]) {
+            host.wait().assert_refused(&["the hosts see different files"]);
+        }
+        job.sh(mend);
+        job.set("--input", input);
+        job.finish(start(&job, 2, (&[], ""), ""));
+    }
+}
+
 /// Starts three hosts, each after its own commands.
 pub fn start_after(job: &Job, mounts: [&str; 3]) -> [Host; 3] {
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));

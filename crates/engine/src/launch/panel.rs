@@ -17,12 +17,12 @@ use logstep_io::{
 use logstep_protocol::{
     ballot::{Ballot, Electorate},
     coverage::Coverage,
-    dispute::Dispute,
     message::record::Sight,
 };
 use logstep_timing::{ROUND, UNSEEN};
 use serde::{Deserialize, Serialize};
 
+use super::disputes::Demand;
 use crate::{
     errors::{system_errors, wrong_mount_in},
     state::refusal::inputs_in,
@@ -88,8 +88,8 @@ pub struct Panel<'a> {
     pub asks_envoys: bool,
     /// The mounts of the hosts that have answered the last question.
     pub heard: Vec<Mounts>,
-    /// Who has found more, if a question could not be settled for that reason.
-    pub dispute: Option<Dispute>,
+    /// What some have found beyond others, if a question could not be settled for that reason.
+    pub demands: Vec<Demand>,
     /// Whether most of those could not find or use some file.
     were_most_blind: bool,
 }
@@ -124,7 +124,7 @@ impl<'a> Panel<'a> {
             dissenters,
             asks_envoys: true,
             heard,
-            dispute: None,
+            demands: Vec::new(),
             were_most_blind: false,
         }
     }
@@ -256,11 +256,9 @@ impl<'a> Panel<'a> {
         let winner = ballot.winner().map(|(_, finding)| finding);
         let winner = winner.or(seeing.winner().map(|&(_, finding)| finding));
         let Some(winner) = winner.filter(|winner| !self.is_contested(winner, findings)) else {
-            // A host that cannot find some file will refuse by itself.
-            let seen = findings.iter().filter(|(_, finding)| finding.inputs().count > 0);
             let views =
-                seen.filter_map(|(host, it)| Some((*host, self.mounts_of(*host)?, it.inputs())));
-            self.dispute = Dispute::among(&Vec::from_iter(views), Coverage::exceeds);
+                findings.iter().filter_map(|(host, it)| Some((*host, self.mounts_of(*host)?, it)));
+            self.demands = Demand::among(&Vec::from_iter(views));
             return Err(Objection::Final(tie(findings)));
         };
         let reason = |odd: &Finding| match odd {

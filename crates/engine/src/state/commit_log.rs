@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_protocol::{
-    dispute::Dispute,
+    dispute::Claim,
     message::record::{BadTasks, Halt, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
     snapshot::Recovery,
@@ -128,11 +128,11 @@ impl CommitLog {
         Ok(())
     }
 
-    /// The dispute that has ended the launch, if that is the last of the first `records`.
-    pub fn dispute(&self, records: u64) -> Result<Option<Dispute>> {
+    /// The claims that have ended the launch, if that is the last of the first `records`.
+    pub fn claims(&self, records: u64) -> Result<Vec<Claim>> {
         Ok(match self.backwards(records).next().transpose()? {
-            Some(Record::Halt(Halt::Disputed { dispute, .. })) => Some(dispute),
-            _ => None,
+            Some(Record::Halt(Halt::Disputed { claims, .. })) => claims,
+            _ => Vec::new(),
         })
     }
 

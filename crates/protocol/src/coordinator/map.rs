@@ -63,9 +63,9 @@ impl Map {
         now: Duration,
     ) -> Result<Vec<(HostId, Fault)>, Halt> {
         let outvoted = self.planner.handle_results(results, members, now);
-        outvoted.map_err(|cause| match self.planner.dispute().cloned() {
-            Some(dispute) => Halt::Disputed { cause, dispute },
-            None => Halt::Failed(cause),
+        outvoted.map_err(|cause| match self.planner.claims() {
+            [] => Halt::Failed(cause),
+            claims => Halt::Disputed { cause, claims: claims.to_vec() },
         })
     }
 

@@ -26,7 +26,7 @@ use logstep_timing::{Backoff, FOR_EVER, LISTING_COMMITS, OVERDUE};
 
 use self::inquiry::{Conclusion, Inquiry};
 use crate::{
-    dispute::Dispute,
+    dispute::Claim,
     judge::Fault,
     members::{MemberHost, Members},
     saved::{
@@ -80,7 +80,7 @@ pub struct Planner {
     /// Whether an inquiry has failed, so that the listing will never be complete.
     has_failed: bool,
     /// What it has failed over, if that was the hosts' mounts.
-    dispute: Option<Dispute>,
+    claims: Vec<Claim>,
     found: Vec<Listing>,
     last_commit: Option<Duration>,
     /// The tasks of the sources whose listings are committed.
@@ -148,7 +148,7 @@ impl Planner {
             stalled_envoys: BTreeSet::new(),
             laggard: None,
             has_failed: false,
-            dispute: None,
+            claims: Vec::new(),
             found: Vec::new(),
             last_commit: None,
             sequences: ledger.shape().sequences().clone(),
@@ -177,9 +177,9 @@ impl Planner {
         left.max(self.has_failed.into())
     }
 
-    /// The dispute behind the last error of [`handle_results`](Self::handle_results), if there is one.
-    pub fn dispute(&self) -> Option<&Dispute> {
-        self.dispute.as_ref()
+    /// The claims behind the last error of [`handle_results`](Self::handle_results).
+    pub fn claims(&self) -> &[Claim] {
+        &self.claims
     }
 
     /// Whether some last call has yet to be answered.
@@ -240,7 +240,7 @@ impl Planner {
             let silent = inquiry.silent_host(members).map(|host| (host, silence()));
             let may_call_again = inquiry.is_review() && !inquiry.is_last_call();
             let Conclusion { listings, dissenters } = inquiry.conclude().inspect_err(|_| {
-                (self.has_failed, self.dispute) = (true, inquiry.dispute());
+                (self.has_failed, self.claims) = (true, inquiry.claims());
             })?;
             let is_missed = |it: &&Listing| may_call_again && lacks_any(it, &self.mounts);
             self.missed.extend(listings.iter().filter(is_missed).cloned());

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
 use crate::coverage::Coverage;
-use crate::dispute::Dispute;
+use crate::dispute::Claim;
 use crate::saved::{entry::Entry, intake::Intake, ledger::Ledger, progress::Progress};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
@@ -177,8 +177,8 @@ pub enum Halt {
     Disputed {
         /// The message for the user.
         cause: String,
-        /// Who has found more.
-        dispute: Dispute,
+        /// What some have found, and others have not.
+        claims: Vec<Claim>,
     },
 }
 

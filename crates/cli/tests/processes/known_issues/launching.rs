@@ -9,8 +9,8 @@ use crate::{
         machine, wait_until,
     },
     views::{
-        ON_THE_COPY, assert_output_waits_for, await_verdict, copied, start, start_after,
-        start_with_a_damaged_copy, start_without, two_folders, two_runs,
+        ON_THE_COPY, assert_output_waits_for, await_verdict, copied, start_with_a_damaged_copy,
+        start_without, two_folders, two_runs,
     },
 };
 
@@ -85,21 +85,4 @@ fn a_host_with_a_damaged_copy_of_a_file_in_a_folder_is_outvoted() {
     let exit = first.wait();
     assert!(!exit.stderr.contains("the hosts see different files"), "one host has stopped all");
     exit.assert_success();
-}
-
-#[test]
-#[should_panic(expected = "the dispute has outlived its cause")]
-fn a_dispute_ends_once_the_missing_files_have_been_copied_in() {
-    assert!(machine::have_root(), "the dispute has outlived its cause, but it takes root to show");
-    let job = two_folders("cat");
-    job.sh("mv in/b b; mkdir in/b");
-    for host in start_after(&job, ["true", "true", "mount --bind b in/b"]) {
-        host.wait().assert_refused(&["the hosts see different files"]);
-    }
-    job.sh("cp b/1 in/b");
-    for host in start(&job, 2, (&[], ""), "") {
-        let exit = host.wait();
-        assert!(!exit.stderr.contains("dispute-overruled"), "the dispute has outlived its cause");
-        exit.assert_success();
-    }
 }

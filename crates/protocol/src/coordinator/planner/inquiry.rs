@@ -11,7 +11,7 @@ use logstep_store::ranges::RangeSet;
 
 use crate::{
     ballot::Ballot,
-    dispute::Dispute,
+    dispute::{Claim, MOST_CLAIMS_A_HOST},
     judge::Fault,
     members::{MemberHost, Members},
     saved::listing::Listing,
@@ -335,11 +335,26 @@ impl Inquiry {
             .any(|(host, found)| !theirs.contains(&self.mounts.get(&host)) && found.exceeds(winner))
     }
 
-    /// Who has found more than hosts with other mounts.
-    pub fn dispute(&self) -> Option<Dispute> {
-        let views =
-            self.findings().filter_map(|(host, it)| Some((host, *self.mounts.get(&host)?, it)));
-        Dispute::among(&Vec::from_iter(views), |one, other| one.exceeds(other))
+    /// What hosts have found beyond those with other mounts, or beyond the listing that is inspected.
+    pub fn claims(&self) -> Vec<Claim> {
+        let committed = match &self.purpose {
+            Purpose::Inspect { committed, .. } => Some(&**committed),
+            _ => None,
+        };
+        let claims_of = |(finder, found): (SocketAddr, &Found)| {
+            let is_unlike = |host| self.mounts.get(&host) != self.mounts.get(&finder);
+            let more = found.0.iter().enumerate().filter(|&(at, ours)| {
+                let others = self.findings().filter(|&(host, _)| is_unlike(host));
+                let mut theirs = others.filter_map(|(_, other)| other.0.get(at)).chain(committed);
+                theirs.any(|theirs| ours.totals.exceeds(&theirs.totals))
+            });
+            Vec::from_iter(more.take(MOST_CLAIMS_A_HOST).map(|(_, ours)| Claim {
+                finder,
+                source_digest: ours.source_digest,
+                found: ours.totals,
+            }))
+        };
+        self.findings().flat_map(claims_of).collect()
     }
 
     /// How many hosts have failed, and not voted since.

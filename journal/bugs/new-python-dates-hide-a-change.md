@@ -13,10 +13,12 @@ On the state folder's file system, the host's clock is corrected by the date of 
 A tester broke the first fix, which went by the folders' dates alone and corrected the clock for all file systems. It missed a swapped folder once a file was added to that, and refused a job whose link was made again in each launch.
 Another broke the second: a folder's arrival is now noted with its inode, and so is its absence. One that is older than the job and yet has another inode came with another working folder.
 
-**Open.** A third tester found sound jobs that are now refused, each with a way out. The same signs mean a change in the cases above, and no finer rule has been tried:
+A third found a local project taken to have the fast clock of the output's server. The working folder's clock is now read too, from a file without a name.
+
+**Open.** That tester found other sound jobs that are now refused, each with a way out. The same signs mean a change in the cases above, which were worse:
 a file is added to a folder that a task had missed and the job then made; each host has its own copy of the project, with a file of its own in a subfolder;
-`chmod -R` reaches files that tasks have rewritten and others read; or the project is local, and the output's server has a clock that is far ahead.
+or `chmod -R` reaches files that tasks have rewritten and others read. So is one whose tasks ask the sizes of the working folder's entries, among which is a wrapper's log.
 
-**Test.** Of those four, only the first has an expected failure: `test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_then_made`. Mended: `test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates`, `test_a_link_that_is_turned_to_an_older_file_is_a_change` and `test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads`, in `python/tests/test_resumes.py`.
+**Test.** Expected to fail: `test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_then_made` and the test after it. Mended: `test_a_fast_clock_of_the_outputs_server_is_not_taken_for_the_projects`, `test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates`, `test_a_link_that_is_turned_to_an_older_file_is_a_change` and `test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads`, in `python/tests/test_resumes.py`.
 
-**Cost.** A few more requests a step on each host. What other programs wrote among a task's files counts as a change if the job was killed and its state then copied without its dates. The clocks of other file servers are taken to be the later of the host's and the state folder's. Two clocks and whole seconds were tried on MooseFS by hand, and have no test.
+**Cost.** A few more requests a step on each host. What other programs wrote among a task's files counts as a change if the job was killed and its state then copied without its dates. The clocks of other file servers are taken to be the later of the host's and the state folder's. Real clocks that differ, and whole seconds, were tried on MooseFS by hand.

@@ -6,8 +6,8 @@
 
 **Cause.** No host had noted that it left, so all took themselves for late, and saved their work under the finished run's number. Other hosts are not late, and begin the next run.
 
-**Open.** No fix has been tried. A script that seems late, and yet finds that a step no longer holds, could begin the next run there and then.
+**Fix.** Whoever publishes notes that it leaves just before the rename. So one host of the next launch knows that it is not late, and begins the next run for all.
 
-**Test.** Expected to fail: `test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run` in `python/tests/test_overwrite.py`.
+**Test.** `test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run` in `python/tests/test_overwrite.py`. It now kills the hosts, where it used to delete their notes.
 
-**Cost.** None.
+**Cost.** If just that host is killed then, and is started again, it takes itself for a new launch, as it did if it was killed a moment later.

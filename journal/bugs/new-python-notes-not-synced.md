@@ -9,8 +9,12 @@
 **Fix.** A note is durable before its call returns. One that cannot be parsed is an error that names it. Notes of what a task does to its own files, which may be thousands, are still not synced.
 At first they were, and a tester showed that those calls used up a worker's room for noting what it reads.
 
-**Open.** A note that someone deletes, while keeping the rest of the state folder, is still not missed. The saved work would have to list its notes, and the engine knows nothing of them. That has not been tried.
+Deleted notes were not missed either. Now each record of how an input first looked has an empty folder beside it, which shows its loss (`keep`). A state folder with steps
+must also have `inputs/` and `runs/id`, its oldest file, which a purge by age takes first.
 
-**Test.** `test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence` in `python/tests/test_faults.py`. `test_a_task_that_writes_many_files_still_has_its_reads_noted`. Expected to fail: `test_a_resume_misses_notes_that_have_been_deleted`, in `test_resumes.py`.
+**Open.** Notes that are lost together with those folders leave no trace: if someone removes a folder within `inputs/`, or restores a copy that was made as the job ran.
+Only the engine's saved work could list them. It is saved by ranges of tasks, and knows nothing of what workers do.
 
-**Cost.** Two syncs for each call that uses a file which its worker has not met before.
+**Test.** `test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence` in `python/tests/test_faults.py`. `test_a_task_that_writes_many_files_still_has_its_reads_noted`. `test_a_resume_is_refused_if_notes_have_been_deleted`, in `test_resumes.py`, whose last case is expected to fail.
+
+**Cost.** Two syncs for each call that uses a file which its worker has not met before, and a folder for each note.

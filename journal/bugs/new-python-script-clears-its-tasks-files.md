@@ -9,9 +9,12 @@
 **Fix.** Each worker notes the first three files that it leaves behind (`_made`). A step has changed if the script has removed one on its way there, from Python or by a command with `rm`. Logs are left out.
 So are files that it had removed after the step: a tester showed that the first fix refused a loop that clears its scratch folder. Each host looks again before it publishes, since only one may have cleared.
 
-**Open.** Files that a program names by itself are not noted, and a launch that clears the folder and ends before it reaches the step leaves no sign. Refusing whenever a noted file is gone would mend the second,
-but a later step's program may have used the files up, and that job must resume. And a step that is stopped half way is refused if the script then clears its tasks' files, though they may be mere scratch: nothing shows whether a later step needs them.
-So is one that clears logs which neither their own names nor a folder called `log` or `logs` show to be such.
+A worker's first three commands also have the folders that they name searched for new files. A launch that clears them and ends before the step leaves no sign, so it is enough
+that the next one *would* remove a file that is gone, unless a launch has missed that after the step, when a later one may have used it up.
+
+**Open.** Files in a folder that no command names are not noted. A script that removes only what it finds, as by `glob`, shows nothing once an earlier launch has left it nothing.
+To refuse whenever a noted file is gone would refuse each job whose tasks leave files on their hosts' own disks. A step that is stopped half way is refused if the script then clears its tasks' files,
+though they may be mere scratch: nothing shows whether a later step needs them. So is one whose files a later step has just used up as all were killed, and one that clears logs which no name shows to be such.
 
 **Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the tests after it, in `python/tests/test_resumes.py`. Those of the three open cases are expected to fail.
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import secrets
 import time
 from contextlib import suppress
@@ -22,16 +23,23 @@ _leads: dict[int, int] = {}
 
 def compare_with_server(folder: Path) -> None:
     """By the date of a new file in one of its folders."""
+    # The working folder may be elsewhere. A file without a name leaves it as it is, where one can be had.
+    with suppress(OSError):
+        _compare(".", os.O_TMPFILE)
     probe = folder / f"draft-{secrets.token_hex(8)}"
     # A host that cannot write runs no work of its own.
     with suppress(OSError):
-        before = coarse_time()
-        probe.touch()
-        after, status = time.time_ns(), probe.stat()
-        date = status.st_mtime_ns
-        latest = date + _SECOND * is_whole_second(date)
-        _leads[status.st_dev] = max(date - after, 0) + min(latest - before, 0)
+        _compare(probe, os.O_CREAT)
         probe.unlink()
+
+
+def _compare(path: str | Path, making: int) -> None:
+    before = coarse_time()
+    with open(os.open(path, making | os.O_WRONLY, 0o600), "wb") as file:
+        after, status = time.time_ns(), os.fstat(file.fileno())
+    date = status.st_mtime_ns
+    latest = date + _SECOND * is_whole_second(date)
+    _leads[status.st_dev] = max(date - after, 0) + min(latest - before, 0)
 
 
 def is_whole_second(date: int) -> bool:

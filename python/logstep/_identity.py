@@ -14,7 +14,7 @@ from ._life import Lives
 from ._opened import Opened
 from ._outline import Code
 from ._result import Result
-from ._storage import digest, make_folder, remember, stamp
+from ._storage import digest, keep, make_folder, remember, stamp
 
 # Files that only variables name are looked for among so many strings, which must not cost much.
 _HINT_TEXTS = 10_000
@@ -166,7 +166,7 @@ def _changed_modules(code: Code, record: Path) -> dict[str, str]:
     """As settings. Hosts and launches need not load the same modules, and so may use more or less
     of those that they share. So all compare the parts that the first has used."""
     names = code.names_in_use()
-    first_names, first = remember(record, [sorted(names), code.module_digests(names)])
+    first_names, first = keep(record, [sorted(names), code.module_digests(names)])
     compared, used = code.module_digests(set(first_names)), code.module_digests(names)
     changed = (it for it in sorted(compared.keys() & first.keys()) if compared[it] != first[it])
     return {f"map: the module {name}": used[name] for name in changed}

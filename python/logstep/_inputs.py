@@ -28,9 +28,9 @@ from ._storage import (
     digest,
     exists,
     glance,
+    keep,
     names_in,
     recall,
-    remember,
     stamp,
     status_of,
 )
@@ -335,7 +335,7 @@ class Inputs:
                 is_sure = True
                 continue
             ours = [self._limit, page]
-            if remember(self._folder / f"files-{self._pages}", ours) == ours:
+            if keep(self._folder / f"files-{self._pages}", ours) == ours:
                 for doubt in doubts[:_FILES_NAMED]:
                     warn(f"{doubt} while the job ran, so it is taken for the job's own output")
                 return self._read_pages()

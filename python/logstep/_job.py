@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import os
+from contextlib import suppress
 from functools import cached_property, partial
 from typing import Any, Callable, Iterable
 
@@ -98,6 +99,7 @@ class Job:
             return
         self._is_open = False
         self._series.close()
+        self._note_missing_files()
         if self._lives:
             self._lives.mark("script")
             # The script may go on to write a summary beside its tasks' outputs.
@@ -112,6 +114,13 @@ class Job:
             ) from None
         if error is None and self._results:
             patiently(self._publish)
+
+    def _note_missing_files(self) -> None:
+        """Without that note the next launch may be refused, so one host's is enough."""
+        if self._has_worked and self.is_first_host:
+            with suppress(OSError, JobFailed):
+                for made in self._made:
+                    made.note_missing()
 
     def _first_steps_run(self) -> int:
         first = os.path.join(self._state, "step-1")
@@ -204,7 +213,7 @@ class Job:
             # A client may remember the folder that has just been replaced.
             patiently(lambda: wait_for(lambda: exists(os.path.join(folder, LIST)), _CACHE_SECONDS))
         try:
-            result = patiently(lambda: Result(folder, identity.classes, is_step=True))
+            result = patiently(lambda: Result(folder, identity.classes, state=self._runs.state))
         except (OSError, ValueError) as error:
             raise JobFailed(
                 f"{self._place.name} cannot read the result of step {number}: {error}. Check this "
@@ -229,6 +238,7 @@ class Job:
         self._results.append(result)
         self._made.append(identity.opened.made)
         self._lives = lives
+        self._note_missing_files()
         lives.mark_between_steps(True)
         return result
 
@@ -280,7 +290,7 @@ class Job:
         content that the step must have.
         """
         try:
-            saved = Result(folder, is_step=True)
+            saved = Result(folder, state=self._runs.state)
         except (FileNotFoundError, ValueError):
             if lives.has_later_step():
                 # So this one has been saved before.

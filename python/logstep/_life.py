@@ -104,6 +104,9 @@ class Lives:
         while 0 <= marked - coarse_time() < 10**8:
             time.sleep(0.001)
 
+    def is_run_finished(self) -> bool:
+        return exists(Path(self.state, "runs", f"{self._run}.finished"))
+
     def is_step_saved(self) -> bool:
         return exists(Path(self.state, f"step-{self._step}"))
 

@@ -1,6 +1,7 @@
 """Pairs of strings that the workers of all hosts add to, and that every script reads.
 
     note-DIGEST  Some pairs. Workers that note the same share one file.
+    had-note-…   A folder that shows it if a durable one is lost.
     merged-N     The names and pairs of many such files, so that only one host has to open those.
     merging-N-K  A host has set about that.
 
@@ -13,7 +14,18 @@ from __future__ import annotations
 from itertools import count
 from pathlib import Path
 
-from ._storage import digest, exists, jot, names_in, recall, remember, wait_for
+from ._storage import (
+    WITNESS,
+    digest,
+    exists,
+    jot,
+    keep,
+    names_in,
+    recall,
+    remember,
+    require,
+    wait_for,
+)
 
 _FEW_FILES = 32
 # Another host's turn at merging is overdue after this, and the time to read the files at this rate.
@@ -33,11 +45,16 @@ class Notes:
 
     def add(self, pairs: list[tuple[str, str]]) -> None:
         if pairs and not exists(path := self._folder / f"note-{digest(pairs)}"):
-            (remember if self._are_durable else jot)(path, pairs)
+            (keep if self._are_durable else jot)(path, pairs)
 
     def read(self) -> dict[str, set[str]]:
         """Everybody's, by their first string."""
-        names = {it for it in names_in(self._folder) if it.startswith("note-")}
+        entries = names_in(self._folder)
+        names = {it for it in entries if it.startswith("note-")}
+        witnessed = {it[len(WITNESS) :] for it in entries if it.startswith(WITNESS)}
+        # A listing may miss a name that comes as it is made.
+        for name in sorted(witnessed - names):
+            require(self._folder / name)
         while names - self._files_read:
             page, unread = self._folder / f"merged-{self._pages}", names - self._files_read
             if exists(page) or len(unread) > _FEW_FILES and self._merge(names, page):

@@ -33,7 +33,18 @@ from ._made import Made
 from ._notes import Notes
 from ._outline import read_sources, source_of
 from ._own_code import is_own, is_own_file
-from ._storage import digest, exists, glance, names_in, recall, remember, revise, stamp, status_of
+from ._storage import (
+    digest,
+    exists,
+    glance,
+    keep,
+    names_in,
+    recall,
+    remember,
+    revise,
+    stamp,
+    status_of,
+)
 
 # Smaller files count by their content, and larger ones by size, date and a few samples.
 _CONTENT_BYTES = 1 << 20
@@ -44,6 +55,8 @@ _MADE = ", made from "
 _FILES_A_WORKER = 10_000
 _FILES_NAMED = 5
 _WORDS_A_COMMAND = 100
+# For the files that programs have named by themselves, and how many entries of a folder each tries.
+_SEARCHES_A_WORKER, _ENTRIES_A_SEARCH = 3, 100
 _FOLDERS_A_COMMAND = 3
 _ENTERED = re.compile(r"""\b(?:cd|pushd)\s+(?:-\S*\s+)*("[^"]+"|'[^']+'|[^\s'";&|)]+)""")
 # What lies here belongs to the host, and may differ on the next.
@@ -92,7 +105,7 @@ class Opened:
         # The task of the present call. None in a reducer, and in the script.
         self._task: int | None = None
         self._notes = Notes(folder)
-        self.made = Made(self._record("made"))
+        self.made = Made(self._record("made"), is_finished=lives.is_run_finished())
         self._here = os.path.join(os.getcwd(), "")
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
         self._step_began = time.time_ns()
@@ -115,6 +128,9 @@ class Opened:
         self._read: set[str] = set()
         # What it has written that was not there.
         self._new: list[str] = []
+        # And what was there.
+        self._written: dict[str, None] = {}
+        self._searches = _SEARCHES_A_WORKER
         self._has_written = False
         # Those that a worker has from the script.
         self._descriptors: set[int] = set()
@@ -271,7 +287,7 @@ class Opened:
         if not now:
             return {}
         first = {name: version for name, version in now.items() if is_older[name]}
-        first = remember(self._record(record), first)
+        first = keep(self._record(record), first)
         edits = {}
         for name in sorted(now.keys() & first.keys() - self._versions.keys()):
             if now[name] != first[name]:
@@ -295,10 +311,10 @@ class Opened:
             written = [path for path, how in accesses(event, arguments) if how != READ]
             for path in filter(self._is_older_data, written):
                 self._lives.note_rewrite(path)
+            files = [it for it in written if not it.startswith(_NO_FILES)]
+            self._written.update(dict.fromkeys(filter(os.path.isfile, files)))
             self._new += [it for it in written if self.made.has_room() and not os.path.exists(it)]
-            may_write = event in (*_HANDED_ON, _USED) or any(
-                not it.startswith(_NO_FILES) and not self._is_the_jobs(it) for it in written
-            )
+            may_write = event in (*_HANDED_ON, _USED) or not all(map(self._is_the_jobs, files))
             if may_write and not self._has_written:
                 self._has_written = True
                 self._lives.note_writing()
@@ -390,8 +406,13 @@ class Opened:
             self._notes.add(new)
             self._arrivals.save()
             self._new += [path for path, before in self._before.items() if before is None]
-            self.made.note([self._name(it) for it in self._new if not self._is_the_jobs(it)])
+            if self._before and self._searches and self.made.has_room():
+                self._searches -= 1
+                self._new += self._new_files_beside(list(self._before))
+            new_files = [self._name(it) for it in self._new if not self._is_the_jobs(it)]
+            self.made.note(new_files, map(self._name, self._updated()))
             self._new.clear()
+            self._written.clear()
             self._in_call.clear()
             self._before.clear()
             self._touched.clear()
@@ -399,6 +420,23 @@ class Opened:
             self._variables_in_call.clear()
         finally:
             self._is_noting = False
+
+    def _updated(self) -> Iterator[str]:
+        """By the present call, which may have opened a file for writing only to lock it."""
+        for path in self._written:
+            if not self._is_the_jobs(path) and (status := status_of(path)) and self._is_new(status):
+                yield path
+        yield from (path for path, was in self._before.items() if was and was != glance(path))
+
+    def _new_files_beside(self, words: list[str]) -> Iterator[str]:
+        """A program is often given only a folder for its files, or how their names begin."""
+        for folder in sorted({it if os.path.isdir(it) else os.path.dirname(it) for it in words}):
+            status = status_of(folder)
+            if status and self._is_new(status) and not self._here.startswith(f"{folder}/"):
+                with suppress(OSError), os.scandir(folder) as entries:
+                    for entry in islice(entries, _ENTRIES_A_SEARCH):
+                        if self._is_new(entry.stat()):
+                            yield entry.path
 
     def _kept_open(self) -> Iterator[str]:
         """What a library in C has opened for reading, and has not closed."""

@@ -81,7 +81,7 @@ class Output:
                         raise JobFailed(f"the job of {self._path} has been run again meanwhile")
                     self._runs.note_output(run, _digest(last._list), launch)
                     try:
-                        self._put_in_place(last, run)
+                        self._put_in_place(last, run, place)
                     except (OSError, JobFailed):
                         # Unless another host has been quicker.
                         if self._is_due(last):
@@ -142,7 +142,7 @@ class Output:
             if turn:
                 turn.rmdir()
 
-    def _put_in_place(self, last: Result, run: int) -> None:
+    def _put_in_place(self, last: Result, run: int, place: _engine.Place) -> None:
         # Nobody else can reach the draft, though it has the mode and ACL of any new folder here.
         draft = self._path.with_name(f"{self._drafts}{run}-{secrets.token_hex(8)}") / "draft"
         draft.parent.mkdir(0o700)
@@ -159,6 +159,9 @@ class Output:
                 raise last._damage(f"{error}\n{last._folder} has been damaged") from None
             self._inherit_access(draft)
             sync(draft)
+            if self._overwrites:
+                # If all were killed after the rename, all of the next launch would seem late.
+                self._runs.note_leaving(run, place)
             if self._overwrites and self._found:
                 self._make_room(run)
             os.rename(draft, self._path)
@@ -283,8 +286,9 @@ def _digest(checksums: bytes) -> str:
 
 
 def _link_or_copy(source: Path, target: Path) -> None:
-    # A link would keep the group of the state folder.
-    if source.stat().st_gid == target.parent.stat().st_gid:
+    # A link would keep the group of the state folder, and let whoever may write it change saved work.
+    status = source.stat()
+    if status.st_gid == target.parent.stat().st_gid and not status.st_mode & 0o022:
         with suppress(OSError):
             return os.link(source, target)
     shutil.copyfile(source, target)

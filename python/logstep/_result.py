@@ -24,7 +24,7 @@ from . import _engine
 from ._clock import script_began
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
-from ._storage import digest, exists, recall, refresh_name, remember, status_of
+from ._storage import OwnFolder, digest, exists, recall, refresh_name, remember, status_of
 
 LIST = "checksums.tsv"
 # A setting that has the engine do a damaged step again. It is no part of what the step is.
@@ -42,11 +42,14 @@ class Result:
     like, or pass them to the next `Job.run` as its tasks.
     """
 
-    def __init__(self, folder: str, classes: Iterable[type] = (), is_step: bool = False) -> None:
-        self._folder = folder
+    def __init__(
+        self, folder: str, classes: Iterable[type] = (), state: OwnFolder | None = None
+    ) -> None:
+        """A saved step has its `state` folder, and an output has none."""
+        self._folder, self._state = folder, state
         refresh_name(folder)
         self._list, text = self._read_list_and_index()
-        self._damage_sign = Path(f"{folder}.damaged-{digest(self._list)}") if is_step else None
+        self._damage_sign = Path(f"{folder}.damaged-{digest(self._list)}") if state else None
         index = json.loads(text)
         self._sizes = read_list(self._list)
         part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
@@ -165,7 +168,8 @@ class Result:
         with reporting_storage(), open(path, "rb") as file:
             file.seek(offset)
             data, is_replaced = file.read(size), self._read(LIST) != self._list
-        if is_replaced:
+            is_own = not self._state or self._state.holds(path, os.fstat(file.fileno()))
+        if is_replaced or not is_own:
             raise JobFailed(f"another run has replaced {self._folder} while this script read it")
         return memoryview(data)
 

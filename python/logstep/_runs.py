@@ -9,7 +9,7 @@ a setting of every step, and so the engine does each again.
     runs/N.begun        A script has set out to run the job again.
     runs/N.output-LIST  An output that run N is about to publish, by the digest of its checksums.
     runs/N.finished     The launch that has published it.
-    runs/N.left/RANK    This script of that launch has ended, so whoever has its rank is a new one.
+    runs/N.left/RANK    This script of that launch is at its end, so whoever has its rank is a new one.
 """
 
 from __future__ import annotations
@@ -21,7 +21,17 @@ from typing import Callable
 
 from . import _clock, _engine
 from ._errors import JobFailed
-from ._storage import exists, make_folder, names_in, recall, refresh_name, remember, wait_for
+from ._storage import (
+    OwnFolder,
+    exists,
+    make_folder,
+    names_in,
+    recall,
+    refresh_name,
+    remember,
+    require,
+    wait_for,
+)
 
 
 class Runs:
@@ -30,16 +40,23 @@ class Runs:
     def __init__(self, state: str, output: str) -> None:
         self._folder = Path(state, "runs")
         _engine.claim(Path(state), output)
+        self.state = OwnFolder(state)
         self._output = os.path.relpath(os.path.realpath(output), os.path.realpath(state))
-        is_empty = all(name.startswith(".logstep-draft-") for name in names_in(state))
+        names = names_in(state)
+        is_empty = all(name.startswith(".logstep-draft-") for name in names)
         if not is_empty and not exists(self._folder):
             raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
+        if "step-1.state" in names or "step-1" in names:
+            # No record is older than the id, so a purge by age takes that first.
+            require(self._folder / "id")
+            require(Path(state, "inputs"))
         self.id: str = remember(self._folder / "id", secrets.token_hex(8))
         remember(self._folder / "began", (self._folder / "id").stat().st_mtime_ns)
         self.check_folder()
         _clock.compare_with_server(self._folder)
 
     def check_folder(self) -> None:
+        self.state.check()
         if not exists(self._folder / "id") or recall(self._folder / "id") != self.id:
             raise JobFailed(
                 f"{self._folder.parent} is no longer the state folder that this script began with: "

@@ -16,17 +16,23 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Any, Iterator
 
-from ._clock import coarse_time, script_began, server_time
-from ._inputs import READ, accesses
+from ._clock import coarse_time, is_whole_second, script_began, server_time
+from ._inputs import READ, accesses, shell_command
 from ._own_code import is_own_file
-from ._storage import digest, glance
+from ._storage import digest, glance, status_of
 
 _FILES = 1000
 # Modules count by their outline, and an earlier result by its pairs.
 _OTHERS = "importlib", "_frozen_importlib", "zipimport", "logstep."
 _PATHS: dict[str, None] = {}
 _REMOVALS = "os.remove", "shutil.rmtree", "os.system", "subprocess.Popen"
+_WRITES = "open", "os.truncate", "os.rename", "os.system", "subprocess.Popen"
 _REMOVED: set[str] = set()
+# What it has set out to remove, whether or not anything was there.
+_UNWANTED: set[str] = set()
+_UNWANTED_PATTERNS: set[str] = set()
+# When it last began each file anew.
+_EMPTIED: dict[str, int] = {}
 _PAUSES: list[tuple[int, int]] = []
 _is_listening = True
 _tries_at_removal = 0
@@ -49,20 +55,44 @@ def listen() -> None:
             _tries_at_removal += 1
             # The script may have removed the folder that it is in.
             with suppress(OSError, TypeError):
-                _REMOVED.update(
-                    map(os.path.abspath, filter(_has_data, _removed_by(event, arguments)))
-                )
+                paths, patterns = _removed_by(event, arguments)
+                paths += [path for pattern in patterns for path in glob.glob(pattern)]
+                _REMOVED.update(map(os.path.abspath, filter(_has_data, paths)))
+                _UNWANTED.update(map(os.path.abspath, paths))
+                _UNWANTED_PATTERNS.update(map(os.path.abspath, patterns))
+
+    def on_writing(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _WRITES and _is_listening:
+            with suppress(OSError, TypeError, ValueError):
+                _EMPTIED.update(dict.fromkeys(_emptied_by(event, arguments), coarse_time()))
 
     sys.addaudithook(hook)
+    sys.addaudithook(on_writing)
     sys.addaudithook(on_removal)
 
 
-def _removed_by(event: str, arguments: tuple[Any, ...]) -> list[str]:
+def _removed_by(event: str, arguments: tuple[Any, ...]) -> tuple[list[str], list[str]]:
+    """Paths, and a shell's patterns."""
     if event in ("os.remove", "shutil.rmtree"):
-        return [os.fsdecode(arguments[0])] if arguments[1:] in ((), (-1,), (None,)) else []
+        return [os.fsdecode(arguments[0])] if arguments[1:] in ((), (-1,), (None,)) else [], []
     words = [arguments[0]] if event == "os.system" else arguments[1]
     found = re.findall(r"\brm\s([^;&|\n]*)", " ".join(map(os.fsdecode, words)))
-    return [path for word in " ".join(found).split() for path in glob.glob(word.strip("'\""))]
+    words = [it for word in " ".join(found).split() if (it := word.strip("'\""))]
+    return [it for it in words if not glob.has_magic(it)], list(filter(glob.has_magic, words))
+
+
+def _emptied_by(event: str, arguments: tuple[Any, ...]) -> list[str]:
+    """The files whose content an event replaces, or that it makes."""
+    paths = [path for path, how in accesses(event, arguments) if how != READ]
+    if event == "open" and not arguments[2] & os.O_TRUNC:
+        return [it for it in paths if arguments[2] & os.O_CREAT and not os.path.exists(it)]
+    if event == "os.truncate" and arguments[1]:
+        return []
+    if event in ("os.system", "subprocess.Popen"):
+        command = os.fsdecode(arguments[0]) if event == "os.system" else shell_command(arguments[1])
+        appended = re.findall(r">>\s*['\"]?([^\s'\";&|)]+)", command)
+        return [it for it in paths if it not in map(os.path.abspath, appended)]
+    return paths[-1:]
 
 
 def _has_data(path: str) -> bool:
@@ -77,7 +107,27 @@ def tries_at_removal() -> int:
 
 def has_removed(path: str) -> bool:
     """This absolute path or a folder above it, in this launch."""
-    return not _REMOVED.isdisjoint([path, *map(str, Path(path).parents)])
+    return not _REMOVED.isdisjoint(_with_folders(path))
+
+
+def has_emptied(path: str, date: int) -> bool:
+    """Whether it has begun this file anew, in this launch, since the file had that date."""
+    status = status_of(path) if path in _EMPTIED else None
+    if not status:
+        return False
+    return date + 10**9 * is_whole_second(date) < server_time(_EMPTIED[path], status.st_dev)
+
+
+def would_have_removed(path: str) -> bool:
+    """Had it been there."""
+    return any(
+        it in _UNWANTED or any(map(Path(it).match, _UNWANTED_PATTERNS))
+        for it in _with_folders(path)
+    )
+
+
+def _with_folders(path: str) -> list[str]:
+    return [path, *map(str, Path(path).parents)]
 
 
 @contextmanager

@@ -21,10 +21,41 @@ _ABSENT = errno.ENOENT, errno.ENOTDIR
 _NO_INPUT = *_ABSENT, errno.ENAMETOOLONG, errno.ELOOP, errno.EACCES, errno.EINVAL, errno.EILSEQ
 # Files count by their content up to this size, and otherwise by size and date.
 CONTENT_BYTES = 16 << 20
+WITNESS = "had-"
 _TROUBLE = errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.EROFS
 # Four seconds in all, as in the engine.
 _PAUSES = 0.01, 0.1, 0.4, 0.5, 1, 2
 _T = TypeVar("_T")
+
+
+class OwnFolder:
+    """One that has just been claimed. Whoever can write in the folder above may put another in its place."""
+
+    def __init__(self, path: str) -> None:
+        self._path, self._owner = path, os.lstat(path).st_uid
+
+    def check(self) -> None:
+        os.close(self._open())
+
+    def holds(self, path: str, file: os.stat_result) -> bool:
+        """Whether a file that was opened by this path is the one in this folder."""
+        folder = self._open()
+        try:
+            there = os.stat(os.path.relpath(path, self._path), dir_fd=folder)
+        finally:
+            os.close(folder)
+        return os.path.samestat(there, file)
+
+    def _open(self) -> int:
+        folder = os.open(self._path, os.O_PATH | os.O_NOFOLLOW)
+        status = os.fstat(folder)
+        if stat.S_ISDIR(status.st_mode) and status.st_uid == self._owner:
+            return folder
+        os.close(folder)
+        raise JobFailed(
+            f"{self._path} is no longer the state folder that this script began with, but a link or "
+            "another account's: check this host's mount, and who can write in the folder above"
+        )
 
 
 def patiently(call: Callable[[], _T]) -> _T:
@@ -132,6 +163,30 @@ def remember(path: Path, value: Any) -> Any:
         sync(path.parent)
         refresh_name(path)
     return recall(path)
+
+
+def keep(path: Path, value: Any) -> Any:
+    """As `remember`, for a record whose loss would hide a change. A folder beside it shows the loss."""
+    witness = path.with_name(WITNESS + path.name)
+    if exists(witness):
+        require(path)
+        return recall(path)
+    first = remember(path, value)
+    # The record is safe without it.
+    with suppress(OSError):
+        witness.mkdir()
+    return first
+
+
+def require(record: Path) -> None:
+    """Refuses a state folder without a record that it is known to have had."""
+    refresh_name(record)
+    if not exists(record):
+        raise JobFailed(
+            f"{record} is missing, as after a purge, so changes to the job's inputs could go "
+            "unnoticed. Check this host's mount. Then restore it, or remove the state folder to "
+            "start again"
+        )
 
 
 def jot(path: Path, value: Any) -> None:

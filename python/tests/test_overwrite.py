@@ -164,24 +164,25 @@ def test_a_host_that_is_late_at_its_own_launch_does_not_start_the_work_again(sta
     assert [it.wait(120) for it in both] == [0, 0] and set(ran()) == {"first", "second", "third"}
 
 
-class Discarded(Exception):
-    """A step that held has been done again."""
-
-
-@pytest.mark.xfail(strict=True, raises=Discarded, reason="it was saved as part of the finished run")
 def test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run(start, monkeypatch):
     subnet = f"127.5.{random.randrange(256)}"
 
     def launch(script, second_host):
-        options = f"hosts={subnet}.1,{subnet}.{second_host}", "start_wait=10s"
+        options = f"hosts={subnet}.1,{subnet}.{second_host}", "start_wait=60s"
         for host in [start(script, *options, f"host_index={it}") for it in (0, 1)]:
             host.communicate(timeout=120)
         return ran_since()
 
-    launch(SCRIPT, 2)
-    # As if it had been killed just after it had published.
-    assert os.system("rm -r out.state/runs/1.left") == 0
+    # Each host dies at its first look at the output that is in place.
+    kill = """
+    sys.addaudithook(
+        lambda event, it: event == "open"
+        and str(it[0]).endswith("out/index.json")
+        and os.path.exists(it[0])
+        and os.kill(os.getpid(), 9)
+    )"""
+    launch(kill + SCRIPT, 2)
+    assert output() == 23 and not os.path.exists("out.state/runs/1.finished")
     monkeypatch.setenv("FAIL", "1")
-    assert "second" in launch(EDITED, 2)
-    if "second" in launch(EDITED, 3):
-        raise Discarded
+    assert set(launch(EDITED, 2)) == {"first", "second", "third"}
+    assert launch(EDITED, 3) == []

@@ -6,6 +6,7 @@ import random
 import re
 import shutil
 import signal
+import tempfile
 import time
 from pathlib import Path
 from textwrap import indent
@@ -225,8 +226,10 @@ def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(
         "os.system('echo >work/%d' % n)",
         "open('work/logits%d' % n, 'w').close()",
         "os.makedirs('work/old_logs', exist_ok=True) or open('work/old_logs/%d' % n, 'w').close()",
+        "os.system('echo | split - work/%d' % n)",
+        "os.system('echo %d >%d.in && install -t work %d.in' % (n, n, n))",
         pytest.param(
-            "os.system('echo | split - work/%d' % n)",
+            "os.system('echo | split - $(echo krow | rev)/%d' % n)",
             marks=pytest.mark.xfail(strict=True, raises=Stale, reason="nothing names the file"),
         ),
     ],
@@ -241,13 +244,90 @@ def test_that_is_so_however_the_files_were_made(start, run, make):
     assert "the script then removed" in run(script, status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=Stale, reason="that launch left no sign")
-def test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step(run):
-    script = CLEARING.format(before="shutil.rmtree('work'); assert not sys.argv[1:]", between="")
+@pytest.mark.parametrize(
+    "clear",
+    [
+        "shutil.rmtree('work')",
+        "os.system('rm -f work/*')",
+        pytest.param(
+            "[*map(os.remove, glob.glob('work/*'))]",
+            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="no launch has left a sign"),
+        ),
+    ],
+)
+def test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step(start, run, clear):
+    script = CLEARING.format(before=f"{clear}; assert 'fails' not in sys.argv", between="")
     run(script, status=3), run(script, "fails", status=1)
     Path("go").touch()
-    if run(script).startswith("[(0, 0)]"):
+    if start(script).communicate(timeout=120)[0].startswith("[(0, 0)]"):
         raise Stale
+    assert "the script then removed" in run(script, status=1)
+    assert run(script, "overwrite").startswith("[(0, 2)]")
+
+
+@pytest.mark.parametrize("end", ["sys.exit(3)", "os._exit(3)"])
+def test_but_not_if_a_later_step_has_used_them_up(run, end):
+    between = "job.run([0], map=lambda n: [(n, os.system('rm work/*'))])"
+    script = CLEARING.format(before="shutil.rmtree('work')", between=between)
+    script = script.replace("sys.exit(3)", end)
+    run(script, status=3)
+    Path("go").touch()
+    assert run(script).count("is reused") == 2
+
+
+def test_nor_if_the_script_has_tidied_up_after_the_job(run):
+    script = CLEARING.format(before="shutil.rmtree('work')", between="") + "    shutil.rmtree('work')"
+    script = script.replace('glob.glob("work/*")', "[]")
+    Path("go").touch()
+    run(script)
+    assert "is the output of an earlier run" in run(script)
+
+
+APPEND = "open('table', 'a').write('row')"
+
+
+@pytest.mark.parametrize(
+    "begin, fill",
+    [
+        ("open('table', 'w').write('head')", APPEND),
+        ("os.system('echo head >table')", "os.system('echo row >>table')"),
+        ("os.system('rm -f table'); open('table', 'a').write('head')", APPEND),
+        ("open('new', 'w').write('head'); os.replace('new', 'table')", APPEND),
+        ("shutil.copy(__file__, 'table')", "open('table', 'r+').write('row')"),
+        (
+            "numpy.lib.format.open_memmap('table', 'w+', float, (2,)).flush()",
+            "numpy.load('table', mmap_mode='r+').fill(1)",
+        ),
+        pytest.param(
+            "os.system('cp job.py table')",
+            APPEND,
+            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="cp may only have read it"),
+        ),
+    ],
+)
+def test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in(start, run, begin, fill):
+    script = f"import numpy, shutil\n{begin}\nf = lambda n: {fill}" + HALF
+    run(script, status=1)
+    Path("go").touch()
+    resumed = start(script)
+    said = resumed.communicate(timeout=120)[1]
+    if resumed.returncode == 0:
+        raise Stale
+    assert "has removed or emptied table" in said
+    run(script.replace("threads=1", "threads=1, overwrite=True"))
+
+
+@pytest.mark.parametrize(
+    "begin, fill",
+    [
+        ("os.path.exists('table') or open('table', 'w').write('head')", APPEND),
+        ("open('table', 'a').write('launch'); os.system('echo launch >>table')", APPEND),
+        ("open('lock', 'w').close()", "open('lock', 'w').close()"),
+        ("open('table', 'w').write('data')", "open('table', 'r+').read()"),
+    ],
+)
+def test_but_not_if_it_undoes_nothing(run, begin, fill):
+    stop_edit_and_resume(run, f"{begin}\nf = lambda n: {fill}", lambda: None, 0)
 
 
 def test_and_if_the_script_removes_some_others_after_the_step(run):
@@ -256,9 +336,9 @@ def test_and_if_the_script_removes_some_others_after_the_step(run):
     assert "the script then removed" in run(script, status=1)
 
 
-@pytest.mark.parametrize("name", ["logfile%d.txt", "logs/%d", "%d.err"])
+@pytest.mark.parametrize("name", ["logfile%d.txt", "logs/%d", "%d.err", "logs/align/%d.out"])
 def test_but_not_for_logs(run, name):
-    before = "shutil.rmtree('work'); os.makedirs('work/logs')"
+    before = "shutil.rmtree('work'); os.makedirs('work/logs/align')"
     script = CLEARING.format(before=before, between="").replace("work/%d", f"work/{name}")
     run(script, status=3)
     assert "step 1 is reused" in run(script, status=3)
@@ -425,6 +505,55 @@ def test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_th
         raise Refused
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="the same signs may mean a change")
+@pytest.mark.parametrize(
+    "script, chore",
+    [
+        # Tasks rewrite their files, and read each other's.
+        (
+            "tasks = ['d/0', 'd/1']\n"
+            "f = lambda path: (open('d/%d' % 1).read(), open(path, 'w').write('new'))",
+            "chmod -R g+w d",
+        ),
+        # The script reads a file of each host's own.
+        ("tasks, f = [0], str\nopen('d/0').read()", "cd .. && mv a old && mv b a"),
+        # A wrapper's log lies among the files whose sizes a task asks.
+        (
+            "tasks = [0]\n"
+            "f = lambda n: [it.stat().st_size for it in os.scandir() if it.name.endswith('.dat')]",
+            "date >>launches.log",
+        ),
+    ],
+    ids=["chmod", "own copy", "log"],
+)
+def test_a_job_resumes_after_a_chore_that_changes_no_input(start, run, script, chore):
+    for path in "a/d/0", "a/d/1", "a/launches.log", "b/d/0":
+        write(path, path)
+    script = (
+        f"os.chdir('a')\n{script}\n"
+        "with logstep.Job('../out', threads=1) as job:\n"
+        "    job.run(tasks, map=lambda task: [(0, f(task))])\n"
+        "    sys.exit(3)"
+    )
+    run(script, status=3)
+    assert os.system(f"cd a && {chore}") == 0
+    if "step 1 is saved" in start(script).communicate(timeout=120)[1]:
+        raise Refused
+
+
+def test_a_fast_clock_of_the_outputs_server_is_not_taken_for_the_projects(run):
+    script = """
+        with logstep.Job(sys.argv[1], threads=1) as job:
+            logstep._clock._leads[os.stat(sys.argv[1] + ".state").st_dev] = 120 * 10**9
+            open("table", "w").write("x" * (2 << 20))
+            job.run([0], map=lambda n: [(n, open("%sable" % "t").read(1))])
+            sys.exit(3)
+    """
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as server:
+        run(script, f"{server}/out", status=3)
+        assert "step 1 is reused" in run(script, f"{server}/out", status=3)
+
+
 def test_a_file_that_one_task_names_counts_for_the_others_that_read_it(run):
     script = """
         def work(path):
@@ -519,13 +648,28 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, comma
         raise Mixed
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="saved work does not list its notes")
-def test_a_resume_misses_notes_that_have_been_deleted(run):
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "find out.state -name 'note-*' -delete",
+        "rm -r out.state/inputs",
+        # As a purge by age does.
+        "rm -r out.state/runs/* out.state/inputs/*",
+        pytest.param(
+            "rm -r out.state/inputs/*/opened-*",
+            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="no trace of them is left"),
+        ),
+    ],
+)
+def test_a_resume_is_refused_if_notes_have_been_deleted(start, run, loss):
     write("d/0", "old")
-    edit = lambda: os.system("find out.state -name 'note-*' -delete; printf new >d/0")
-    script = "f = lambda n: open('d/%d' % 0).read()"
-    if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, script, edit, 0):
+    script = "f = lambda n: open('d/%d' % 0).read()" + HALF
+    run(script, status=1)
+    assert os.system(f"{loss} && printf new >d/0 && touch go") == 0
+    pairs, said = start(script).communicate(timeout=120)
+    if "[(0, 'old'), (1, 'new')]" in pairs:
         raise Mixed
+    assert "is missing, as after a purge" in said
 
 
 @pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be a sign that the function waits for")

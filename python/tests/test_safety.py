@@ -226,3 +226,40 @@ def test_hosts_publish_together_on_another_file_system(start, elsewhere):
     """
     hosts = [start(script, elsewhere / "out", index) for index in "012"]
     assert [it.wait(120) for it in hosts] == [0, 0, 0] and os.listdir(elsewhere) == ["out"]
+
+
+def test_whoever_may_write_the_output_cannot_change_a_saved_step_through_it(run):
+    run("os.umask(0o002)\nwith logstep.Job('out') as job: job.run([(0, 0)])")
+    assert os.stat("out/part-00000").st_mode & 0o020
+    assert not os.path.samefile("out/part-00000", "out.state/step-1/part-00000")
+
+
+SWAP = """
+    def swap():
+        if not os.path.exists("real"):
+            os.system("mv out.state real; cp -a real out.state; chown 65534 out.state")
+    with logstep.Job("out", threads=1) as job:
+        first = job.run([(0, "secret")])
+        {then}
+"""
+
+
+class Leaked(Exception):
+    """Pairs have been saved in another account's folder."""
+
+
+@needs_root
+@pytest.mark.parametrize("use", ["print(list(first))", "job.run([(0, 0)])"])
+def test_a_folder_that_takes_the_place_of_the_state_folder_is_neither_read_nor_written(run, use):
+    said = run(SWAP.format(then=f"swap(); {use}"), status=1)
+    assert "another account's" in said and "'secret'" not in said
+    assert not os.path.exists("out.state/step-2")
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=Leaked, reason="the engine checks only its own folder")
+def test_nor_if_it_comes_just_as_a_step_is_launched(run):
+    hook = "sys.addaudithook(lambda _, it: 'python-step' in str(it[1:2]) and swap())"
+    run(SWAP.format(then=f"{hook}; list(job.run([(0, 0)]))"), status=1)
+    if os.path.exists("out.state/step-2"):
+        raise Leaked

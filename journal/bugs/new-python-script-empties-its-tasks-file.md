@@ -1,0 +1,17 @@
+# A script that begins its result file anew resumed without what tasks had put there
+
+**Showed.** A script wrote a table's header, or made an array of zeros, and its tasks filled that in. After a stop, the script emptied the file again, the saved tasks were kept,
+and the next step counted 15 rows of 20, with status 0.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Only files that tasks had made, and that the script had removed, [were looked for](new-python-script-clears-its-tasks-files.md).
+
+**Fix.** Each worker also notes the first eight files that it has written, with their dates. A step has changed if the script has since begun one anew on its way there:
+by opening, truncating or replacing it, or by a shell's `>`.
+
+**Open.** A program or a library in C that the script has write the file is not seen to do so. It may as well have read it, and the file's date may be that of another host's task.
+
+**Test.** `test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in`, whose last case is expected to fail, and the test after it, in `python/tests/test_resumes.py`.
+
+**Cost.** Such a script is refused, with a way out, or does the step again under `overwrite=True`. So is one that empties a log whose name does not show it to be one.

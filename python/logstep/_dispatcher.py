@@ -56,7 +56,9 @@ def workers(
         inherited = _inherited.descriptors() - {listener.fileno(), theirs.fileno()}
         # The script's garbage is not to be finalised here, nor its pages copied by a collection.
         gc.freeze()
-        _ignore_stops()
+        _stops.leave_to_nodes()
+        # Outside the terminal's own process group, a `print` might otherwise stop the worker.
+        signal.signal(signal.SIGTTOU, signal.SIG_IGN)
         _keep_freed_memory()
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         if sys.__stdin__:
@@ -211,12 +213,3 @@ def _keep_freed_memory() -> None:
     if hasattr(_LIBC, "mallopt"):
         _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
         _LIBC.mallopt(_M_TRIM_THRESHOLD, 64 << 20)
-
-
-def _ignore_stops() -> None:
-    """The nodes save and stop on these, and cancel their calls in their own time."""
-    # With a handler, since programs that a function runs would inherit SIG_IGN.
-    for stop in _stops.SIGNALS:
-        signal.signal(stop, lambda *_: None)
-    # Outside the terminal's own process group, a `print` might otherwise stop the worker.
-    signal.signal(signal.SIGTTOU, signal.SIG_IGN)

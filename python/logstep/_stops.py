@@ -5,7 +5,9 @@ from __future__ import annotations
 import atexit
 import os
 import signal
+import sys
 import threading
+import time
 from contextlib import contextmanager
 from typing import Any, Callable, Iterator, NoReturn
 
@@ -18,6 +20,16 @@ STOPPED = 75
 _KEPT: dict[int, Any] = {}
 # Python drops what a handler raises in a hook of `fork` or in a finaliser, so that is not enough.
 _is_requested = False
+
+# In a worker: the signal that it has had, and whether a function has started a process.
+_heard: int | None = None
+_has_children = False
+_STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.fork", "os.forkpty"
+# A scheduler may signal a worker's children first. The least and the most that it waits for its own
+# signal, and otherwise that as a part of the call's time.
+_LEAST_LAG, _MOST_LAG, _LAG_A_SECOND = 0.005, 0.2, 0.05
+# For a node to hang up, if it has had the signal too.
+_HANG_UP_SECONDS = 10
 
 
 def stop() -> NoReturn:
@@ -34,6 +46,45 @@ def heed() -> None:
             signal.signal(number, _stop_now)
             atexit.register(_ignore, number)
             keep_from_children(number)
+
+
+def leave_to_nodes() -> None:
+    """For workers. The nodes save and stop on these signals, and cancel their calls in their own time."""
+
+    def hear(number: int, _: Any) -> None:
+        global _heard
+        _heard = number
+
+    # With a handler, since programs that a function runs would inherit SIG_IGN.
+    for number in SIGNALS:
+        signal.signal(number, hear)
+
+
+def watch_for_children() -> None:
+    """In a new worker."""
+
+    def hook(event: str, _: Any) -> None:
+        global _has_children
+        _has_children = _has_children or event in _STARTS
+
+    global _heard
+    _heard = None
+    sys.addaudithook(hook)
+
+
+def drop_call_if_stopped(seconds: float) -> None:
+    """After a worker's call of that length. It does not return once the worker has had a signal.
+
+    A scheduler signals every process of a job. A function that reads from a program then sees its
+    output end early, and returns as if all were well.
+    """
+    if _has_children:
+        time.sleep(min(max(seconds * _LAG_A_SECOND, _LEAST_LAG), _MOST_LAG))
+    if _heard:
+        time.sleep(_HANG_UP_SECONDS)
+        signal.signal(_heard, signal.SIG_DFL)
+        os.kill(os.getpid(), _heard)
+        os._exit(128 + _heard)
 
 
 def keep_from_children(number: int) -> None:

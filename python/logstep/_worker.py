@@ -26,6 +26,7 @@ import time
 import traceback
 from typing import Any, BinaryIO, TextIO
 
+from . import _stops
 from ._calls import Failure, Frames, Step
 from ._common import Watch
 from ._dispatcher import Death
@@ -90,6 +91,7 @@ def serve(
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
     opened.start()
+    _stops.watch_for_children()
     worker = os.getpid()
     # A child of a function's `os.fork()` must not speak for the worker.
     os.register_at_fork(after_in_child=lambda: os.getppid() == worker and _cut_off(node))
@@ -97,7 +99,7 @@ def serve(
     problem, leaks = b"", _Leaks()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
-        raised = None
+        raised, began = None, time.monotonic()
         try:
             if kind == b"i":
                 raise JobFailed(_account(deaths.get(number), step))
@@ -125,6 +127,7 @@ def serve(
         stderr.flush()
         if os.getpid() != worker:
             os._exit(_status_after(raised))
+        _stops.drop_call_if_stopped(time.monotonic() - began)
         if tail := stderr.take_tail():
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
         if leaks.are_too_large():

@@ -76,6 +76,58 @@ def test_a_stopped_script_leaves_no_process_and_goes_on_after_its_last_step(
     assert ran().count("first 7") == 1
 
 
+# The first attempt's program stops after one line, until it is ended.
+READS_A_PROGRAM = """
+    import subprocess
+    logstep._stops._LEAST_LAG = logstep._stops._MOST_LAG = float(os.environb.get(b"LAG", 0))
+    def count(_):
+        command = "echo; mkdir once && exec sleep 600; echo"
+        program = subprocess.Popen(["sh", "-c", command], stdout=subprocess.PIPE)
+        os.makedirs(f"pids/{os.getpid()} {program.pid}")
+        yield 0, len(program.stdout.readlines())
+        open("returned", "w").close()
+    with logstep.Job("out", threads=1) as job:
+        print(list(job.run([0], map=count)))
+"""
+
+
+def worker_and_program():
+    await_true(lambda: os.path.exists("once") and list(Path().glob("pids/*")))
+    return map(int, os.listdir("pids")[0].split())
+
+
+def test_a_call_does_not_count_if_a_signal_to_stop_may_have_cut_its_program_short(start):
+    script = start(READS_A_PROGRAM)
+    for process in worker_and_program():
+        os.kill(process, signal.SIGTERM)
+    assert script.communicate(timeout=120)[0] == "[(0, 2)]\n"
+
+
+def test_nor_if_the_program_is_the_first_to_get_that_signal(start, run, monkeypatch):
+    monkeypatch.setenv("LAG", "600")
+    script = start(READS_A_PROGRAM)
+    worker, program = worker_and_program()
+    os.kill(program, signal.SIGTERM)
+    await_true(lambda: os.path.exists("returned"))
+    os.kill(worker, signal.SIGTERM)
+    script.terminate()
+    assert script.wait(120) == 75
+    monkeypatch.delenv("LAG")
+    assert run(READS_A_PROGRAM).startswith("[(0, 2)]")
+
+
+class Cut(Exception):
+    """A call has counted though its program was ended."""
+
+
+@pytest.mark.xfail(strict=True, raises=Cut, reason="plain Python would go on too")
+def test_nor_if_it_gets_it_long_before_the_worker(start):
+    script = start(READS_A_PROGRAM)
+    os.kill([*worker_and_program()][1], signal.SIGTERM)
+    if script.communicate(timeout=120)[0] == "[(0, 1)]\n":
+        raise Cut
+
+
 def test_two_hosts_run_one_script_and_one_finishes_it_alone(start):
     hosts = "hosts=" + ",".join(
         f"127.{random.randrange(1, 255)}.{os.getpid() % 255}.{n}" for n in (1, 2)

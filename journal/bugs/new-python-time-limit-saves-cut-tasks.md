@@ -1,0 +1,17 @@
+# A scheduler's signal cut tasks' programs short, and the tasks were saved
+
+**Showed.** Functions read lines from a program, without asking its status. After `scancel`, the resume gave 840 lines of 1,200, with status 0.
+
+**Found by.** A tester of the clients, under Slurm.
+
+**Cause.** Slurm signals every process. The program died, while the worker ignored the signal so that its node could stop in order. The function returned, and the last save took its pairs.
+
+**Fix.** A worker that has had such a signal answers no more calls. Its node hangs up, or else it dies of the signal after 10 s, and the task is tried again.
+Children may be signalled first, so a worker that has started any waits a little before it answers.
+
+**Open.** A program that is ended longer before its worker, or alone, as for want of memory, costs its lines if the function does not ask its status. So it would in plain Python.
+logstep cannot fail such a call: functions end their own programs too, and expect some to fail.
+
+**Test.** `test_a_call_does_not_count_if_a_signal_to_stop_may_have_cut_its_program_short` and the next two in `python/tests/test_faults.py`. The last is expected to fail.
+
+**Cost.** Once a worker has started a process, each call takes 5% longer: at least 5 ms, and at most 0.2 s.

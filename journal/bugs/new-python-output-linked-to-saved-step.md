@@ -1,13 +1,14 @@
-# Whoever could write a script's output could change its saved step
+# A script's output and its last saved step could be changed through each other
 
 **Showed.** Under umask 002, a member of the group wrote a pickle into `out/part-00000`. The owner ran the script again, and it ran that code.
+And a backup that was copied over the state folder turned the output into an older one, which `verify` passed.
 
-**Found by.** A tester, from another account.
+**Found by.** A tester of the operator's chores, and from another account.
 
-**Cause.** The output's files were hard links to those of the last step, in the private state folder.
+**Cause.** The output's files were hard links to those of the last step.
 
-**Fix.** A file that the group or others may write is copied.
+**Fix.** They are copies.
 
-**Test.** `test_whoever_may_write_the_output_cannot_change_a_saved_step_through_it` in `python/tests/test_safety.py`.
+**Test.** `test_the_output_and_the_saved_step_cannot_be_changed_through_each_other` in `python/tests/test_safety.py`.
 
-**Cost.** Under such a umask, the last step's pairs are stored twice, and one host copies them.
+**Cost.** The last step's pairs are stored twice, and one host copies them. It used only to read them.

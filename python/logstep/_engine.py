@@ -129,7 +129,8 @@ def flags(options: dict[str, Any]) -> list[str]:
 
 
 def _run_engine(arguments: list[str]) -> None:
-    command = [_program(), "python-step", f"--module={_MODULE_DIGEST}", *arguments]
+    digests = f"--module={_MODULE_DIGEST}", f"--program={_program_digest()}"
+    command = [_program(), "python-step", *digests, *arguments]
     started, said, engine, is_stopped = time.monotonic(), [], None, False
 
     def forward() -> None:
@@ -158,14 +159,18 @@ def _run_engine(arguments: list[str]) -> None:
         raise JobFailed(cause if status > 0 else f"the engine was killed by signal {-status}")
 
 
-@lru_cache(maxsize=1)
 def builds() -> dict[str, str]:
     """The settings by which the engine names the code of a step."""
-    program = _ask("--version").decode().partition("python digest ")[2].split()[0]
     return {
-        "the build's python digest": program,
+        "the build's python digest": _program_digest(),
         "the build's Python module digest": _MODULE_DIGEST,
     }
+
+
+@lru_cache(maxsize=1)
+def _program_digest() -> str:
+    """As the script's first step finds it. An upgrade may replace the program later."""
+    return _ask("--version").decode().partition("python digest ")[2].split()[0]
 
 
 @lru_cache(maxsize=1)

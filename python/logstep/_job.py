@@ -263,7 +263,9 @@ class Job:
         if saved._settings.get(RUN) != str(self._run):
             return
         if not _engine.builds().items() <= saved._settings.items():
-            remedy = "pass overwrite=True" if self._was_finished else f"remove {self._state}"
+            remedy = f"remove {self._state}"
+            if self._was_finished:
+                remedy = f"pass overwrite=True, or else {remedy} and {self._output},"
             raise JobFailed(
                 f"{folder} was saved by another build of logstep: use that one, or {remedy} to "
                 "start again"

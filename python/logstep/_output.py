@@ -22,9 +22,9 @@ from ._views import View
 
 # As long as the engine waits for hosts to start.
 _VOTE_SECONDS = 30
-# Another host's turn at publishing is overdue after this, and the time to read it at this rate.
+# Another host's turn at publishing is overdue after this, and the time to copy and check it at this rate.
 _TURN_SECONDS = 5
-_TURN_BYTES_A_SECOND = 50e6
+_TURN_BYTES_A_SECOND = 20e6
 # Snakemake leaves this in a folder that is a rule's output.
 _TIMESTAMP = ".snakemake_timestamp"
 
@@ -98,7 +98,7 @@ class Output:
                 "overwrite=True, and run this script again"
             )
         if last._repair and published._list != last._list:
-            # It may consist of links to the files that were damaged.
+            # Whatever has damaged the step may have reached it too.
             try:
                 _engine.verify(self._path)
             except JobFailed as error:
@@ -124,7 +124,7 @@ class Output:
 
     @contextmanager
     def _turn(self, last: Result, place: _engine.Place) -> Iterator[None]:
-        """Saves each host from reading the whole output. No harm comes of two at once."""
+        """Saves each host from copying the whole output. No harm comes of two at once."""
         patience = _TURN_SECONDS + sum(last._sizes.values()) / _TURN_BYTES_A_SECOND
         turn = None
         for number in () if place.is_alone else count():
@@ -150,7 +150,9 @@ class Output:
         try:
             draft.mkdir()
             for name in files:
-                _link_or_copy(Path(last._folder, name), draft / name)
+                # With links, whatever wrote in the one folder would change the other.
+                shutil.copyfile(Path(last._folder, name), draft / name)
+                sync(draft / name)
             if (draft / LIST).read_bytes() != last._list:
                 raise JobFailed(f"another run has replaced {last._folder} while this script ran")
             try:
@@ -283,13 +285,3 @@ def _list_of(folder: Path) -> bytes:
 
 def _digest(checksums: bytes) -> str:
     return hashlib.sha256(checksums).hexdigest()[:32]
-
-
-def _link_or_copy(source: Path, target: Path) -> None:
-    # A link would keep the group of the state folder, and let whoever may write it change saved work.
-    status = source.stat()
-    if status.st_gid == target.parent.stat().st_gid and not status.st_mode & 0o022:
-        with suppress(OSError):
-            return os.link(source, target)
-    shutil.copyfile(source, target)
-    sync(target)

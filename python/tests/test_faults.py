@@ -595,6 +595,27 @@ def test_a_step_that_another_build_has_saved_is_not_reused(run, monkeypatch, tmp
     assert "is reused" in run(script, status=3)
 
 
+def test_nor_does_one_script_go_on_with_a_program_that_has_been_replaced(run, monkeypatch):
+    # The earlier build differs only in the digest that it gives.
+    Path("bin").mkdir()
+    Path("bin/logstep").write_text(
+        "#!/bin/bash\n"
+        'if [[ $1 = --version ]]; then echo "python digest 0123"; exit; fi\n'
+        '[[ -e upgraded ]] || set -- "${@/#--program=0123/--setting=a=b}"\n'
+        f'exec {shutil.which("logstep")} "$@"\n'
+    )
+    Path("bin/logstep").chmod(0o755)
+    monkeypatch.setenv("PATH", os.path.abspath("bin"), prepend=":")
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run([(0, 0)])
+            open("upgraded", "w").close()
+            job.run([(0, 0)])
+    """
+    assert "replaced by another build" in run(script, status=1)
+    assert os.path.exists("out.state/step-1") and not os.path.exists("out.state/step-2.state")
+
+
 def test_an_edit_that_is_undone_after_it_has_written_files_does_not_revive_the_saved_step(run):
     script = """
         def make(n):

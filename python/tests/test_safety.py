@@ -228,10 +228,10 @@ def test_hosts_publish_together_on_another_file_system(start, elsewhere):
     assert [it.wait(120) for it in hosts] == [0, 0, 0] and os.listdir(elsewhere) == ["out"]
 
 
-def test_whoever_may_write_the_output_cannot_change_a_saved_step_through_it(run):
-    run("os.umask(0o002)\nwith logstep.Job('out') as job: job.run([(0, 0)])")
-    assert os.stat("out/part-00000").st_mode & 0o020
-    assert not os.path.samefile("out/part-00000", "out.state/step-1/part-00000")
+@pytest.mark.parametrize("umask", ["0o002", "0o022"])
+def test_the_output_and_the_saved_step_cannot_be_changed_through_each_other(run, umask):
+    run(f"os.umask({umask})\nwith logstep.Job('out') as job: job.run([(0, 0)])")
+    assert [it.stat().st_nlink for it in Path("out").iterdir()] == [1, 1, 1]
 
 
 SWAP = """

@@ -2,9 +2,9 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use logstep_engine::ClusterOptions;
-use logstep_python::{Options, Step};
+use logstep_python::{DIGEST, Options, Step};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 /// Run one step of a Python script
@@ -13,6 +13,9 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 pub struct Args {
     #[arg(long)]
     output: PathBuf,
+    /// The Python digest of the program that the script began with
+    #[arg(long, default_value = DIGEST)]
+    program: String,
     #[command(flatten)]
     step: Options,
     #[command(flatten)]
@@ -21,6 +24,11 @@ pub struct Args {
 
 impl Args {
     pub fn run(mut self) -> Result<ExitCode> {
+        ensure!(
+            self.program == DIGEST,
+            "the program has been replaced by another build while the script ran. Its steps are \
+             saved: put the earlier build back, and run the script again"
+        );
         // The workers die with their script, and a host without them could only fail its tasks.
         set_parent_process_death_signal(Some(Signal::KILL))?;
         self.cluster.per_task_options = &["--workers", "--inputs", "--series"];

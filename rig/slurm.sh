@@ -82,7 +82,8 @@ halt() {
 }
 
 await() {
-  for _ in {1..600}; do
+  local end=$((SECONDS + 300))
+  while ((SECONDS < end)); do
     if "${@:2}" >/dev/null 2>&1; then return; fi
     sleep 0.1
   done

@@ -89,9 +89,9 @@ fn an_output_that_belongs_to_something_else_is_left_alone() {
 
 #[test]
 fn a_port_in_use_is_named() {
+    let job = small();
     let squatter = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = squatter.local_addr().unwrap().port().to_string();
-    let job = small();
     job.run(&format!("--nodes 2 --port {port}")).assert_refused(&[&port, "in use"]);
     job.assert_no_output();
 }

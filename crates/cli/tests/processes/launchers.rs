@@ -1,16 +1,6 @@
 //! Jobs as a scientist starts them: under a real Slurm, or under mpirun.
 
-use std::{
-    fs,
-    os::{
-        linux::net::SocketAddrExt,
-        unix::{
-            net::{SocketAddr, UnixListener},
-            process::ExitStatusExt,
-        },
-    },
-    process,
-};
+use std::{fs, os::unix::process::ExitStatusExt, process};
 
 use rustix::{
     io::Errno,
@@ -347,7 +337,6 @@ struct Slurm {
     home: Job,
     /// Short, since it holds a Unix socket.
     dir: String,
-    _ports: UnixListener,
 }
 
 impl Slurm {
@@ -356,15 +345,11 @@ impl Slurm {
         if !machine::have_root() {
             return None;
         }
-        // A socket that is named after the first port keeps other tests from taking the same ones.
-        let reserve = |port| {
-            let name = SocketAddr::from_abstract_name(format!("logstep-slurm-{port}")).unwrap();
-            Some((port, UnixListener::bind_addr(&name).ok()?))
-        };
-        let (port, _ports) = (17_100..18_000).step_by(10).find_map(reserve).unwrap();
-        let dir = format!("/tmp/logstep-slurm-{port}-{}", fastrand::u32(..));
-        let slurm = Self { home: Job::new(), dir, _ports };
-        slurm.rig("up", &format!("{hosts} {port}"));
+        let dir = format!("/tmp/logstep-slurm-{}", fastrand::u64(..));
+        let slurm = Self { home: Job::new(), dir };
+        // Slurm finds no address to listen on if 127.0.0.1 is the only one.
+        slurm.sh("ip address replace 127.0.0.2/8 dev lo");
+        slurm.rig("up", &hosts.to_string());
         Some(slurm)
     }
 

@@ -1,7 +1,8 @@
 //! Tests of `logstep` as its users meet it: real processes, sockets and files, watched from outside.
 //!
-//! Those that need root say so and pass without it, except in CI. A test that fails keeps its
-//! folder under `target/tmp`, with every host's stderr.
+//! Those that need root say so and pass without it, except in CI. With root, each has mounts and a
+//! network of its own. A test that fails keeps its folder under `target/tmp`, with every host's
+//! stderr.
 
 // A test's helpers are part of the test.
 #![allow(clippy::unwrap_used)]

@@ -8,7 +8,9 @@ use std::{
     thread,
 };
 
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid,
+};
 
 use super::{
     procfs::{self, Process},
@@ -69,8 +71,11 @@ impl Host {
         let _ = kill_process_group(Pid::from_child(&self.child), signal);
     }
 
+    /// Does not reap it, so that its number is not given to another test's process, which a later
+    /// signal would hit.
     pub fn has_exited(&mut self) -> bool {
-        self.child.try_wait().unwrap().is_some()
+        let look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&self.child)), look).unwrap().is_some()
     }
 
     /// Waits for the command to exit, and checks that it leaves no process behind.

@@ -12,7 +12,7 @@ use std::{
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Exit, Host, wait_until};
+use super::{Exit, Host, machine, wait_until};
 
 const LOGSTEP: &str = env!("CARGO_BIN_EXE_logstep");
 
@@ -45,8 +45,9 @@ const PACED_REDUCE: &str = r#"IFS= read -r line && printf '%s\n' "$line"; touch 
 while [ -e hold ]; do sleep 0.1; done; cat"#;
 
 impl Job {
-    /// An empty folder.
+    /// An empty folder. A thread's first job [sets it apart](machine::set_apart).
     pub fn new() -> Self {
+        machine::set_apart();
         let test = thread::current().name().unwrap_or_default().replace("::", "-");
         let dir = TempDir::with_prefix_in(format!("{test}."), env!("CARGO_TARGET_TMPDIR")).unwrap();
         let output = dir.path().join("out");

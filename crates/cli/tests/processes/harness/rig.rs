@@ -29,6 +29,7 @@ impl Rig {
         if !machine::have_root() {
             return None;
         }
+        machine::set_apart();
         let _turn = machine::take_turn(1);
         let _parent = TempDir::with_prefix_in("rig.", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let dir = _parent.path().join("rig").to_str().unwrap().to_owned();

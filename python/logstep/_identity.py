@@ -9,6 +9,7 @@ from . import _engine, _salt
 from ._common import Watch, is_generator
 from ._errors import warn
 from ._fingerprint import ADDRESSES, SALT, Fingerprint
+from ._first_host import ScriptFiles
 from ._inputs import Inputs, existing
 from ._life import Lives
 from ._opened import Opened
@@ -53,6 +54,7 @@ class Identity:
         code: Code,
         lives: Lives,
         options: dict[str, Any],
+        script_files: ScriptFiles,
     ) -> None:
         self._tasks, self._shared = parts["tasks"], parts["shared"]
         self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
@@ -77,7 +79,7 @@ class Identity:
         )
         if code.modules:
             self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
-        self.opened = Opened(notes / f"opened-{mapping}", self.inputs, lives)
+        self.opened = Opened(notes / f"opened-{mapping}", self.inputs, lives, script_files)
         self.settings.update(self.opened.changes(paths, options))
         if times := lives.times_superseded(version_of(self.settings, self.inputs.digest())):
             self.settings[_SUPERSEDED] = str(times)

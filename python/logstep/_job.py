@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import os
+import sys
 from contextlib import suppress
 from functools import cached_property, partial
 from typing import Any, Callable, Iterable
@@ -13,6 +14,7 @@ from ._calls import Step
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
 from ._fingerprint import texts_in
+from ._first_host import FirstHost
 from ._identity import EARLIER, RUN, Identity, version_of
 from ._inherited import refuse_lost_pools
 from ._keys import Key
@@ -58,6 +60,7 @@ class Job:
         self._made: list[Made] = []
         self._is_open = False
         self._outline = Outline()
+        self._first_host = FirstHost(self._state)
         self._has_worked = False
         # As the latest step that has been reused or launched sees them.
         self._lives: Lives | None = None
@@ -66,7 +69,12 @@ class Job:
 
     @property
     def is_first_host(self) -> bool:
-        """True in just one of the scripts that were started together, so as to print or write once."""
+        """True in just one of the scripts that were started together, so as to print or write once.
+
+        The next step waits for that script.
+        """
+        caller = sys._getframe(1)
+        self._first_host.asked_at(f"{caller.f_code.co_name}:{caller.f_lineno}")
         return self._place.is_first
 
     @cached_property
@@ -78,6 +86,7 @@ class Job:
     def __enter__(self) -> Job:
         _stops.heed()
         patiently(self._begin)
+        patiently(lambda: self._first_host.open(self._place))
         self._is_open, self._script = True, os.getpid()
         self._series = _engine.Series(self._options)
         return self
@@ -99,6 +108,7 @@ class Job:
             return
         self._is_open = False
         self._series.close()
+        self._first_host.close()
         self._note_missing_files()
         if self._lives:
             self._lives.mark("script")
@@ -117,7 +127,7 @@ class Job:
 
     def _note_missing_files(self) -> None:
         """Without that note the next launch may be refused, so one host's is enough."""
-        if self._has_worked and self.is_first_host:
+        if self._has_worked and self._place.is_first:
             with suppress(OSError, JobFailed):
                 for made in self._made:
                     made.note_missing()
@@ -191,6 +201,9 @@ class Job:
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
         patiently(self._runs.check_folder)
+        script_files = patiently(
+            lambda: self._first_host.meet(number, lambda: self._run <= self._runs.last_finished())
+        )
         for made in self._made:
             patiently(made.look_after_step)
         lives = patiently(
@@ -199,7 +212,10 @@ class Job:
             )
         )
         context, code = patiently(lambda: self._context(chunksize, lives)), self._outline.so_far()
-        identity = patiently(lambda: Identity(parts, number, context, code, lives, self._options))
+        identity = patiently(
+            lambda: Identity(parts, number, context, code, lives, self._options, script_files)
+        )
+        self._first_host.reach(number, identity.opened.changed_files())
 
         patiently(lambda: self._look_at_saved(folder, identity, lives))
         if self._overwrites:

@@ -27,6 +27,7 @@ from typing import Any, Callable, Iterator
 from . import _environment, _inherited, _result, _script_reads
 from ._clock import script_began, server_time
 from ._errors import JobFailed, warn
+from ._first_host import ScriptFiles
 from ._inputs import READ, UPDATED, WRITTEN, Inputs, accesses, own_logs, patterns_in, shell_command
 from ._life import Lives
 from ._made import Made
@@ -100,12 +101,17 @@ class Opened:
         inputs: The files that tasks name, which are checked already for those tasks.
     """
 
-    def __init__(self, folder: Path, inputs: Inputs, lives: Lives) -> None:
+    def __init__(
+        self, folder: Path, inputs: Inputs, lives: Lives, script_files: ScriptFiles
+    ) -> None:
         self._folder, self._inputs, self._lives = folder, inputs, lives
         # The task of the present call. None in a reducer, and in the script.
         self._task: int | None = None
         self._notes = Notes(folder)
         self.made = Made(self._record("made"), is_finished=lives.is_run_finished())
+        self._script_files = script_files
+        # Those of them that a call has found shorter than the script left them.
+        self._cut_short: set[str] = set()
         self._here = os.path.join(os.getcwd(), "")
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
         self._step_began = time.time_ns()
@@ -157,16 +163,24 @@ class Opened:
             settings["map: other files that it read"] = digest(pairs)
         return settings
 
+    def changed_files(self) -> dict[str, str]:
+        """Their new versions, by their absolute paths."""
+        return {os.path.abspath(name): version for name, version in self._changed.items()}
+
     def _without_waived(self, changed: dict[str, str], mentioned: list[str]) -> dict[str, str]:
         """What does not matter keeps the version of the saved work."""
         in_force, versions, hints = self._in_force(), {}, []
-        names = sorted(changed.keys() | in_force.keys())
+        vouched, theirs = self._script_files.vouched, self._script_files.changed
+        names = sorted({*changed, *in_force, *map(self._name, theirs or ())})
         mendable = self._lives.inputs_of_later_tasks() if names else set()
         # Unless this step's functions may have used them too.
         mendable -= set(map(os.path.abspath, [*mentioned, *self._versions] if mendable else ()))
         for name in names:
             versions[name] = in_force.get(name)
-            if versions[name] == changed.get(name) or os.path.abspath(name) in mendable:
+            if (path := os.path.abspath(name)) in vouched:
+                versions[name] = versions[name] if theirs is None else theirs.get(path)
+                continue
+            if versions[name] == changed.get(name) or path in mendable:
                 continue
             if exists(waiver := self._lives.waiver(name)):
                 hints.append(f"{name} has changed, and is ignored because of {waiver}")
@@ -342,6 +356,8 @@ class Opened:
                     continue
                 if how == READ:
                     self._read.add(path)
+                if path not in self._in_call and self._script_files.is_cut_short(path):
+                    self._cut_short.add(path)
                 earlier = self._in_call.get(path)
                 if how == _GIVEN and earlier in (UPDATED, _LISTED):
                     continue
@@ -400,6 +416,7 @@ class Opened:
         try:
             for path in () if self._is_in_child else self._kept_open():
                 self._in_call.setdefault(path, READ)
+            self._check_script_files()
             new = [pair for use in list(self._in_call.items()) if (pair := self._new_note(*use))]
             new += filter(None, map(self._note_on_variable, sorted(self._variables_in_call)))
             self._room -= len(new)
@@ -413,6 +430,7 @@ class Opened:
             self.made.note(new_files, map(self._name, self._updated()))
             self._new.clear()
             self._written.clear()
+            self._cut_short.clear()
             self._in_call.clear()
             self._before.clear()
             self._touched.clear()
@@ -420,6 +438,11 @@ class Opened:
             self._variables_in_call.clear()
         finally:
             self._is_noting = False
+
+    def _check_script_files(self) -> None:
+        uses, is_cut_short = self._in_call.items(), self._script_files.is_cut_short
+        self._cut_short.update(path for path, how in uses if how == READ and is_cut_short(path))
+        self._script_files.check({path for path, how in uses if how != WRITTEN}, self._cut_short)
 
     def _updated(self) -> Iterator[str]:
         """By the present call, which may have opened a file for writing only to lock it."""

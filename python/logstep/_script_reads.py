@@ -26,7 +26,7 @@ _FILES = 1000
 _OTHERS = "importlib", "_frozen_importlib", "zipimport", "logstep."
 _PATHS: dict[str, None] = {}
 _REMOVALS = "os.remove", "shutil.rmtree", "os.system", "subprocess.Popen"
-_WRITES = "open", "os.truncate", "os.rename", "os.system", "subprocess.Popen"
+WRITES = "open", "os.truncate", "os.rename", "os.system", "subprocess.Popen"
 _REMOVED: set[str] = set()
 # What it has set out to remove, whether or not anything was there.
 _UNWANTED: set[str] = set()
@@ -62,7 +62,7 @@ def listen() -> None:
                 _UNWANTED_PATTERNS.update(map(os.path.abspath, patterns))
 
     def on_writing(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _WRITES and _is_listening:
+        if event in WRITES and _is_listening:
             with suppress(OSError, TypeError, ValueError):
                 _EMPTIED.update(dict.fromkeys(_emptied_by(event, arguments), coarse_time()))
 
@@ -98,6 +98,16 @@ def _emptied_by(event: str, arguments: tuple[Any, ...]) -> list[str]:
 def _has_data(path: str) -> bool:
     """Not a folder that the script has just made, or has cleared after its steps in an earlier launch."""
     return os.path.isfile(path) or any(files for _, _, files in os.walk(path))
+
+
+def is_listening() -> bool:
+    """Whether the script's own code runs, and not a step."""
+    return _is_listening
+
+
+def written() -> list[str]:
+    """The absolute paths of the files that it has begun anew, the newest first."""
+    return list(reversed(_EMPTIED))
 
 
 def tries_at_removal() -> int:

@@ -63,6 +63,11 @@ fn safety() {
 }
 
 #[test]
+fn script_files() {
+    pytest("test_script_files.py");
+}
+
+#[test]
 fn resumes() {
     pytest("test_resumes.py");
 }

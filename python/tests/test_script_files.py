@@ -1,0 +1,137 @@
+"""Files that a script writes between steps, on several hosts, for the next step to read."""
+
+import os
+import random
+from pathlib import Path
+
+import logstep
+import pytest
+from test_faults import await_true
+
+
+class Wrong(Exception):
+    """A step has read another version of a file than it would have on one machine."""
+
+
+# Each round's task reads the table. That of the second waits while there is a file `hold`.
+ROUNDS = """
+    def use(turn):
+        open(f"using{{turn}}", "w").close()
+        while turn and os.path.exists("hold"): time.sleep(0.01)
+        yield 0, open("tab" + "le").read()
+    def write(text, pause=lambda: None):
+        with open("table", "w", buffering=1) as table:
+            table.write("round\\n")
+            pause()
+            table.write(text)
+    def until(path, seconds):
+        end = time.monotonic() + seconds
+        while not os.path.exists(path) and time.monotonic() < end: time.sleep(0.01)
+    host = int(os.environb[b"HOST"])
+    hosts = ",".join(f"{{sys.argv[1]}}.{{n}}" for n in range(1, {hosts} + 1))
+    with logstep.Job("out", threads=1, hosts=hosts, host_index=host, suspect_after="5s") as job:
+        for turn in range(2):
+            {between}
+            job.run([turn], map=use)
+"""
+
+
+@pytest.fixture
+def launch(start, monkeypatch):
+    def launch(between, hosts=3):
+        scripts = []
+        for host in range(hosts):
+            monkeypatch.setenv("HOST", str(host))
+            scripts.append(start(ROUNDS.format(between=between, hosts=hosts), subnet))
+        return scripts
+
+    subnet = f"127.{random.randrange(6, 255)}.{random.randrange(256)}"
+    return launch
+
+
+def ends_of(scripts):
+    said = "".join(it.communicate(timeout=180)[1] for it in scripts)
+    return [it.returncode for it in scripts], said
+
+
+def answer():
+    return list(logstep.read("out"))[0][1] if os.path.exists("out") else None
+
+
+@pytest.mark.parametrize(
+    "asks", ["job.is_first_host", "(first := first if turn else job.is_first_host)"]
+)
+def test_a_step_waits_for_what_the_first_host_writes(launch, asks):
+    # It takes longer than any silence that the others put up with.
+    scripts = launch(f"if {asks}: write(str(turn), lambda: until('out', 15 * turn))")
+    statuses, said = ends_of(scripts)
+    assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
+
+
+DIES = "if turn and host == 0: os.kill(os.getpid(), 9)\n            "
+
+
+def test_no_function_uses_what_a_lost_first_host_would_have_written(launch):
+    between = "if job.is_first_host: write(str(turn))"
+    dying = (
+        "if turn and host == 0 and os.path.exists('dies'): os.kill(os.getpid(), 9)\n            "
+    )
+    Path("dies").touch()
+    statuses, said = ends_of(launch(dying + between))
+    assert statuses == [-9, 1, 1] and "only its script writes" in said and not answer()
+    Path("dies").unlink()
+    statuses, said = ends_of(launch(dying + between))
+    assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
+
+
+@pytest.mark.parametrize("text", ["turn", "turn + 5"])
+def test_a_resume_takes_the_first_hosts_word_on_its_files_though_that_is_ahead(launch, text):
+    between = "if job.is_first_host: write(str(eval(os.environb[b'TEXT'])))\n            "
+    between += "if turn and not os.path.exists('go'): sys.exit(3)"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TEXT", "turn")
+        assert ends_of(launch(between))[0] == [3, 3, 3]
+        Path("go").touch()
+        patch.setenv("TEXT", text)
+        statuses, said = ends_of(launch(between))
+    if text == "turn":
+        assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
+    else:
+        assert statuses == [1, 1, 1] and said.count("its `map` changed (table)") == 3
+
+
+def test_but_the_job_goes_on_if_it_would_only_have_printed(launch):
+    between = "if not turn and job.is_first_host: write('0')\n            "
+    between += DIES + "if job.is_first_host: print(turn, file=open('progress', 'a'))"
+    statuses, said = ends_of(launch(between))
+    assert (statuses, answer()) == ([-9, 0, 0], "round\n0"), said
+
+
+@pytest.mark.xfail(strict=True, raises=Wrong, reason="nobody has seen which file it writes there")
+def test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached(launch):
+    between = "if not turn and job.is_first_host: write('0')\n            "
+    ends_of(launch(between + DIES + "if turn and job.is_first_host: write('1')"))
+    if answer() == "round\n0":
+        raise Wrong
+
+
+def read_while_the_other_host_writes(launch, text):
+    """That host is slow to reach the second round's write, which the first has made already."""
+    Path("hold").touch()
+    slow = f"if turn and host: until('using1', 600), write({text!r}), until('never', 600)"
+    first, _ = launch(f"{slow}\n            write(str(turn))", hosts=2)
+    await_true(lambda: os.path.exists("using1") and Path("table").read_text() == "round\n" + text)
+    Path("hold").unlink()
+    return ends_of([first])
+
+
+def test_a_function_does_not_use_a_file_that_a_slow_host_has_begun_to_write_again(launch):
+    statuses, said = read_while_the_other_host_writes(launch, "")
+    assert statuses == [1] and "is still writing" in said and not answer()
+
+
+@pytest.mark.xfail(strict=True, raises=Wrong, reason="only its size is compared")
+def test_nor_one_in_which_a_late_host_has_put_an_earlier_round(launch):
+    read_while_the_other_host_writes(launch, "0")
+    if answer() == "round\n0":
+        raise Wrong

@@ -61,6 +61,8 @@ def essence(thing: Any) -> Any:
 def _essence(thing: Any) -> Any:
     if isinstance(thing, _BY_TYPE_ALONE) or is_a(thing, "random.SystemRandom", "logstep.Job"):
         return None
+    if is_a(thing, "xarray.backends.locks.SerializableLock", "dask.utils.SerializableLock"):
+        return None
     if thing is os.environ or any(thing is it for it in (sys.stdout, sys.stderr)):
         return None
     if isinstance(thing, _VIEWS):
@@ -120,8 +122,12 @@ def _of_a_package(thing: Any) -> Any:
             return [(name, thing[name]) for name in thing.dtype.names]
         if thing.dtype.hasobject or thing.dtype.kind == "T":
             return thing.shape, thing.tolist()
-        flat = sys.modules["numpy"].ascontiguousarray(thing).reshape(-1)
-        return thing.dtype.str, thing.shape, memoryview(flat.view("u1"))
+        return thing.dtype.str, thing.shape, memoryview(_bytes_of(thing))
+    if is_a(thing, "numpy.longdouble", "numpy.clongdouble"):
+        return thing.dtype.str, memoryview(_bytes_of(thing))
+    if is_a(thing, "xarray.backends.CachingFileManager"):
+        files = [stamp(os.fspath(it)) for it in thing._args if isinstance(it, (str, os.PathLike))]
+        return thing._args, thing._kwargs, files
     if is_a(thing, "numpy.lib.npyio.NpzFile"):
         return [thing.zip]
     if is_a(thing, "scipy.spatial.cKDTree"):
@@ -146,6 +152,15 @@ def _of_a_package(thing: Any) -> Any:
         in_files = all(paths) and not thing.in_transaction
         return [stamp(path) for path in paths] if in_files else [list(thing.iterdump())]
     return None
+
+
+def _bytes_of(numbers: Any) -> Any:
+    """A flat array. Only ten bytes of an x86's long double count, and the rest are never set."""
+    numpy = sys.modules["numpy"]
+    flat = numpy.ascontiguousarray(numbers).reshape(-1)
+    if flat.dtype.char in "gG" and flat.dtype.isnative and numpy.finfo("g").nmant == 63:
+        return flat.view("u1").reshape(-1, numpy.dtype("g").itemsize)[:, :10].flatten()
+    return flat.view("u1")
 
 
 def _library_of(function: Any) -> str:

@@ -257,3 +257,55 @@ def test_an_empty_output_folder_is_filled_and_one_that_has_lost_a_part_is_refuse
     run(COPY, "state", "1")
     os.remove("out/part-00000")
     assert "out/part-00000 is missing" in run(COPY, "state", "1", status=1)
+
+
+def test_the_padding_of_long_doubles_does_not_count(run):
+    script = """
+        import numpy
+        data = numpy.ones(4, numpy.longdouble)
+        if numpy.finfo("g").nmant == 63:
+            data.view("u1")[15] = int(os.environb[b"PADDING"])
+        first = data[0]
+        data[1] = float(os.environb[b"VALUE"])
+        with logstep.Job("out") as job:
+            job.run([0], map=lambda n: [(n, float(data[n] + first))])
+    """
+    for padding, value, status in (1, 1, 0), (2, 1, 0), (2, 2, 1):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("PADDING", str(padding)), patch.setenv("VALUE", str(value))
+            run(script, status=status)
+
+
+def test_nor_does_the_id_that_xarray_gives_an_open_file(run):
+    """The tests do not have that package, so this class has the attributes of its own."""
+    manager = "class CachingFileManager:\n def __init__(self): self._args, self._kwargs = ('t.nc',), {}"
+    write("site-packages/xarray/backends.py", manager)
+    script = """
+        sys.path.append("site-packages")
+        from xarray.backends import CachingFileManager
+        data = CachingFileManager()
+        data._manager_id = os.urandom(8)
+        with logstep.Job("out") as job:
+            job.run([0], map=lambda n: [(n, bool(data))])
+    """
+    write("t.nc", "old")
+    run(script), run(script)
+    write("t.nc", "new")
+    assert "changed (data" in run(script, status=1)
+
+
+class Differs(Exception):
+    """An unchanged script has been refused."""
+
+
+@pytest.mark.xfail(strict=True, raises=Differs, reason="a function may use the time")
+def test_nor_does_the_time_that_a_model_took_to_fit(start, run):
+    script = """
+        model = {"slope": 2, "fit_time": time.time()}
+        predict = lambda model, n: n * model["slope"]
+        with logstep.Job("out") as job:
+            job.run([0], map=lambda n: [(n, predict(model, n))])
+    """
+    run(script)
+    if "its `map` changed" in start(script).communicate(timeout=120)[1]:
+        raise Differs

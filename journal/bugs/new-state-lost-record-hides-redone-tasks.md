@@ -4,10 +4,10 @@
 
 **Found by.** A tester of the last fixes.
 
-**Cause.** `Readings::of`, in `launch/edits.rs`, takes tasks that a launch has discarded for explained, though the lost record is the one that did them again.
+**Cause.** `Readings::of`, in `launch/edits.rs`, took tasks that a launch had discarded for explained, though the lost record was the one that did them again.
 
-**Open.** No fix has been tried. Once a record is lost, such tasks should count among its own.
+**Fix.** No sum from before a lost record is trusted. That record may have done any task again, after damage or a new reducer as well as after `--overwrite`.
 
-**Test.** None yet, not even an expected failure. The tester's script showed it, and passed without the trigger.
+**Test.** `edits::an_edit_is_noticed_though_the_record_of_a_task_that_was_done_again_is_damaged`.
 
-**Cost.** None.
+**Cost.** If a record is damaged and a large input is then copied or has its mode changed, all of its tasks from before that record take `--overwrite`, and not only the record's own.

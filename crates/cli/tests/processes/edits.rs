@@ -153,3 +153,51 @@ fn an_edit_is_noticed_though_another_input_of_its_phase_has_changed() {
     job.run("--overwrite").assert_success();
     job.sh("grep -q EDITED out/part-*");
 }
+
+#[test]
+fn an_edit_is_noticed_though_the_record_of_a_task_that_was_done_again_is_damaged() {
+    let job = half_done("seq 1000000 1299999 >in/a; echo 1 >in/b", 1, "cat", "--task-size 8MiB");
+    let options = "--nodes 1 --threads 1 --keep-going";
+    job.sh("rm go; touch -d '1 hour ago' in/a");
+    job.run(&format!("{options} --overwrite")).assert_refused(&["discards", "saved phase"]);
+    // Only the halt follows it.
+    let redone = job.sh("ls out.state/log/?????????? | tail -n 2 | head -n 1");
+    job.sh("touch go");
+    job.run(options).assert_success();
+    job.sh(&format!("printf ZZZZ | dd of={} bs=1 seek=50 conv=notrunc", redone.trim()));
+    mark(&job, "in/a");
+    job.run("").assert_refused(&["in/a may have been edited"]);
+}
+
+#[test]
+fn an_edit_is_refused_though_the_mapper_has_stopped_reading_early() {
+    let files = "seq 1000000 2999999 >in/a; echo 1 >in/b";
+    let job = half_done(files, 1, "head -n 100000", "--whole-files");
+    mark(&job, "in/a");
+    assert!(!job.run("").status.success(), "the edit went unnoticed");
+}
+
+/// Replaces the input after its first task, by a file of the same size and date in which the `lines` are edited.
+pub fn replace_as_the_job_runs(lines: &str) {
+    let map = "cat; if [ -e new ]; then mv new in; fi";
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
+    job.sh(&format!(
+        "seq 1000000 1999999 >in; sed 's/^{lines}$/EDITED!/' in >new; touch -r in new"
+    ));
+    let is_refused = !job.run("--nodes 1 --threads 1 --task-size 1MiB").status.success();
+    let edits = |files| job.sh(&format!("cat {files} | grep -c EDITED || true"));
+    let is_whole = || [edits("in"), edits("/dev/null")].contains(&edits("out/part-*"));
+    assert!(is_refused || is_whole(), "the output mixes two versions");
+}
+
+#[test]
+fn an_input_that_is_replaced_as_the_job_runs_is_not_mixed_with_the_old_one() {
+    replace_as_the_job_runs("....500");
+}
+
+#[test]
+fn one_that_is_replaced_by_a_copy_fails_no_task() {
+    let job = Job::grouping(&data::keyed(3 * MIB, |line, _| line.to_string()));
+    let job = job.args(["--map", "cat; cp -p in0 copy; mv copy in0"]);
+    job.finish([job.start("--nodes 1 --threads 1 --task-size 1MiB")]);
+}

@@ -62,7 +62,7 @@ pub struct Edits {
 struct Readings {
     /// The latest first, each with those of its tasks that have not been given up or done again since.
     intakes: Vec<(Intake, RangeSet)>,
-    /// The latest record that is damaged or missing, and the tasks that it may have told of.
+    /// The latest record that is damaged or missing, and the tasks that no later one tells of.
     loss: Option<(u64, RangeSet)>,
     /// The CRC of each shared file, as of the last phase.
     shared: BTreeMap<PathBuf, u32>,
@@ -157,7 +157,7 @@ impl Edits {
 impl Readings {
     fn of(work: &Work) -> Result<Self> {
         let (mut readings, mut unexplained) = (Self::default(), work.tasks.clone());
-        let (mut lost, mut last_crcs) = (None, None);
+        let mut last_crcs = None;
         let positions = Vec::from_iter((0..work.records).rev());
         let read = |&position: &u64| (position, work.commit_log.read_unless_lost(position));
         for (position, record) in positions.chunks(RECORDS).flat_map(|it| parallel::map(it, read)) {
@@ -170,7 +170,7 @@ impl Readings {
                     }
                 }
                 Some(Record::Phase(SavedPhase { intake, shared_crcs, .. })) => {
-                    if readings.intakes.is_empty() && lost.is_none() {
+                    if readings.intakes.is_empty() {
                         last_crcs = Some(shared_crcs);
                     }
                     let standing = intake.tasks.within(&unexplained);
@@ -178,12 +178,10 @@ impl Readings {
                     readings.intakes.push((intake, standing));
                 }
                 Some(_) => {}
-                None if lost.is_none() => lost = Some(position),
-                // Two may hide that tasks were given up and done again, so no earlier sum is sure.
-                None => break,
+                // It may have done any earlier task again, from other bytes, so no earlier sum is sure.
+                None => return Ok(Self { loss: Some((position, unexplained)), ..readings }),
             }
         }
-        readings.loss = lost.map(|position| (position, unexplained));
         Ok(readings)
     }
 }

@@ -236,7 +236,7 @@ impl Job for Stream {
                 commands.run(&commands.map, cx, || shell.filter(source, sink))?;
                 // The command may have read the file for itself.
                 whole.map_or(Ok(()), |(file, _)| {
-                    file.stamp.check_same(cx.await_storage(|| FileStamp::of(file.path))?, file.path)
+                    cx.await_storage(|| file.check(FileStamp::of(file.path)?))
                 })?;
             }
             None => source(sink)?,

@@ -63,25 +63,20 @@ impl<'a> Shell<'a> {
         Self { task: Some(task), ..self }
     }
 
-    /// Names the file that its input is. It may read that instead, so the input ends when it exits.
+    /// Names the file that its input is. It may read that instead.
     pub fn input(self, input: Option<&'a Path>) -> Self {
         Self { input, ..self }
     }
 
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it
     /// has exited with 0, no stage of a pipeline has failed, and its output has ended, whether or not
-    /// it has read its input.
+    /// it has read its input. The source goes on to its end in any case.
     pub fn filter(self, source: impl FnOnce(Sink) -> Result<()>, sink: Sink) -> Result<()> {
         let option = self.option;
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
         running.feed(b"\n")?;
-        let fed = source(&mut |bytes| {
-            running.feed(bytes)?;
-            ensure!(running.stdin.is_some() || running.shell.input.is_none(), Unwanted);
-            Ok(())
-        });
-        fed.or_else(|error| error.downcast().map(|Unwanted| ()))?;
+        source(&mut |bytes| running.feed(bytes))?;
         running.finish()
     }
 
@@ -143,11 +138,6 @@ fn bash(text: &str) -> Command {
     };
     command
 }
-
-/// Ends a source whose command has finished.
-#[derive(Debug, thiserror::Error)]
-#[error("the rest of the input is not wanted")]
-struct Unwanted;
 
 /// A started command. Each pipe is dropped when it ends. Dropping the whole kills the command.
 struct Running<'a> {

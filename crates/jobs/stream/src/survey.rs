@@ -156,7 +156,7 @@ impl Cut {
     }
 }
 
-fn excerpts_of(path: &Path, stamp: FileStamp) -> Result<u32> {
+pub fn excerpts_of(path: &Path, stamp: FileStamp) -> Result<u32> {
     if stamp.bytes <= SMALL_BYTES { Checksum::crc32_of(path) } else { Checksum::of_excerpts(path) }
 }
 

@@ -6,9 +6,11 @@
 
 use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt, path::Path};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use logstep_api::{FileStamp, TaskId};
 use logstep_compressed::Bookmark;
+
+use crate::survey::excerpts_of;
 
 const DAMAGED: &str = "the plan is damaged";
 
@@ -16,7 +18,7 @@ type Word = [u8; 8];
 /// The numbers of files, of bytes in a task, of starts and of marks.
 type Header = [Word; 4];
 /// The fields of a [`File`], with its tasks first, and where its path lies.
-type Row = [Word; 9];
+type Row = [Word; 12];
 /// A bookmark's file, its place in the text, and where it is encoded.
 type Mark = [Word; 3];
 
@@ -33,6 +35,8 @@ pub struct File<'a> {
     pub index: usize,
     pub path: &'a Path,
     pub stamp: FileStamp,
+    /// See [`InputFile::excerpts`](crate::survey::InputFile::excerpts).
+    pub excerpts: u32,
     /// Tiny files share a task. An empty file may have none.
     pub tasks: Range<u64>,
     pub text_bytes: u64,
@@ -44,7 +48,7 @@ pub struct File<'a> {
 /// Makes a table, file by file.
 #[derive(Default)]
 pub struct Builder {
-    rows: Vec<[u64; 9]>,
+    rows: Vec<[u64; 12]>,
     starts: Vec<u64>,
     marks: Vec<[u64; 3]>,
     heap: Vec<u8>,
@@ -110,12 +114,15 @@ impl<'a> Table<'a> {
     }
 
     fn file(&self, index: usize) -> Option<File<'a>> {
-        let [first, end, bytes, modified_ns, text_bytes, is_compressed, mid_line, path, path_end] =
-            self.rows.get(index)?.map(u64::from_le_bytes);
+        let row = self.rows.get(index)?.map(u64::from_le_bytes);
+        let [first, end, bytes, modified_ns, inode, changed, excerpts, rest @ ..] = row;
+        let [text_bytes, is_compressed, mid_line, path, path_end] = rest;
+        let identity = Some((inode, changed as i64));
         Some(File {
             index,
             path: OsStr::from_bytes(self.heap.get(path as usize..path_end as usize)?).as_ref(),
-            stamp: FileStamp { bytes, modified_ns: modified_ns as i64, identity: None },
+            stamp: FileStamp { bytes, modified_ns: modified_ns as i64, identity },
+            excerpts: excerpts as u32,
             tasks: first..end,
             text_bytes,
             is_compressed: is_compressed != 0,
@@ -124,11 +131,25 @@ impl<'a> Table<'a> {
     }
 }
 
+impl File<'_> {
+    /// Fails unless the file, whose stamp is `now`, still has the version that was planned. No edit keeps
+    /// its identity, so only if that differs are its excerpts read.
+    pub fn check(&self, now: FileStamp) -> Result<()> {
+        self.stamp.check_same(now, self.path)?;
+        ensure!(
+            now.identity == self.stamp.identity || excerpts_of(self.path, now)? == self.excerpts,
+            "{} changed while the job ran, though it has its old size and date",
+            self.path.display()
+        );
+        Ok(())
+    }
+}
+
 impl Builder {
     /// Adds the next file, with the first byte of each of its tasks if they are cut by lines.
     pub fn push(&mut self, file: &File, starts: &[u64], bookmarks: &[Bookmark]) -> Result<()> {
-        let File { index, path, stamp, ref tasks, text_bytes, is_compressed, opens_mid_line } =
-            *file;
+        let File { index, path, stamp, ref tasks, .. } = *file;
+        let (inode, changed) = stamp.identity.unwrap_or_default();
         let path_start = self.heap.len() as u64;
         self.heap.extend_from_slice(path.as_os_str().as_bytes());
         self.rows.push([
@@ -136,9 +157,12 @@ impl Builder {
             tasks.end,
             stamp.bytes,
             stamp.modified_ns as u64,
-            text_bytes,
-            is_compressed.into(),
-            opens_mid_line.into(),
+            inode,
+            changed as u64,
+            file.excerpts.into(),
+            file.text_bytes,
+            file.is_compressed.into(),
+            file.opens_mid_line.into(),
             path_start,
             self.heap.len() as u64,
         ]);

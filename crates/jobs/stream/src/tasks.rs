@@ -98,7 +98,7 @@ struct Batch {
 
 impl Planner {
     fn add(&mut self, index: usize, file: &InputFile, mut survey: Survey) -> Result<()> {
-        let InputFile { path, stamp, format, .. } = *file;
+        let InputFile { path, stamp, excerpts, format, .. } = *file;
         let (name, opens_mid_line) = (path::absolute(path)?, self.is_mid_line);
         let (tasks, how) = match self.cut {
             Cut::Whole => (self.new_tasks(1), format!("passed whole as {}", path.display())),
@@ -123,7 +123,7 @@ impl Planner {
         let readers = self.first_reader.min(tasks.start)..tasks.end + u64::from(self.is_mid_line);
         let mut version = match survey.checksum {
             Some(checksum) => format!("{stamp}, with checksum {checksum:016x}, {how}"),
-            None => format!("{stamp}, with excerpts {:08x}, {how}", file.excerpts),
+            None => format!("{stamp}, with excerpts {excerpts:08x}, {how}"),
         };
         // If its readers begin in an earlier file, they do not show that its own tasks have moved.
         if readers.start < tasks.start {
@@ -150,7 +150,8 @@ impl Planner {
             if self.is_mid_line { self.first_reader.min(tasks.start) } else { tasks.end };
 
         let (text_bytes, is_compressed) = (survey.bytes, format != Format::Plain);
-        let row = File { index, path, stamp, tasks, text_bytes, is_compressed, opens_mid_line };
+        let row =
+            File { index, path, stamp, excerpts, tasks, text_bytes, is_compressed, opens_mid_line };
         self.table.push(&row, &survey.starts, &survey.bookmarks)
     }
 

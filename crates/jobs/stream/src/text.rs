@@ -59,7 +59,7 @@ impl<'a> Text<'a> {
         let from = start.saturating_sub(1);
         let handle = cx.await_storage(|| fs::File::open(file.path));
         let handle = handle.with_context(|| unreadable(file.path))?;
-        cx.await_storage(|| file.stamp.check(&handle, file.path))?;
+        check(&file, &handle, cx)?;
         let is_mid_line = start > 0 || file.opens_mid_line;
         let (buffer, unread) = (Vec::new(), 0..0);
         let mut cursor =
@@ -108,7 +108,7 @@ impl<'a> Text<'a> {
 
     /// Fails if the file is not the one that was planned. What was read counts only after this.
     pub fn check(&self) -> Result<()> {
-        self.cx.await_storage(|| self.file.stamp.check(&self.cursor.handle, self.file.path))
+        check(&self.file, &self.cursor.handle, self.cx)
     }
 
     /// Checks the file, and leaves its decoder to a task that starts at or after `task_end`.
@@ -173,4 +173,11 @@ impl Cursor {
         self.offset += bytes as u64;
         Some(taken)
     }
+}
+
+fn check(file: &File, handle: &fs::File, cx: &Context) -> Result<()> {
+    cx.await_storage(|| {
+        let metadata = handle.metadata().with_context(|| unreadable(file.path))?;
+        file.check((&metadata).into())
+    })
 }

@@ -1,7 +1,7 @@
 //! What a job cannot tell of its inputs.
 
 use crate::{
-    edits::{half_done, mark},
+    edits::{half_done, replace_as_the_job_runs},
     harness::{
         Host, Job, Signal,
         file_faults::{Calls, Fault},
@@ -21,24 +21,9 @@ fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the edit went unnoticed")]
-fn an_edit_is_refused_though_the_mapper_has_stopped_reading_early() {
-    let files = "seq 1000000 2999999 >in/a; echo 1 >in/b";
-    let job = half_done(files, 1, "head -n 100000", "--whole-files");
-    mark(&job, "in/a");
-    assert!(!job.run("").status.success(), "the edit went unnoticed");
-}
-
-#[test]
 #[should_panic(expected = "the output mixes two versions")]
-fn an_input_that_is_replaced_as_the_job_runs_is_not_mixed_with_the_old_one() {
-    let map = "cat; if [ -e new ]; then mv new in; fi";
-    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
-    job.sh("seq 1000000 1999999 >in; sed 's/^....500$/EDITED!/' in >new; touch -r in new");
-    let is_refused = !job.run("--nodes 1 --threads 1 --task-size 1MiB").status.success();
-    let edits = |files| job.sh(&format!("cat {files} | grep -c EDITED || true"));
-    let is_whole = || [edits("in"), edits("/dev/null")].contains(&edits("out/part-*"));
-    assert!(is_refused || is_whole(), "the output mixes two versions");
+fn an_input_that_keeps_its_excerpts_as_it_is_replaced_is_not_mixed_with_the_old_one() {
+    replace_as_the_job_runs("..20000");
 }
 
 #[test]

@@ -201,6 +201,7 @@ impl Coordinator {
         self.levels =
             Levels { silent: silent.len(), loading, outstanding, fullest, seen, is_checking_plan };
         self.repairs.handle_levels(self.levels);
+        self.repairs.handle_loss(Stage::FIRST, &claims.lost);
 
         // Deal nothing until a discard is committed. The tasks that nodes lost may be part of a save
         // that is being committed ahead of it.

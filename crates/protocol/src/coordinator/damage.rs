@@ -4,7 +4,10 @@
 //! its cache or its client may be at fault. So before saved work is discarded, other hosts look for
 //! the same flaw. If they do not find it, that counts against the host that reported it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use logstep_api::Stage;
 use logstep_collective::view::{HostId, Rank, Trial};
@@ -25,7 +28,7 @@ use crate::{
 const WITNESSES: usize = 3;
 
 /// The job fails once damaged files have been reported more often than this in one epoch. A report does not
-/// count if it costs saved work that the epoch has not lost before: one mishap may damage any number of
+/// count if it costs work that the epoch has not lost before: one mishap may damage any number of
 /// files, and waves meet them one by one.
 const MAX_REPAIRS: u32 = 20;
 
@@ -33,6 +36,8 @@ const MAX_REPAIRS: u32 = 20;
 #[derive(Default)]
 pub struct Repairs {
     reports: u32,
+    /// Whether the latest report is among those.
+    counts_latest: bool,
     /// For each stage, the units that have been lost.
     lost: BTreeMap<Stage, RangeSet>,
     /// The files that were found unreadable.
@@ -55,6 +60,7 @@ impl Repairs {
     /// Counts a report of damage, and fails if there have been too many.
     pub fn count(&mut self, problem: &str) -> Result<(), Halt> {
         self.reports += 1;
+        self.counts_latest = true;
         match self.reports {
             ..=MAX_REPAIRS => Ok(()),
             _ => Err(Halt::Failed(format!(
@@ -65,17 +71,20 @@ impl Repairs {
 
     /// Takes the ledger from `before` and `after` a commit.
     pub fn handle_commit(&mut self, before: &Ledger, after: &Ledger) {
-        if self.reports == 0 {
-            return;
+        if self.counts_latest {
+            for stage in before.shape().stages() {
+                self.handle_loss(stage, &before.covered(stage).minus(&after.covered(stage)));
+            }
         }
-        let mut is_first_loss = false;
-        for stage in before.shape().stages() {
-            let now = before.covered(stage).minus(&after.covered(stage));
-            let earlier = self.lost.entry(stage).or_default();
-            is_first_loss |= !earlier.covers(&now);
-            earlier.add(&now);
+    }
+
+    /// Takes that these units have to be made again, whether or not they were saved.
+    pub fn handle_loss(&mut self, stage: Stage, units: &RangeSet) {
+        let earlier = self.lost.entry(stage).or_default();
+        if !earlier.covers(units) {
+            earlier.add(units);
+            self.reports -= u32::from(mem::take(&mut self.counts_latest));
         }
-        self.reports -= u32::from(is_first_loss);
     }
 
     /// Counts the unreadable files among some that are to be discarded. Fails if there are so many that

@@ -366,6 +366,24 @@ fn a_save_that_was_under_way_when_damage_was_found_is_not_committed() {
     );
 }
 
+#[test]
+fn any_number_of_damaged_spills_is_repaired_unless_the_same_task_keeps_being_lost() {
+    let survives = |task_of: fn(u64) -> u64| {
+        let mut bench = Bench::new(1);
+        bench.finish(0..30);
+        (0..30).all(|turn| {
+            let task = task_of(turn);
+            bench.answer_step(Answer::Damaged(vec![missing(&format!("spill-{turn}"))]));
+            let is_repaired = matches!(bench.commit(), Some(Change::Discarded(_)));
+            bench.claim(Claims { lost: task.into(), ..asking(1) });
+            bench.finish(task..task + 1);
+            is_repaired
+        })
+    };
+    assert!(survives(|turn| turn));
+    assert!(!survives(|_| 7));
+}
+
 /// Reading takes a while, so an outage of many files may end when only the first few have been tried.
 #[test]
 fn an_unreadable_file_is_kept_if_it_or_another_can_be_read_again() {

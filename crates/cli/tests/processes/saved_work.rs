@@ -2,6 +2,8 @@
 
 use std::{fs, time::Instant};
 
+use rustix::io::Errno;
+
 use crate::harness::{
     Host, Job, MIB, Signal, data,
     file_faults::{Calls, Fault},
@@ -152,4 +154,16 @@ fn so_are_any_number_of_packs_that_a_merge_meets_one_by_one() {
                 printf damage | dd of=$pack bs=1 seek=9999 conv=notrunc; done");
     job.allow_all();
     job.finish([job.start("--nodes 1 --threads 1")]);
+}
+
+#[test]
+fn a_lone_host_saves_again_after_one_error() {
+    let job = Job::paced(&data::skewed(MIB), 8).unbatched();
+    job.allow(4);
+    let (calls, fault) = (Calls::first("fsync", "*.pack"), Fault::Error(Errno::IO));
+    let mut host = job.start_faulty(calls, fault, "--nodes 2 --threads 1 --save-every 100ms");
+    wait_until("it has saved or failed", || job.count("saved_tasks") > 0 || host.has_exited());
+    job.allow_all();
+    job.finish([host]);
+    assert!(job.matching_calls() > 1);
 }

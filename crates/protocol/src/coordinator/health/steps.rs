@@ -151,16 +151,21 @@ impl FailedSteps {
         let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len()
             && of_cause(Cause::Error).any(|it| it.epoch == members.epoch());
         let errors = || of_cause(Cause::Error).chain(of_cause(Cause::Timeout));
-        // A lone host is everywhere, but one reducer's error may be chance there as on any other.
-        let is_alone = matches!(errors().take(2).collect::<Vec<_>>()[..],
-            [only] if only.attempt.work.is_call());
+        // A lone host is everywhere, but one mishap may be chance there as on any other. All of its nodes
+        // share a pack, so one error of storage may fail them all.
+        let may_pass = |it: &Failure| !matches!(it.origin, Origin::WrongMount | Origin::FullDisk);
+        let is_one_mishap = match errors().any(|it| it.attempt.work.is_call()) {
+            true => errors().count() == 1,
+            false => epochs_of(errors()) == 1 && errors().all(may_pass),
+        };
+        let may_be_chance = members.hosts().len() == 1 && is_one_mishap;
         // Errors of storage on a few hosts may be theirs. The judge gets the time to exclude them.
         let erring =
             hosts_of(errors()).into_iter().filter(|&host| members.host(host).is_some()).count();
         let may_be_theirs =
             errors().all(Failure::is_of_storage) && (erring == 0 || members.are_few(erring));
         let limit = if may_be_theirs { 2 * ERRORS } else { ERRORS };
-        if is_everywhere && !is_alone || epochs_of(errors()) >= limit {
+        if is_everywhere && !may_be_chance || epochs_of(errors()) >= limit {
             let last = errors().max_by_key(|it| it.epoch)?;
             let message = match last.cause {
                 Cause::Error => last.message.clone(),

@@ -928,11 +928,11 @@ fn a_host_whose_saves_keep_failing_is_excluded_unless_others_meet_errors_too() {
     assert_eq!(outcome(Origin::FullDisk, 6..10, 2.into()), (true, 0));
 }
 
-/// One of the README's known issues.
 #[test]
-#[should_panic(expected = "one error has failed the job")]
 fn a_lone_member_saves_again_after_an_error_that_may_have_passed() {
     let mut bench = Bench::of(1);
     bench.replay(Work::Save, Cause::Error, &[(9, 0)]);
     assert!(bench.health.fatal(&bench.members, false).is_none(), "one error has failed the job");
+    bench.replay(Work::Save, Cause::Error, &[(8, 0)]);
+    assert!(bench.health.fatal(&bench.members, false).is_some());
 }

@@ -1,16 +1,15 @@
-# A sealed job could never be finished once a purge had taken a marker
+# A job failed, or could never be finished, once a purge had taken a marker
 
-**Showed.** With `--state` on another file system, the oldest entry of the hidden folder beside the output was deleted. Every launch then blamed the host's mounts, though the output lay sound in staging.
+**Showed.** With `--state` on another file system, the oldest entry of the hidden folder beside the output was deleted. Every launch of the sealed job then blamed the host's mounts, though the output lay sound in staging.
+So did a running job as soon as a node or a host started, or if saved files had been purged with the marker of their folder.
 
 **Found by.** A tester of operations.
 
-**Cause.** Nothing is read there without the marker. A new launch makes that again, but a sealed job needs none.
+**Cause.** A folder without its marker was taken for a wrong mount, and only a new launch made the marker again.
 
-**Fix.** A host that sees the sealed folder, whose name has the launch's id, makes the marker again.
-A job that is running as it goes may still fail, and the same command resumes it.
+**Fix.** A host that finds the folder on the shared mount, and not its marker, makes that again. A client that is only blind to the marker cannot, and still resigns.
+The hidden folder is its own witness of the right mount: whoever makes one makes its marker too.
 
-**Open.** A purge that takes the marker while the job runs may still fail that launch. That has no test.
+**Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder`, the two after it, and `saved_work::a_running_job_makes_good_a_purge_of_its_packs_and_markers`.
 
-**Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder`.
-
-**Cost.** Two calls for each host that publishes from a hidden folder.
+**Cost.** None while the markers are there.

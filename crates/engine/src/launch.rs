@@ -317,11 +317,19 @@ fn plan_again(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<Sight> {
     }
     let out = out_folder(&spec.output, anchor)?;
     if !out.starts_with(&spec.state)
-        && let Some(absence) = absence_of(&out.join(MARKER), anchor)?
+        && let Some(absence) = absence_of(&marker_of(&out, anchor), anchor)?
     {
         return Ok(absence);
     }
     plan(spec)?.sight(spec, &out, None)
+}
+
+/// The marker of the hidden folder `out`. It is made again if a purge has taken it.
+fn marker_of(out: &Path, anchor: &Anchor) -> PathBuf {
+    if fs::exists(out) {
+        let _ = Folders::new(anchor, out, Arc::default()).out.check_mount();
+    }
+    out.join(MARKER)
 }
 
 /// What this host sees in the place of a file, unless it finds that after all.
@@ -336,7 +344,7 @@ fn absence_of(path: &Path, anchor: &Anchor) -> Result<Option<Sight>> {
 pub fn plans_alike(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<bool> {
     let out = plans::read_out_folder(&spec.state, launch)?;
     if out_folder(&spec.output, anchor)? != out
-        || !(out.starts_with(&spec.state) || is_seen(&out.join(MARKER))?)
+        || !(out.starts_with(&spec.state) || is_seen(&marker_of(&out, anchor))?)
     {
         return Ok(false);
     }

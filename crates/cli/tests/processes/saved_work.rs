@@ -167,3 +167,15 @@ fn a_lone_host_saves_again_after_one_error() {
     job.finish([host]);
     assert!(job.matching_calls() > 1);
 }
+
+#[test]
+fn a_running_job_makes_good_a_purge_of_its_packs_and_markers() {
+    let job = Job::paced(&data::skewed(MIB), 8).unbatched();
+    job.allow(4);
+    let host = job.start("--nodes 1 --threads 1 --save-every 100ms");
+    job.await_saved_over(3);
+    job.sh("cd out.state; rm -r */.logstep runs/*/*/*.pack manifests/*/*.manifest");
+    host.nodes()[0].signal(Signal::KILL);
+    job.allow_all();
+    job.finish([host]);
+}

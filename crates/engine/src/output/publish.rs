@@ -15,7 +15,7 @@ use logstep_io::{fs, process, thread, time::Instant};
 use logstep_protocol::message::record::{Record, Sealed};
 use logstep_store::{
     anchor::Anchor,
-    run::{Error, MARKER, Traffic},
+    run::{Error, Traffic},
     storage::{is_listed, is_local, patiently, sync_dir},
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
@@ -61,7 +61,6 @@ enum Finding {
 /// finds damage.
 pub fn publish(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Result<Fate> {
     let folders = Folders::new(commit_log.anchor(), parent(&sealed.staging), traffic);
-    restore_marker(commit_log, sealed);
     let mut has_restaged = false;
     loop {
         let error = put_in_place(commit_log, sealed, &folders).err();
@@ -115,14 +114,6 @@ pub fn finish_for_leader(
         remove_work(commit_log, sealed);
     }
     Ok(fate)
-}
-
-/// Nothing is read in the hidden folder without its marker, which a purge of old files may have taken.
-/// The launch's id in the name of the sealed folder shows just as well that the mount is right.
-fn restore_marker(commit_log: &CommitLog, Sealed { staging, .. }: &Sealed) {
-    if !staging.starts_with(commit_log.anchor().home()) && fs::exists(staging) {
-        let _ = fs::create_dir(parent(staging).join(MARKER));
-    }
 }
 
 /// Makes the last check of a sealed folder, and renames it.

@@ -33,7 +33,7 @@ use logstep_io::{
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
-    run::{Folder, MARKER, Traffic},
+    run::{Folder, Traffic},
     storage::patiently,
 };
 use logstep_timing::UNSEEN;
@@ -84,7 +84,8 @@ impl Folders {
         let out = match out.parent() {
             Some(home) if home != state.home() => {
                 let anchor = state.elsewhere(home);
-                anchor.expect(out.join(MARKER));
+                // Its marker would be no better a witness, and a purge of old files may take that.
+                anchor.expect(out.to_owned());
                 anchor.confine(out.to_owned(), ownership::open_closed);
                 Folder::marked(out, anchor, traffic.clone())
             }

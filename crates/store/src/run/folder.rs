@@ -280,13 +280,19 @@ impl Folder {
 
     /// Fails if this host sees something else in the folder's place. It may have been deleted.
     pub fn check_mount(&self) -> io::Result<()> {
-        match (&self.marker, self.anchor.find(&self.path)?) {
-            (Some(marker), Some(_)) if self.anchor.find(marker)?.is_none() => {
-                // The marker goes just before its folder does.
-                let folder = marker.parent().unwrap_or(marker);
-                self.anchor.find(folder)?.map_or(Ok(()), |_| Err(self.anchor.refuse(marker)))
-            }
-            _ => Ok(()),
+        let (Some(marker), Some(_)) = (&self.marker, self.anchor.find(&self.path)?) else {
+            return Ok(());
+        };
+        if self.anchor.find(marker)?.is_some() {
+            return Ok(());
+        }
+        // A purge of old files may have taken it. A client that is only blind to it cannot make it again.
+        let _ = fs::create_dir(marker);
+        // The marker goes just before its folder does.
+        let folder = marker.parent().unwrap_or(marker);
+        match self.anchor.find(marker)?.is_none() && self.anchor.find(folder)?.is_some() {
+            true => Err(self.anchor.refuse(marker)),
+            false => Ok(()),
         }
     }
 

@@ -482,6 +482,26 @@ fn a_host_that_cannot_use_the_log_as_it_starts_exits_with_the_others() {
 }
 
 #[test]
+fn so_does_one_that_cannot_read_the_secret_and_it_joins_if_it_is_mended() {
+    for is_mended in [false, true] {
+        let (job, hosts) =
+            (Job::numbered(2, "until [ -e go ]; do sleep 0.1; done", ""), Job::loopback_hosts(2));
+        let options = |index| format!("{hosts} --host-index {index} --nodes 1 --start-wait 100ms");
+        let sound = job.start(&options(0));
+        wait_until("the job runs", || !job.attempts().is_empty());
+        let reads = Calls { numbers: 1..=1 << 20, ..Calls::all("open64", "*/secret") };
+        let mut sick = job.start_faulty(reads, Fault::Error(Errno::ACCESS), &options(1));
+        wait_until("it has met the error", || sick.stderr().contains("Permission denied"));
+        if is_mended {
+            job.sh("truncate -s 1M faults.log");
+            wait_until("it has joined", || sick.has_exited() || job.count("live_nodes") == 2);
+        }
+        job.write("go", "");
+        job.finish([sound, sick]);
+    }
+}
+
+#[test]
 fn so_does_a_first_host_that_can_add_nothing_to_the_log() {
     let job = Job::numbered(6, "", "");
     job.finish(start_with_sick_leaders(&job, (1, 3), ("linkat", "*out.state/log/0*", Errno::ROFS)));

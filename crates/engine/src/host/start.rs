@@ -153,7 +153,14 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         return Ok(None);
     }
     // The secret comes first: until there is a log, it is all that marks the folder as a job's.
-    let mut secret = await_others(has_company, || obtain_secret(&log_client.anchor))?;
+    let anchor = log_client.anchor.clone();
+    let secret = match await_others(has_company, || obtain_secret(&anchor)) {
+        Err(error) if has_company && (may_be_this_hosts(&error) || is_denied(&error)) => {
+            stand_by(&mut log_client, error, || find_secret(&anchor))?
+        }
+        secret => Some(secret?),
+    };
+    let Some(mut secret) = secret else { return Ok(None) };
     await_others(has_company, || match ownership::keep_others_from_writing(workload.state()) {
         // What it has met is not the job's folder. The other hosts see to that one.
         Err(_) if has_company && wrong_mount_over(&log_client.anchor).is_some() => Ok(()),
@@ -182,7 +189,7 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     );
     let placement = match placement {
         Err(error) if has_company && may_be_this_hosts(&error) => {
-            return stand_by(&mut log_client).then_some(None).ok_or(error);
+            return stand_by(&mut log_client, error, || None);
         }
         placement => placement?,
     };
@@ -225,20 +232,28 @@ fn find_secret(anchor: &Anchor) -> Option<Secret> {
     secret::find(&path).ok()?
 }
 
-/// Watches the log, for a host that cannot leave its address for the others. Says whether they have
-/// finished the job.
-fn stand_by(log_client: &mut LogClient) -> bool {
+/// Watches the log, for a host that an `error` keeps from meeting the others, until `retry` gives what it
+/// lacks. `None` if they have finished the job.
+fn stand_by<T>(
+    log_client: &mut LogClient,
+    error: Error,
+    retry: impl Fn() -> Option<T>,
+) -> Result<Option<T>> {
+    process::print_line(&format!("logstep: warning: this host only stands by: {error:#}"));
     let mut deadline = Instant::now() + log_client.workload.options().start_wait + STORAGE_WAIT;
     while Instant::now() < deadline {
         if log_client.look().is_ok_and(|log| log.ending == Some(Ending::Complete)) {
-            return true;
+            return Ok(None);
+        }
+        if let Some(found) = retry() {
+            return Ok(Some(found));
         }
         if is_under_way(log_client) {
             deadline = Instant::now() + STORAGE_WAIT;
         }
         thread::sleep(POLL.limit);
     }
-    false
+    Err(error)
 }
 
 /// Makes something that any one host may make for all. If storage fails this host, it tries again for
@@ -260,6 +275,11 @@ fn may_be_this_hosts(error: &Error) -> bool {
     is_trouble(error)
         || wrong_mount_in(error).is_some()
         || system_errors(error).any(|it| it.kind() == ErrorKind::ReadOnlyFilesystem)
+}
+
+/// Whether access was refused, as it is to all files on a host that lacks a ticket or maps accounts wrongly.
+fn is_denied(error: &Error) -> bool {
+    system_errors(error).any(|it| it.kind() == ErrorKind::PermissionDenied)
 }
 
 /// Whether other hosts are known to be at work on the job, or to have finished it.

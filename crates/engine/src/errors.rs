@@ -2,7 +2,7 @@
 
 use std::io::{
     self,
-    ErrorKind::{QuotaExceeded, StorageFull},
+    ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull},
 };
 
 use anyhow::{Error, Result};
@@ -57,7 +57,7 @@ pub fn outlast_trouble<T>(mut look: impl FnMut() -> Result<T>) -> Result<T> {
 
 /// Whether one host's mount may give it, while the same call works on another.
 pub fn may_come_of_a_mount(error: &Error) -> bool {
-    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
     let kinds = [NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem];
     is_trouble(error) || system_errors(error).any(|it| kinds.contains(&it.kind()))
 }
@@ -80,6 +80,8 @@ pub fn origin_of(error: &Error) -> Origin {
         _ if wrong_mount_in(error).is_some() => Origin::WrongMount,
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
         Some(it) if is_io_error(it) || is_cut_off(it) => Origin::Io,
+        // A client may turn read-only after an I/O error, and come back.
+        Some(it) if it.kind() == ReadOnlyFilesystem && is_storage_error(error) => Origin::Io,
         _ if error.chain().any(|link| link.is::<FullDisk>()) => Origin::FullDisk,
         _ if error.chain().any(|link| link.is::<Damage>()) => Origin::Damage,
         _ if error.is::<SeemedToHang>() => Origin::Idle,

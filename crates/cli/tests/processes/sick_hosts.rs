@@ -456,6 +456,18 @@ fn a_leader_that_alone_cannot_use_one_file_leaves_the_job_to_another() {
 }
 
 #[test]
+fn a_host_whose_mount_is_read_only_now_and_then_ends_no_other_host() {
+    let (job, hosts) = (Job::numbered(30, "sleep 0.1", ""), Job::loopback_hosts(3));
+    let options = |index| {
+        format!("{hosts} --host-index {index} --threads 1 --start-wait 5m --save-every 10ms")
+    };
+    // It passes its own check, which writes other files.
+    let (writes, fault) = (Calls::all("pwrite64", "*.pack"), Fault::Error(Errno::ROFS));
+    let sick = job.start_faulty(writes, fault, &options(1));
+    job.finish([job.start(&options(0)), sick, job.start(&options(2))]);
+}
+
+#[test]
 fn an_error_that_every_leader_meets_fails_the_job_and_blames_no_host() {
     for calls in [LEADERS_CALLS[0], LEADERS_CALLS[2]] {
         let job = Job::numbered(6, "", "");

@@ -195,6 +195,9 @@ pub const OVERDUE: Duration = seconds(5);
 /// probably just long, so it is given ten times as long.
 pub const STALL: Backoff = Backoff { first: seconds(20), factor: 10, limit: FOR_EVER };
 
+/// The leader's host compares its storage with other hosts' this often, while a commit makes no progress.
+pub const SILENT_COMMIT: Duration = seconds(10);
+
 /// After this long without another, a fault no longer counts against its host.
 pub const FORGIVEN: Duration = seconds(1800);
 

@@ -456,6 +456,24 @@ fn a_leader_that_alone_cannot_use_one_file_leaves_the_job_to_another() {
 }
 
 #[test]
+fn leaders_whose_commits_hang_are_excluded_one_after_another() {
+    let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(5));
+    job.write("hold", "");
+    let start = |index| {
+        let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 5m");
+        match index < 2 {
+            true => job.start_faulty(Calls::all("fsync", "*/manifests/*"), Fault::Hold, &options),
+            false => job.start(&options),
+        }
+    };
+    let hosts = Vec::from_iter((0..5).map(start));
+    for count in [1, 2] {
+        wait_until("a leader is excluded", || job.excluded().len() >= count);
+    }
+    job.finish(hosts);
+}
+
+#[test]
 fn a_host_whose_mount_is_read_only_now_and_then_ends_no_other_host() {
     let (job, hosts) = (Job::numbered(30, "sleep 0.1", ""), Job::loopback_hosts(3));
     let options = |index| {

@@ -568,6 +568,7 @@ impl EventLoop {
             ToHost::Failed(failure) if !failure.attempt.work.is_call() => {
                 self.check_mount(None, None)
             }
+            ToHost::CommitIsSilent => self.check_mount(None, None),
             ToHost::WrongMount(path) if self.has_company => self.resign(WrongMount(path).into())?,
             ToHost::CannotWork(cause) => self.handle_inability(cause),
             ToHost::CannotRecord(halt) => {

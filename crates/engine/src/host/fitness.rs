@@ -1,8 +1,8 @@
 //! Whether this host is fit for the job, as far as that is its own business.
 //!
 //! The leader's [judge](logstep_protocol::judge) finds hosts that are slow or fail their work. A
-//! member judges itself only after an error of storage, to tell a bad mount from a full disk. An
-//! excluded host serves its [`Probation`].
+//! member judges itself only after an error of storage or a silent commit, to tell a bad mount from
+//! trouble of the server's. An excluded host serves its [`Probation`].
 
 use std::{mem, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
@@ -84,7 +84,7 @@ impl Fitness {
         matches!(self.mount, Mount::BeingChecked(_))
     }
 
-    /// Takes a member's error of storage, and has its mount checked.
+    /// Takes a member's error of storage or silent commit, and has its mount checked.
     pub fn handle_error(
         &mut self,
         stake: Option<Stake>,

@@ -126,6 +126,8 @@ pub enum ToHost {
     CannotRecord(Halt),
     /// Storage has failed the leader, and might not fail another.
     CannotCommit(String),
+    /// A commit has long made no progress, and might not hang on another host.
+    CommitIsSilent,
     /// The node has met something else in the place of the shared storage, at this path.
     WrongMount(PathBuf),
     /// The node cannot begin to work, as when it cannot read its host's copy of the plan. None of the

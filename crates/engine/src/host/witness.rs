@@ -1,8 +1,8 @@
 //! What one host does for another that is in doubt about itself.
 //!
-//! An error of storage may come of a bad mount, or of a full disk. Only the first is the host's
-//! fault, so it asks a *witness* to try the same. A witness is also the other end of a trial, and
-//! sits on the [`Panel`] of a host that plans.
+//! An error of storage may come of a bad mount, or of a full disk, and a hang of a bad mount or a slow
+//! server. Only the mount is the host's fault, so it asks a *witness* to try the same. A witness is
+//! also the other end of a trial, and sits on the [`Panel`] of a host that plans.
 
 use std::{
     ffi::OsStr,
@@ -79,6 +79,15 @@ pub(super) enum Diagnosis {
     Unclear,
 }
 
+/// How a host has failed its own chore.
+#[derive(Debug, thiserror::Error)]
+enum Trouble {
+    #[error("{0}")]
+    Error(String),
+    #[error("some of its calls to storage do not return")]
+    Hang,
+}
+
 /// The first frame on a link.
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -138,28 +147,34 @@ impl Witness {
         missed: Option<String>,
         peers: Vec<SocketAddr>,
     ) -> Diagnosis {
-        let own_error = async || match &missed {
-            Some(missed) => Some(missed.clone()),
-            None => self.try_chore(chore.clone()).await?.err(),
+        let own_trouble = async || match &missed {
+            Some(missed) => Some(Trouble::Error(missed.clone())),
+            None => match self.try_chore(chore.clone()).await {
+                Some(tried) => tried.err().map(Trouble::Error),
+                None => Some(Trouble::Hang),
+            },
         };
-        let ask = |peer| {
+        let ask = |peer, patience| {
             let witness = Arc::clone(&self);
             let request = match missed {
                 Some(_) => Request::Read(chore.shared_files.clone()),
                 None => Request::Try(chore.clone()),
             };
-            timeout(SECOND_OPINION, async move {
+            timeout(patience, async move {
                 let (_sender, mut receiver) = witness.call(peer, &request).await.ok()?;
                 postcard::from_bytes::<bool>(&receiver.recv().await.ok()?).ok()
             })
         };
-        let mut error = own_error().await;
+        let mut trouble = own_trouble().await;
         // A disk that is nearly full has room at one moment and none at the next, so take turns.
         for _ in 0..2 {
-            if error.is_none() {
-                break;
-            }
-            let mut answers: JoinSet<_> = peers.iter().copied().map(&ask).collect();
+            let patience = match trouble {
+                None => break,
+                Some(Trouble::Error(_)) => SECOND_OPINION,
+                // Storage may be slow for all, so only a witness that is far quicker shows anything.
+                Some(Trouble::Hang) => OVERDUE,
+            };
+            let mut answers: JoinSet<_> = peers.iter().map(|&peer| ask(peer, patience)).collect();
             let mut so_far = Diagnosis::Unclear;
             loop {
                 match answers.join_next().await {
@@ -175,9 +190,9 @@ impl Witness {
                     }
                 }
             }
-            error = own_error().await;
+            trouble = own_trouble().await;
         }
-        error.map_or(Diagnosis::Unclear, |it| Diagnosis::Own(format!("{it}, unlike other hosts")))
+        trouble.map_or(Diagnosis::Unclear, |it| Diagnosis::Own(format!("{it}, unlike other hosts")))
     }
 
     /// How long a chore takes, or why it fails. Gives nothing if storage does not answer in time.

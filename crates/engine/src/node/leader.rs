@@ -16,7 +16,7 @@ use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
     coordinator::{Coordinator, Outcome, Renewal, Settings, Vigil},
     message::{
-        health::Work,
+        health::{Delays, Running, Work},
         orders::Orders,
         record::{EpochRecord, Halt},
         report::Report,
@@ -24,7 +24,7 @@ use logstep_protocol::{
     },
     saved::ledger::Ledger,
 };
-use logstep_timing::{LONGEST_TICK, ROUND};
+use logstep_timing::{LONGEST_TICK, ROUND, SILENT_COMMIT};
 
 use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
 use crate::host::messages::ToHost;
@@ -41,6 +41,8 @@ pub struct Leader {
     started: Instant,
     /// Tells the thread that reads the log whether the epoch still has its leader.
     presence: Arc<()>,
+    /// When it has last told its host of a silent commit.
+    told_of_silence: Option<Instant>,
 }
 
 enum State {
@@ -82,8 +84,8 @@ impl Leader {
         let epoch = opening.view.epoch;
         let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
         let state = State::Loading(vigil, EpochWriter::new(uplink, anchor, opening, position + 1));
-        let (usage, presence) = Default::default();
-        Self { node_state, runtime, epoch, state, usage, started: Instant::now(), presence }
+        let ((usage, presence, told_of_silence), started) = (Default::default(), Instant::now());
+        Self { node_state, runtime, epoch, state, usage, started, presence, told_of_silence }
     }
 
     /// The earliest time in the epoch at which to answer reports. The leader is normally ready in a
@@ -102,6 +104,7 @@ impl Leader {
     pub fn decide(&mut self, mut report: Report) -> Orders {
         self.advance();
         self.usage.add(mem::take(&mut report.usage));
+        self.tell_of_a_silent_commit(&report.health.delays);
         let now = self.started.elapsed();
         let host_status = self.node_state.uplink.host_status();
         let (orders, renewal) = match &mut self.state {
@@ -123,6 +126,16 @@ impl Leader {
             self.node_state.uplink.tell_host(ToHost::Renew { epoch: self.epoch, without });
         }
         orders
+    }
+
+    /// Only the leader commits, so the judge has nothing to compare it with. Its host asks a witness.
+    fn tell_of_a_silent_commit(&mut self, delays: &Delays) {
+        let is_silent = |it: &Running| it.work == Work::Commit && it.silence > SILENT_COMMIT;
+        let is_due = self.told_of_silence.is_none_or(|told| told.elapsed() > SILENT_COMMIT);
+        if is_due && delays.most_silent.iter().any(is_silent) {
+            self.told_of_silence = Some(Instant::now());
+            self.node_state.uplink.tell_host(ToHost::CommitIsSilent);
+        }
     }
 
     fn advance(&mut self) {

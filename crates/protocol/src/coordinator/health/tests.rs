@@ -660,6 +660,15 @@ fn a_commit_that_stalls_again_gets_ten_times_as_long_and_costs_one_leader_at_mos
     }
 }
 
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "it is waited for")]
+fn a_second_leader_whose_commit_keeps_stalling_is_excluded_too() {
+    let mut bench = Bench::new();
+    bench.replay(Work::Commit, Cause::Stall, &[(5, 3), (6, 3), (7, 0), (8, 0)]);
+    assert!(bench.excluded() == 1, "it is waited for");
+}
+
 #[test]
 fn stalls_of_different_commits_do_not_add_up() {
     let mut bench = Bench::new();

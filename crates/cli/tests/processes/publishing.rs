@@ -264,6 +264,27 @@ pub fn start_locking(job: &Job, hosts: usize) -> Vec<Host> {
 }
 
 #[test]
+fn a_wrong_mount_during_the_wait_of_overwrite_hides_no_lock() {
+    if !crate::harness::machine::have_root() {
+        return;
+    }
+    let mut job = job("old");
+    let paused = start_locking(&job, 1);
+    paused[0].signal_all(Signal::STOP);
+    job.set("--map", "sed s/^/new/");
+    job.write("hold", "");
+    let outer = [&["unshare", "--mount"], &ON_ANOTHER_MACHINE[..]].concat();
+    let calls = Calls::first("open64", "*/plans/lock");
+    let host = job.start_faulty_under(&outer, calls, Fault::Hold, "--overwrite --suspect-after 1s");
+    wait_until("it asks for the lock", || job.matching_calls() > 0);
+    let pid = host.pid();
+    job.sh(&format!(
+        "nsenter --target {pid} --mount --wd mount -t tmpfs none out.state/plans; rm hold"
+    ));
+    host.wait().assert_refused(&["out.state/plans/lock", "check that host's mounts"]);
+}
+
+#[test]
 fn a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_gone() {
     if !crate::harness::machine::have_root() {
         return;

@@ -11,6 +11,7 @@ use logstep_api::{Input, Item, Job, Plan, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{OldOutput, Record};
 use logstep_store::{
+    anchor::Anchor,
     storage::{patiently, refresh},
     stuck::Patience,
 };
@@ -97,10 +98,12 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
         return Ok(());
     }
 
-    let state = &spec.state;
+    let (state, anchor) = (&spec.state, commit_log.anchor());
     let look = || {
         refresh(state);
-        let found = patiently(|| Heartbeat::read(state));
+        // Under a wrong mount it would seem to have gone.
+        let found =
+            patiently(|| Heartbeat::read(state).and_then(|it| anchor.find(state).and(Ok(it))));
         let found = found.with_context(|| format!("cannot read {}", state.display()))?;
         anyhow::Ok(found.filter(|heartbeat| heartbeat.launch == opening.launch.id))
     };
@@ -127,15 +130,19 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
         // While storage does not answer, the heartbeat cannot move.
         still_for += began.elapsed().min(2 * LOOK_OFTEN);
     }
-    check_is_absent(&Presence::of(state, &opening), state, || look().map(drop))
+    check_is_absent(&Presence::of(state, &opening), anchor, || look().map(drop))
 }
 
 /// Refuses if a lock is held, or if the file system will not tell though it answers a `look`.
-fn check_is_absent(presence: &Presence, state: &Path, look: impl Fn() -> Result<()>) -> Result<()> {
+fn check_is_absent(
+    presence: &Presence,
+    state: &Anchor,
+    look: impl Fn() -> Result<()>,
+) -> Result<()> {
     let (patience, lock) = (Patience::default(), presence.path.display());
     let ask = || {
-        let presence = presence.clone();
-        patience.wait_for(move || presence.is_shown())
+        let (presence, state) = (presence.clone(), state.clone());
+        patience.wait_for(move || presence.is_shown(&state))
     };
     let mut answer = ask();
     if let Ok(None) = answer {
@@ -151,6 +158,6 @@ fn check_is_absent(presence: &Presence, state: &Path, look: impl Fn() -> Result<
     bail!(
         "the job in {} {finding}. So --overwrite leaves it alone: stop it first. If you know that it is \
          dead, as after a machine has crashed, delete {lock}",
-        state.display()
+        state.home().display()
     )
 }

@@ -17,7 +17,7 @@ use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, FileKind, Metadata};
 use logstep_protocol::message::record::{OldOutput, Sealed};
 use logstep_store::{
-    anchor::Anchor,
+    anchor::{Anchor, WrongMount},
     run::{Error, Folder},
     storage::{patiently, refresh, sync_dir},
     sum::Sum,
@@ -111,7 +111,11 @@ pub fn take_over_access(output: &Path, staging: &Path) -> Result<()> {
 /// Renames a folder to the output's name, or from it. The other name was chosen to lie on the same mount.
 pub(super) fn rename(state: &Anchor, from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to).map_err(|error| match error.kind() {
-        ErrorKind::CrossesDevices => state.refuse(from),
+        ErrorKind::CrossesDevices => {
+            let over_the_target = state.open(to.parent().unwrap_or(to)).err();
+            let is_wrong = |it: &io::Error| WrongMount::of(it).is_some();
+            over_the_target.filter(is_wrong).unwrap_or_else(|| state.refuse(from))
+        }
         _ => error,
     })
 }

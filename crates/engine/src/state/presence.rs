@@ -14,7 +14,7 @@ use std::{
 
 use logstep_io::fs::File;
 use logstep_protocol::message::record::EpochRecord;
-use logstep_store::storage::patiently;
+use logstep_store::{anchor::Anchor, storage::patiently};
 
 /// So many hosts take the lock, whatever the size of the job.
 pub const HOLDERS: usize = 16;
@@ -44,11 +44,10 @@ impl Presence {
     }
 
     /// Whether another process holds it. This may never return either.
-    pub fn is_shown(&self) -> io::Result<bool> {
-        match patiently(|| File::open(&self.path)?.is_locked(self.byte)) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Unsupported) => {
-                Ok(false)
-            }
+    pub fn is_shown(&self, state: &Anchor) -> io::Result<bool> {
+        let look = || state.find(&self.path)?.map_or(Ok(false), |file| file.is_locked(self.byte));
+        match patiently(look) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => Ok(false),
             found => found,
         }
     }

@@ -36,6 +36,15 @@ fn a_part_that_no_host_can_read_is_made_again() {
 }
 
 #[test]
+fn so_it_is_beside_a_locked_file_that_the_job_does_not_need() {
+    let job = killed_at("linkat", "*.staging/*");
+    job.sh("echo text >out.state/runs/locked");
+    let (part, outer) = (one_of(&job, "out/*/*/*.part"), ["env", "FAULT_LOCKED=*/runs/locked"]);
+    let (reads, fault) = (Calls::all("pread64", &part), Fault::Error(Errno::NXIO));
+    job.finish([job.start_faulty_under(&outer, reads, fault, OPTIONS)]);
+}
+
+#[test]
 fn a_sealed_folder_with_an_unreadable_file_is_withdrawn() {
     let job = killed_at("rename", "*.staging");
     let file = one_of(&job, "out/*.staging/part-*");

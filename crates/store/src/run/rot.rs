@@ -14,7 +14,7 @@ use logstep_io::{
     thread,
 };
 
-use crate::storage::is_io_error;
+use crate::{storage::is_io_error, stuck::Patience};
 
 /// More unreadable files than these are taken for an outage of a part of the storage.
 pub const MAX_UNREADABLE: usize = 8;
@@ -41,7 +41,7 @@ pub fn are_others_readable(suspect: &Path, roots: &[&Path]) -> bool {
     let others = roots.iter().flat_map(|root| files_below(root.into())).filter(|it| it != suspect);
     let (mut read, mut failed) = (0, 0);
     for path in others {
-        match read_a_byte(&path) {
+        match try_to_read(&path) {
             Ok(0) => {}
             Ok(_) => read += 1,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -64,7 +64,9 @@ pub fn is_one_of_many(suspect: &Path, roots: &[PathBuf]) -> bool {
         fs::symlink_metadata(path).map(|found| found.identity.0).map_err(|_| path.to_owned())
     };
     let mut unreadable = BTreeSet::from([identify(suspect)]);
-    let is_unreadable = |path: &PathBuf| read_a_byte(path).is_err_and(|error| may_cause(&error));
+    let is_unreadable = |path: &PathBuf| {
+        try_to_read(path).is_err_and(|it| may_cause(&it) || it.kind() == io::ErrorKind::TimedOut)
+    };
     others.chunks(THREADS).any(|paths| {
         let failed = paths.iter().zip(thread::each(paths, is_unreadable)).filter(|it| it.1);
         unreadable.extend(failed.map(|(path, _)| identify(path)));
@@ -82,6 +84,12 @@ fn files_below(path: PathBuf) -> Box<dyn Iterator<Item = PathBuf>> {
         Ok(found) if !found.is_file() => Box::new(std::iter::empty()),
         _ => Box::new([path].into_iter()),
     }
+}
+
+/// Gives up on a file that stays locked, which the job may never need.
+fn try_to_read(path: &Path) -> io::Result<usize> {
+    let path = path.to_owned();
+    Patience::default().wait_for(move || read_a_byte(&path))?.ok_or(io::ErrorKind::TimedOut.into())
 }
 
 /// It is the middle one, since some file systems keep the start of a file with its name.

@@ -4,7 +4,8 @@
 // byte for each. Those from the $FAULT_FIRST-th to the $FAULT_LAST-th meet $FAULT, which is `kill`, `stop`,
 // `hold` (the call waits while there is a file `hold`),
 // or the number of an error. After a `+`, the call is carried out all the same.
-// Reads of fewer than $FAULT_LEAST_READ bytes, if that is set, are left alone.
+// Reads of fewer than $FAULT_LEAST_READ bytes, if that is set, are left alone. Those of a file whose path
+// matches $FAULT_LOCKED never return.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -26,6 +27,8 @@ static int is_logstep(void) {
 
 // Gives the error that the call is to meet, or 0.
 static int fault(const char *call, const char *path) {
+    const char *locked = getenv("FAULT_LOCKED");
+    while (locked && path && !strcmp(call, "pread64") && !fnmatch(locked, path, 0)) pause();
     if (!path || fnmatch(getenv("FAULT_CALL"), call, FNM_EXTMATCH) ||
         fnmatch(getenv("FAULT_PATH"), path, FNM_EXTMATCH) || !is_logstep())
         return 0;

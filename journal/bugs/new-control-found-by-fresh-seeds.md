@@ -16,7 +16,7 @@ Later sweeps found more, some of them narrowed with `--faults`: [attempts that g
 [an input that is hidden for a moment](new-control-input-hidden-for-a-moment.md), [wrong mounts on all members](new-control-wrong-mounts-on-all-members.md),
 [errors that were retried](new-control-retried-errors-get-a-host-excluded.md), [a listing beside a hung host](new-control-listing-waits-for-a-hung-host.md),
 [an early listing](new-control-early-listing-withdraws-the-output.md), [a retry that outruns the verdict](new-control-retry-outruns-the-verdict.md), [a first look cut short](new-control-first-look-cut-short.md),
-[an old commit's error](new-control-old-commit-ends-a-later-epoch.md), and [a state folder that was never made](new-control-state-folder-never-made.md).
+[an old commit's error](new-control-old-commit-ends-a-later-epoch.md), [a state folder that was never made](new-control-state-folder-never-made.md), and [a last member's first error](new-control-last-member-fails-at-one-error.md).
 A leader was once seen to exit 1 after the seal, for a file that another host had cleared away. That may have been an old commit's error: 8,000 seeds that hold leaders up there did not show it.
 
 The simulator's own expectations were wrong in five ways. It lost track of a damaged file that was joined. It did not allow a refusal if most voters lack the inputs for over four seconds,
@@ -24,11 +24,11 @@ a lone host's stalled commit while its log is hidden, a late exclusion for reduc
 
 **Open.** `make simulate` has not been seen to pass.
 
-- A last member fails at its first error in a save, and a host that is cut from storage then exits with it. A mount that was wrong for a moment can give such an error, which then names no mount. No fix has been tried.
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
-- With `--faults 'BadMount(Empty'`, 5 seeds of 3,000 fail: with several wrong mounts at once, a host that has the inputs exits 1 with another's error. That has not been traced, and has no test.
+- With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
+  with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 
-**Test.** In that order: `health::tests::a_lone_member_saves_again_after_an_error_that_may_have_passed`, `known_issues::seeds`, and `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`.
+**Test.** In that order: `known_issues::seeds`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's.
 
 **Cost.** `make test` runs 800 seeds, so at that rate about one commit in twenty meets a failure.

@@ -141,6 +141,21 @@ fn a_source_fails_the_job_only_once_it_has_failed_on_three_hosts() {
     }
 }
 
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "the launch has ended")]
+fn a_source_that_all_hosts_lack_for_a_moment_is_listed_again() {
+    let mut bench = Bench::new();
+    while bench.now < Duration::from_secs(1) {
+        let missing = |(_, it): (_, Batch)| BatchResult { id: it.id, listings: Err("".into()) };
+        let results = bench.batches().into_iter().map(missing).collect();
+        bench.now += Duration::from_millis(50);
+        let outcome = bench.planner.handle_results(results, &bench.members, bench.now);
+        assert!(outcome.is_ok(), "the launch has ended");
+    }
+    bench.list_all(&[]).unwrap();
+}
+
 #[test]
 fn a_batch_that_stalls_is_listed_elsewhere_and_counts_once() {
     let mut bench = Bench::new();

@@ -141,7 +141,7 @@ pub trait Workload: Send + Sync + 'static {
         self.check_settings(launch)
     }
 
-    /// Whether `--overwrite` is to run a finished job again, changed or not.
+    /// Whether `--overwrite` is to run a finished job again, changed or not. Without that, it may refuse.
     fn runs_again(&self, _last: &EpochRecord, _sealed: &Sealed) -> Result<bool> {
         Ok(false)
     }

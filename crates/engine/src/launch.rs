@@ -172,6 +172,7 @@ pub fn prepare(
         ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
     }
     Folders::new(anchor, &out, Arc::default()).create_after(sealed)?;
+    inherit_from_outputs_folder(spec, &out);
     let state_mark = mark_of(anchor);
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));
     // A copy of the state folder has the same secret and the same log.
@@ -815,6 +816,17 @@ fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
             out.display()
         )
     })
+}
+
+/// A rename keeps a file's group and ACL, and those are not to come from where the state folder lies.
+fn inherit_from_outputs_folder(JobSpec { output, state, .. }: &JobSpec, out: &Path) {
+    if let Some(beside) = output.parent().filter(|&it| Some(it) != state.parent())
+        && out.starts_with(state)
+        && let Err(error) = patiently(|| fs::copy_inheritance(beside, out))
+    {
+        let beside = beside.display();
+        report::warn(&[format!("the output may not get the group and ACL of {beside}: {error}")]);
+    }
 }
 
 /// The folder in which the output is assembled. It is in the state folder if that is on the

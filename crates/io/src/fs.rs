@@ -129,6 +129,11 @@ pub fn copy_access(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<(
     machine::current().files.copy_access(from.as_ref(), to.as_ref())
 }
 
+/// See [`FileSystem::copy_inheritance`](crate::traits::FileSystem::copy_inheritance).
+pub fn copy_inheritance(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.copy_inheritance(from.as_ref(), to.as_ref())
+}
+
 /// See [`FileSystem::remove_below`](crate::traits::FileSystem::remove_below).
 pub fn remove_below(root: &Path, name: impl AsRef<Path>, kind: FileKind) -> io::Result<()> {
     machine::current().files.remove_below(root, name.as_ref(), kind)

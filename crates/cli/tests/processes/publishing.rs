@@ -311,3 +311,53 @@ fn a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_
         assert_eq!(job.sh("cat out/part-*"), "new1\nnew2\n");
     }
 }
+
+#[test]
+fn a_run_that_is_paused_as_it_buries_the_old_output_puts_back_another_jobs() {
+    let mut job = edited_job();
+    job.write("hold", "");
+    let paused = job.start_faulty(Calls::first("rename", "*/out"), Fault::Hold, AGAIN);
+    wait_until("it is about to rename", || job.matching_calls() > 0);
+    job.sh("mv out out.old");
+    change(&mut job, "rival");
+    job.finish([job.start("--threads 1 --state rival.state")]);
+    job.sh("rm hold");
+    paused.wait().assert_refused(&["out exists and is not this job's output"]);
+    job.assert_answer();
+
+    job.sh("mv out rival");
+    change(&mut job, "new");
+    job.finish([job.start(ONE)]);
+    assert!(job.attempts().is_empty());
+}
+
+#[test]
+fn an_old_output_that_is_restored_with_its_state_folder_is_named_and_costs_no_work() {
+    let mut job = job("old");
+    let elsewhere = TempDir::new_in("/dev/shm").unwrap();
+    let state = elsewhere.path().join("state").display().to_string();
+    let options = format!("{AGAIN} --state {state}");
+    job.finish([job.start(&options)]);
+    job.sh(&format!("mkdir backup; cp -a out {state} backup"));
+    change(&mut job, "new");
+    job.finish([job.start(&options)]);
+    job.sh(&format!("rm -r out {state}; cp -a backup/out .; cp -a backup/state {state}"));
+    change(&mut job, "newer");
+    job.run(&options).assert_refused(&["out has been put back", "move it elsewhere"]);
+    job.sh("mv out restored; rm ran");
+    job.finish([job.start(&options)]);
+    assert!(job.attempts().is_empty());
+}
+
+#[test]
+fn a_sealed_output_is_not_published_if_a_file_of_its_command_has_changed_meanwhile() {
+    let mut job = job("old");
+    job.set("--map", r#"echo 0 >>ran; sed "s/$/ $(cat table)/""#);
+    job.write("table", "old");
+    kill_before_the_rename(&job, ONE);
+    job.write("table", "new");
+    job.run(ONE).assert_refused(&["has changed", "table"]);
+    job.assert_no_output();
+    job.sh("sed -i s/old/new/ expected");
+    job.finish([job.start(AGAIN)]);
+}

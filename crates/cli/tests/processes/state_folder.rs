@@ -62,6 +62,36 @@ fn the_state_folder_is_private_and_a_new_output_follows_the_umask() {
 }
 
 #[test]
+fn a_new_output_has_the_group_and_acl_of_its_own_folder_wherever_the_state_lies() {
+    if !machine::have_root() {
+        return;
+    }
+    let (group, acl) = ("chgrp 4242 $it; chmod g+s $it", "setfacl -d -m g:4243:rwX $it");
+    for (folder, prepare) in [("lab", group), ("lab", acl), (".", group), (".", acl)] {
+        let job = job("old");
+        job.sh(&format!("mkdir lab; it={folder}; {prepare}"));
+        job.finish([job.start_under(&with_umask("027"), "--threads 1 --state lab/state")]);
+        job.sh("umask 027; mkdir plain; touch plain/part-00000");
+        let access = |name| job.sh(&format!("cd {name}; getfacl . part-00000"));
+        assert_eq!(access("out"), access("plain"), "{folder}: {prepare}");
+    }
+}
+
+#[test]
+fn an_empty_output_that_the_user_cannot_replace_is_refused_before_any_work() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = job("old");
+    job.sh("chmod 1777 .; chmod a+r in; mkdir -m 777 out; chown 4243 out");
+    // It can still reach the program, wherever that has been built.
+    let user = "--reuid 4242 --inh-caps +dac_read_search --ambient-caps +dac_read_search";
+    let as_user = Vec::from_iter(["setpriv"].into_iter().chain(user.split(' ')));
+    job.start_under(&as_user, ONE).wait().assert_refused(&["out belongs to another account"]);
+    assert!(!job.path("ran").exists());
+}
+
+#[test]
 fn a_state_folder_stays_open_only_to_those_who_cannot_write_below_it() {
     let job = job("old");
     job.finish([job.start_under(&with_umask("002"), ONE)]);

@@ -261,7 +261,6 @@ impl LogClient {
         }
         *self.overwritable.lock() = latest.filter(|_| self.workload.options().overwrite);
         if let Some((last, sealed)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
-            && self.may_overwrite()
             && self.workload.runs_again(&last.opening, sealed)?
         {
             self.epoch_log.outdate_seal();

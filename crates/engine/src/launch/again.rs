@@ -14,11 +14,13 @@ use logstep_protocol::message::record::{EpochRecord, Sealed};
 use logstep_store::{anchor::Anchor, storage::refresh};
 use logstep_timing::POLL;
 
+use super::{plan, resume};
 use crate::{
     JobSpec,
+    errors::is_trouble,
     output::{self, Whereabouts},
     report,
-    state::files::RERUNS,
+    state::{files::RERUNS, refusal::refuse},
 };
 
 /// A host knows that it belongs to a new run.
@@ -26,10 +28,17 @@ const NEW_RUN: &str = "new-run";
 /// A run has found the output sealed, and has only had to publish it.
 const RESUMED: &str = "resumed";
 
-/// For a command with `--overwrite`, which finds the job sealed in the `last` epoch as it starts.
+/// For a command that finds the job sealed in the `last` epoch as it starts. Without `--overwrite`, an
+/// output that is not to be published is refused.
 pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<bool> {
     if spec.job.uncompared().is_none() {
         return Ok(false);
+    }
+    let changes = changes_while_staged(spec, last.launch.id, sealed)?;
+    if !spec.options.overwrite {
+        return refuse(&spec.state, changes).map(|()| false);
+    } else if !changes.is_empty() {
+        return Ok(true);
     }
     let is_unpublished = match output::locate(&Anchor::new(&spec.state), sealed)? {
         Whereabouts::Withdrawn => return Ok(false),
@@ -72,6 +81,23 @@ pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<
         thread::sleep(POLL.having_waited(began.elapsed()));
     }
     Ok(true)
+}
+
+/// Until there is an output the job is only stopped, so all that a resume compares still counts.
+fn changes_while_staged(spec: &JobSpec, launch: u64, sealed: &Sealed) -> Result<Vec<String>> {
+    let anchor = Anchor::new(&spec.state);
+    let is_staged = || anyhow::Ok(matches!(output::locate(&anchor, sealed)?, Whereabouts::Staged));
+    if !is_staged()? {
+        return Ok(Vec::new());
+    }
+    let changes = match plan(spec) {
+        Ok(planned) => resume::changed_while_stopped(&spec.state, launch, &planned.dependencies)?,
+        Err(error) if is_trouble(&error) => return Err(error),
+        // The check of the finished job will judge that.
+        Err(_) => Vec::new(),
+    };
+    // What varied as the job ran is forgotten once another host has published it.
+    Ok(if changes.is_empty() || is_staged()? { changes } else { Vec::new() })
 }
 
 /// Says that the output is an earlier run's, unless it is sure to be what this one would make.

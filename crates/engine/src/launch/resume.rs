@@ -82,7 +82,15 @@ pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<(
     refuse(state, differences)
 }
 
-/// The same for a plan without tasks, whose job has checked what those read.
+/// Describes the changes that [`check_finished`] leaves out, for a job that is sealed but not published.
+pub fn changed_while_stopped(state: &Path, launch: u64, new: &Dependencies) -> Result<Vec<String>> {
+    let old = plans::read_dependencies(state, launch)?;
+    let varying = varying(state, &old.settings, &new.settings)?;
+    let counts = |it: &Setting| it.binding.mark().is_some() && !varying.contains(&it.binding);
+    Ok(changed_settings(&old.settings, &new.settings, counts))
+}
+
+/// As [`check_finished`], for a plan without tasks, whose job has checked what those read.
 pub fn check_finished_but_for_tasks(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
     let mut old = plans::read_dependencies(state, launch)?;
     let everything = 0..u64::MAX;

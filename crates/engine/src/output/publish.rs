@@ -28,6 +28,7 @@ use super::{
     whereabouts::{self, Whereabouts, locate, parent, unreadable, withdrawn},
 };
 use crate::{
+    errors::is_trouble,
     report,
     state::{
         cleanup,
@@ -134,7 +135,10 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     report::write(commit_log, sealed);
     tracing::info!("the report is written");
     if sealed.replaces.is_none() {
-        check_output_is_free(output)?;
+        check_output_is_free(output).map_err(|error| match is_trouble(&error) {
+            true => error,
+            false => error.context(format!("the output is finished, in {}", staging.display())),
+        })?;
     }
     // As for any other file, an outage may end before a second reading.
     let list = List::read_sealed(&folder, *list).or_else(|error| match error {

@@ -19,7 +19,7 @@ use logstep_protocol::message::record::{OldOutput, Sealed};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     run::{Error, Folder},
-    storage::{patiently, refresh, sync_dir},
+    storage::{is_listed, patiently, refresh, sync_dir},
     sum::Sum,
 };
 
@@ -31,6 +31,9 @@ use super::{
 use crate::{report, state::files};
 
 const MARKER: &str = ".replaced";
+
+/// In a folder with this bit, an entry is replaced only by its owner, the folder's, or root.
+const STICKY: u32 = 0o1000;
 
 /// Snakemake leaves this empty file in a `directory` output, and makes it again.
 const TIMESTAMP: &str = ".snakemake_timestamp";
@@ -63,7 +66,15 @@ pub fn check_output_is_free(output: &Path) -> Result<()> {
         "{} exists and is not this job's output: choose another --output",
         output.display()
     );
-    // This only spares the user the work. The rename would fail in any case.
+    // These only spare the user the work. The rename would fail in any case.
+    let may_replace = |above: &Metadata| {
+        above.mode & STICKY == 0 || [0, found.owner.0, above.owner.0].contains(&fs::user())
+    };
+    ensure!(
+        fs::metadata(parent(output)).ok().as_ref().is_none_or(may_replace),
+        "{} belongs to another account, and cannot be replaced: choose another --output",
+        output.display()
+    );
     let volumes = fs::volume(output).ok().zip(fs::volume(parent(output)).ok());
     ensure!(
         volumes.is_none_or(|(own, parents)| own == parents),
@@ -128,13 +139,22 @@ pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
     if is_output(output, old.list)? {
         // The job may have run for days since its launch checked this.
         let buried = check_has_only_its_own(output).and_then(|()| {
-            rename(state, output, &grave).with_context(|| {
-                format!("cannot rename {} to {}", output.display(), grave.display())
+            rename(state, output, &grave).map_err(|error| {
+                let output = output.display();
+                let failure = match error.kind() {
+                    ErrorKind::DirectoryNotEmpty => format!(
+                        "{output} has been put back since it was replaced: move it elsewhere, and \
+                         run the same command again. The new output is saved"
+                    ),
+                    _ => format!("cannot rename {output} to {}", grave.display()),
+                };
+                anyhow::Error::new(error).context(failure)
             })
         });
         // Another process may have been quicker.
         buried.or_else(|error| if is_output(output, old.list)? { Err(error) } else { Ok(()) })?;
     }
+    put_back_if_another(&grave, old, output)?;
     check_output_is_free(output)?;
     // One at a time, so that a process that wakes late makes no removed folder again.
     let make = |folder: &Path| match fs::create_dir(folder) {
@@ -149,6 +169,30 @@ pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
         .with_context(|| format!("cannot write in {}", grave.display()))
 }
 
+/// A process that was paused just before its rename buries whatever has the output's name by then. So
+/// no grave gets its marker until it has been seen to hold the old output, or nothing.
+fn put_back_if_another(grave: &Path, old: OldOutput, output: &Path) -> Result<()> {
+    if describe(grave)?.is_none() || is_output(grave, old.list)? {
+        return Ok(());
+    }
+    // It is emptied only once it has its marker, so this look must come second.
+    let marker = grave.join(MARKER);
+    let is_ours = || Ok(is_empty(grave)? || is_listed(&marker)?);
+    match patiently(is_ours) {
+        Ok(true) => Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() != ErrorKind::NotADirectory => {
+            Err(error).with_context(|| unreadable(grave))
+        }
+        _ => check_output_is_free(output)
+            .and_then(|()| Ok(fs::rename(grave, output)?))
+            .with_context(|| {
+                let (grave, output) = (grave.display(), output.display());
+                format!("{grave} came from {output}, and is not this job's: move it elsewhere")
+            }),
+    }
+}
+
 /// Once the new output is in place, deletes the older ones. There may be several, since a run can
 /// be killed before it gets here and then be replaced itself.
 pub(super) fn remove_old(sealed: &Sealed) {
@@ -157,7 +201,8 @@ pub(super) fn remove_old(sealed: &Sealed) {
         let epoch = name.strip_suffix(&grave_suffix(old)).and_then(|it| it.parse().ok());
         epoch.is_some_and(|epoch| Epoch(epoch) <= old.epoch)
     };
-    files::leftovers(parent(&sealed.staging), is_older).iter().for_each(|grave| empty_grave(grave));
+    let graves = files::leftovers(parent(&sealed.staging), is_older);
+    graves.iter().filter(|it| fs::exists(it.join(MARKER))).for_each(|grave| empty_grave(grave));
 }
 
 /// Deletes those files of an old output that its list names. It leaves anything else, and says so.

@@ -162,6 +162,11 @@ impl FileSystem for Linux {
         folders::copy_access(from, to)
     }
 
+    fn copy_inheritance(&self, from: &Path, to: &Path) -> io::Result<()> {
+        count_request();
+        folders::copy_inheritance(from, to)
+    }
+
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         fs::create_dir_all(path)
     }

@@ -22,11 +22,13 @@ use rustix::{
 use crate::traits::FileKind;
 
 /// The extended attributes that hold a folder's ACLs.
-const ACLS: [&str; 3] = ["system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl"];
+const ACLS: [&str; 3] = ["system.posix_acl_access", DEFAULT_ACL, "system.nfs4_acl"];
+const DEFAULT_ACL: &str = "system.posix_acl_default";
 
 /// The kernel's limit on the size of an extended attribute.
 const MOST_ACL_BYTES: usize = 1 << 16;
 
+const SETGID: u32 = 0o2000;
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 
@@ -65,6 +67,28 @@ pub fn copy_access(from: &Path, to: &Path) -> io::Result<()> {
     match to.metadata()?.mode() & 0o7777 == mode {
         true => Ok(()),
         false => to.set_permissions(Permissions::from_mode(mode)),
+    }
+}
+
+/// It changes only what differs, likewise.
+pub fn copy_inheritance(from: &Path, to: &Path) -> io::Result<()> {
+    // The user may be unable to list the first, and may have named it by way of a link.
+    let (from, to) = match File::open(from) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(()),
+        from => (from?, open_folder(CWD, to)?),
+    };
+    copy_acl(DEFAULT_ACL, &from, &to)?;
+    let (old, new) = (from.metadata()?, to.metadata()?);
+    let mut setgid = old.mode() & SETGID;
+    if setgid != 0 && old.gid() != new.gid() {
+        match fchown(&to, None, Some(old.gid())) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => setgid = 0,
+            changed => changed?,
+        }
+    }
+    match to.metadata()?.mode() & 0o7777 {
+        mode if mode & SETGID == setgid => Ok(()),
+        mode => to.set_permissions(Permissions::from_mode(mode ^ SETGID)),
     }
 }
 

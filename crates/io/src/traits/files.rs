@@ -109,6 +109,11 @@ pub trait FileSystem: Sync {
         Ok(())
     }
 
+    /// Has what is made in the folder `to` get the group and the ACL that it would in the folder `from`.
+    fn copy_inheritance(&self, _from: &Path, _to: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Makes a folder and its parents, unless they exist.
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         let created = match (self.create_dir(path), path.parent()) {

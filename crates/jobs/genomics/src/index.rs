@@ -8,8 +8,9 @@ mod fasta;
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, BufRead, BufReader, Write},
+    os::unix::fs::PermissionsExt,
     panic,
     path::{Path, PathBuf},
     thread,
@@ -76,7 +77,10 @@ pub fn build_with(
     let stamp = FileStamp::of(reference)?;
     let folder = std::path::absolute(reference)?.with_file_name("");
     let unwritable = || format!("cannot write the index in {}", folder.display());
-    let scratch = tempfile::Builder::new().prefix(".logstep-index-").tempdir_in(&folder);
+    // Its files have known names, at which nobody else may put a link.
+    let private = Permissions::from_mode(0o700);
+    let scratch =
+        tempfile::Builder::new().prefix(".logstep-index-").permissions(private).tempdir_in(&folder);
 
     let existing = check(reference)
         .ok()

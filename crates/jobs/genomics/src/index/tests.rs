@@ -110,3 +110,17 @@ fn what_is_not_a_reference_is_refused() {
         assert_refused(build(&reference(text).1), words);
     }
 }
+
+#[test]
+fn nobody_else_can_reach_the_folder_in_which_an_index_is_built() {
+    let (folder, path) = reference(FASTA);
+    let mut modes = Vec::new();
+    build_with(&path, IndexKind::Fast, &mut |_| {
+        let entries =
+            fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().metadata().unwrap());
+        modes.extend(entries.filter(|it| it.is_dir()).map(|it| it.permissions().mode() & 0o777));
+    })
+    .unwrap();
+    modes.dedup();
+    assert_eq!(modes, [0o700]);
+}

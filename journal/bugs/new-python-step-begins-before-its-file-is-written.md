@@ -2,18 +2,16 @@
 
 **Showed.** On three hosts, with no fault, the first took 5 s to write a table under `if job.is_first_host:`. The others ran the next step on half of it, or on the last round's, and exited 0.
 
-**Found by.** A tester of the clients. The author found its relative, in which every host writes the file, and a slow one empties it again as the step runs.
+**Found by.** A tester of the clients. [Its relative](new-python-late-host-writes-an-old-round.md) is of files that every host writes.
 
 **Cause.** A later step waits 2 s for the hosts, so that it can do without a lost one.
 
 **Fix.** The first host's script shows life, and the step that it has reached (`_first_host`). Once a script has asked `is_first_host`, it waits for that. If the first host is lost, the others go on,
 but a function fails if it uses a file that that host has been seen to write at a line which it has now missed. On a resume, they take its word on whether its files have changed.
-A function also fails if it reads a file that is shorter than its own script left it.
 
 **Open.** A lost first host's file is not known if a program writes it, or if no launch has reached that line. An older version is then used. To stop whenever that host is lost would stop every script that only prints there.
-And a late host that puts an earlier round into a file that all write is not noticed if that is no shorter. A worker has no sound copy to compare with, since another host may be writing whenever it looks.
 
-**Test.** `python/tests/test_script_files.py`. The two open cases are expected to fail.
+**Test.** `python/tests/test_script_files.py`. The open case is expected to fail. The same wait keeps the other ranks of one host from giving up on a first rank that is busy for five minutes.
 
 **Cost.** The first host writes a small file twice a second. A script that asks `is_first_host` waits for it, and for 10 s more if it is lost, or for `start_wait` if it never starts.
 A job whose steps read what a lost first host writes has to be resumed.

@@ -21,6 +21,7 @@ from ._objects import is_a
 _NUMPY = [
     f"numpy.random.{it}" for it in ("Generator", "RandomState", "BitGenerator", "SeedSequence")
 ]
+_QUASI = "scipy.stats.qmc.QMCEngine"
 _TWISTER = "numpy.random.MT19937"
 _FEW_ITEMS = 100
 _LOOK_EVERY = 64
@@ -41,7 +42,7 @@ _CHANGED = (
 def is_generator(thing: Any) -> bool:
     if isinstance(thing, random.Random):
         return not isinstance(thing, random.SystemRandom)
-    return is_a(thing, *_NUMPY, "torch.Generator")
+    return is_a(thing, *_NUMPY, "torch.Generator", _QUASI)
 
 
 def global_name(generator: Any) -> str | None:
@@ -62,7 +63,7 @@ def state(cursor: Any) -> Any:
 
 
 class Rewinds:
-    """The objects whose `seed` or `seek` some code calls."""
+    """The objects whose `seed`, `seek` or `reset` some code calls."""
 
     def __init__(self) -> None:
         # A method's name, and the id of its object, or None if that may be any.
@@ -77,7 +78,7 @@ class Rewinds:
         )
 
     def cover(self, cursor: Any) -> bool:
-        method = "seed" if is_generator(cursor) else "seek"
+        method = "reset" if is_a(cursor, _QUASI) else "seed" if is_generator(cursor) else "seek"
         called = {(method, None), (method, id(cursor))} & self.calls
         return bool(called) and hasattr(cursor, method)
 

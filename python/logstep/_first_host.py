@@ -20,7 +20,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
-from itertools import count, islice
+from itertools import count
 from pathlib import Path
 from typing import AbstractSet, Any, Callable, Iterable, NamedTuple
 
@@ -28,7 +28,7 @@ from . import _engine, _script_reads
 from ._errors import JobFailed
 from ._inputs import READ, accesses
 from ._notes import Notes
-from ._storage import make_folder, refresh_name, status_of, wait_for
+from ._storage import make_folder, refresh_name, wait_for
 
 _BEAT_SECONDS = 0.5
 _SILENT_SECONDS = 10
@@ -46,32 +46,21 @@ class _Sign(NamedTuple):
     changed: dict[str, str]
 
 
-class ScriptFiles(NamedTuple):
-    """What other hosts' scripts may be writing as a step runs, by absolute paths."""
+class FirstHostFiles(NamedTuple):
+    """The absolute paths of those that only the first host's script writes."""
 
-    # Those that every script writes, as this one has left them.
-    sizes: dict[str, int]
-    # Those that only the first host's writes, if the step begins without it.
+    # If the step begins without it.
     unready: AbstractSet[str] = frozenset()
-    # And if it has got this far, with the changes that it has found. None if it has got further.
+    # If it has got this far, with the changes that it has found. None if it has got further.
     vouched: AbstractSet[str] = frozenset()
     changed: dict[str, str] | None = None
 
-    def is_cut_short(self, path: str) -> bool:
-        status = status_of(path) if path in self.sizes else None
-        return status is not None and status.st_size < self.sizes[path]
-
-    def check(self, used: set[str], cut_short: set[str]) -> None:
+    def check(self, used: set[str]) -> None:
         """After a call, with the files and folders that it has read."""
         if unready := [it for it in self.unready if {it, os.path.dirname(it)} & used]:
             raise JobFailed(
                 f"the first host was lost before this step, and only its script writes "
                 f"{min(unready)}: run the script again. The steps before are saved"
-            )
-        if cut_short & used:
-            raise JobFailed(
-                f"another host's script is still writing {min(cut_short & used)}: write it under "
-                "`if job.is_first_host:`, which the step waits for"
             )
 
 
@@ -99,13 +88,11 @@ class FirstHost:
     def asked_at(self, line: str) -> None:
         self._lines = [*(it for it in self._lines or () if it != line), line]
 
-    def meet(self, step: int, is_finished: Callable[[], bool]) -> ScriptFiles:
+    def meet(self, step: int, is_finished: Callable[[], bool]) -> FirstHostFiles:
         """Before a step."""
-        own = list(islice(_script_reads.written(), _FILES_NOTED)) if self._role else []
-        sizes = {path: status.st_size for path in own if (status := status_of(path))}
-        files = ScriptFiles(sizes)
+        files = FirstHostFiles()
         if isinstance(self._role, _Following) and self._lines is not None:
-            files = self._role.await_first(step, self._lines, is_finished, files)
+            files = self._role.await_first(step, self._lines, is_finished)
         self._lines = None if self._lines is None else []
         return files
 
@@ -177,17 +164,17 @@ class _Following:
         self._unmatched: set[str] = set()
 
     def await_first(
-        self, step: int, lines: list[str], is_finished: Callable[[], bool], files: ScriptFiles
-    ) -> ScriptFiles:
+        self, step: int, lines: list[str], is_finished: Callable[[], bool]
+    ) -> FirstHostFiles:
         self._unmatched.update(lines, [_ANYWHERE])
         wait_for(lambda: self._reached(step) or self._is_lost() or is_finished(), float("inf"))
         sign, written = self._reached(step), self._notes.read()
         if sign:
             self._unmatched.clear()
             changed = sign.changed if sign.step == step else None
-            return files._replace(vouched=_only_its_own(written.values()), changed=changed)
+            return FirstHostFiles(vouched=_only_its_own(written.values()), changed=changed)
         unready = _only_its_own(written.get(line, set()) for line in self._unmatched)
-        return files._replace(unready=unready)
+        return FirstHostFiles(unready=unready)
 
     def _reached(self, step: int) -> _Sign | None:
         if (now := self._read()) and now != self._last:

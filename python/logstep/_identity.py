@@ -9,12 +9,13 @@ from . import _engine, _salt
 from ._common import Watch, is_generator
 from ._errors import warn
 from ._fingerprint import ADDRESSES, SALT, Fingerprint
-from ._first_host import ScriptFiles
+from ._first_host import FirstHostFiles
 from ._inputs import Inputs, existing
 from ._life import Lives
 from ._opened import Opened
 from ._outline import Code
 from ._result import Result
+from ._rewritten import Rewritten
 from ._storage import digest, keep, make_folder, remember, stamp
 
 # Files that only variables name are looked for among so many strings, which must not cost much.
@@ -54,7 +55,8 @@ class Identity:
         code: Code,
         lives: Lives,
         options: dict[str, Any],
-        script_files: ScriptFiles,
+        first_hosts: FirstHostFiles,
+        rewritten: Rewritten,
     ) -> None:
         self._tasks, self._shared = parts["tasks"], parts["shared"]
         self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
@@ -79,7 +81,9 @@ class Identity:
         )
         if code.modules:
             self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
-        self.opened = Opened(notes / f"opened-{mapping}", self.inputs, lives, script_files)
+        self.opened = Opened(
+            notes / f"opened-{mapping}", self.inputs, lives, first_hosts, rewritten
+        )
         self.settings.update(self.opened.changes(paths, options))
         if times := lives.times_superseded(version_of(self.settings, self.inputs.digest())):
             self.settings[_SUPERSEDED] = str(times)

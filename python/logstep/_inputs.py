@@ -393,7 +393,10 @@ class Inputs:
             if changed and self._pages:
                 # The signs of life first, so that the notes are complete up to then.
                 judge = judge or _Judge(
-                    *self._lives.last(has_just_run), self._notes.read(), self._lives.is_step_saved()
+                    *self._lives.last(has_just_run),
+                    self._notes.read(),
+                    self._lives.is_step_saved(),
+                    self._lives.may_next_step_write(),
                 )
                 own = {it for it in changed if self._is_rewritten_later(it, files.get(it))}
                 others = [it for it in changed if it not in own]
@@ -428,6 +431,7 @@ class _Judge(NamedTuple):
     script: Life
     notes: dict[str, set[str]]
     is_step_saved: bool
+    may_next_step_write: bool
 
     def own_changes(
         self,
@@ -444,8 +448,12 @@ class _Judge(NamedTuple):
         own = {path for path in changed if self._is_own(root, path, files.get(path), known, False)}
         unseen = [path for path in sorted(own & files.keys()) if not self._is_seen(path)]
         # After a kill, the last second's files come after the last sign of life. That excuses them
-        # only where the job's other programs are known to write.
+        # only where the job's other programs are known to write, or a later step's may.
         is_for_output = bool(unseen) or not has_inputs
+        if self.may_next_step_write and self.is_step_saved and not is_for_output:
+            late = [it for it in changed if it not in own and it not in known and it in files]
+            unseen = [it for it in late if self._is_own(root, it, files[it], known, True)]
+            own.update(unseen)
         for path in set(changed) - own:
             is_likely = (
                 is_for_output or self._is_seen(path) or path in known and not known[path].version

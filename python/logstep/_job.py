@@ -23,6 +23,7 @@ from ._made import Made
 from ._outline import Outline
 from ._output import Output
 from ._result import LIST, REPAIR, Result
+from ._rewritten import Rewritten
 from ._runs import Runs
 from ._storage import digest, exists, patiently, wait_for
 from ._worker import serve
@@ -61,6 +62,7 @@ class Job:
         self._is_open = False
         self._outline = Outline()
         self._first_host = FirstHost(self._state)
+        self._rewritten = Rewritten()
         self._has_worked = False
         # As the latest step that has been reused or launched sees them.
         self._lives: Lives | None = None
@@ -123,7 +125,13 @@ class Job:
                 "made: leave the block first. Its steps are saved"
             ) from None
         if error is None and self._results:
-            patiently(self._publish)
+            try:
+                patiently(self._publish)
+            except (JobFailed, OSError):
+                # A quicker host's script is free to remove the state folder once it has left.
+                is_there = self._place.launch and self._destination.is_result(self._results[-1])
+                if not (is_there and wait_for(self._runs.is_removed, _CACHE_SECONDS)):
+                    raise
 
     def _note_missing_files(self) -> None:
         """Without that note the next launch may be refused, so one host's is enough."""
@@ -201,7 +209,9 @@ class Job:
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
         patiently(self._runs.check_folder)
-        script_files = patiently(
+        if self._place.launch:
+            patiently(self._rewritten.update)
+        first_hosts = patiently(
             lambda: self._first_host.meet(number, lambda: self._run <= self._runs.last_finished())
         )
         for made in self._made:
@@ -213,7 +223,9 @@ class Job:
         )
         context, code = patiently(lambda: self._context(chunksize, lives)), self._outline.so_far()
         identity = patiently(
-            lambda: Identity(parts, number, context, code, lives, self._options, script_files)
+            lambda: Identity(
+                parts, number, context, code, lives, self._options, first_hosts, self._rewritten
+            )
         )
         self._first_host.reach(number, identity.opened.changed_files())
 

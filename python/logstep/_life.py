@@ -136,12 +136,19 @@ class Lives:
         refresh_name(sign := self._writing(self._step - 1))
         return exists(sign)
 
+    def may_next_step_write(self) -> bool:
+        return exists(self._writing(self._step + 1))
+
     def _writing(self, step: int) -> Path:
         return Path(self.state, "inputs", f"writes-{self._run}-{step}")
 
     def is_rewritten(self, path: str) -> bool:
         """By any step."""
         return path in self._rewriters
+
+    def is_being_rewritten(self, path: str) -> bool:
+        """By this step, whose workers may have noted that just now."""
+        return str(self._step) in self._rewrites.read().get(path, ())
 
     def rewritten_later(self) -> list[str]:
         """The files that later steps have written or removed, and that were there before them."""

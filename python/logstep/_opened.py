@@ -18,7 +18,7 @@ import stat
 import sys
 import time
 import zlib
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from itertools import islice
 from pathlib import Path
@@ -27,13 +27,14 @@ from typing import Any, Callable, Iterator
 from . import _environment, _inherited, _result, _script_reads
 from ._clock import script_began, server_time
 from ._errors import JobFailed, warn
-from ._first_host import ScriptFiles
+from ._first_host import FirstHostFiles
 from ._inputs import READ, UPDATED, WRITTEN, Inputs, accesses, own_logs, patterns_in, shell_command
 from ._life import Lives
 from ._made import Made
 from ._notes import Notes
 from ._outline import read_sources, source_of
 from ._own_code import is_own, is_own_file
+from ._rewritten import Rewritten
 from ._storage import (
     digest,
     exists,
@@ -43,13 +44,13 @@ from ._storage import (
     recall,
     remember,
     revise,
+    sample,
     stamp,
     status_of,
 )
 
 # Smaller files count by their content, and larger ones by size, date and a few samples.
 _CONTENT_BYTES = 1 << 20
-_SAMPLES = 4
 _DATED = ", dated "
 # A large one that the script has just written also has its arguments, and a checksum.
 _MADE = ", made from "
@@ -102,16 +103,19 @@ class Opened:
     """
 
     def __init__(
-        self, folder: Path, inputs: Inputs, lives: Lives, script_files: ScriptFiles
+        self,
+        folder: Path,
+        inputs: Inputs,
+        lives: Lives,
+        first_hosts: FirstHostFiles,
+        rewritten: Rewritten,
     ) -> None:
         self._folder, self._inputs, self._lives = folder, inputs, lives
         # The task of the present call. None in a reducer, and in the script.
         self._task: int | None = None
         self._notes = Notes(folder)
         self.made = Made(self._record("made"), is_finished=lives.is_run_finished())
-        self._script_files = script_files
-        # Those of them that a call has found shorter than the script left them.
-        self._cut_short: set[str] = set()
+        self._first_hosts, self._rewritten = first_hosts, rewritten
         self._here = os.path.join(os.getcwd(), "")
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
         self._step_began = time.time_ns()
@@ -170,7 +174,7 @@ class Opened:
     def _without_waived(self, changed: dict[str, str], mentioned: list[str]) -> dict[str, str]:
         """What does not matter keeps the version of the saved work."""
         in_force, versions, hints = self._in_force(), {}, []
-        vouched, theirs = self._script_files.vouched, self._script_files.changed
+        vouched, theirs = self._first_hosts.vouched, self._first_hosts.changed
         names = sorted({*changed, *in_force, *map(self._name, theirs or ())})
         mendable = self._lives.inputs_of_later_tasks() if names else set()
         # Unless this step's functions may have used them too.
@@ -356,8 +360,9 @@ class Opened:
                     continue
                 if how == READ:
                     self._read.add(path)
-                if path not in self._in_call and self._script_files.is_cut_short(path):
-                    self._cut_short.add(path)
+                if how in (READ, _GIVEN) and path not in self._in_call:
+                    with self._unheard():
+                        self._rewritten.before_use(path, self._lives.is_being_rewritten)
                 earlier = self._in_call.get(path)
                 if how == _GIVEN and earlier in (UPDATED, _LISTED):
                     continue
@@ -380,12 +385,17 @@ class Opened:
     def _remember_content(self, path: str) -> None:
         """A file that is only touched, or opened to be locked, is still an input."""
         if self._is_older_data(path) and not self._is_local(path, os.stat(path)):
-            # This reading is not the function's.
-            self._is_noting = True
-            try:
+            with self._unheard():
                 self._touched[path] = stamp(path, _CONTENT_BYTES)
-            finally:
-                self._is_noting = False
+
+    @contextmanager
+    def _unheard(self) -> Iterator[None]:
+        """For readings that are not the function's."""
+        self._is_noting = True
+        try:
+            yield
+        finally:
+            self._is_noting = False
 
     def _entries_of(self, folder: str) -> list[str]:
         """Few enough to leave room for other files."""
@@ -402,6 +412,8 @@ class Opened:
 
         os.register_at_fork(after_in_child=in_child)
         self._descriptors = _inherited.descriptors()
+        with self._unheard():
+            self._rewritten.start()
         # The engine has accepted them. If this is lost, a waiver may fail to keep the saved work.
         with suppress(OSError):
             if self._changed != self._in_force():
@@ -430,7 +442,6 @@ class Opened:
             self.made.note(new_files, map(self._name, self._updated()))
             self._new.clear()
             self._written.clear()
-            self._cut_short.clear()
             self._in_call.clear()
             self._before.clear()
             self._touched.clear()
@@ -440,9 +451,10 @@ class Opened:
             self._is_noting = False
 
     def _check_script_files(self) -> None:
-        uses, is_cut_short = self._in_call.items(), self._script_files.is_cut_short
-        self._cut_short.update(path for path, how in uses if how == READ and is_cut_short(path))
-        self._script_files.check({path for path, how in uses if how != WRITTEN}, self._cut_short)
+        used = {path for path, how in self._in_call.items() if how != WRITTEN}
+        self._first_hosts.check(used)
+        read = {path for path in used if self._in_call[path] == READ}
+        self._rewritten.check(read, used, self._lives.is_being_rewritten)
 
     def _updated(self) -> Iterator[str]:
         """By the present call, which may have opened a file for writing only to lock it."""
@@ -559,7 +571,7 @@ class Opened:
             return _LISTING + digest(names_in(path))
         if status.st_size <= _CONTENT_BYTES:
             return stamp(path, _CONTENT_BYTES)
-        version = f"{status.st_size} bytes like {_sample(path, status.st_size)}"
+        version = f"{status.st_size} bytes like {sample(path, status.st_size)}"
         # It may be this host's own copy, with a date of its own.
         is_elsewhere = status.st_dev not in self._devices
         version += "" if is_elsewhere else f"{_DATED}{status.st_mtime_ns}"
@@ -654,15 +666,6 @@ def _checksum(path: str, _glance: Any) -> int:
         while block := file.read(_CONTENT_BYTES):
             checksum = zlib.crc32(block, checksum)
     return checksum
-
-
-def _sample(path: str, size: int) -> str:
-    """Of blocks from within a file. Its header may hold the time at which it was written."""
-    blocks = []
-    with suppress(PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
-        for number in range(1, _SAMPLES + 1):
-            blocks.append(os.pread(file.fileno(), 4096, size * number // (_SAMPLES + 1)))
-    return digest(blocks)
 
 
 def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:

@@ -117,6 +117,9 @@ class Output:
                 self._link.unlink()  # The project has been moved or copied.
             self._link.symlink_to(self._path)
 
+    def is_result(self, last: Result) -> bool:
+        return self._list() == last._list
+
     def _is_due(self, last: Result) -> bool:
         """Whether the name is free, or has an output that is to be replaced."""
         there = self._list()

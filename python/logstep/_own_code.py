@@ -29,7 +29,7 @@ class Uses(NamedTuple):
     arguments: set[int | None]
     # For each `import` statement: the module, the names after `import`, and the leading dots.
     imports: list[tuple[str, Any, int]]
-    # For `seed` and `seek`, the variables whose method it calls. None stands for any other object.
+    # For `seed`, `seek` and `reset`, the variables whose method it calls. None stands for any other object.
     rewinds: set[tuple[str, str | None]]
 
 
@@ -88,8 +88,9 @@ def uses_of(outermost: CodeType) -> Uses:
             elif step.opcode in dis.hasname and step.argval == "argv":
                 is_index = later.opname == "BINARY_SUBSCR" or later.argrepr == "[]"
                 arguments.add(after.argval if is_index and type(after.argval) is int else None)
-            elif step.opcode in dis.hasname and step.argval in ("seed", "seek"):
-                if step.opname == "IMPORT_FROM" or before.argval == "random":
+            elif step.opcode in dis.hasname and step.argval in ("seed", "seek", "reset"):
+                is_imported = step.opname == "IMPORT_FROM" and step.argval != "reset"
+                if is_imported or before.argval == "random":
                     rewinds.add((step.argval, "random"))
                 elif step.argval == "seed" and _is_new_generator(before, code):
                     continue

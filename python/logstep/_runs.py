@@ -41,7 +41,9 @@ class Runs:
         self._folder = Path(state, "runs")
         _engine.claim(Path(state), output)
         self.state = OwnFolder(state)
-        self._output = os.path.relpath(os.path.realpath(output), os.path.realpath(state))
+        # The state folder may be moved, alone or with the output.
+        self._whole_output = os.path.realpath(output)
+        self._output = os.path.relpath(self._whole_output, os.path.realpath(state))
         names = names_in(state)
         is_empty = all(name.startswith(".logstep-draft-") for name in names)
         if not is_empty and not exists(self._folder):
@@ -68,6 +70,10 @@ class Runs:
                 "host's mount, and run the script again"
             )
 
+    def is_removed(self) -> bool:
+        refresh_name(self._folder / "id")
+        return not exists(self._folder / "id")
+
     def choose(self, overwriter: _engine.Place | None, run_of_first_step: Callable[[], int]) -> int:
         """The number of the run that this script takes part in."""
         last = self.last_finished()
@@ -93,7 +99,9 @@ class Runs:
         return max((int(number) for number, _, kind in names if kind == "finished"), default=0)
 
     def note_output(self, run: int, list_digest: str, launch: str | None) -> None:
-        remember(self._folder / f"{run}.output-{list_digest}", [self._output, launch])
+        remember(
+            self._folder / f"{run}.output-{list_digest}", [self._output, launch, self._whole_output]
+        )
         # If the others cannot see that note, they will never know the output for their own.
         self.check_folder()
 
@@ -101,8 +109,8 @@ class Runs:
         """Whether the job has put this output in place. Its run is then finished, if it was not yet."""
         for name in names_in(self._folder):
             if name.endswith(f".output-{list_digest}"):
-                output, launch = recall(self._folder / name)
-                if output == self._output:
+                output, launch, *whole = recall(self._folder / name)
+                if output == self._output or whole == [self._whole_output]:
                     self.note_finished(int(name.partition(".")[0]), launch)
                     return True
         return False

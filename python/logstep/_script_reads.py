@@ -14,12 +14,12 @@ import time
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, NamedTuple
 
 from ._clock import coarse_time, is_whole_second, script_began, server_time
 from ._inputs import READ, accesses, shell_command
 from ._own_code import is_own_file
-from ._storage import digest, glance, status_of
+from ._storage import digest, glance, likeness, status_of
 
 _FILES = 1000
 # Modules count by their outline, and an earlier result by its pairs.
@@ -32,10 +32,18 @@ _REMOVED: set[str] = set()
 _UNWANTED: set[str] = set()
 _UNWANTED_PATTERNS: set[str] = set()
 # When it last began each file anew.
-_EMPTIED: dict[str, int] = {}
+_EMPTIED: dict[str, Beginning] = {}
 _PAUSES: list[tuple[int, int]] = []
 _is_listening = True
 _tries_at_removal = 0
+
+
+class Beginning(NamedTuple):
+    """Of a file."""
+
+    time: int
+    # If it was written under another name, and renamed.
+    version: str | None
 
 
 def listen() -> None:
@@ -64,7 +72,13 @@ def listen() -> None:
     def on_writing(event: str, arguments: tuple[Any, ...]) -> None:
         if event in WRITES and _is_listening:
             with suppress(OSError, TypeError, ValueError):
-                _EMPTIED.update(dict.fromkeys(_emptied_by(event, arguments), coarse_time()))
+                for path in _emptied_by(event, arguments):
+                    source = (
+                        os.path.abspath(os.fsdecode(arguments[0])) if event == "os.rename" else ""
+                    )
+                    version = _unheard_likeness(source) if _EMPTIED.pop(source, None) else None
+                    _EMPTIED.pop(path, None)
+                    _EMPTIED[path] = Beginning(coarse_time(), version)
 
     sys.addaudithook(hook)
     sys.addaudithook(on_writing)
@@ -95,6 +109,16 @@ def _emptied_by(event: str, arguments: tuple[Any, ...]) -> list[str]:
     return paths[-1:]
 
 
+def _unheard_likeness(path: str) -> str:
+    """That reading is not the script's."""
+    global _is_listening
+    _is_listening = False
+    try:
+        return likeness(path)
+    finally:
+        _is_listening = True
+
+
 def _has_data(path: str) -> bool:
     """Not a folder that the script has just made, or has cleared after its steps in an earlier launch."""
     return os.path.isfile(path) or any(files for _, _, files in os.walk(path))
@@ -105,9 +129,9 @@ def is_listening() -> bool:
     return _is_listening
 
 
-def written() -> list[str]:
-    """The absolute paths of the files that it has begun anew, the newest first."""
-    return list(reversed(_EMPTIED))
+def written() -> dict[str, Beginning]:
+    """The files that it has begun anew, by their absolute paths. The newest is last."""
+    return _EMPTIED
 
 
 def tries_at_removal() -> int:
@@ -125,7 +149,7 @@ def has_emptied(path: str, date: int) -> bool:
     status = status_of(path) if path in _EMPTIED else None
     if not status:
         return False
-    return date + 10**9 * is_whole_second(date) < server_time(_EMPTIED[path], status.st_dev)
+    return date + 10**9 * is_whole_second(date) < server_time(_EMPTIED[path].time, status.st_dev)
 
 
 def would_have_removed(path: str) -> bool:

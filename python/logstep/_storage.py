@@ -21,6 +21,8 @@ _ABSENT = errno.ENOENT, errno.ENOTDIR
 _NO_INPUT = *_ABSENT, errno.ENAMETOOLONG, errno.ELOOP, errno.EACCES, errno.EINVAL, errno.EILSEQ
 # Files count by their content up to this size, and otherwise by size and date.
 CONTENT_BYTES = 16 << 20
+_SMALL_BYTES = 1 << 20
+_SAMPLES = 4
 WITNESS = "had-"
 _TROUBLE = errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.EROFS
 # Four seconds in all, as in the engine.
@@ -121,6 +123,23 @@ def stamp(path: str, content_bytes: int = CONTENT_BYTES) -> str | None:
         with suppress(PermissionError, FileNotFoundError):
             return hashlib.sha256(Path(path).read_bytes()).hexdigest()[:16]
     return f"{status.st_size} bytes of {status.st_mtime_ns}"
+
+
+def sample(path: str, size: int) -> str:
+    """Of blocks from within a file. Its header may hold the time at which it was written."""
+    blocks = []
+    with suppress(PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
+        for number in range(1, _SAMPLES + 1):
+            blocks.append(os.pread(file.fileno(), 4096, size * number // (_SAMPLES + 1)))
+    return digest(blocks)
+
+
+def likeness(path: str) -> str:
+    """The same for files of the same content, whatever their dates. It reads little."""
+    status = status_of(path)
+    if status and stat.S_ISREG(status.st_mode) and status.st_size > _SMALL_BYTES:
+        return f"{status.st_size} bytes like {sample(path, status.st_size)}"
+    return str(stamp(path))
 
 
 def refresh_name(path: str | Path) -> None:

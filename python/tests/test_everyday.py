@@ -192,6 +192,39 @@ def test_tasks_may_have_a_generator_each_but_not_share_one(run):
     assert "share the random generator in `tasks`" in run(script, "one", status=1)
 
 
+@pytest.mark.parametrize("kind", ["Sobol", "Halton", "LatinHypercube"])
+def test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it(run, kind):
+    script = f"""
+        from scipy.stats import qmc
+        it = qmc.{kind}(1, seed=0)
+        with logstep.Job("out", threads=1) as job:
+            job.run(range(3), map=lambda n: [(n, it.random(2))])
+    """
+    assert "share the random generator in `it" in run(script, status=1)
+    if kind != "LatinHypercube":
+        sound = script.replace("it.random", "it.reset().fast_forward(2 * n + 2).random")
+        run(sound.replace('"out"', '"sound"'))
+
+
+class Repeated(Exception):
+    """Workers have made the same draws."""
+
+
+@pytest.mark.xfail(strict=True, raises=Repeated, reason="it may be seeded afresh, or a mere cache")
+def test_nor_one_that_each_worker_makes_on_first_use(start):
+    script = """
+        import functools, random
+        logstep._worker._Leaks.are_too_large = lambda _: True  # So each task has a new worker.
+        rng = functools.lru_cache(lambda: random.Random(0))
+        def draw(n):
+            yield 0, rng().random()
+        with logstep.Job("out", threads=1) as job:
+            print(len(set(job.run(range(2), map=draw))))
+    """
+    if start(script).communicate(timeout=120)[0] == "1\n":
+        raise Repeated
+
+
 @pytest.mark.parametrize("module", ["random", "numpy.random"])
 def test_draws_from_a_global_generator_do_not_repeat_and_get_a_warning(run, module):
     said = run(f"""

@@ -186,3 +186,10 @@ def test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run(st
     monkeypatch.setenv("FAIL", "1")
     assert set(launch(EDITED, 2)) == {"first", "second", "third"}
     assert launch(EDITED, 3) == []
+
+
+def test_a_finished_job_still_knows_its_output_once_the_state_folder_has_been_moved(run):
+    run(SCRIPT)
+    os.renames("out.state", "disk/state")
+    run(EDITED, "state=disk/state")
+    assert output() == 43

@@ -1387,3 +1387,27 @@ def test_a_file_that_only_the_script_has_open_is_no_input(run):
         "print(os.getpid(), file=notes, flush=True), time.sleep(0.02)\nf = abs"
     )
     stop_edit_and_resume(run, script, lambda: None, 0)
+
+
+def test_a_kill_does_not_make_a_later_steps_last_files_inputs_of_an_earlier_one(start, run):
+    script = """
+        def pack(folder):
+            os.system("test -e killed || { touch packing; sleep 600; }")
+            yield 0, 0
+        with logstep.Job("out", threads=1) as job:
+            job.run(["s/0", "s/1"], map=lambda it: [(0, 0)])
+            job.run(["s/0", "s/1"], map=pack)
+    """
+    write("s/0/in", ""), write("s/1/in", "")
+    killed = start(script)
+    await_true(lambda: os.path.exists("packing"))
+    killed.kill()
+    await_true(lambda: not processes_in_this_folder())
+    # The program's file is a second later than the job's last sign of life.
+    time.sleep(1.1)
+    write("s/0/packed", ""), write("killed", "")
+    date = os.stat("s/0/packed").st_ctime_ns - 10**9
+    for path in Path("out.state").glob("step-2.state/*"):
+        os.utime(path, ns=(date, date))
+    said = run(script)
+    assert "step 1 is reused" in said and "s/0/packed appeared while the job ran" in said

@@ -2,6 +2,7 @@
 
 import os
 import random
+import sys
 from pathlib import Path
 
 import logstep
@@ -19,6 +20,9 @@ ROUNDS = """
         open(f"using{{turn}}", "w").close()
         while turn and os.path.exists("hold"): time.sleep(0.01)
         yield 0, open("tab" + "le").read()
+    def replace(text):
+        open(f"draft{{host}}", "w").write("round\\n" + text)
+        os.replace(f"draft{{host}}", "table")
     def write(text, pause=lambda: None):
         with open("table", "w", buffering=1) as table:
             table.write("round\\n")
@@ -115,23 +119,48 @@ def test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached(laun
         raise Wrong
 
 
-def read_while_the_other_host_writes(launch, text):
+def read_while_the_other_host_writes(launch, write, text, then="until('never', 600)"):
     """That host is slow to reach the second round's write, which the first has made already."""
     Path("hold").touch()
-    slow = f"if turn and host: until('using1', 600), write({text!r}), until('never', 600)"
-    first, _ = launch(f"{slow}\n            write(str(turn))", hosts=2)
+    slow = f"if turn and host: until('using1', 600), {write}({text!r}), {then}"
+    first, _ = launch(f"{slow}\n            {write}(str(turn))", hosts=2)
     await_true(lambda: os.path.exists("using1") and Path("table").read_text() == "round\n" + text)
-    Path("hold").unlink()
+    Path("hold").rename("seen")
     return ends_of([first])
 
 
-def test_a_function_does_not_use_a_file_that_a_slow_host_has_begun_to_write_again(launch):
-    statuses, said = read_while_the_other_host_writes(launch, "")
+@pytest.mark.parametrize("write, text", [("write", ""), ("write", "0"), ("replace", "0")])
+def test_a_function_waits_while_a_slow_host_puts_part_of_a_file_there_or_an_old_one(
+    launch, write, text
+):
+    catches_up = "until('seen', 600), until('out', 3)"
+    statuses, said = read_while_the_other_host_writes(launch, write, text, catches_up)
+    assert (statuses, answer()) == ([0], "round\n1"), said
+
+
+def test_and_fails_if_that_host_never_catches_up(launch, monkeypatch):
+    monkeypatch.setattr(
+        sys.modules[__name__], "ROUNDS", "\n    logstep._rewritten._WAIT_SECONDS = 0" + ROUNDS
+    )
+    statuses, said = read_while_the_other_host_writes(launch, "replace", "0")
     assert statuses == [1] and "is still writing" in said and not answer()
 
 
-@pytest.mark.xfail(strict=True, raises=Wrong, reason="only its size is compared")
-def test_nor_one_in_which_a_late_host_has_put_an_earlier_round(launch):
-    read_while_the_other_host_writes(launch, "0")
-    if answer() == "round\n0":
+@pytest.mark.xfail(strict=True, raises=Wrong, reason="each host's version may be its own")
+def test_nor_does_it_use_an_old_one_that_differs_from_its_own_scripts(launch):
+    read_while_the_other_host_writes(launch, "replace", "0, written by host 1")
+    if answer() == "round\n0, written by host 1":
         raise Wrong
+
+
+def test_the_first_host_may_remove_the_state_folder_before_the_others_have_left(
+    launch, monkeypatch
+):
+    ending = """
+        if host: open(f"done{{host}}", "w").close(), until("removed", 600)
+        else: until("done1", 600)
+    if not host: os.system("rm -r out.state; touch removed")
+    """
+    monkeypatch.setattr(sys.modules[__name__], "ROUNDS", ROUNDS + ending)
+    statuses, said = ends_of(launch("write('0')", hosts=2))
+    assert (statuses, answer()) == ([0, 0], "round\n0"), said

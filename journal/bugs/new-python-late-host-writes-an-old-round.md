@@ -1,0 +1,17 @@
+# A late host put an old round's file under the running step
+
+**Showed.** Every host's script wrote `model.txt` before each step. One was paused, and then went through the rounds that it had missed. Tasks read its old models, and all exited 0 with 5 for 6.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A worker compared a file only as it first met it, and never one that was newer than the step.
+
+**Fix.** On several hosts, each script keeps the size of what it has written, and the versions of its earlier rounds (`_rewritten`). A function that opens a shorter or an earlier one waits up to 20 s for the right one.
+Its call fails if that does not come, or if the file changes meanwhile, unless the step's own tasks write it.
+
+**Open.** An old version is not known if each host's differs, as when it holds a time, or if a program wrote it. A file that is written in place may also be taken for right as a worker starts.
+To fail on every version but the script's own would fail each job whose hosts' files differ harmlessly. Write such files under `is_first_host`.
+
+**Test.** `test_a_function_waits_while_a_slow_host_puts_part_of_a_file_there_or_an_old_one` and the next two in `python/tests/test_script_files.py`. The last is expected to fail.
+
+**Cost.** Before each step, a script reads up to 1 MiB of each of the last 100 files that it has written. A call that uses one looks at it twice, and may be tried again.

@@ -471,6 +471,17 @@ fn a_gap_in_the_log_is_refused_by_name() {
     assert_eq!(job.attempts(), [5]);
 }
 
+#[test]
+fn so_it_is_on_several_hosts_whose_first_look_reads_back_into_it() {
+    let job = Job::numbered(6, "[ $LOGSTEP_TASK != 5 ] || exit", "");
+    job.run("--threads 1 --keep-going").assert_refused(&["task 5"]);
+    // The search for the log's end passes over this one.
+    job.sh("cd out.state; test -e log/0000000002; test ! -e log/0000000003; rm heartbeat log/0000000001");
+    for host in job.start_hosts(&[1, 1, 1], ONE) {
+        host.wait().assert_refused(&["log/0000000001", "missing"]);
+    }
+}
+
 /// A host's search for the log's end begins where the heartbeat says, and so meets other records than a
 /// search from the start.
 #[test]

@@ -166,8 +166,11 @@ impl StorageThreads {
             let _ = events.send(match reply {
                 Ok(None) => return,
                 Ok(Some(event)) => event,
-                // With nothing but errors, it might wait for ever for a job that has long ended.
-                Err(error) if log_client.owes_first_look() && is_trouble(&error) => {
+                // With nothing but errors, it might wait for ever for a job that has long ended, or for a
+                // record that is lost.
+                Err(error)
+                    if log_client.owes_first_look() && (is_trouble(&error) || may_pass(&error)) =>
+                {
                     Event::LogUnusable { error, is_proposal }
                 }
                 Err(error) if may_pass(&error) => {

@@ -285,6 +285,24 @@ fn a_host_whose_log_is_hidden_as_it_is_about_to_launch_leaves_that_to_another() 
     job.finish(others.into_iter().chain([sick]));
 }
 
+#[test]
+fn so_does_one_that_has_joined_late_and_meets_that_only_at_the_end() {
+    if !machine::have_root() {
+        return;
+    }
+    let ((job, _data), list) = (crate::views::two_runs(), Job::loopback_hosts(3));
+    let options = |index| format!("{list} --host-index {index} --threads 1 --start-wait 100ms");
+    job.write("hold", "");
+    let (rename, outer) = (Calls::first("rename", "*.staging"), ["unshare", "--mount"]);
+    let first = job.start_faulty(rename, Fault::Hold, &options(0));
+    wait_until("the job runs", || job.count("epoch") > 0);
+    let late = job.start_under(&outer, &options(2));
+    wait_until("it has started its nodes", || !late.nodes().is_empty());
+    on_host(&job, &late, &empty("out.state/log"));
+    job.sh("rm hold");
+    job.finish([first, late]);
+}
+
 /// Starts host 0 of two with an empty folder over the log, and lets the job go to its end.
 fn resume_without_the_log(job: &Job, list: &str) -> Host {
     let host = job.start("--threads 1");

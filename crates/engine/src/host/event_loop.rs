@@ -285,7 +285,13 @@ impl EventLoop {
             }
             reap_lock.hold(|| match (doubts_inputs, may_lack_inputs) {
                 (false, _) => Ok(()),
-                (true, false) => workload.check_inputs(&epoch.launch),
+                (true, false) => match workload.check_inputs(&epoch.launch) {
+                    // It would have been excluded for that, had it met it sooner.
+                    Err(error) if wrong_mount_in(&error).is_some() => {
+                        workload.check_visible_inputs(&epoch.launch, &tick)
+                    }
+                    checked => checked,
+                },
                 (true, true) => workload.check_visible_inputs(&epoch.launch, &tick),
             })
         });

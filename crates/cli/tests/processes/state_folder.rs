@@ -292,6 +292,16 @@ fn a_state_folder_that_has_been_moved_deletes_nothing_where_it_was() {
 }
 
 #[test]
+fn one_that_is_moved_between_the_seal_and_the_rename_is_asked_back() {
+    let (job, rename) = (job("old"), Calls::first("rename", "*.staging"));
+    let _ = job.start_faulty(rename, Fault::Kill, "--state work").wait();
+    job.sh("mv work out.state");
+    job.run(ONE).assert_refused(&["work", "move it back"]);
+    job.sh("mv out.state work");
+    job.finish([job.start("--state work")]);
+}
+
+#[test]
 fn a_rerun_deletes_nothing_in_a_hidden_folder_that_another_account_has_made() {
     if !machine::have_root() {
         return;

@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use logstep_io::fs::{self, File};
 use logstep_protocol::message::record::Sealed;
 use logstep_store::{
@@ -150,6 +150,14 @@ fn is_there(state: &Anchor, path: &Path) -> Result<bool> {
         true => state.clone(),
         false => state.elsewhere(parent(parent(path))),
     };
+    // The hidden folder has another name, so this lay in a state folder.
+    if anchor.home() != state.home() && parent(path).ends_with("out") {
+        ensure!(
+            patiently(|| fs::try_exists(anchor.home())).with_context(|| unreadable(path))?,
+            "the output was finished in {}, which is gone. If the state folder has been moved, move it back",
+            anchor.home().display()
+        );
+    }
     refresh(parent(path));
     Ok(patiently(|| anchor.find(path)).with_context(|| unreadable(path))?.is_some())
 }

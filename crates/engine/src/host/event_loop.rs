@@ -426,8 +426,9 @@ impl EventLoop {
                 self.tell(Local::StepDown(failure(&error)));
                 self.membership.handle_reply(now, Reply::Looked(None));
             }
-            // The members are at it too, and will say how the job ends.
-            Event::Unpublished(_) if self.membership.reaches_a_member() => {
+            // The members are at it too, and will say how the job ends, unless they are paused.
+            Event::Unpublished(error) if self.membership.reaches_a_member() => {
+                self.console.warn(format!("{error:#}; trying again"));
                 self.membership.handle_reply(now, Reply::Looked(None));
             }
             Event::Seconded(launch) => {

@@ -10,7 +10,7 @@
 #SBATCH --time=12:00:00
 #SBATCH --exclusive
 #SBATCH --ntasks-per-node=1
-# The job keeps its other hosts when one fails. If that one ran this script, Slurm requeues the job.
+# The job keeps its other hosts when one fails.
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
@@ -40,6 +40,15 @@ finish() { rm -f "$in_vain"; exit "$1"; }
 
 knows_before=true
 before=$(logstep status --json "$state" 2>/dev/null) || [[ ! -e $state/log ]] || knows_before=false
+
+# If the host that runs this script fails, Slurm would keep the others idle. So two of them watch it.
+if ((${SLURM_JOB_NUM_NODES:-1} > 1)); then
+  watch='trap "" USR1; until sinfo -h -n "$0" -t down -o %N | grep -q .; do sleep 10; done
+    scontrol requeue "$SLURM_JOB_ID"'
+  watchers=$((SLURM_JOB_NUM_NODES > 2 ? 2 : 1))
+  srun --overlap --mem=0 --no-kill --kill-on-bad-exit=0 --exclude="$SLURMD_NODENAME" --nodes=$watchers \
+    --ntasks=$watchers --ntasks-per-node=1 sh -c "$watch" "$SLURMD_NODENAME" &>/dev/null &
+fi
 
 # Some sites end a whole step when one of its tasks ends, so say that this one is to go on.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none logstep "$@"

@@ -8,6 +8,6 @@
 
 **Fix.** If the folder has gone, an output with the checksums of the host's own last step will do. The output is noted by its whole path too.
 
-**Test.** `test_the_first_host_may_remove_the_state_folder_before_the_others_have_left` in `python/tests/test_script_files.py`, and the last test in `test_overwrite.py`.
+**Test.** `test_the_first_host_may_remove_the_state_folder_before_the_others_have_left` in `python/tests/test_script_files.py`, and `test_a_finished_job_still_knows_its_output_once_the_state_folder_has_been_moved`.
 
 **Cost.** None.

@@ -199,6 +199,7 @@ class Output:
         if not exists(grave):
             try:
                 os.rename(self._path, grave)
+                self._put_back_if_another(grave)
                 warn(f"overwrite=True discards the old {self._path}")
             except OSError as error:
                 if error.errno not in (errno.ENOTEMPTY, errno.EEXIST, errno.ENOENT):
@@ -209,6 +210,14 @@ class Output:
                 f"{self._path} has been put back since this run set it aside: move it elsewhere, "
                 "and run the script again. Its steps are saved"
             )
+
+    def _put_back_if_another(self, grave: Path) -> None:
+        """A script that was paused just before its rename has buried whatever had that name by then."""
+        if _list_of(grave) != self._found:
+            with suppress(OSError):
+                os.rename(grave, self._path)
+            where = grave if exists(grave) else self._path
+            raise JobFailed(f"{where} is not this job's output: move it elsewhere")
 
     def _is_apart(self) -> bool:
         return self._path.parent.stat().st_dev != self._state.stat().st_dev

@@ -193,3 +193,38 @@ def test_a_finished_job_still_knows_its_output_once_the_state_folder_has_been_mo
     os.renames("out.state", "disk/state")
     run(EDITED, "state=disk/state")
     assert output() == 43
+
+
+def test_a_script_that_is_paused_as_it_buries_the_old_output_puts_back_another_folder(run):
+    run(SCRIPT)
+    swap = """
+    def swap(event, paths):
+        if event == "os.rename" and "/replaced/" in str(paths[1]) and not os.path.exists("old"):
+            os.system("mv out old; mkdir out; touch out/theirs")
+    sys.addaudithook(swap)"""
+    assert "out is not this job's output" in run(swap + EDITED, status=1)
+    assert os.listdir("out") == ["theirs"]
+    os.rename("out", "theirs"), ran_since(), run(swap + EDITED)
+    assert (ran_since(), output()) == ([], 43)
+
+
+class Left(Exception):
+    """Intermediate data has outlived its job."""
+
+
+@pytest.mark.xfail(strict=True, raises=Left, reason="a step that is reused starts no engine")
+def test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch(run):
+    script = """
+        def keep(_, values):
+            os.system("mkdir -p kept; cp -a out.state/step-1.state/runs kept")
+            return values
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run([0, 1], map=lambda n: [(n, n and os.stat("go").st_size)], reduce=keep)
+    """
+    run(script, status=1), Path("go").touch(), run(script)
+    # As if the clean-up had not happened.
+    os.system("cp -a kept/runs out.state/step-1.state")
+    assert list(Path("out.state").rglob("*.pack"))
+    run(script)
+    if list(Path("out.state").rglob("*.pack")):
+        raise Left

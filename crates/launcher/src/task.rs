@@ -1,7 +1,8 @@
 //! What srun or mpirun tells each of its tasks through the environment.
 
-use std::{env, iter};
+use std::{env, fs, iter};
 
+use rustix::process::getsid;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// This process, as one of a launcher's tasks.
@@ -41,7 +42,9 @@ const MPI_RANKS: [[&str; 4]; 2] = [
 impl LauncherRank {
     /// This process, if a launcher started it.
     pub fn current() -> Option<Self> {
-        Self::from_variables(&|name| env::var(name).ok())
+        let task = Self::from_variables(&|name| env::var(name).ok());
+        // That shell is the step's task. The other tasks' shells have no terminal, and have exited.
+        task.filter(|task| task.slurm_host.is_none() || !is_typed_under_srun())
     }
 
     /// The host's name, as the scheduler would want it in a hostlist.
@@ -83,6 +86,22 @@ impl LauncherRank {
         let task = MPI_RANKS.iter().find_map(mpirun).or_else(srun);
         task.filter(|task| task.local_rank < task.local_tasks)
     }
+}
+
+/// Whether this is a command of the shell that `srun --pty bash` gives. The tasks of an `srun` that is
+/// typed there have its variables too, but are in other sessions.
+fn is_typed_under_srun() -> bool {
+    let command_of_session = || {
+        let leader = getsid(None).ok()?.as_raw_nonzero();
+        fs::read_to_string(format!("/proc/{leader}/cmdline")).ok()
+    };
+    let is_interactive_shell = |command: String| {
+        let mut words = command.split_terminator('\0');
+        words.next().is_some_and(|program| program.ends_with("sh"))
+            && words.all(|word| word.starts_with('-'))
+    };
+    env::var_os("SLURM_PTY_PORT").is_some()
+        && command_of_session().is_some_and(is_interactive_shell)
 }
 
 /// Looks a host up in counts such as `2(x3),1`.

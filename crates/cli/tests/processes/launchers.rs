@@ -118,6 +118,35 @@ fn a_batch_job_outlives_a_host_and_its_time_limit_and_ends_on_fewer_hosts() {
 }
 
 #[test]
+fn so_it_does_the_host_that_runs_its_script() {
+    let Some(slurm) = Slurm::up(3) else { return };
+    let job = Job::paced(&data::skewed(MIB), 100);
+    job.allow(20);
+    let script = format!("{ROOT}/examples/slurm/campaign.sbatch");
+    let sbatch = r#"shift; exec sbatch --wait --nodes=2-3 -o log "$0" "$@""#;
+    let submit = ["env", &slurm.variable(), "sh", "-c", sbatch, &script];
+    let batch = job.start_under(&submit, "--save-every 200ms --suspect-after 5s");
+    job.await_saved_over(0);
+    let facts =
+        || slurm.home.sh(&format!("export {}; squeue -hs; scontrol show job 1", slurm.variable()));
+    wait_until("the host is watched", || facts().contains(" sh "));
+    assert!(facts().contains("BatchHost=h1"));
+    slurm.rig("crash", "h1");
+    wait_until("it is requeued", || facts().contains("Restarts=1"));
+    job.allow_all();
+    job.finish([batch]);
+}
+
+#[test]
+fn a_command_that_is_typed_in_sruns_shell_does_not_wait_for_that_steps_other_tasks() {
+    let job = Job::grouping(b"a\n");
+    let step = "SLURM_JOB_ID=7 SLURM_PROCID=0 SLURM_LOCALID=0 SLURM_NODEID=0 SLURM_STEP_NUM_TASKS=2 \
+        SLURM_STEP_TASKS_PER_NODE=2 SLURMD_NODENAME=h1 SLURM_PTY_PORT=1";
+    let typed = format!(r#"echo "${{@@Q}}; exit" | env {step} setsid --wait bash"#);
+    job.finish([job.start_under(&["bash", "-c", &typed, "bash"], "")]);
+}
+
+#[test]
 fn plain_mpirun_starts_a_node_for_each_task() {
     let home = Job::new();
     let job = Job::call(&home.path("cohort"), COHORT);

@@ -15,6 +15,10 @@ use crate::{
 
 const ONE: &str = "--threads 1";
 
+/// It can still reach the program, wherever that has been built.
+const AS_A_USER: [&str; 4] =
+    ["setpriv", "--reuid=4242", "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"];
+
 fn with_umask(umask: &str) -> [&str; 4] {
     ["sh", "-c", r#"umask $0 && exec "$@""#, umask]
 }
@@ -78,16 +82,26 @@ fn a_new_output_has_the_group_and_acl_of_its_own_folder_wherever_the_state_lies(
 }
 
 #[test]
+fn the_rights_of_a_group_that_the_user_is_not_in_do_not_pass_to_another() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = job("old");
+    job.sh("mkdir -m 777 lab; chgrp 4243 .; chmod 2777 .; setfacl -d -m g::rwx,o::- .");
+    let exit = job.start_under(&AS_A_USER, "--threads 1 --state lab/state").wait();
+    exit.assert_success();
+    assert!(exit.stderr.contains("may not get the group and ACL"), "{}", exit.stderr);
+    assert_eq!(job.sh("stat -c %a out out/part-00000 | xargs"), "700 600\n");
+}
+
+#[test]
 fn an_empty_output_that_the_user_cannot_replace_is_refused_before_any_work() {
     if !machine::have_root() {
         return;
     }
     let job = job("old");
     job.sh("chmod 1777 .; chmod a+r in; mkdir -m 777 out; chown 4243 out");
-    // It can still reach the program, wherever that has been built.
-    let user = "--reuid 4242 --inh-caps +dac_read_search --ambient-caps +dac_read_search";
-    let as_user = Vec::from_iter(["setpriv"].into_iter().chain(user.split(' ')));
-    job.start_under(&as_user, ONE).wait().assert_refused(&["out belongs to another account"]);
+    job.start_under(&AS_A_USER, ONE).wait().assert_refused(&["out belongs to another account"]);
     assert!(!job.path("ran").exists());
 }
 

@@ -53,7 +53,7 @@ pub fn copy_access(from: &Path, to: &Path) -> io::Result<()> {
     // The owner needs to write in a folder in order to rename it.
     let mut mode = old.mode() & 0o7777 | OWNER;
     if old.uid() == new.uid() {
-        ACLS.into_iter().try_for_each(|name| copy_acl(name, &from, &to))?;
+        ACLS.into_iter().try_for_each(|name| set_acl(name, acl_of(name, &from)?, &to))?;
     } else {
         mode &= new.mode();
     }
@@ -77,30 +77,40 @@ pub fn copy_inheritance(from: &Path, to: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(()),
         from => (from?, open_folder(CWD, to)?),
     };
-    copy_acl(DEFAULT_ACL, &from, &to)?;
     let (old, new) = (from.metadata()?, to.metadata()?);
-    let mut setgid = old.mode() & SETGID;
-    if setgid != 0 && old.gid() != new.gid() {
-        match fchown(&to, None, Some(old.gid())) {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => setgid = 0,
-            changed => changed?,
-        }
+    let (mut setgid, mut acl) = (old.mode() & SETGID, acl_of(DEFAULT_ACL, &from)?);
+    let regrouped = match setgid != 0 && old.gid() != new.gid() {
+        true => fchown(&to, None, Some(old.gid())),
+        false => Ok(()),
+    };
+    if regrouped.is_err() {
+        // This user is not in that group, and its rights must not pass to another.
+        setgid = 0;
+        acl.iter_mut().for_each(|acl| shut_out_owning_group(acl));
     }
+    set_acl(DEFAULT_ACL, acl, &to)?;
     match to.metadata()?.mode() & 0o7777 {
-        mode if mode & SETGID == setgid => Ok(()),
-        mode => to.set_permissions(Permissions::from_mode(mode ^ SETGID)),
+        mode if mode & SETGID == setgid => regrouped,
+        mode => to.set_permissions(Permissions::from_mode(mode ^ SETGID)).and(regrouped),
     }
 }
 
-fn copy_acl(name: &str, from: &File, to: &File) -> io::Result<()> {
-    let copied = match acl_of(name, from)? {
+/// A POSIX ACL is a version of four bytes, and entries of a tag, rights and an id, of two, two and four.
+fn shut_out_owning_group(acl: &mut [u8]) {
+    const OWNING_GROUP: [u8; 2] = 4u16.to_le_bytes();
+    let entries = acl.get_mut(4..).unwrap_or_default().chunks_exact_mut(8);
+    entries.filter(|entry| entry[..2] == OWNING_GROUP).for_each(|entry| entry[2..4].fill(0));
+}
+
+fn set_acl(name: &str, acl: Option<Vec<u8>>, to: &File) -> io::Result<()> {
+    let set = match acl {
         acl if acl == acl_of(name, to)? => Ok(()),
         Some(acl) => fsetxattr(to, name, &acl, XattrFlags::empty()),
         None => fremovexattr(to, name),
     };
-    match copied {
+    match set {
         Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(()),
-        copied => Ok(copied?),
+        set => Ok(set?),
     }
 }
 

@@ -435,7 +435,7 @@ altered frames on encrypted links, panics in Rust jobs, or `ulimit`. Nobody but 
 
 ## The eighth check
 
-Its author wrote none of the system, listed the promises from the brief, the interface and the guides, and read the code only to find causes.
+Its author wrote none of the system, listed the promises from the requirements, the interface and the guides, and read the code only to find causes.
 
     sudo check/check.py --workload ChangingStream    # or ChangingCall, ChangingPython or Gzip
     sudo check/check.py --workload Long --faults sickness    # or mounts, or short-cuts, which was --short-cuts
@@ -518,7 +518,7 @@ output, edits of functions in Python, and whether sick hosts cost what is claime
 
 ## The ninth check
 
-Its author wrote none of the system, listed the promises afresh from the brief, the interface, the README and the guides, and read the
+Its author wrote none of the system, listed the promises afresh from the requirements, the interface, the README and the guides, and read the
 code only to find causes. As root:
 
     NFS="nfs nfs-overwrite nfs-Call nfs-Python nfs-Python-overwrite"

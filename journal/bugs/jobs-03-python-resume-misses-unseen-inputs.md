@@ -20,7 +20,7 @@ answer, and one whose tool ignores it, look the same, and only the first may be 
 `os.path.exists` show whether its answer goes into a pair, or ends a wait for a file that comes while the job is stopped.
 
 **Test.** `test_a_resume_does_not_mix_versions_of_what_only_other_code_reads` in `python/tests/test_resumes.py`, which
-is expected to fail, as is the test after it. The mended cases are in the tests around them.
+is expected to fail, as is `test_a_resume_does_not_mix_answers_to_whether_a_file_exists`. The mended cases are in the tests around them.
 
 **Cost.** A variable that differs in each launch, and that a function reads for more than a message,
 [gets the step refused](new-python-unchanged-job-refused.md), unless its name shows that or it is read from `os.environb`. A host that comes late with another value is left out. A

@@ -13,6 +13,6 @@ only damage that changes neither passes. After that look, any does.
 makes the same calls, with the same answers, as one whose byte stays sound, so both publish. Another reading only moves the window, which always lasts as long as that reading takes, and the output may go bad
 after the rename as well. But the damage cannot stay hidden: `checksums.tsv` is computed from the bytes as they were made, so `logstep verify` finds it at any later time.
 
-**Test.** Expected to fail: `known_issues::output`, and `in_a_large_output_a_bit_that_flips_after_its_reading_is_found`.
+**Test.** Expected to fail: `known_issues::output::damage_between_the_last_check_and_the_rename_is_not_published`, and `in_a_large_output_a_bit_that_flips_after_its_reading_is_found`.
 
 **Cost.** None.

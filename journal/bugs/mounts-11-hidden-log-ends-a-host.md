@@ -10,4 +10,4 @@
 
 **Test.** `a_host_whose_log_is_hidden_is_excluded_and_stays` in `crates/cli/tests/processes/mounts.rs`.
 
-**Cost.** None.
+**Cost.** None. A host that can reach no member still exits with that error.

@@ -10,7 +10,10 @@ names. A leader that was fenced left its last manifest for a sweep that had been
 
 **Fix.** An empty file beside the folder announces its rename, and a receipt in `plans` takes over before the clean-up. With
 neither, an empty folder is put in its place, which the last check withdraws, so the work is done again. An output counts only if
-its parent lists it. A fenced leader deletes its manifest. If its host ends it in between, that is left for a rerun.
+its parent lists it. A fenced leader deletes its manifest.
+
+**Open.** A host that wakes after the end, and is ended before it has tidied up, leaves a manifest or an unfinished file of the output in the state folder. That breaks P18, until a rerun deletes it.
+Nobody else is left to do so. No expected failure shows it.
 
 **Test.** `publishing::the_work_is_done_again_if_the_sealed_output_is_deleted_but_not_if_it_was_published`,
 `sealing::a_sealed_folder_that_is_deleted_is_made_again`, and `state_folder::a_leader_that_wakes_after_the_end_deletes_its_manifest`.

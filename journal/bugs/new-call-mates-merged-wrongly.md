@@ -19,6 +19,6 @@ Mates that stay apart keep their own strands.
 since mates that stay apart lose the reverse one's bases. And 7 of 300 long insertions are misspelt, where 5 were before and 14 in between. At 300x neither was seen.
 
 **Test.** `mates_that_barely_meet_in_a_repeat_are_not_merged_a_unit_further_on` and `no_single_pair_spells_a_very_long_insertion` in `read/mates/tests.rs`,
-and `amplicons::a_base_that_only_forward_mates_misread_is_not_called`. Its twin `..._at_30x` is expected to fail. So is `haplotypes::a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x`.
+and `amplicons::a_base_that_only_forward_mates_misread_is_not_called`. Its twin `a_base_that_only_forward_mates_misread_is_not_called_at_30x` is expected to fail. So is `haplotypes::a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x`.
 
 **Cost.** Fewer pairs are merged across a long indel, and a part of the bug in amplicons' strands is back. The counts on those two pages are from before this change.

@@ -29,6 +29,6 @@ a lone host's stalled commit while its log is hidden, a late exclusion for reduc
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 
-**Test.** In that order: `known_issues::seeds`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's.
+**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's.
 
 **Cost.** `make test` runs 800 seeds, so at that rate about one commit in twenty meets a failure.

@@ -17,7 +17,7 @@ finds the damage still fails: its script has gone on, and the workers that it fo
 step that has lost a file, or whose index is damaged, must still be removed by hand.
 A script whose state folder turns into a private copy between two steps may run the next alone there, and fail on a missing file.
 
-**Test.** A case of `test_a_host_whose_storage_fails_between_steps_exits_with_the_others`, the test after it, and
+**Test.** A case of `test_a_host_whose_storage_fails_between_steps_exits_with_the_others`, `test_a_host_that_cannot_write_may_be_the_first_to_reach_a_step`, and
 `test_a_damaged_step_is_done_again`, in `python/tests/test_faults.py`, which are expected to fail. The mended parts are in
 the tests between them.
 

@@ -8,6 +8,6 @@
 
 **Open.** The script cannot start it whenever such files are left: the ranks of one host must all start it or none, and would not see the same. Nor may it delete them itself, since they may be a stopped `overwrite=True` run's.
 
-**Test.** Expected to fail: the last test in `python/tests/test_overwrite.py`.
+**Test.** Expected to fail: `test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch` in `python/tests/test_overwrite.py`.
 
 **Cost.** None.

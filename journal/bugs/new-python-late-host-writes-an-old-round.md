@@ -12,6 +12,6 @@ Its call fails if that does not come, or if the file changes meanwhile, unless t
 **Open.** An old version is not known if each host's differs, as when it holds a time, or if a program wrote it. A file that is written in place may also be taken for right as a worker starts.
 To fail on every version but the script's own would fail each job whose hosts' files differ harmlessly. Write such files under `is_first_host`.
 
-**Test.** `test_a_function_waits_while_a_slow_host_puts_part_of_a_file_there_or_an_old_one` and the next two in `python/tests/test_script_files.py`. The last is expected to fail.
+**Test.** `test_a_function_waits_while_a_slow_host_puts_part_of_a_file_there_or_an_old_one` and the next two in `python/tests/test_script_files.py`. Expected to fail: `test_nor_does_it_use_an_old_one_that_differs_from_its_own_scripts`.
 
 **Cost.** Before each step, a script reads up to 1 MiB of each of the last 100 files that it has written. A call that uses one looks at it twice, and may be tried again.

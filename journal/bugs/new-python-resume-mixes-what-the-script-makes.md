@@ -17,7 +17,8 @@ variable that only becomes a package's setting, and a variable that changes a la
 number of processes for the script's own plots, and must resume. Pass such a value in `shared`, where it is compared.
 
 **Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it in
-`python/tests/test_resumes.py`. One case of the next is expected to fail, and so is the test after that.
+`python/tests/test_resumes.py`. Expected to fail: one case of `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument`,
+and `test_a_resume_does_not_mix_versions_of_a_large_file_that_is_made_of_a_variable`.
 
 **Cost.** An edit to a file of parameters refuses every step before which it was read, even if only a later step or a
 reducer uses the new value. Only the job's own options may change there. An audit hook stays in the script. A large file

@@ -11,6 +11,6 @@
 **Open.** So it is with any object that holds something of its launch, as a fitted `GridSearchCV` holds its timings. Nothing shows which attributes a function's answer depends on,
 and hosts must agree before any waiver could be given. Fit it in a step, or pass only what is needed.
 
-**Test.** The last three in `python/tests/test_reruns.py`, of which the last is expected to fail. The real xarray was tried by hand.
+**Test.** The last three in `python/tests/test_reruns.py`, of which `test_nor_does_the_time_that_a_model_took_to_fit` is expected to fail. The real xarray was tried by hand.
 
 **Cost.** None.

@@ -16,6 +16,7 @@ that the next one *would* remove a file that is gone, unless a launch has missed
 To refuse whenever a noted file is gone would refuse each job whose tasks leave files on their hosts' own disks. A step that is stopped half way is refused if the script then clears its tasks' files,
 though they may be mere scratch: nothing shows whether a later step needs them. So is one whose files a later step has just used up as all were killed, and one that clears logs which no name shows to be such.
 
-**Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the tests after it, in `python/tests/test_resumes.py`. Those of the three open cases are expected to fail.
+**Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the tests after it, in `python/tests/test_resumes.py`. Expected to fail: the last cases of
+`test_that_is_so_however_the_files_were_made` and `test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step`, and `test_nor_for_the_scratch_files_of_a_step_that_was_stopped`.
 
 **Cost.** Such a script is refused, with a way out, or does the step again under `overwrite=True`.

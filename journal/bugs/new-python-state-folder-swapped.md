@@ -12,6 +12,6 @@ They read the next step's pairs, and replaced them with a pickle that the script
 **Open.** A swap between the last check and the start of a step's engine still has that step saved in the stranger's folder, where they can read it. The script then fails.
 The engine makes and checks a state folder of its own there, and takes any parent, as it must for other jobs. `chmod +t` on the folder above prevents it.
 
-**Test.** `test_a_folder_that_takes_the_place_of_the_state_folder_is_neither_read_nor_written` in `python/tests/test_safety.py`. The test after it is expected to fail.
+**Test.** `test_a_folder_that_takes_the_place_of_the_state_folder_is_neither_read_nor_written` in `python/tests/test_safety.py`. Expected to fail: `test_nor_if_it_comes_just_as_a_step_is_launched`.
 
 **Cost.** Three more calls to storage for each task that reads an earlier step's pairs.

@@ -11,7 +11,7 @@ but a function fails if it uses a file that that host has been seen to write at 
 
 **Open.** A lost first host's file is not known if a program writes it, or if no launch has reached that line. An older version is then used. To stop whenever that host is lost would stop every script that only prints there.
 
-**Test.** `python/tests/test_script_files.py`. The open case is expected to fail. The same wait keeps the other ranks of one host from giving up on a first rank that is busy for five minutes.
+**Test.** `python/tests/test_script_files.py`. Expected to fail: `test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached`. The same wait keeps the other ranks of one host from giving up on a first rank that is busy for five minutes.
 
 **Cost.** The first host writes a small file twice a second. A script that asks `is_first_host` waits for it, and for 10 s more if it is lost, or for `start_wait` if it never starts.
 A job whose steps read what a lost first host writes has to be resumed.

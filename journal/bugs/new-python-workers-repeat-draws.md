@@ -10,6 +10,6 @@
 
 **Open.** A generator that a function makes and keeps is not watched. Its seed may come from the system or from the task, and then its draws are sound. One worker cannot tell, and one that runs a single task never uses it twice.
 
-**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`. The test after it is expected to fail.
+**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`. Expected to fail: `test_nor_one_that_each_worker_makes_on_first_use`.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ machine (`nolock`, `noflock`, `localflock`), and a job that is paused before it 
 There, a job that is paused and one that is killed leave the same bytes and the same silence, and the second must be overwritten.
 
 **Test.** `publishing::a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_gone`. Expected to fail:
-`known_issues::state::a_job_that_is_paused_on_a_mount_without_locks_is_not_overwritten`, and the one after it, for a lock that outlives its holder.
+`known_issues::state::a_job_that_is_paused_on_a_mount_without_locks_is_not_overwritten`, and `a_job_whose_lock_has_outlived_it_is_overwritten`.
 
 **Cost.** A thread on each host, and 16 opens and locks an epoch at any size. A server keeps the lock of a machine that has crashed: NFS version 4 until its lease
 ends, version 3 until the machine is back, and MooseFS while it keeps that client's session (still there after four minutes). `--overwrite` is then refused, as it is if the server of locks hangs, and says which file to delete. A resume is not, nor is the same command with `--overwrite`.

@@ -1,0 +1,13 @@
+# A disk that is full as the job ends leaves it without `report.json`
+
+**Showed.** The job exited 0 with a warning and the right output. No rerun made the report. It breaks P75.
+
+**Found by.** [The independent check](../independent-check.md), in schedule 400151 and three others.
+
+**Cause.** The report is written once, and its failure must not fail a job whose output is whole.
+
+**Open.** No fix has been tried. A rerun could write what the log still tells.
+
+**Test.** None, not even an expected failure.
+
+**Cost.** None.

@@ -12,4 +12,4 @@ Hosts compare excerpts only if both have read all of the source's. At first they
 
 **Test.** `views::a_lane_that_cannot_be_read_fails_only_its_own_task_if_the_job_keeps_going` and the one after it.
 
-**Cost.** Four seconds for each 1,024 lanes that have such a one. A listing has nine more bytes. Should the lane's task succeed after all, a resume knows that lane only by its name, size and date.
+**Cost.** Four seconds for each 1,024 lanes that have such a one. A listing has nine more bytes. Should the lane's task succeed after all, a resume is refused, with a way out, once that lane has a new change time.

@@ -18,23 +18,26 @@ one sum of its tasks' checksums, which adds up in the tree. A launch reads a fil
 A tester found more. A plain file was not summed if its task began with a compressed one: now it is. A phase was passed unchecked if one of its inputs had rightly changed, and a damaged old record or a missing
 old plan refused the job even under `--overwrite`. Now no old plan is needed, and tasks whose sum is lost or cannot be matched count as edited. One passing error ended the reading: now it is waited out for 30 s.
 
-A `--whole-files` task noted no sum if its mapper opened the file for itself, or stopped early: now the rest is read. A task compared only size and date with the plan's: now it compares the excerpts too, if the inode or the change time differs.
+A `--whole-files` task noted no sum if its mapper opened the file for itself, or stopped early: now the rest is read.
 
-**Open.** An edit elsewhere in a lane, and any in a lane that [could not be read as it was listed](new-state-unreadable-lane-fails-listing.md). In a file that is one gzip stream, a sound edit changes the CRC at its end, and is noticed.
-`cp -p` of the same bytes and of edited ones leave the same inode, so only reading all saved input tells them apart. For lanes that is a petabyte after each `chmod -R`, which the planning hosts
-cannot do, and handing it to the nodes has not been built. A rule that needs no checksum was built for lanes, and taken out: the same
-inode, mode and owner with a new change time counted as an edit. It caught one of three hidden edits, and missed a file that was replaced or had its mode changed too. It refused five of
-six harmless things, for which the only way out discards saved work: a `chmod` that changes nothing, `cp -p` onto the file, a move there and back, a hard link that comes and goes, and an extended attribute.
+*While the job runs,* each reader holds its file to the planned change time (`api::KnownFile`), by the `fstat` that it made already. If that is new, it compares the checksum or the
+excerpts. Unless those cover the file, the attempt fails, and the next launch judges as above. A task that has a file to itself needs one version only while it reads.
+To compare the sums before the seal would spare that stop, but have the leader read all input again in a commit that would be taken for stalled.
 
-In `stream`, the excerpts alone stand for a file on a mount that makes up inodes and change times, and for one that is replaced while the job runs, so the output may mix both versions until a rerun refuses it.
-A task cannot tell more, since nobody has yet read the old bytes of its own stretch. Comparing the sums before the seal would have the leader read all input again after a `chmod`, in a commit that would be taken for stalled. That was not built.
+*Lanes have no checksums,* so a new change time counts as an edit until the user says otherwise, with a `mkdir` that keeps all work (`listing/touched`, `api::Excuse`).
+`cp -p` of the same bytes and of edited ones leave the same inode, and only reading a
+petabyte tells them apart. Up to 512 MiB of a source are read, and pass if each is one sound gzip stream, whose CRC is among its excerpts. `--overwrite` discards no lane's work on such a doubt.
+An earlier rule, which let a new mode or inode explain a new change time, missed two of three hidden edits.
+
+**Open.** `--reuse` goes by size, date and excerpts. Its lanes may have been moved or copied, so their change times say nothing, and checksums would have it read all the lanes that it is there to spare.
+The excerpts are also all there is on a mount that makes up change times, once the user has given the excuse, and for lanes whose old listing is damaged.
 
 The reading is part of planning, and gives no signs of progress. So the first host is excluded, until it passes a trial, if another with the input in its cache plans far sooner. In the rerun of a finished job, hosts that wait
 for a long check begin their own. The answer is right in both.
 
 **Test.** `edits.rs` among the process tests, and `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` with the tests after it in
-`views.rs`. Expected to fail, in `known_issues::inputs`: `an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused`,
-`an_input_that_keeps_its_excerpts_as_it_is_replaced_is_not_mixed_with_the_old_one` and `a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded`.
+`views.rs`, and `large_files::the_slices_of_a_lane_never_mix_two_versions_of_it`. Expected to fail, in `known_issues::inputs`: `reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts`
+and `a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded`.
 
 **Cost.** An open and three small reads of each file, on each host that lists it first. For ten million pairs of files that is 80 million requests and 250 GB
 a lister, beside the work, whose petabyte takes a billion reads. `rehearsal.rs` makes 234,000 requests for 103,200 lanes, where 27,000 did. A later launch
@@ -43,4 +46,8 @@ opens no lane of a large source. After `chmod -R` or a copy, one launch opens al
 `stream` hashes its input as it reads it. A phase's record has a set of tasks, a sum and a CRC for each shared file more. After a `chmod` or a copy, each planning host reads the whole log and the saved
 input of those files, as it reads all compressed input at every launch. So does each rerun of a finished job. The index of `call` has checksums of its own, and is not read again.
 Tasks that cannot be checked after a `chmod` or a copy take `--overwrite`, and are done again: all of them, if the job had finished. A lost record makes all earlier sums unsure.
-A `--whole-files` task reads all of its file, even if the mapper wants only a header. After a `chmod`, or on a host that sees other inodes than the planner, each task reads its files' excerpts twice.
+A `--whole-files` task reads all of its file, even if the mapper wants only a header.
+
+A `chmod` as the job runs stops it, if it hits a lane of several slices, a shared file that is being loaded, or an input of `stream` of over 1 MiB, other than a whole file. A mapper that makes a hard link to such an input
+needs the excuse, which `--serial` cannot take, and so does a host with a copy of its own. So does the resume of a campaign whose lanes have been touched, and each rerun once it has finished.
+A listing has nine more bytes for each file, and `stream`'s plan 16.

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::parallel;
 
+const EXCERPT_BYTES: u64 = 4 << 10;
+
 /// A shared file's checksum, as it was when the file was made.
 ///
 /// It is a CRC, since that of a file follows from those of its chunks. A host has checked those on
@@ -25,7 +27,6 @@ impl Checksum {
     /// The CRC of a file's first, middle and last 4 KiB. It tells apart files of one size and date, and
     /// unlike their inodes it survives a copy. The end of a gzip file has the CRC of all its text.
     pub fn of_excerpts(path: &Path) -> Result<u32> {
-        const EXCERPT_BYTES: u64 = 4 << 10;
         let read = || {
             let file = File::open(path)?;
             file.advise(None, Advice::Random);
@@ -39,6 +40,11 @@ impl Checksum {
             anyhow::Ok(sum.finalize())
         };
         read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Whether those excerpts are all of a file of so many `bytes`.
+    pub fn excerpts_cover(bytes: u64) -> bool {
+        bytes <= 3 * EXCERPT_BYTES
     }
 
     /// Reads a file on several threads, and gives its CRC.

@@ -17,8 +17,10 @@ mod checksum;
 mod computing;
 mod context;
 mod damage;
+mod excuse;
 mod full_disk;
 mod handover;
+mod known_file;
 mod listing;
 mod named_output;
 mod output;
@@ -34,10 +36,12 @@ pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
 pub use damage::Damage;
+pub use excuse::Excuse;
 pub use full_disk::FullDisk;
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId, Width};
+pub use known_file::{KnownContent, KnownFile};
 #[doc(hidden)]
 pub use listing::Items;
 pub use listing::{Item, Source};
@@ -105,6 +109,12 @@ pub trait Job: Send + Sync + 'static {
     /// Where one of an [`Item`]'s files lies, if the job does not name them from the working folder.
     fn path_of(&self, file: &Path) -> PathBuf {
         file.to_owned()
+    }
+
+    /// Reads one of an [`Item`]'s files, and says whether its [excerpts](Checksum::of_excerpts) hold a
+    /// checksum of all of it, and that is right. No edit can then have kept them.
+    fn excerpts_vouch_for(&self, _file: &Path) -> Result<bool> {
+        Ok(false)
     }
 
     /// The files that [`Plan::shared`] will name, so that each host's default memory budget can

@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, FileStamp, TaskId, Width};
+use crate::{Checksum, Context, FileStamp, TaskId, Width};
 
 /// Somewhere to look for tasks, such as a folder or a pattern. One process lists it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,9 @@ pub struct Item {
     /// A hash of the files' names, stamps and [identities](FileStamp::identity), which hosts need not
     /// agree on. If it is set, the engine fills in `excerpts`, and reads them again only once it changes.
     pub identity: Option<u64>,
+    /// [`FileStamp::changed_ns`] of each file, or else nothing. A file that saved work has read, and
+    /// that gets another, counts as edited until its content or the user shows otherwise.
+    pub changed_ns: Vec<i64>,
     /// How many tasks read them.
     pub tasks: u64,
     /// Set if the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
@@ -78,6 +81,7 @@ impl Item {
             files: vec![(path, stamp)],
             excerpts: Vec::new(),
             identity: None,
+            changed_ns: Vec::new(),
             tasks: 1,
             sequence: None,
             data: Vec::new(),
@@ -86,9 +90,20 @@ impl Item {
 
     /// Whether it is another listing's item, as far as both tell.
     pub fn is_like(&self, other: &Self) -> bool {
-        let Self { files, excerpts, identity: _, tasks, sequence, data } = self;
+        let Self { files, excerpts, identity: _, changed_ns: _, tasks, sequence, data } = self;
         (files, tasks, sequence, data) == (&other.files, &other.tasks, &other.sequence, &other.data)
             && excerpts.iter().zip(&other.excerpts).all(|(ours, theirs)| ours == theirs)
+    }
+
+    /// The files that may have been edited since the `old` listing, though the item
+    /// [is like](Self::is_like) that one.
+    pub fn touched_since(&self, old: &Self) -> impl Iterator<Item = &(PathBuf, FileStamp)> {
+        let has_excerpts = !self.excerpts.is_empty() && !old.excerpts.is_empty();
+        let is_known = move |bytes| bytes == 0 || has_excerpts && Checksum::excerpts_cover(bytes);
+        let files = self.files.iter().zip(self.changed_ns.iter().zip(&old.changed_ns));
+        files
+            .filter(move |((_, stamp), (is, was))| is != was && !is_known(stamp.bytes))
+            .map(|(file, _)| file)
     }
 
     /// The size of its files.

@@ -276,6 +276,12 @@ impl FileStamp {
         UNIX_EPOCH + Duration::from_nanos(self.modified_ns.max(0) as u64)
     }
 
+    /// When its inode last changed, or 0 in a stamp that was stored. Unlike the inode's number, that is
+    /// the same for all clients of a file server.
+    pub fn changed_ns(self) -> i64 {
+        self.identity.map_or(0, |(_, changed_ns)| changed_ns)
+    }
+
     fn at_once(path: &Path) -> Result<Self> {
         let unreadable = || format!("cannot read {}", path.display());
         // Opening a pipe would wait for a writer, so look first.
@@ -289,12 +295,16 @@ impl FileStamp {
         Ok(stamp)
     }
 
+    /// That of a `file` that was opened from `path`.
+    #[expect(clippy::disallowed_types, reason = "jobs open their own files")]
+    pub fn of_open(file: &std::fs::File, path: &Path) -> Result<Self> {
+        Ok(Self::from(&file.metadata().with_context(|| format!("cannot read {}", path.display()))?))
+    }
+
     /// Fails if `file`, opened from `path`, is no longer the version that was stamped.
     #[expect(clippy::disallowed_types, reason = "jobs open their own files")]
     pub fn check(self, file: &std::fs::File, path: &Path) -> Result<()> {
-        let metadata =
-            file.metadata().with_context(|| format!("cannot read {}", path.display()))?;
-        self.check_same(Self::from(&metadata), path)
+        self.check_same(Self::of_open(file, path)?, path)
     }
 
     /// Fails unless the file at `path`, whose stamp is `now`, is still the version that was stamped.

@@ -178,6 +178,7 @@ impl Workload for Benchmark {
                 name: SHARED_NAME.into(),
                 path: path::absolute(path)?,
                 stamp,
+                changed_ns: None,
                 checksum: None,
             })
         };

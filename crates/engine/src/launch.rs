@@ -744,7 +744,8 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
         }
-        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum });
+        let changed_ns = checksum.is_none().then_some(stamp.changed_ns());
+        shared.push(SharedFile { name: name.to_owned(), path, stamp, changed_ns, checksum });
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
     let dependencies = Dependencies { shape, settings, inputs, identities, repaired };

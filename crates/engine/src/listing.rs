@@ -12,6 +12,7 @@ mod excerpts;
 pub mod pages;
 pub mod repairs;
 mod table;
+mod touched;
 
 use std::ops::Range;
 
@@ -93,8 +94,8 @@ fn count_in(
     if tasks.is_empty() {
         return Ok(None);
     }
-    // Hosts and launches compare the digest, and may differ in this.
-    let identity = item.identity.take();
+    // Hosts and launches compare the digest, and may differ in these.
+    let (identity, changed_ns) = (item.identity.take(), std::mem::take(&mut item.changed_ns));
     let excerpts = std::mem::take(&mut item.excerpts);
     item.files.iter().for_each(|(path, _)| totals.folders.add(path));
     *totals = Totals {
@@ -104,6 +105,6 @@ fn count_in(
         excerpts: xxh3_64_with_seed(&postcard::to_stdvec(&excerpts)?, totals.excerpts),
         ..*totals
     };
-    (item.identity, item.excerpts) = (identity, excerpts);
+    (item.identity, item.changed_ns, item.excerpts) = (identity, changed_ns, excerpts);
     Ok(Some(tasks))
 }

@@ -2,9 +2,13 @@
 
 use rustix::io::Errno;
 
-use crate::harness::{
-    Job, MIB, data,
-    file_faults::{Calls, Fault},
+use crate::{
+    harness::{
+        Job, MIB, data,
+        file_faults::{Calls, Fault},
+        wait_until,
+    },
+    views::two_runs,
 };
 
 const OPTIONS: &str = "--nodes 3 --threads 1 --save-every 100ms";
@@ -118,7 +122,7 @@ pub fn half_done(script: &str, held: u64, command: &str, options: &str) -> Job {
 }
 
 /// Writes `EDITED` into a file, outside its excerpts.
-pub fn mark(job: &Job, file: &str) {
+fn mark(job: &Job, file: &str) {
     job.sh(&format!(
         "touch -r {file} date; printf EDITED | dd of={file} bs=1 seek=80000 conv=notrunc; touch -r date {file}"
     ));
@@ -169,35 +173,122 @@ fn an_edit_is_noticed_though_the_record_of_a_task_that_was_done_again_is_damaged
     job.run("").assert_refused(&["in/a may have been edited"]);
 }
 
-#[test]
-fn an_edit_is_refused_though_the_mapper_has_stopped_reading_early() {
-    let files = "seq 1000000 2999999 >in/a; echo 1 >in/b";
-    let job = half_done(files, 1, "head -n 100000", "--whole-files");
-    mark(&job, "in/a");
-    assert!(!job.run("").status.success(), "the edit went unnoticed");
+/// Does what a refusal has offered as the way out.
+pub fn take_the_way_out(job: &Job) {
+    job.sh("ways=$(grep -oh 'mkdir -p [^`]*' host-*.log); cd out.state; eval \"$ways\"");
 }
 
-/// Replaces the input after its first task, by a file of the same size and date in which the `lines` are edited.
-pub fn replace_as_the_job_runs(lines: &str) {
-    let map = "cat; if [ -e new ]; then mv new in; fi";
-    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
+#[test]
+fn an_edit_is_refused_though_the_mapper_has_stopped_reading_early() {
+    let files = "seq 1000000 2999999 >in/a; echo 1 >in/b; cp -p in/a kept";
+    let job = half_done(files, 1, "head -n 100000", "--whole-files");
+    mark(&job, "in/a");
+    job.run("").assert_refused(&["in/a was edited"]);
+    job.sh("cp -p kept in/a");
+    job.run("").assert_success();
+}
+
+/// Its second task runs `command`. The file `new` is its input, with some lines edited.
+fn disturbed(lines: u64, command: &str) -> Job {
+    let map = format!("cat; [ $LOGSTEP_TASK != 1 ] || ! mkdir once 2>/dev/null || {command}");
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", &map]);
     job.sh(&format!(
-        "seq 1000000 1999999 >in; sed 's/^{lines}$/EDITED!/' in >new; touch -r in new"
+        "seq 1000001 {} | tee in >expected; sed 's/^...[0-9]000$/EDITED!/' in >new",
+        1_000_000 + lines
     ));
-    let is_refused = !job.run("--nodes 1 --threads 1 --task-size 1MiB").status.success();
-    let edits = |files| job.sh(&format!("cat {files} | grep -c EDITED || true"));
-    let is_whole = || [edits("in"), edits("/dev/null")].contains(&edits("out/part-*"));
-    assert!(is_refused || is_whole(), "the output mixes two versions");
+    job.sh("touch -r in new");
+    job.args(["--nodes", "1", "--threads", "1", "--task-size", &(2 * lines).to_string()])
 }
 
 #[test]
 fn an_input_that_is_replaced_as_the_job_runs_is_not_mixed_with_the_old_one() {
-    replace_as_the_job_runs("....500");
+    // The last edit is in the excerpts.
+    for (lines, command) in [
+        (5600, "mv new in"),
+        (201_600, "mv new in"),
+        (201_600, "cp -p new in"),
+        (201_300, "mv new in"),
+    ] {
+        let job = disturbed(lines, command);
+        job.run("").assert_refused(&["in ", "changed while the job ran"]);
+        job.assert_no_output();
+        job.sh("sort in >expected");
+        job.finish([job.start("--overwrite")]);
+    }
 }
 
 #[test]
-fn one_that_is_replaced_by_a_copy_fails_no_task() {
+fn a_chmod_as_the_job_runs_costs_a_small_input_nothing_and_a_large_one_a_resume() {
+    let job = disturbed(5600, "chmod g+w in");
+    job.finish([job.start("")]);
+    let job = disturbed(201_600, "chmod g+w in");
+    job.run("").assert_refused(&["Run the same command again"]);
+    job.finish([job.start("")]);
+}
+
+#[test]
+fn an_input_that_keeps_being_replaced_by_a_copy_fails_no_task_once_that_is_excused() {
     let job = Job::grouping(&data::keyed(3 * MIB, |line, _| line.to_string()));
     let job = job.args(["--map", "cat; cp -p in0 copy; mv copy in0"]);
-    job.finish([job.start("--nodes 1 --threads 1 --task-size 1MiB")]);
+    let options = "--nodes 1 --threads 1 --task-size 1MiB";
+    job.run(options).assert_refused(&["in0 may have changed while the job ran"]);
+    take_the_way_out(&job);
+    job.finish([job.start(options)]);
+}
+
+#[test]
+fn a_whole_file_is_held_to_one_version_only_while_its_own_task_runs() {
+    let with_map = |map: &str| {
+        let job = Job::new().args(["logstep", "stream", "--input", "in", "--whole-files"]);
+        job.sh(
+            "mkdir in; seq 1000001 1201300 | tee in/a >in/b; printf '1000001\n1000001\n' >expected",
+        );
+        job.args(["--threads", "1", "--map", &format!("head -n 1; {map}")])
+    };
+    let job = with_map("[ $LOGSTEP_TASK = 1 ] || chmod g+w in/b");
+    job.finish([job.start("")]);
+
+    let job = with_map(r#"ln "$LOGSTEP_INPUT" link; rm link"#);
+    job.run("").assert_refused(&["may have changed while the job ran"]);
+    take_the_way_out(&job);
+    job.finish([job.start("")]);
+}
+
+#[test]
+fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused() {
+    let (job, _data) = two_runs();
+    job.finish([job.start("")]);
+    job.sh("lane=$(ls -S data/run1/*/*_R1.fq.gz | sed -n 1p); touch -r $lane date
+            printf edit | dd of=$lane bs=1 seek=4100 conv=notrunc; touch -r date $lane");
+    job.run("").assert_refused(&["_R1.fq.gz may have been edited"]);
+}
+
+#[test]
+fn a_chmod_of_lanes_costs_no_work_even_under_overwrite_and_needs_an_excuse_unless_they_can_be_checked()
+ {
+    let (job, _data) = two_runs();
+    job.sh("cd data; for lane in run*/*/*.gz; do gzip -dc $lane >text; gzip <text >$lane; done
+            for lane in run1/*/*.gz; do gzip -dc $lane >text; split -b 50K --filter gzip text >$lane; done");
+    job.finish([job.start("")]);
+    job.sh("touch started; chmod -R g+w data/run2");
+    job.finish([job.start("--overwrite")]);
+    job.sh("chmod -R g+w data/run1");
+    job.run("--overwrite").assert_refused(&["run1/", "may have been edited"]);
+    take_the_way_out(&job);
+    job.finish([job.start("--overwrite")]);
+    job.sh("test started -nt out");
+}
+
+#[test]
+fn a_shared_file_that_is_edited_as_it_is_loaded_is_not_used() {
+    let job = Job::grouping(b"line\n").args(["--share", "table", "--map", "cat"]);
+    job.sh("seq 1000000 1999999 >table; touch hold");
+    // Planning reads only excerpts.
+    let (outer, calls) = (["env", "FAULT_LEAST_READ=10000"], Calls::first("pread*", "*/table"));
+    let host = job.start_faulty_under(&outer, calls, Fault::Hold, "--nodes 1");
+    wait_until("it is being loaded", || job.matching_calls() > 0);
+    mark(&job, "table");
+    job.sh("rm hold");
+    host.wait().assert_refused(&["table may have changed while the job ran"]);
+    job.finish([job.start("--nodes 1")]);
 }

@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use crate::harness::{Job, machine};
+use crate::{
+    edits::take_the_way_out,
+    harness::{Job, machine, wait_until},
+};
 
 /// One patient, whose reads `pack` turns into the files `R1` and `R2`, in about 50 tasks.
 fn campaign(pack: &str) -> Job {
@@ -71,6 +74,8 @@ fn a_job_resumes_from_the_middle_of_a_file() {
     // 4 KiB are spared, since a resume compares those.
     job.sh("for f in R1 R2; do cp -p $f $f.whole
             head -c 5000 /dev/zero | dd of=$f seek=8 conv=notrunc; touch -r $f.whole $f; done");
+    job.run("--nodes 3 --threads 1").assert_refused(&["R1 may have been edited"]);
+    take_the_way_out(&job);
     job.finish([job.start("--nodes 3 --threads 1")]);
 
     // Cursors are only a help.
@@ -167,4 +172,35 @@ fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
         job.sh(&format!("cp -p R1.sound R1; {loss}"));
         job.finish([job.start("--nodes 2 --threads 1")]);
     }
+}
+
+#[test]
+fn the_slices_of_a_lane_never_mix_two_versions_of_it() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("cat");
+    job.sh("sed '5002,9002{/^[ACGT]*$/y/ACGT/TGCA/}' R1 >edited; touch -r R1 edited");
+    job.write("hold", "");
+    let held = ["env", &job.preload("held_reads")];
+    let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
+    job.await_saved_over(10);
+    job.sh("mv R1 R1.sound; mv edited R1; rm hold");
+    host.wait().assert_refused(&["R1 may have changed while the job ran"]);
+    job.run("--nodes 2 --threads 1").assert_refused(&["R1 may have been edited"]);
+    job.assert_no_output();
+    job.sh("mv R1.sound R1");
+    take_the_way_out(&job);
+    job.finish([job.start("--nodes 2 --threads 1")]);
+}
+
+#[test]
+fn a_lane_that_is_touched_before_any_of_it_is_saved_needs_no_excuse() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("cat");
+    job.write("hold", "");
+    let held = ["env", &job.preload("held_reads")];
+    let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1h");
+    wait_until("it is listed, and at work", || job.count("done_tasks") > 0);
+    host.kill();
+    job.sh("chmod g+w R1 R2");
+    job.finish([job.start("--nodes 2 --threads 1")]);
 }

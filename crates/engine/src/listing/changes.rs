@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     Known, list_closely,
     pages::{self, Numbered},
+    touched::Touched,
 };
 use crate::{
     errors::{is_not_found, system_errors},
@@ -56,13 +57,16 @@ pub fn list_checked(
     let is_settled = |tasks: &Range<u64>| settled.meets(&tasks.clone().into());
     let mut old = pages::items(listing, state)
         .filter(|item| item.as_ref().map_or(true, |(tasks, _)| is_settled(tasks)));
-    let mut damage = None;
+    let (mut damage, mut touched) = (None, Touched::default());
     let mut compare = |new: Option<&Numbered>| {
         if damage.is_some() || settled.is_empty() {
             return None;
         }
         match old.next().transpose() {
-            Ok(old) => difference(old.as_ref(), new),
+            Ok(old) => {
+                old.iter().zip(new).for_each(|((_, old), (_, new))| touched.add(old, new));
+                difference(old.as_ref(), new)
+            }
             Err(error) => {
                 damage = Some(error);
                 None
@@ -90,6 +94,7 @@ pub fn list_checked(
         return Err(with_inputs(refusal(state, vec![change]), &growth));
     }
     let totals = totals?;
+    touched.check(job, state)?;
     // An old listing that cannot be read is not needed, if the new one has the same digest.
     if totals == listing.totals {
         return Ok(totals);

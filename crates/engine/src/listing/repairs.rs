@@ -95,7 +95,15 @@ mod tests {
         let sequence = (tasks > 1).then_some(Width::Narrow);
         (
             10..10 + tasks,
-            Item { files, excerpts: Vec::new(), identity: None, tasks, sequence, data: Vec::new() },
+            Item {
+                files,
+                excerpts: Vec::new(),
+                identity: None,
+                changed_ns: Vec::new(),
+                tasks,
+                sequence,
+                data: Vec::new(),
+            },
         )
     }
 

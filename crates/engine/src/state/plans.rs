@@ -80,7 +80,7 @@ pub fn write(
     };
     let stamp =
         write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
-    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None })
+    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, changed_ns: None, checksum: None })
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {

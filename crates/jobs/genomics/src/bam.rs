@@ -15,7 +15,7 @@ mod templates;
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, Cursor, FileStamp, Handover, SequenceId};
+use logstep_api::{Context, Cursor, Handover, KnownFile, SequenceId};
 use logstep_cram::{Bookmark, Limits, Reader, flags};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -39,7 +39,7 @@ const LARGE_DECODER_BYTES: usize = 32 << 20;
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
     pub path: PathBuf,
-    pub stamp: FileStamp,
+    pub known: KnownFile,
     /// An index past the last slice stands for a share of the strays.
     pub slice: Slice,
     pub reference: Reference<'a>,
@@ -87,10 +87,10 @@ impl Task<'_> {
             1 => None,
             _ => Some((join(Sequence::Starts)?, join(Sequence::Strays)?)),
         };
-        let file = source::open(&self.path, self.stamp)?;
+        let (file, known) = source::open(&self.path, self.known, slice, self.cx)?;
         let sorted =
             self.read_slice(&file, slice, handovers.as_mut().map(|(starts, _)| &mut **starts));
-        self.stamp.check(&file, &self.path)?;
+        source::check(&file, &self.path, known, self.cx)?;
         let sorted = sorted.with_context(|| source::unreadable(&self.path))?;
 
         if let Some((_, written)) = &mut handovers {
@@ -114,15 +114,18 @@ impl Task<'_> {
             most_bytes: self.cx.max_pair_bytes() + LARGE_DECODER_BYTES,
             take_turn: &|| Box::new(self.cx.hold_large_pair()),
         };
-        let mut reader =
-            Reader::open(source::open(&self.path, self.stamp)?, &self.reference, limits)?;
+        let mut reader = Reader::open(
+            source::open(&self.path, self.known, slice, self.cx)?.0,
+            &self.reference,
+            limits,
+        )?;
         let samples = reader.samples();
         ensure!(
             samples.len() < 2,
             "its read groups are of several samples ({}): divide it with `samtools split`",
             samples.join(", ")
         );
-        let bytes = slice.range().start..slice.range().end.min(self.stamp.bytes);
+        let bytes = slice.range().start..slice.range().end.min(self.known.stamp.bytes);
         self.cx.count_read(bytes.end - bytes.start);
         let mut start = reader.first();
         if let Some(starts) = starts {
@@ -175,7 +178,8 @@ impl Task<'_> {
     }
 
     fn id(&self, sequence: Sequence) -> Result<SequenceId> {
-        let identity = (digests::EVIDENCE, sequence, &self.path, self.stamp, self.slice.bytes);
+        let identity =
+            (digests::EVIDENCE, sequence, &self.path, self.known.stamp, self.slice.bytes);
         Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
     }
 }

@@ -33,7 +33,7 @@ use crate::{
     cram::{Bin, Cram},
     crew::Crew,
     digests,
-    fastq::{Reader, Reads},
+    fastq::{Reader, Reads, source},
     grid::Regions,
     index::{self, Dictionary},
     pileup,
@@ -151,10 +151,10 @@ impl Campaign {
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
             hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
         };
-        match (lane.format, &lane.files[..]) {
-            (Format::Bam, &[(ref path, stamp)]) => {
+        match (lane.format, &lane.known_files()[..]) {
+            (Format::Bam, &[(ref path, known)]) => {
                 let reference = bam::Reference::new(index.genome(), self.dictionary(cx)?);
-                bam::Task { path: folder.join(path), stamp, slice, reference, cx }.run(align)
+                bam::Task { path: folder.join(path), known, slice, reference, cx }.run(align)
             }
             (_, files) => {
                 let mut reader = Reader::open_slice(folder, files, slice, cx)?;
@@ -206,6 +206,10 @@ impl Job for Campaign {
             true => file.to_owned(),
             false => self.folders.root().join(file),
         }
+    }
+
+    fn excerpts_vouch_for(&self, file: &Path) -> Result<bool> {
+        source::is_one_sound_gzip_stream(&self.path_of(file))
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, Damage, FileStamp};
+use logstep_api::{Context, Damage, FileStamp, KnownFile};
 
 use self::{buffer::Buffer, source::Source};
 use crate::slice::Slice;
@@ -57,17 +57,19 @@ pub struct Read<'a> {
 impl<'a> Reader<'a> {
     /// Opens the files, which must still be as they were stamped.
     pub fn open(folder: &Path, files: &[(PathBuf, FileStamp)], cx: &'a Context) -> Result<Self> {
-        Self::open_slice(folder, files, Slice::WHOLE, cx)
+        let files =
+            Vec::from_iter(files.iter().map(|(path, stamp)| (path.clone(), (*stamp).into())));
+        Self::open_slice(folder, &files, Slice::WHOLE, cx)
     }
 
     /// The same for one slice of them.
     pub fn open_slice(
         folder: &Path,
-        files: &[(PathBuf, FileStamp)],
+        files: &[(PathBuf, KnownFile)],
         slice: Slice,
         cx: &'a Context,
     ) -> Result<Self> {
-        let whole = |(path, stamp): &(PathBuf, _)| Source::whole(folder.join(path), *stamp, cx);
+        let whole = |(path, known): &(PathBuf, _)| Source::whole(folder.join(path), *known, cx);
         let sources = match slice.count {
             1 => files.iter().map(whole).collect::<Result<_>>()?,
             _ => slices::open(folder, files, slice, cx)?,

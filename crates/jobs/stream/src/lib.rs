@@ -214,7 +214,6 @@ impl Job for Stream {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let (commands, table) = self.planned(cx)?;
-        let whole = table.task(task).filter(|_| self.options.task_size == TaskSize::WholeFile);
         let source = |sink: Sink| {
             let checksum = read::task(&table, task, &self.parked, sink, cx)?;
             // Planning reads all of a compressed file in any case.
@@ -228,18 +227,18 @@ impl Job for Stream {
         };
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        match &self.options.map {
-            Some(_) => {
-                let shell = Shell::new("--map", &commands.map.text, cx)
-                    .task(task)
-                    .input(whole.as_ref().map(|(file, _)| file.path));
+        let shell = Shell::new("--map", &commands.map.text, cx).task(task);
+        match (&self.options.map, table.task(task)) {
+            (None, _) => source(sink)?,
+            // The command may read the file for itself.
+            (Some(_), Some((file, _))) if self.options.task_size == TaskSize::WholeFile => {
+                let path = file.path;
+                let known = cx.await_storage(|| file.known().as_of(FileStamp::of(path)?, path))?;
+                let shell = shell.input(Some(path));
                 commands.run(&commands.map, cx, || shell.filter(source, sink))?;
-                // The command may have read the file for itself.
-                whole.map_or(Ok(()), |(file, _)| {
-                    cx.await_storage(|| file.check(FileStamp::of(file.path)?))
-                })?;
+                cx.await_storage(|| known.check(FileStamp::of(path)?, path, cx.scratch_dir()))?;
             }
-            None => source(sink)?,
+            (Some(_), _) => commands.run(&commands.map, cx, || shell.filter(source, sink))?,
         }
         splitter.finish()
     }

@@ -6,7 +6,7 @@
 use std::{fs::File, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slice};
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{Checksum, FileStamp};
+use logstep_api::{Checksum, FileStamp, KnownContent};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
 use memchr::memchr_iter;
 use xxhash_rust::xxh3::Xxh3;
@@ -156,8 +156,16 @@ impl Cut {
     }
 }
 
-pub fn excerpts_of(path: &Path, stamp: FileStamp) -> Result<u32> {
+fn excerpts_of(path: &Path, stamp: FileStamp) -> Result<u32> {
     if stamp.bytes <= SMALL_BYTES { Checksum::crc32_of(path) } else { Checksum::of_excerpts(path) }
+}
+
+/// What those `excerpts` tell of a file.
+pub fn known_by(excerpts: u32, stamp: FileStamp) -> KnownContent {
+    match stamp.bytes {
+        ..=SMALL_BYTES => KnownContent::Whole(excerpts),
+        _ => KnownContent::Excerpts(excerpts),
+    }
 }
 
 pub fn unreadable(path: &Path) -> String {

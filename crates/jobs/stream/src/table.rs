@@ -6,11 +6,11 @@
 
 use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt, path::Path};
 
-use anyhow::{Context as _, Result, ensure};
-use logstep_api::{FileStamp, TaskId};
+use anyhow::{Context as _, Result};
+use logstep_api::{FileStamp, KnownFile, TaskId};
 use logstep_compressed::Bookmark;
 
-use crate::survey::excerpts_of;
+use crate::survey;
 
 const DAMAGED: &str = "the plan is damaged";
 
@@ -18,7 +18,7 @@ type Word = [u8; 8];
 /// The numbers of files, of bytes in a task, of starts and of marks.
 type Header = [Word; 4];
 /// The fields of a [`File`], with its tasks first, and where its path lies.
-type Row = [Word; 12];
+type Row = [Word; 11];
 /// A bookmark's file, its place in the text, and where it is encoded.
 type Mark = [Word; 3];
 
@@ -35,7 +35,8 @@ pub struct File<'a> {
     pub index: usize,
     pub path: &'a Path,
     pub stamp: FileStamp,
-    /// See [`InputFile::excerpts`](crate::survey::InputFile::excerpts).
+    pub changed_ns: i64,
+    /// See [`InputFile::excerpts`](survey::InputFile::excerpts).
     pub excerpts: u32,
     /// Tiny files share a task. An empty file may have none.
     pub tasks: Range<u64>,
@@ -48,7 +49,7 @@ pub struct File<'a> {
 /// Makes a table, file by file.
 #[derive(Default)]
 pub struct Builder {
-    rows: Vec<[u64; 12]>,
+    rows: Vec<[u64; 11]>,
     starts: Vec<u64>,
     marks: Vec<[u64; 3]>,
     heap: Vec<u8>,
@@ -69,6 +70,11 @@ impl<'a> Table<'a> {
         };
         let table = parse().context(DAMAGED)?;
         Ok(Self { heap: data, ..table })
+    }
+
+    /// Whether each file is a task of its own.
+    pub fn has_whole_files(&self) -> bool {
+        self.task_bytes == 0 && self.starts.is_empty()
     }
 
     /// The files from number `first` on.
@@ -115,13 +121,13 @@ impl<'a> Table<'a> {
 
     fn file(&self, index: usize) -> Option<File<'a>> {
         let row = self.rows.get(index)?.map(u64::from_le_bytes);
-        let [first, end, bytes, modified_ns, inode, changed, excerpts, rest @ ..] = row;
+        let [first, end, bytes, modified_ns, changed_ns, excerpts, rest @ ..] = row;
         let [text_bytes, is_compressed, mid_line, path, path_end] = rest;
-        let identity = Some((inode, changed as i64));
         Some(File {
             index,
             path: OsStr::from_bytes(self.heap.get(path as usize..path_end as usize)?).as_ref(),
-            stamp: FileStamp { bytes, modified_ns: modified_ns as i64, identity },
+            stamp: FileStamp { bytes, modified_ns: modified_ns as i64, identity: None },
+            changed_ns: changed_ns as i64,
             excerpts: excerpts as u32,
             tasks: first..end,
             text_bytes,
@@ -132,24 +138,16 @@ impl<'a> Table<'a> {
 }
 
 impl File<'_> {
-    /// Fails unless the file, whose stamp is `now`, still has the version that was planned. No edit keeps
-    /// its identity, so only if that differs are its excerpts read.
-    pub fn check(&self, now: FileStamp) -> Result<()> {
-        self.stamp.check_same(now, self.path)?;
-        ensure!(
-            now.identity == self.stamp.identity || excerpts_of(self.path, now)? == self.excerpts,
-            "{} changed while the job ran, though it has its old size and date",
-            self.path.display()
-        );
-        Ok(())
+    pub fn known(&self) -> KnownFile {
+        let Self { stamp, changed_ns, excerpts, .. } = *self;
+        KnownFile { stamp, changed_ns, content: survey::known_by(excerpts, stamp) }
     }
 }
 
 impl Builder {
     /// Adds the next file, with the first byte of each of its tasks if they are cut by lines.
     pub fn push(&mut self, file: &File, starts: &[u64], bookmarks: &[Bookmark]) -> Result<()> {
-        let File { index, path, stamp, ref tasks, .. } = *file;
-        let (inode, changed) = stamp.identity.unwrap_or_default();
+        let File { index, path, stamp, ref tasks, text_bytes, .. } = *file;
         let path_start = self.heap.len() as u64;
         self.heap.extend_from_slice(path.as_os_str().as_bytes());
         self.rows.push([
@@ -157,10 +155,9 @@ impl Builder {
             tasks.end,
             stamp.bytes,
             stamp.modified_ns as u64,
-            inode,
-            changed as u64,
+            file.changed_ns as u64,
             file.excerpts.into(),
-            file.text_bytes,
+            text_bytes,
             file.is_compressed.into(),
             file.opens_mid_line.into(),
             path_start,

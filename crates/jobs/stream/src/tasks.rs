@@ -149,9 +149,17 @@ impl Planner {
         self.first_reader =
             if self.is_mid_line { self.first_reader.min(tasks.start) } else { tasks.end };
 
-        let (text_bytes, is_compressed) = (survey.bytes, format != Format::Plain);
-        let row =
-            File { index, path, stamp, excerpts, tasks, text_bytes, is_compressed, opens_mid_line };
+        let row = File {
+            index,
+            path,
+            stamp,
+            changed_ns: stamp.changed_ns(),
+            excerpts,
+            tasks,
+            text_bytes: survey.bytes,
+            is_compressed: format != Format::Plain,
+            opens_mid_line,
+        };
         self.table.push(&row, &survey.starts, &survey.bookmarks)
     }
 

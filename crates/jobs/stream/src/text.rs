@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::Context;
+use logstep_api::{Context, FileStamp, KnownFile};
 use logstep_compressed::Reader;
 use memchr::memchr;
 
@@ -20,6 +20,8 @@ use crate::{
 
 pub struct Text<'a> {
     file: File<'a>,
+    /// The version that is being read.
+    known: KnownFile,
     cursor: Cursor,
     cx: &'a Context,
 }
@@ -59,7 +61,14 @@ impl<'a> Text<'a> {
         let from = start.saturating_sub(1);
         let handle = cx.await_storage(|| fs::File::open(file.path));
         let handle = handle.with_context(|| unreadable(file.path))?;
-        check(&file, &handle, cx)?;
+        let known = cx.await_storage(|| {
+            let (known, now) = (file.known(), FileStamp::of_open(&handle, file.path)?);
+            if table.has_whole_files() {
+                known.as_of(now, file.path)
+            } else {
+                known.check(now, file.path, cx.scratch_dir()).map(|()| known)
+            }
+        })?;
         let is_mid_line = start > 0 || file.opens_mid_line;
         let (buffer, unread) = (Vec::new(), 0..0);
         let mut cursor =
@@ -77,7 +86,7 @@ impl<'a> Text<'a> {
                 }
             }
         }
-        let mut text = Self { file, cursor, cx };
+        let mut text = Self { file, known, cursor, cx };
         if text.offset() < start {
             while text.next(from)?.is_some() {}
             text.cursor.is_mid_line = true;
@@ -108,7 +117,10 @@ impl<'a> Text<'a> {
 
     /// Fails if the file is not the one that was planned. What was read counts only after this.
     pub fn check(&self) -> Result<()> {
-        check(&self.file, &self.cursor.handle, self.cx)
+        let Self { file, known, cursor, cx } = self;
+        cx.await_storage(|| {
+            known.check(FileStamp::of_open(&cursor.handle, file.path)?, file.path, cx.scratch_dir())
+        })
     }
 
     /// Checks the file, and leaves its decoder to a task that starts at or after `task_end`.
@@ -173,11 +185,4 @@ impl Cursor {
         self.offset += bytes as u64;
         Some(taken)
     }
-}
-
-fn check(file: &File, handle: &fs::File, cx: &Context) -> Result<()> {
-    cx.await_storage(|| {
-        let metadata = handle.metadata().with_context(|| unreadable(file.path))?;
-        file.check((&metadata).into())
-    })
 }

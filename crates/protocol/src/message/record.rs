@@ -133,6 +133,8 @@ pub struct SharedFile {
     pub path: PathBuf,
     /// The version that the job was planned with.
     pub stamp: FileStamp,
+    /// Its [change time](FileStamp::changed_ns) then, unless a checksum shows any edit.
+    pub changed_ns: Option<i64>,
     /// What it must hold, if the job knows.
     pub checksum: Option<Checksum>,
 }

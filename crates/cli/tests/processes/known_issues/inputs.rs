@@ -1,7 +1,7 @@
 //! What a job cannot tell of its inputs.
 
 use crate::{
-    edits::{half_done, replace_as_the_job_runs},
+    edits::half_done,
     harness::{
         Host, Job, Signal,
         file_faults::{Calls, Fault},
@@ -9,22 +9,6 @@ use crate::{
     },
     views::{start_after, start_without, two_folders, two_runs},
 };
-
-#[test]
-#[should_panic(expected = "the edit went unnoticed")]
-fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused() {
-    let (job, _data) = two_runs();
-    job.finish([job.start("")]);
-    job.sh("lane=$(ls -S data/run1/*/*_R1.fq.gz | sed -n 1p); touch -r $lane date
-            printf edit | dd of=$lane bs=1 seek=4100 conv=notrunc; touch -r date $lane");
-    assert!(!job.run("").status.success(), "the edit went unnoticed");
-}
-
-#[test]
-#[should_panic(expected = "the output mixes two versions")]
-fn an_input_that_keeps_its_excerpts_as_it_is_replaced_is_not_mixed_with_the_old_one() {
-    replace_as_the_job_runs("..20000");
-}
 
 #[test]
 #[should_panic(expected = "the edit went unnoticed")]
@@ -148,4 +132,18 @@ fn the_only_host_with_a_mount_is_heard_though_it_is_denied_its_first_look() {
     for host in [0, 1].map(|at| start_without(&job, "in/b", &format!("{list} --host-index {at}"))) {
         assert!(!host.wait().status.success(), "its files are left out");
     }
+}
+
+#[test]
+#[should_panic(expected = "the edit went unnoticed")]
+fn reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts() {
+    let (job, call) = (Job::new(), "logstep call --reference ref.fa --samples sheet.csv --serial");
+    job.write("sheet.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,L1.fq,\n");
+    let said = job.sh(&format!(
+        "logstep simulate --output . --patients 1 --genome-size 20k --depth 10 && logstep index ref.fa &&
+         gzip -dc reads/*/*_R1.fq.gz >L1.fq && {call} --output old &&
+         sed '202y/ACGT/CGTA/' L1.fq >new && touch -r L1.fq new && mv new L1.fq &&
+         {call} --reuse old --output changed 2>&1"
+    ));
+    assert!(said.contains("have changed"), "the edit went unnoticed");
 }

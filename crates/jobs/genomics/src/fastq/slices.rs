@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, Cursor, Damage, FileStamp, Handover, SequenceId};
+use logstep_api::{Context, Cursor, Damage, Handover, KnownFile, SequenceId};
 use logstep_compressed::{Bookmark, End, Reader, Skim, Skimmed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -32,32 +32,33 @@ const MOST_LEAD: u64 = 16;
 /// The slice's records in each of a lane's files.
 pub fn open<'a>(
     folder: &Path,
-    files: &[(PathBuf, FileStamp)],
+    files: &[(PathBuf, KnownFile)],
     slice: Slice,
     cx: &'a Context,
 ) -> Result<Vec<Source<'a>>> {
     // Later tasks wait for this one only once it has joined, so that comes before anything slow.
     let join = |file: usize| {
-        let identity = postcard::to_stdvec(&(digests::EVIDENCE, &files[..=file], slice.bytes))?;
+        let stamps = Vec::from_iter(files[..=file].iter().map(|(path, known)| (path, known.stamp)));
+        let identity = postcard::to_stdvec(&(digests::EVIDENCE, stamps, slice.bytes))?;
         anyhow::Ok(cx.handover(SequenceId(xxh3_128(&identity)), slice.index))
     };
     let handovers = (0..files.len()).map(join).collect::<Result<Vec<_>>>()?;
 
     let (mut sources, mut records) = (Vec::new(), None);
-    for ((path, stamp), handover) in files.iter().zip(handovers) {
-        let (path, stamp) = (folder.join(path), *stamp);
-        let (file, size) = (source::open(&path, stamp)?, stamp.bytes);
-        let pace = Pace::new(slice.bytes as f64 * size as f64 / files[0].1.bytes as f64);
+    for ((path, listed), handover) in files.iter().zip(handovers) {
+        let (path, size) = (folder.join(path), listed.stamp.bytes);
+        let (file, known) = source::open(&path, *listed, slice, cx)?;
+        let pace = Pace::new(slice.bytes as f64 * size as f64 / files[0].1.stamp.bytes as f64);
         let check_wanted = &|| cx.check_wanted();
         let mut part = Part { file: &file, size, pace, slice, handover, check_wanted, cx };
         let found = match records {
             None => part.in_first_file(),
             Some(records) => part.in_second_file(records),
         };
-        stamp.check(&file, &path)?;
+        source::check(&file, &path, known, cx)?;
         let (text, found, seams) =
             found.with_context(|| unreadable(&path)).map_err(Damage::unless_io)?;
-        sources.push(Source { path, records_before: found.start, text, seams });
+        sources.push(Source { path, known, records_before: found.start, text, seams });
         records = Some(found);
     }
     Ok(sources)

@@ -10,9 +10,11 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, FileStamp};
-use logstep_compressed::Reader;
+use logstep_api::{Context, Damage, FileStamp, KnownFile};
+use logstep_compressed::{Format, Reader};
 use rustix::fs::{Advice, fadvise};
+
+use crate::slice::Slice;
 
 /// The room in which [`Source::read`] is quickest: one BGZF block.
 pub const LEAST_ROOM: usize = 64 << 10;
@@ -25,6 +27,8 @@ const PIECE_BYTES: u64 = 128 << 10;
 /// Whole records of one file.
 pub struct Source<'a> {
     pub path: PathBuf,
+    /// The version that is being read.
+    pub known: KnownFile,
     /// How many of the file's records come before these.
     pub records_before: u64,
     pub text: Text<'a>,
@@ -44,15 +48,20 @@ pub enum Text<'a> {
 
 impl<'a> Source<'a> {
     /// All of the file at `path`, which must still be as it was stamped.
-    pub fn whole(path: PathBuf, stamp: FileStamp, cx: &'a Context) -> Result<Self> {
-        let reader = Reader::new(open(&path, stamp)?, stamp.bytes);
+    pub fn whole(path: PathBuf, listed: KnownFile, cx: &'a Context) -> Result<Self> {
+        let (file, known) = open(&path, listed, Slice::WHOLE, cx)?;
+        let reader = Reader::new(file, known.stamp.bytes);
         let text = Text::rest(reader.with_context(|| unreadable(&path))?, cx);
-        Ok(Self { path, records_before: 0, text, seams: Wrapping(0) })
+        Ok(Self { path, known, records_before: 0, text, seams: Wrapping(0) })
     }
 
     /// Puts some text into `out`, and says how much: 0 only at the end.
     pub fn read(&mut self, out: &mut [u8]) -> Result<usize> {
-        self.text.read(out).with_context(|| unreadable(&self.path))
+        let bytes = self.text.read(out).with_context(|| unreadable(&self.path))?;
+        if let (0, Text::Unread { reader, cx, .. }) = (bytes, &self.text) {
+            check(reader.file(), &self.path, self.known, cx)?;
+        }
+        Ok(bytes)
     }
 }
 
@@ -79,11 +88,50 @@ impl<'a> Text<'a> {
     }
 }
 
-/// Opens a file, which must still be as it was stamped.
-pub fn open(path: &Path, stamp: FileStamp) -> Result<File> {
+/// Opens a file, and gives the version that the task must see to its end. The slices of a lane must all
+/// see the one that was `listed`.
+pub fn open(
+    path: &Path,
+    listed: KnownFile,
+    slice: Slice,
+    cx: &Context,
+) -> Result<(File, KnownFile)> {
     let file = File::open(path).with_context(|| unreadable(path))?;
-    stamp.check(&file, path)?;
-    Ok(file)
+    let now = FileStamp::of_open(&file, path)?;
+    let known = match slice.count {
+        1 => listed.as_of(now, path)?,
+        _ => listed.check(now, path, cx.scratch_dir()).map(|()| listed)?,
+    };
+    Ok((file, known))
+}
+
+/// Fails unless an open file is still that version.
+pub fn check(file: &File, path: &Path, known: KnownFile, cx: &Context) -> Result<()> {
+    known.check(FileStamp::of_open(file, path)?, path, cx.scratch_dir())
+}
+
+/// Whether a file ends with the checksum of all its text. One of several members ends with the last's.
+pub fn is_one_sound_gzip_stream(path: &Path) -> Result<bool> {
+    let read = || {
+        let mut reader = Reader::open(path)?;
+        if reader.format() != Format::Gzip {
+            return Ok(false);
+        }
+        let (mut sum, mut trailer) = (crc32fast::Hasher::new(), [0; 8]);
+        while let text @ [_, ..] = reader.fill()? {
+            sum.update(text);
+            let bytes = text.len();
+            reader.consume(bytes);
+        }
+        let file = reader.file();
+        file.read_exact_at(&mut trailer, file.metadata()?.len().saturating_sub(8))?;
+        let expected = [sum.finalize(), reader.text_offset() as u32].map(u32::to_le_bytes);
+        anyhow::Ok(trailer == expected.as_flattened())
+    };
+    match read().map_err(Damage::unless_io) {
+        Err(error) if error.is::<Damage>() => Ok(false),
+        read => read.with_context(|| unreadable(path)),
+    }
 }
 
 /// Brings bytes into the kernel's cache, so that later tasks need not wait while this one reads them.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{FileStamp, Item, Width};
+use logstep_api::{FileStamp, Item, KnownContent, KnownFile, Width};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,6 +27,8 @@ pub struct Lane {
     pub files: Vec<(PathBuf, FileStamp)>,
     /// Those of each file, if the engine has read them for its listing.
     pub excerpts: Vec<u32>,
+    /// [`FileStamp::changed_ns`] of each file, as it was listed.
+    pub changed_ns: Vec<i64>,
     /// What its sample's inventory keeps of its row.
     pub source: Source,
 }
@@ -44,8 +46,8 @@ impl Lane {
     /// The lane of an item, and its task's slice. See `bam::Task` for indexes past the last.
     pub fn of_item(item: Item, index: u64, size: Option<NonZeroU64>) -> Result<(Self, Slice)> {
         let (sample, name, format, source) = postcard::from_bytes(&item.data)?;
-        let lane =
-            Self { sample, name, format, files: item.files, excerpts: item.excerpts, source };
+        let Item { files, excerpts, changed_ns, .. } = item;
+        let lane = Self { sample, name, format, files, excerpts, changed_ns, source };
         let slice = Slice { index, ..lane.first_slice(size) };
         Ok((lane, slice))
     }
@@ -65,6 +67,7 @@ impl Lane {
             files: self.files,
             excerpts: Vec::new(),
             identity: Some(identity),
+            changed_ns: self.changed_ns,
             tasks,
             sequence: (tasks > 1).then_some(width),
             data,
@@ -78,6 +81,19 @@ impl Lane {
             None => Version::read(file, root),
         };
         self.files.iter().enumerate().map(version).collect()
+    }
+
+    /// Its files, with all that is known of each.
+    pub fn known_files(&self) -> Vec<(PathBuf, KnownFile)> {
+        let files = self.files.iter().cloned().zip(&self.changed_ns).enumerate();
+        let known = files.map(|(at, ((path, stamp), &changed_ns))| {
+            let content = self
+                .excerpts
+                .get(at)
+                .map_or(KnownContent::Nothing, |&it| KnownContent::Excerpts(it));
+            (path, KnownFile { stamp, changed_ns, content })
+        });
+        known.collect()
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

@@ -92,7 +92,8 @@ impl RowSet {
         warn_of_aliases(&files, &stamps, folders.root())?;
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
-            let files = paths.into_iter().zip(&mut stamps).collect();
+            let files = Vec::from_iter(paths.into_iter().zip(&mut stamps));
+            let changed_ns = files.iter().map(|(_, stamp)| stamp.changed_ns()).collect();
             let (name, source) = (row.lane.clone(), self.source);
             Lane {
                 sample: row.sample,
@@ -100,6 +101,7 @@ impl RowSet {
                 format: row.format,
                 files,
                 excerpts: Vec::new(),
+                changed_ns,
                 source,
             }
         };

@@ -1,0 +1,37 @@
+//! The way out of a refusal that may be needless.
+
+use std::{fmt, path::Path};
+
+use anyhow::{Context as _, Result};
+use logstep_io::fs;
+use serde::{Deserialize, Serialize};
+
+/// The user's word that some difference does not matter. It is a folder that the user makes in the
+/// scratch folder, so it holds on all hosts at once, and until the job is complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excuse(pub(crate) u64);
+
+impl Excuse {
+    /// Says that inputs whose change time alone is new have not been edited.
+    pub const TOUCHED_INPUTS: Self = Self(0);
+
+    /// Whether the job with this `scratch` folder has it.
+    pub fn is_given(self, scratch: &Path) -> Result<bool> {
+        let path = scratch.join(self.folder());
+        fs::try_exists(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn folder(self) -> String {
+        match self {
+            Self::TOUCHED_INPUTS => "allow-touched-inputs".to_owned(),
+            Self(number) => format!("allow-{number:016x}"),
+        }
+    }
+}
+
+/// Tells the user how to give it.
+impl fmt::Display for Excuse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "run `mkdir -p scratch/{}` in the state folder", self.folder())
+    }
+}

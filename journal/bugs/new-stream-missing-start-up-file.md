@@ -6,12 +6,11 @@
 
 **Cause.** Where there was no file, nothing was planned and nothing was checked.
 
-**Fix.** A missing file counts as an empty one, as it does for bash, in the plan and in each attempt.
+**Fix.** A missing file counts as an empty one, as it does for bash, in the plan and in each attempt. At first nothing was planned if the variable itself was unset or empty, and a finished job
+did not compare the file. Now no variable counts as an empty file too, and so does one of the system's, such as `/etc/profile`. Any difference is refused, between hosts, at a resume and
+once the job has finished, until the user excuses it (`Binding::UnlessExcused`).
 
-**Open.** The file is not compared if the variable itself is empty or leads to the system's file for the host that plans, or in one of two launches: a job may resume from a login that lacks the site's variable.
-Nor is it compared when a finished job is run again, which keeps the old output. It is bound like a data file, so that a resume can be told to overlook it.
+**Test.** In `streaming`: `a_start_up_file_that_comes_or_goes_as_the_job_runs_does_not_pass_for_unchanged`, `a_start_up_file_that_comes_or_goes_before_a_resume_does_not_pass_for_unchanged`,
+`a_start_up_file_counts_if_only_one_launch_has_the_variable_and_once_the_job_has_finished` and `a_host_with_another_start_up_file_or_variable_of_a_script_does_no_task_until_it_is_excused`.
 
-**Test.** In `streaming`: `a_start_up_file_that_comes_or_goes_as_the_job_runs_does_not_pass_for_unchanged` and `a_start_up_file_that_comes_or_goes_before_a_resume_does_not_pass_for_unchanged`.
-Expected to fail: `a_finished_job_does_not_pass_for_unchanged_after_an_edit_of_its_start_up_file`.
-
-**Cost.** A host that lacks the file does no work. If the one that plans lacks it, those that have it do none.
+**Cost.** A host that lacks the file does no work. If the one that plans lacks it, those that have it do none. A resume from a login that lacks the site's variable takes the `mkdir` that the refusal gives.

@@ -7,12 +7,12 @@ A running job mixed two versions of what Perl loaded from `$PERL5LIB` by `requir
 
 **Cause.** Since that fix, not every word is tried in the folders for modules. What replaced that knew too few ways to load one, and did not start from a module's own folder.
 
-**Fix.** Those ways of loading count as imports. A module's own paths are tried from its own folder, and from its target's. Of a folder with installed packages, only those are left out.
+**Fix.** [Any word may name a module](new-stream-more-spellings-of-a-module.md), in five languages. A module's own paths are tried from its own folder, and from its target's. Of a folder with installed packages, only those are left out.
 
-**Open.** An edit *while the job runs* goes unseen in code on `$RUBYLIB`, `$NODE_PATH` or `$AWKPATH`, and a resume sees it only if the file is named with its ending.
-A module whose name is computed, as in `import_module(name)`, may not be compared at all. Trying every word in those folders is what made planning hang.
+**Open.** A module whose name is put together, as in `import_module("plug_" + kind)`, is not compared unless its Python package is.
+No text has that name, and [watching what programs open](new-stream-resume-mixes-unnamed-data.md) has failed.
 
 **Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_file_that_a_module_names` and `a_module_is_held_to_one_version_however_it_is_loaded_by_name`.
-Expected to fail: `a_job_never_mixes_two_versions_of_a_module_on_the_awkpath` and `a_resume_never_mixes_two_versions_of_a_module_whose_name_is_in_a_variable`.
+Expected to fail: `a_resume_never_mixes_two_versions_of_a_module_whose_name_is_put_together`.
 
 **Cost.** Planning scans each such module twice, and looks in its folder.

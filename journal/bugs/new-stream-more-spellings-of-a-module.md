@@ -4,10 +4,17 @@
 
 **Found by.** A tester of the last fixes.
 
-**Cause.** The search reads lines, and does not know these forms.
+**Cause.** The search knew a list of ways to load a module, and each round of testing found more.
 
-**Open.** No fix has been tried. Each such form can be added, but [no reading of the text finds all](new-stream-resume-mixes-unnamed-data.md).
+**Fix.** That list is gone. In the folders of `$PYTHONPATH`, `$PERL5LIB`, `$RUBYLIB`, `$NODE_PATH` and `$AWKPATH`, a module counts if any word of a text spells its path,
+with or without the ending (`scripts/modules.rs`). A language's folders are searched only if the command or a script shows that language. Each folder is listed once, and none adds to the folders in which other names are tried, which is what
+[made planning hang](new-stream-search-reached-too-far.md). Names are also tried in the folder above such a folder, and above a script's.
 
-**Test.** None yet, not even an expected failure. The tester's script showed it, and passed without the trigger.
+A looser rule, by which each step of a path could be any word of a text, led from a script of four `use` lines to all of a copy of Perl's own library. This one leads to a third of it.
+To take every file in those folders would need no words at all. But each attempt would then open all of a site's Perl library, and planning would walk a home folder.
 
-**Cost.** None.
+**Test.** In `streaming`: `a_module_is_held_to_one_version_however_it_is_loaded_by_name`, `a_resume_never_mixes_two_versions_of_a_file_that_a_module_names`,
+`a_resume_never_mixes_two_versions_of_a_file_in_the_folder_above_a_script` and `a_module_that_is_never_loaded_can_be_excused_as_the_job_runs_and_at_its_resume`.
+
+**Cost.** An edit of a module that is never loaded, but whose name is some word, stops the job and is refused at the resume. The error gives a `mkdir` that keeps all work.
+Each attempt opens those modules too.

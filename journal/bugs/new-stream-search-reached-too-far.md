@@ -22,7 +22,7 @@ To leave those out needs the understanding of texts whose mistakes gave wrong an
 **Test.** `a_file_is_a_bystander_however_a_text_names_it` in `jobs/stream`. In `streaming`: `a_job_resumes_with_other_copies_of_what_the_environment_leads_to`,
 `hosts_work_together_with_their_own_copies_of_what_the_environment_leads_to`, `an_attempt_checks_the_module_that_its_own_environment_leads_to`,
 `a_large_package_on_the_pythonpath_is_planned_and_an_installed_one_is_left_out` and
-`a_script_that_the_mapper_writes_for_itself_does_not_keep_a_job_from_resuming`. Expected to fail: `a_job_never_mixes_two_versions_of_a_script_whose_path_is_joined` and
+`a_script_that_the_mapper_writes_for_itself_does_not_keep_a_job_from_resuming`. Expected to fail: `a_job_never_mixes_two_versions_of_a_script_whose_path_is_joined`, `a_script_is_found_if_its_path_is_joined_from_several_strings` and
 `a_quiet_log_that_a_variable_names_does_not_keep_a_job_from_resuming`.
 
 **Cost.** Each attempt looks for each such module along its variable, and reads it if the host's copy is not the planner's. A host whose `$BASH_ENV` differs in any other line does no work.

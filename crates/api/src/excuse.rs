@@ -15,6 +15,11 @@ impl Excuse {
     /// Says that inputs whose change time alone is new have not been edited.
     pub const TOUCHED_INPUTS: Self = Self(0);
 
+    /// That for a difference in the `subject`, which is named alike in every launch.
+    pub fn of(subject: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(subject.as_bytes()))
+    }
+
     /// Whether the job with this `scratch` folder has it.
     pub fn is_given(self, scratch: &Path) -> Result<bool> {
         let path = scratch.join(self.folder());

@@ -17,7 +17,7 @@ use logstep_timing::{CACHE_LIFE, DATE_LAG};
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
-use super::{Checksum, Layout, Source, Width};
+use super::{Checksum, Excuse, Layout, Source, Width};
 
 /// The shape of a job. It must depend on the input alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,8 +119,10 @@ pub enum Binding {
     /// It is the version of something that the job may or may not use. One that the earlier launch
     /// lacked is no change, since no saved work can have used it.
     UnlessNew,
-    /// See [`Setting::while_still`]. The number tells it from others.
-    WhileStill(u64),
+    /// Any difference counts, until the user says that it does not.
+    UnlessExcused(Excuse),
+    /// See [`Setting::while_still`].
+    WhileStill(Excuse),
 }
 
 impl Binding {
@@ -129,8 +131,16 @@ impl Binding {
 
     /// The folder, in the scratch folder, whose presence says that the setting does not stand still.
     pub fn mark(self) -> Option<String> {
-        let Self::WhileStill(number) = self else { return None };
+        let Self::WhileStill(Excuse(number)) = self else { return None };
         Some(format!("{}{number:016x}", Self::MARK_START))
+    }
+
+    /// How the user can have a difference overlooked, if at all.
+    pub fn excuse(self) -> Option<Excuse> {
+        match self {
+            Self::Strict | Self::UnlessNew => None,
+            Self::UnlessExcused(excuse) | Self::WhileStill(excuse) => Some(excuse),
+        }
     }
 }
 
@@ -221,11 +231,7 @@ impl Setting {
     ///
     /// [`Context::note_varying`]: super::Context::note_varying
     pub fn while_still(name: &str, value: impl ToString) -> Self {
-        let binding = Binding::WhileStill(xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
-        let mark = binding.mark().unwrap_or_default();
-        let way_out =
-            format!("if it may differ, run `mkdir -p scratch/{mark}` in the state folder");
-        Self { binding, ..Self::new(&format!("{name} ({way_out})"), value) }
+        Self { binding: Binding::WhileStill(Excuse::of(name)), ..Self::new(name, value) }
     }
 
     /// Declares that only `reduce`, `header` and `finish` depend on the setting. An unfinished job

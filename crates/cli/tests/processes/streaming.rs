@@ -1,6 +1,9 @@
 //! `stream` with the things that users really give it: pipelines, compressed files and scripts.
 
-use crate::harness::{Job, MIB, Pipeline, data, wait_until};
+use crate::{
+    edits::take_the_way_out,
+    harness::{Job, MIB, Pipeline, data, wait_until},
+};
 
 #[test]
 fn a_killed_stage_of_a_pipeline_loses_no_lines() {
@@ -340,6 +343,7 @@ fn a_resume_never_mixes_two_versions_of_a_file_that_a_module_names() {
     let wrapper = ["env", "PYTHONPATH=top/lib"];
     for (file, set_up) in [
         ("data/table", r#"echo '"/../data/table"' >lib/own.py"#),
+        ("data/table", r#"echo '"data", "table"' >lib/own.py"#),
         ("data/table", r#"echo '"table"' >data/own.py; ln -s ../data/own.py lib"#),
         (
             "lib/table",
@@ -355,14 +359,25 @@ fn a_resume_never_mixes_two_versions_of_a_file_that_a_module_names() {
 
 #[test]
 fn a_module_is_held_to_one_version_however_it_is_loaded_by_name() {
+    let wrapper =
+        ["env", "PYTHONPATH=lib", "PERL5LIB=lib", "AWKPATH=lib", "RUBYLIB=lib", "NODE_PATH=lib"];
     for (map, text, file) in [
         ("python3 -B m", r#"__import__("own")"#, "own.py"),
         ("perl m", r#"require "own.pl";"#, "own.pl"),
         ("perl m", "use parent qw(Own);", "Own.pm"),
+        ("python3 -B m", "import importlib\nimportlib.import_module(\n\"own\"\n)", "own.py"),
+        ("python3 -B m", "name = \"own\"\n__import__(name)", "own.py"),
+        ("python3 -B m own", "import sys; __import__(sys.argv[1])", "own.py"),
+        ("perl m", r#"require("own.pl");"#, "own.pl"),
+        ("perl -MOwn m", "", "Own.pm"),
+        // These need not be installed.
+        ("if false; then awk -f own.awk; fi", "", "own.awk"),
+        ("if false; then ruby m; fi", r#"require "own""#, "own.rb"),
+        ("if false; then node m; fi", r#"require("own-tools")"#, "own-tools.js"),
     ] {
         let job = Job::numbered(2, &format!("{map}; sed -i s/1/11/ l?b/*"), "");
         job.sh(&format!("mkdir lib; echo '1;' >lib/{file}; echo '{text}' >m"));
-        let host = job.start_under(&["env", "PYTHONPATH=lib", "PERL5LIB=lib"], "--threads 1");
+        let host = job.start_under(&wrapper, "--threads 1");
         host.wait().assert_refused(&[&format!("{file} changed")]);
     }
 }
@@ -377,7 +392,12 @@ fn a_job_resumes_with_other_copies_of_what_the_environment_leads_to() {
         let first = ["env", "PYTHONPATH=1", "BASH_ENV=1/start"];
         let job = partly_saved("python3 -B -c 'import own'", set_up, &first);
         job.sh("rm -r 1; echo : >submit.sh");
-        job.finish([job.start_under(&["env", "PYTHONPATH=2", later], "--threads 1")]);
+        let start = || job.start_under(&["env", "PYTHONPATH=2", later], "--threads 1");
+        if later == "BASH_ENV=" {
+            start().wait().assert_refused(&["the script $BASH_ENV", "is now not given"]);
+            take_the_way_out(&job);
+        }
+        job.finish([start()]);
         assert_eq!(job.attempts(), [3]);
     }
 }
@@ -626,4 +646,84 @@ fn a_function_that_cannot_be_checked_is_no_obstacle_unless_a_variable_calls_it()
     let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", "$NOTE || cat"]);
     job.write("in", "line\n");
     job.start_under(&wrapper, "--nodes 1").wait().assert_refused(&["cannot check", "busy"]);
+}
+
+#[test]
+fn a_module_that_is_never_loaded_can_be_excused_as_the_job_runs_and_at_its_resume() {
+    let wrapper = ["env", "PYTHONPATH=lib"];
+    let map =
+        "python3 -c 'plot = 1' && { [ $LOGSTEP_TASK != 3 ] || echo | tee -a l?b/* >&2; } && cat";
+    let job = partly_saved(map, "mkdir lib; echo 1 >lib/plot.py", &wrapper);
+    let start = || job.start_under(&wrapper, "--threads 1");
+    start().wait().assert_refused(&["$PYTHONPATH/plot.py changed"]);
+    start().wait().assert_refused(&["cannot resume", "$PYTHONPATH/plot.py"]);
+    take_the_way_out(&job);
+    job.finish([start()]);
+}
+
+#[test]
+fn a_resume_never_mixes_two_versions_of_a_file_in_the_folder_above_a_script() {
+    let set_up =
+        r#"mkdir -p top/bin top/data; : >top/data/table; echo '"data", "table"' >top/bin/m.py"#;
+    let job =
+        partly_saved("python3 link && cat", &format!("{set_up}; ln -s top/bin/m.py link"), &[]);
+    job.write("top/data/table", "new\n");
+    job.run("--threads 1").assert_refused(&["data/table"]);
+}
+
+#[test]
+fn a_start_up_file_counts_if_only_one_launch_has_the_variable_and_once_the_job_has_finished() {
+    let job = partly_saved("cat", "echo K=1 >start", &[]);
+    let start = || job.start_under(&["env", "BASH_ENV=start"], "--threads 1");
+    start().wait().assert_refused(&["the script $BASH_ENV", "was not given"]);
+    take_the_way_out(&job);
+    job.finish([start()]);
+    job.finish([start()]);
+    job.write("start", "K=2\n");
+    start().wait().assert_refused(&["the script $BASH_ENV"]);
+    take_the_way_out(&job);
+    job.finish([start()]);
+}
+
+#[test]
+fn a_host_with_another_start_up_file_or_variable_of_a_script_does_no_task_until_it_is_excused() {
+    for (differs, error) in
+        [("WORD=1", "$WORD that --map reads differs"), ("BASH_ENV=start", "$BASH_ENV differs")]
+    {
+        let job = Job::numbered(400, "sh m.sh; [ -e go ] || sleep 0.5", "");
+        job.sh("echo WORD=1 >start; echo ': $WORD; touch at-$SLURM_NODEID' >m.sh");
+        let hosts = Job::loopback_hosts(2);
+        let options =
+            |index| format!("{hosts} --host-index {index} --threads 1 --start-wait 100ms");
+        let first = job.start_under(&["env", "SLURM_NODEID=0"], &options(0));
+        wait_until("the job runs", || job.path("at-0").exists());
+        let other = job.start_under(&["env", "SLURM_NODEID=1", differs], &options(1));
+        let is_refused = || job.sh("cat host-*.log").contains(error);
+        wait_until("it is refused or at work", || is_refused() || job.path("at-1").exists());
+        assert!(!job.path("at-1").exists());
+        take_the_way_out(&job);
+        wait_until("it is at work", || job.path("at-1").exists());
+        job.write("go", "");
+        job.finish([first, other]);
+    }
+}
+
+#[test]
+fn a_resume_never_mixes_two_values_of_a_variable_that_another_one_names() {
+    for map in ["{ x=K; echo $((x)); }", "{ x=K; echo ${!x}; }"] {
+        let job = partly_saved(map, ":", &["env", "K=1"]);
+        job.start_under(&["env", "K=2"], "--threads 1").wait().assert_refused(&["$K"]);
+    }
+}
+
+#[test]
+fn the_files_that_logstep_has_made_for_another_job_are_not_taken_for_input() {
+    let job = Job::new().args(["logstep", "stream", "--input", "data"]);
+    job.sh("mkdir data; seq 9 >data/secret; : >data/checksums.tsv; seq 9 >expected
+            ! logstep stream --input data --output data/out");
+    job.run("").assert_refused(&["data/out.state", "state folder of a job"]);
+    job.sh("rm -r data/out.state; logstep stream --input data --output one; mv one data");
+    job.run("").assert_refused(&["data/one", "part-*"]);
+    job.sh("rm -r data/one");
+    job.finish([job.start("")]);
 }

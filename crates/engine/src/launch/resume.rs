@@ -40,21 +40,27 @@ pub fn check_against(
     old: &Dependencies,
     new: &Dependencies,
 ) -> Result<Ledger> {
-    let varying = varying(state, &old.settings, &new.settings)?;
-    compare(ledger, old, new, &varying).map_err(|differences| refusal(state, differences))
+    let overlooked = overlooked(state, &old.settings, &new.settings)?;
+    compare(ledger, old, new, &overlooked).map_err(|differences| refusal(state, differences))
 }
 
-/// The settings that have changed, and that did so also while the job ran.
-fn varying(state: &Path, old: &[Setting], new: &[Setting]) -> Result<Vec<Binding>> {
-    let mut varying = Vec::new();
-    for setting in new.iter().filter(|it| it.binding != Binding::Strict && !old.contains(it)) {
-        let Some(mark) = setting.binding.mark() else { continue };
-        let path = state.join(SCRATCH).join(mark);
-        if fs::try_exists(&path).with_context(|| format!("cannot read {}", path.display()))? {
-            varying.push(setting.binding);
+/// The settings that have changed, and that the user has excused, or that changed also while the job ran.
+fn overlooked(state: &Path, old: &[Setting], new: &[Setting]) -> Result<Vec<Binding>> {
+    let (mut overlooked, scratch) = (Vec::new(), state.join(SCRATCH));
+    let is_marked = |mark| {
+        let path = scratch.join(mark);
+        fs::try_exists(&path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    for setting in old.iter().chain(new) {
+        if let Some(excuse) = setting.binding.excuse()
+            && !(old.contains(setting) && new.contains(setting))
+            && (excuse.is_given(&scratch)?
+                || setting.binding.mark().map_or(Ok(false), is_marked)?)
+        {
+            overlooked.push(setting.binding);
         }
     }
-    Ok(varying)
+    Ok(overlooked)
 }
 
 /// The tasks of every input that is not in both plans alike.
@@ -72,8 +78,9 @@ pub fn tasks_of_changed_inputs(old: &Dependencies, new: &Dependencies) -> RangeS
 /// Refuses any change to a job that `launch` has finished.
 pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
     let old = plans::read_dependencies(state, launch)?;
+    let overlooked = overlooked(state, &old.settings, &new.settings)?;
     // What varied as it ran is no longer known.
-    let is_sure = |it: &Setting| it.binding.mark().is_none();
+    let is_sure = |it: &Setting| it.binding.mark().is_none() && !overlooked.contains(&it.binding);
     let mut differences = changed_settings(&old.settings, &new.settings, is_sure);
     differences.extend(changed_inputs(&old.inputs, &new.inputs, &(0..u64::MAX).into()));
     if differences.is_empty() && old.shape != new.shape {
@@ -85,8 +92,8 @@ pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<(
 /// Describes the changes that [`check_finished`] leaves out, for a job that is sealed but not published.
 pub fn changed_while_stopped(state: &Path, launch: u64, new: &Dependencies) -> Result<Vec<String>> {
     let old = plans::read_dependencies(state, launch)?;
-    let varying = varying(state, &old.settings, &new.settings)?;
-    let counts = |it: &Setting| it.binding.mark().is_some() && !varying.contains(&it.binding);
+    let overlooked = overlooked(state, &old.settings, &new.settings)?;
+    let counts = |it: &Setting| it.binding.mark().is_some() && !overlooked.contains(&it.binding);
     Ok(changed_settings(&old.settings, &new.settings, counts))
 }
 
@@ -124,7 +131,7 @@ pub fn changed_settings(
     let relevant = |it: &Setting| {
         relevant(it)
             && match it.binding {
-                Binding::Strict => true,
+                Binding::Strict | Binding::UnlessExcused(_) => true,
                 Binding::UnlessNew => in_old.contains(&it.name),
                 Binding::WhileStill(_) => in_old.contains(&it.name) && in_new.contains(&it.name),
             }
@@ -145,7 +152,14 @@ pub fn changed_settings(
         .into_iter()
         .filter(|name| was.get(name) != is.get(name))
         .map(|name| {
-            format!("{name} was {}, and is now {}", show(was.get(name)), show(is.get(name)))
+            let excuse =
+                old.iter().chain(new).find(|it| it.name == name).and_then(|it| it.binding.excuse());
+            let way_out = excuse.map(|it| format!(" (if it may differ, {it})")).unwrap_or_default();
+            format!(
+                "{name}{way_out} was {}, and is now {}",
+                show(was.get(name)),
+                show(is.get(name))
+            )
         })
         .collect()
 }
@@ -156,11 +170,11 @@ fn compare(
     mut ledger: Ledger,
     old: &Dependencies,
     new: &Dependencies,
-    varying: &[Binding],
+    overlooked: &[Binding],
 ) -> Result<Ledger, Vec<String>> {
     let changed = |last_reduce_only| {
         changed_settings(&old.settings, &new.settings, |it| {
-            it.last_reduce_only == last_reduce_only && !varying.contains(&it.binding)
+            it.last_reduce_only == last_reduce_only && !overlooked.contains(&it.binding)
         })
     };
     if !changed(true).is_empty() {

@@ -12,8 +12,18 @@ use logstep_api::parallel;
 
 use crate::{look, survey::unreadable};
 
+/// The files that show a folder to be another job's: their names, how they start, and what to tell the user.
+const OF_OTHER_JOBS: [(&str, &str, &str); 2] = [
+    ("secret", "logstep secret\n", "the state folder of a job: move or delete it"),
+    (
+        "checksums.tsv",
+        "#crc64nvme\t",
+        "the output of a job, with its list of checksums: name its parts, as in FOLDER/part-*, or move it",
+    ),
+];
+
 /// Replaces each `@LIST` with the paths in it, and each folder with the files below it. No folder may
-/// hold one of the job's `own` paths.
+/// hold one of the job's `own` paths, or files that logstep has made for itself.
 pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut named = Vec::new();
     for input in inputs {
@@ -71,15 +81,26 @@ impl Walk {
             let entry = entry.with_context(|| unreadable(folder))?;
             let path = entry.path();
             // A listing tells most entries' kinds, so they cost no request.
-            match entry.file_type() {
-                Ok(kind) if kind.is_file() => files.push(path),
-                _ if look::is_folder(&path)? => self.descend(&path, files)?,
-                _ => files.push(path),
+            if !entry.file_type().is_ok_and(|it| it.is_file()) && look::is_folder(&path)? {
+                self.descend(&path, files)?;
+            } else {
+                check_is_no_jobs(folder, &path)?;
+                files.push(path);
             }
         }
         self.above.pop();
         Ok(())
     }
+}
+
+/// Refuses a `folder` if this `file` in it is logstep's own.
+fn check_is_no_jobs(folder: &Path, file: &Path) -> Result<()> {
+    for (_, start, what) in OF_OTHER_JOBS.iter().filter(|(name, ..)| file.ends_with(name)) {
+        let is_its = look::metadata(file)?.is_some_and(|it| it.is_file())
+            && look::head(file, start.len() as u64)? == *start;
+        ensure!(!is_its, "cannot take all of {} as input. It is {what}", folder.display());
+    }
+    Ok(())
 }
 
 /// The canonical form of a path whose last steps need not exist.

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, Metadata},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     path::{Path, PathBuf},
 };
 
@@ -56,6 +56,14 @@ pub fn entries_among(folder: &Path, names: &BTreeSet<String>) -> Result<Vec<Path
     }
     let named = entries.iter().filter(|it| it.to_str().is_some_and(|it| names.contains(it)));
     Ok(named.map(|name| folder.join(name)).collect())
+}
+
+/// The start of a file.
+pub fn head(path: &Path, bytes: u64) -> Result<String> {
+    let mut head = Vec::new();
+    let read = fs::File::open(path).and_then(|file| file.take(bytes).read_to_end(&mut head));
+    read.with_context(|| unreadable(path))?;
+    Ok(String::from_utf8_lossy(&head).into_owned())
 }
 
 fn unless_absent<T>(looked: io::Result<T>, path: &Path) -> Result<Option<T>> {

@@ -7,6 +7,7 @@
 mod bystanders;
 mod environment;
 pub mod mentions;
+mod modules;
 mod names;
 mod search;
 #[cfg(test)]
@@ -22,7 +23,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Binding, FileStamp, Setting};
+use logstep_api::{Binding, Excuse, FileStamp, Setting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -32,6 +33,8 @@ use self::{bystanders::Bystander, environment::Origin};
 const SCRIPT: &str = "the script ";
 const VARIABLE: &str = "the variable $";
 const START_UP: &str = "$BASH_ENV";
+/// The version of a file with nothing in it.
+const EMPTY: &str = "empty";
 
 /// The scripts of one command.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -59,10 +62,7 @@ impl Scripts {
         for (path, origin, binding) in found.scripts {
             all.scripts.push(Script::plan(path, origin, binding)?);
         }
-        if let Some(path) = environment::start_up_path()? {
-            let script = Script::plan_start_up(path);
-            all.scripts.extend(search::unless_forbidden(script)?);
-        }
+        all.scripts.extend(search::unless_forbidden(Script::plan_start_up())?);
         for (name, path) in found.files.iter().filter(|(_, path)| !is_known(path)) {
             let kind = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind);
             match Bystander::file(&format!("{name} of {option}"), path) {
@@ -85,18 +85,14 @@ impl Scripts {
     }
 
     pub fn paths(&self) -> impl Iterator<Item = PathBuf> {
-        self.scripts.iter().map(|script| script.path.clone())
+        self.scripts.iter().filter(|it| it.stamp.is_some()).map(|script| script.path.clone())
     }
 
     /// A setting for each script and bystander of the command that was given to `option`.
     pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
-        let scripts = self.scripts.iter().map(move |script| {
+        let scripts = self.scripts.iter().filter(|it| !it.is_no_start_up()).map(move |script| {
             let name = format!("{SCRIPT}{} of {option}", script.name());
-            match script.origin {
-                // It is the site's as often as the user's, so a resume may be told to overlook it.
-                Origin::StartUp => Setting::while_still(&name, &script.version),
-                _ => Setting { binding: script.binding, ..Setting::new(&name, &script.version) },
-            }
+            Setting { binding: script.binding, ..Setting::new(&name, &script.version) }
         });
         scripts.chain(self.bystanders.iter().map(|it| it.setting.clone()))
     }
@@ -112,35 +108,74 @@ impl Scripts {
         self.bystanders.iter().for_each(|it| cx.await_storage(|| it.look(cx)));
     }
 
-    /// Runs a command, and fails unless its scripts were the planned ones all along.
+    /// Runs a command, and fails unless its scripts and their variables were the planned ones all along.
     pub fn guard(&self, cx: &logstep_api::Context, run: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.bystanders
+            .iter()
+            .try_for_each(|it| unless_excused(it.setting.binding, it.check(), cx).map(drop))?;
         let check = |script: &Script| cx.await_storage(|| script.check());
-        let before = self.scripts.iter().map(check).collect::<Result<Vec<_>>>()?;
+        let before = self.scripts.iter().map(|it| unless_excused(it.binding, check(it), cx));
+        let before = before.collect::<Result<Vec<_>>>()?;
         let ran = run();
         // An edit explains a failure better than the command's own error does.
         for (script, before) in self.scripts.iter().zip(before) {
-            let name = script.name();
-            ensure!(check(script)? == before, "the script {name} was written while it ran");
+            let Some(before) = before else { continue };
+            let has_stood_still = check(script).and_then(|after| {
+                ensure!(after == before, "the script {} was written while it ran", script.name());
+                Ok(())
+            });
+            unless_excused(script.binding, has_stood_still, cx)?;
         }
         ran
+    }
+}
+
+/// Gives nothing for a failure that the user has excused, and adds the way out to any other that has one.
+fn unless_excused<T>(
+    binding: Binding,
+    checked: Result<T>,
+    cx: &logstep_api::Context,
+) -> Result<Option<T>> {
+    match (checked, binding.excuse()) {
+        (Err(_), Some(excuse)) if cx.await_storage(|| excuse.is_given(cx.scratch_dir()))? => {
+            Ok(None)
+        }
+        (Err(error), Some(excuse)) if !error.is::<io::Error>() => {
+            bail!("{error:#} (if it may differ, {excuse})")
+        }
+        (checked, _) => checked.map(Some),
     }
 }
 
 impl Script {
     fn plan(path: PathBuf, origin: Origin, binding: Binding) -> Result<Self> {
         let stamp = Some(FileStamp::of(&path)?);
-        let mut script = Self { stamp, path, origin, version: String::new(), binding };
+        let mut script = Self::empty(path, origin, binding);
         script.version = read(&script.path, |file| script.version_in(file))?;
-        Ok(script)
+        Ok(Self { stamp, ..script })
     }
 
-    /// A missing one is planned too, since another host or an earlier launch may have it.
-    fn plan_start_up(path: PathBuf) -> Result<Self> {
+    /// A missing one is planned too, since another host may have it.
+    fn plan_start_up() -> Result<Self> {
         let (origin, binding) = (Origin::StartUp, Binding::Strict);
-        if search::is_file(&path)? {
-            return Self::plan(path, origin, binding);
+        match environment::start_up_path()? {
+            Some(path) if search::is_file(&path)? => Self::plan(path, origin, binding),
+            path => Ok(Self::empty(path.unwrap_or_default(), origin, binding)),
         }
-        Ok(Self { path, origin, stamp: None, version: version_of(io::empty())?, binding })
+    }
+
+    fn empty(path: PathBuf, origin: Origin, binding: Binding) -> Self {
+        let mut script = Self { path, origin, stamp: None, version: EMPTY.to_owned(), binding };
+        // What the environment leads to is the site's as often as the user's, or may never be loaded.
+        if !matches!(script.origin, Origin::Path) {
+            script.binding = Binding::UnlessExcused(Excuse::of(&script.name()));
+        }
+        script
+    }
+
+    /// Whether it is a `$BASH_ENV` that is as good as none.
+    fn is_no_start_up(&self) -> bool {
+        matches!(self.origin, Origin::StartUp) && self.version == EMPTY
     }
 
     /// What it is called on every host and in every launch.
@@ -162,7 +197,7 @@ impl Script {
                 .with_context(|| format!("cannot read the script {name}: this host has none"))?,
             Origin::StartUp => match environment::start_up()? {
                 Some(path) => path,
-                None if self.version == version_of(io::empty())? => return Ok(None),
+                None if self.is_no_start_up() => return Ok(None),
                 None => bail!("cannot read the script {name}: this host has none"),
             },
         };
@@ -213,5 +248,8 @@ fn value_of(value: &OsStr) -> String {
 fn version_of(mut file: impl Read) -> io::Result<String> {
     let mut hash = Xxh3::new();
     let bytes = io::copy(&mut file, &mut hash)?;
-    Ok(format!("{bytes} bytes with checksum {:016x}", hash.digest()))
+    Ok(match bytes {
+        0 => EMPTY.to_owned(),
+        _ => format!("{bytes} bytes with checksum {:016x}", hash.digest()),
+    })
 }

@@ -1,5 +1,5 @@
 use crate::{
-    harness::{Job, wait_until},
+    harness::Job,
     streaming::{partly_saved, with_a_program_that_is_killed_once},
 };
 
@@ -12,55 +12,6 @@ fn a_resume_never_mixes_two_versions_of_a_data_file_that_nothing_names() {
         let words = job.sh("cat out/part-* | uniq");
         assert!(words == "new\n", "the output mixes two versions of a data file");
     }
-}
-
-#[test]
-#[should_panic(expected = "the output mixes two values of a variable")]
-fn hosts_never_mix_two_values_of_a_variable_that_a_script_reads() {
-    let job = Job::numbered(40, "sh m.sh; until [ -e go ]; do sleep 0.1; done; exit", "");
-    job.write("m.sh", "echo $WORD; touch at-$WORD\n");
-    let hosts = Job::loopback_hosts(2);
-    let hosts = [0, 1].map(|index| {
-        let options = format!("{hosts} --host-index {index} --threads 1");
-        job.start_under(&["env", &format!("WORD={index}")], &options)
-    });
-    let is_refused = || job.sh("cat host-*.log").contains("$WORD");
-    let have_run = || job.path("at-0").exists() && job.path("at-1").exists();
-    wait_until("both are at work, or one is refused", || have_run() || is_refused());
-    job.write("go", "");
-    hosts.into_iter().for_each(|host| drop(host.wait()));
-    assert!(!have_run(), "the output mixes two values of a variable");
-}
-
-#[test]
-#[should_panic(expected = "an edit to a module has gone unseen")]
-fn a_job_never_mixes_two_versions_of_a_module_on_the_awkpath() {
-    let job = Job::numbered(2, "if false; then awk -f own.awk; fi; sed -i s/1/11/ l?b/*", "");
-    job.sh("mkdir lib; echo 1 >lib/own.awk");
-    let ended = job.start_under(&["env", "AWKPATH=lib"], "--threads 1").wait();
-    assert!(!ended.status.success(), "an edit to a module has gone unseen");
-}
-
-#[test]
-#[should_panic(expected = "an edit to a module has gone unseen")]
-fn a_resume_never_mixes_two_versions_of_a_module_whose_name_is_in_a_variable() {
-    let wrapper = ["env", "PYTHONPATH=lib"];
-    let set_up = r#"mkdir lib; : >lib/own.py; printf 'name = "own"\n__import__(name)' >m.py"#;
-    let job = partly_saved("python3 -B m.py && cat", set_up, &wrapper);
-    job.write("lib/own.py", "print(1)\n");
-    let ended = job.start_under(&wrapper, "--threads 1").wait();
-    assert!(!ended.status.success(), "an edit to a module has gone unseen");
-}
-
-#[test]
-#[should_panic(expected = "a finished job has passed for unchanged")]
-fn a_finished_job_does_not_pass_for_unchanged_after_an_edit_of_its_start_up_file() {
-    let job = Job::numbered(2, ":", "");
-    let run = || job.start_under(&["env", "BASH_ENV=start"], "--threads 1").wait();
-    job.write("start", "K=1\n");
-    run().assert_success();
-    job.write("start", "K=2\n");
-    assert!(!run().status.success(), "a finished job has passed for unchanged");
 }
 
 #[test]
@@ -80,16 +31,6 @@ fn an_eval_in_another_shell_is_checked_however_it_is_called() {
     let job = with_a_program_that_is_killed_once(map);
     if job.run("--threads 1").status.success() {
         assert!(job.sh("cat out/part-*") == job.sh("cat in"), "a killed program has cost lines");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the output mixes two values of a variable")]
-fn a_resume_never_mixes_two_values_of_a_variable_that_a_sum_reaches() {
-    let job = partly_saved("{ x=K; echo $((x)); }", ":", &["env", "K=1"]);
-    if job.start_under(&["env", "K=2"], "--threads 1").wait().status.success() {
-        let values = job.sh("cat out/part-* | uniq");
-        assert!(values == "2\n", "the output mixes two values of a variable");
     }
 }
 
@@ -123,5 +64,48 @@ fn a_job_never_mixes_two_versions_of_a_script_whose_path_is_joined() {
     if job.run("--threads 1").status.success() {
         let versions = job.sh("sort -u out/part-* | wc -l");
         assert!(versions == "1\n", "the output mixes two versions of a script");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an edit to a module has gone unseen")]
+fn a_resume_never_mixes_two_versions_of_a_module_whose_name_is_put_together() {
+    let wrapper = ["env", "PYTHONPATH=lib"];
+    let set_up = r#"mkdir lib; : >lib/own.py; echo '__import__("ow" + "n")' >m.py"#;
+    let job = partly_saved("python3 -B m.py && cat", set_up, &wrapper);
+    job.write("lib/own.py", "print(1)\n");
+    let ended = job.start_under(&wrapper, "--threads 1").wait();
+    assert!(!ended.status.success(), "an edit to a module has gone unseen");
+}
+
+#[test]
+#[should_panic(expected = "the output mixes two values of a variable")]
+fn a_resume_never_mixes_two_values_of_a_variable_that_only_a_program_reads() {
+    let job = partly_saved("date -d @0 +%H", ":", &["env", "TZ=A-1"]);
+    if job.start_under(&["env", "TZ=A-2"], "--threads 1").wait().status.success() {
+        let values = job.sh("cat out/part-* | uniq");
+        assert!(values == "02\n", "the output mixes two values of a variable");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the output mixes two versions of a data file")]
+fn a_job_never_mixes_two_versions_of_a_data_file_that_is_edited_as_it_runs() {
+    let job = Job::numbered(4, "cat word; echo newer | dd status=none of=$(echo w?rd); exit", "");
+    job.write("word", "old\n");
+    if job.run("--threads 1").status.success() {
+        let versions = job.sh("sort -u out/part-* | wc -l");
+        assert!(versions == "1\n", "the output mixes two versions of a data file");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the output mixes two versions of a data file")]
+fn a_resume_never_mixes_tasks_that_have_had_a_data_file_with_those_that_have_not() {
+    let job = partly_saved("{ cat word || echo none; }", ":", &[]);
+    job.write("word", "new\n");
+    if job.run("--threads 1").status.success() {
+        let words = job.sh("cat out/part-* | uniq");
+        assert!(words == "new\n", "the output mixes two versions of a data file");
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing in a text tells a table from a log. But a table stands still while the job runs, and each
 //! attempt looks whether it has. What has, and differs at a resume, keeps the job from resuming.
+//! A variable cannot change as a job runs, but may differ by host, and then that host does no work.
 
 use std::{
     env,
@@ -9,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Checksum, Context, FileStamp, Setting};
 use serde::{Deserialize, Serialize};
 
@@ -61,15 +62,20 @@ impl Bystander {
         }
     }
 
-    /// Tells the engine if it is not as it was planned. A look that fails tells nothing.
+    /// Fails if it is a variable, and this host has another value than the one that planned.
+    pub fn check(&self) -> Result<()> {
+        let Setting { name, value, .. } = &self.setting;
+        let differs = matches!(&self.kind, Kind::Variable(it) if state_of(it) != *value);
+        ensure!(!differs, "{name} differs by host");
+        Ok(())
+    }
+
+    /// Tells the engine if it is a file that is not as it was planned. A look that fails tells nothing.
     pub fn look(&self, cx: &Context) {
-        let varies = match &self.kind {
-            Kind::File(path, stamp) => look::metadata(path)
-                .is_ok_and(|found| found.is_some_and(|it| FileStamp::from(&it) != *stamp)),
-            Kind::Variable(name) => state_of(name) != self.setting.value,
-            Kind::SystemProgram => false,
-        };
-        if varies {
+        if let Kind::File(path, stamp) = &self.kind
+            && let Ok(Some(found)) = look::metadata(path)
+            && FileStamp::from(&found) != *stamp
+        {
             cx.note_varying(&self.setting);
         }
     }

@@ -17,9 +17,6 @@ use super::{
 };
 use crate::{look, survey::unreadable};
 
-/// Interpreters look for modules in the folders that these list.
-pub const MODULE_PATHS: [&str; 5] = ["PYTHONPATH", "PERL5LIB", "RUBYLIB", "NODE_PATH", "AWKPATH"];
-
 /// How a host finds a script.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Origin {

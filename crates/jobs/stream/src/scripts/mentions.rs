@@ -108,13 +108,6 @@ pub fn imports(line: &str) -> Vec<&str> {
     names
 }
 
-/// The modules and packages that the strings in a line of Python may stand for.
-pub fn quoted_modules(line: &str) -> impl Iterator<Item = &str> {
-    let strings = line.split(['"', '\'']).skip(1).step_by(2);
-    let names = strings.filter_map(|string| string.split('.').find(|part| !part.is_empty()));
-    names.filter(|name| name.chars().all(|c| is_in_name(&c)))
-}
-
 /// The files that a line of Perl loads from the folders for modules.
 pub fn perl_modules(line: &str) -> impl Iterator<Item = String> {
     let mut files = Vec::new();
@@ -167,6 +160,13 @@ pub fn variables_of_script(text: &str, is_shell: bool) -> BTreeSet<String> {
     names.extend(looked_up.filter(|it| !it.is_empty() && !is_passing(it)).map(str::to_owned));
     names.retain(|name| !name.rsplit('_').next().is_some_and(|end| LOGIN_ENDS.contains(&end)));
     names
+}
+
+/// Whether a value has the looks of the name of an inherited variable that is not bound to differ.
+pub fn may_be_variable(value: &str) -> bool {
+    value.starts_with(|c: char| c.is_ascii_uppercase())
+        && value.chars().all(|c| is_in_name(&c) && !c.is_ascii_lowercase())
+        && !is_passing(value)
 }
 
 /// A shell text without its loops that only test and sleep. What those read decides when it ends, not how.

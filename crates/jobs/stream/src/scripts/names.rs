@@ -22,7 +22,12 @@ use crate::look;
 
 const SHARED: &str = "$LOGSTEP_SHARED";
 /// The endings of modules, and what a line has that loads one.
-const MODULES: [(&str, &[&str]); 2] = [("pm", &["use ", "require ", "-M"]), ("py", &["import "])];
+const MODULES: [(&str, &[&str]); 4] = [
+    ("pm", &["use ", "require ", "-M"]),
+    ("py", &["import "]),
+    ("rb", &["require"]),
+    ("js", &["require"]),
+];
 
 /// What some texts may mean by a file or a folder.
 #[derive(Default)]
@@ -31,8 +36,8 @@ pub struct Names {
     steps: BTreeSet<String>,
     /// Paths that lead out of the known folders, by starting with `/` or `..`.
     ways_out: BTreeSet<PathBuf>,
-    /// Where modules lead from their own folders, in which no other text's paths are tried.
-    from_modules: BTreeSet<PathBuf>,
+    /// Where code leads from its own folder. No other text's ways out are tried from there.
+    from_code: BTreeSet<PathBuf>,
 }
 
 impl Names {
@@ -46,7 +51,7 @@ impl Names {
             // Modules are named without their ending.
             for (ending, signs) in MODULES {
                 if signs.iter().any(|sign| line.contains(sign)) {
-                    let names = line.split(|c| !is_plain(c) || c == '.');
+                    let names = line.split(|c| !is_plain(c) || "./".contains(c));
                     let names = names.map(|name| name.trim_start_matches("-M"));
                     self.steps.extend(names.flat_map(|it| [it.into(), format!("{it}.{ending}")]));
                     self.steps.remove("");
@@ -59,8 +64,13 @@ impl Names {
     pub fn add_module_in(&mut self, folder: &Path, text: &str) {
         let mut own = Self::default();
         own.add_text(text);
-        self.from_modules.insert(folder.to_owned());
-        self.from_modules.extend(own.ways_out.iter().map(|way| folder.join(way)));
+        self.from_code.insert(folder.to_owned());
+        self.from_code.extend(own.ways_out.iter().map(|way| folder.join(way)));
+    }
+
+    /// Code in a project's `bin` or `lib` can reach the rest of that without any `..` in its text.
+    pub fn add_folder_above(&mut self, folder: &Path) {
+        self.from_code.insert(folder.join(".."));
     }
 
     pub fn add_path(&mut self, path: &str) {
@@ -94,7 +104,7 @@ impl Names {
     ) -> Result<Vec<PathBuf>> {
         let outside = folders.iter().flat_map(|it| self.ways_out.iter().map(|way| it.join(way)));
         let mut paths = VecDeque::from_iter(folders.iter().chain(libraries).cloned());
-        paths.extend(BTreeSet::from_iter(outside.chain(self.from_modules.iter().cloned())));
+        paths.extend(BTreeSet::from_iter(outside.chain(self.from_code.iter().cloned())));
         let (mut files, mut entered) = (Vec::new(), BTreeSet::new());
         while let Some(path) = paths.pop_front() {
             // The empty path is the working folder.

@@ -6,12 +6,12 @@
 //! together as the command runs is tried in every folder that is known. Any other file that they
 //! [name](super::names) is a [bystander](super::bystanders), and so is a script that they may write.
 //!
-//! Of the [`environment`], only `$BASH_ENV` and the modules that are imported count as scripts.
+//! Of the [`environment`], only `$BASH_ENV` and some [modules](super::modules) count as scripts.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     env, fs,
-    io::{ErrorKind, Read},
+    io::ErrorKind,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
@@ -20,12 +20,16 @@ use anyhow::{Context, Result};
 use logstep_api::Binding;
 
 use super::{
-    environment::{self, MODULE_PATHS, Origin},
+    environment::{self, Origin},
     mentions::{self, WILDCARD},
+    modules::{LANGUAGES, Module, Words},
     names::{Names, entry_of},
     words::Commands,
 };
-use crate::{look, survey::unreadable};
+use crate::{
+    look::{self, head},
+    survey::unreadable,
+};
 
 /// Their first operand is a script. Any version number is left off.
 const INTERPRETERS: [&str; 14] = [
@@ -111,8 +115,7 @@ enum Guesses {
 struct Search {
     /// Each script's canonical path, and the first path by which it was found.
     found: BTreeMap<PathBuf, (PathBuf, Origin)>,
-    /// The modules and packages to look for in the folders that each variable lists.
-    imports: BTreeSet<(&'static str, String)>,
+    words: Words,
     names: Names,
     /// The files that those names lead to.
     named: Vec<PathBuf>,
@@ -128,7 +131,7 @@ impl Search {
     fn of(command: &str, guesses: Guesses) -> Result<Self> {
         let mut search = Self { folders: vec![PathBuf::new()], guesses, ..Self::default() };
         search.shell_text(command)?;
-        search.follow_imports()?;
+        search.add_modules()?;
         if guesses != Guesses::Barred {
             search.follow_names()?;
         }
@@ -140,60 +143,34 @@ impl Search {
         Ok(search)
     }
 
-    /// Adds the imported modules that the environment leads to, unless they are installed ones.
-    /// They may be many, so they add no folders, and only what they import is a script.
-    fn follow_imports(&mut self) -> Result<()> {
-        let mut installed = BTreeSet::new();
-        for folder in environment::folders("PYTHONPATH")? {
-            installed.extend(environment::installed_in(&folder)?);
-        }
-        let mut followed = BTreeSet::new();
-        while let Some((variable, name)) = self.imports.pop_first() {
-            if !followed.insert(name.clone()) {
-                continue;
-            }
-            for folder in environment::folders(variable)? {
-                let path = folder.join(&name);
-                if installed.contains(&path) {
-                    continue;
-                }
-                let files = if is_file(&path)? { vec![path] } else { modules_of(&path)? };
-                for file in files.iter().filter(|it| has_script_ending(it)) {
-                    self.add_module(variable, file.strip_prefix(&folder)?)?;
-                }
-            }
+    /// Adds the modules that the environment leads to. They may be many, so they add no folders, and
+    /// the other files that they name are no scripts.
+    fn add_modules(&mut self) -> Result<()> {
+        let words = std::mem::take(&mut self.words);
+        for language in &LANGUAGES {
+            let mut modules = language.modules(&words)?.into_iter();
+            modules.try_for_each(|module| self.add_module(language.variable, module))?;
         }
         Ok(())
     }
 
-    fn add_module(&mut self, variable: &str, within: &Path) -> Result<()> {
-        let Some(path) = environment::module(variable, within)? else { return Ok(()) };
+    fn add_module(&mut self, variable: &str, module: Module) -> Result<()> {
+        let Module { library, within, text } = module;
+        let path = library.join(&within);
         let real = fs::canonicalize(&path).with_context(|| unreadable(&path))?;
-        if is_of_system(&real) || is_of_package(&path) || self.found.contains_key(&real) {
+        let is_hidden = environment::module(variable, &within)?.is_some_and(|first| first != path);
+        if is_hidden || self.found.contains_key(&real) {
             return Ok(());
         }
-        let Some(text) = unless_forbidden(text_of(&path))? else { return Ok(()) };
-        let origin = Origin::Module { variable: variable.to_owned(), within: within.to_owned() };
         // Behind a link, it may look for its files in either folder.
         let homes = [Some(&path), path.is_symlink().then_some(&real)];
         for folder in homes.into_iter().flatten().filter_map(|it| it.parent()) {
             self.names.add_module_in(folder, &text);
         }
-        self.found.insert(real, (path, origin));
-        self.note_imports(&text);
+        self.names.add_folder_above(&library);
+        self.found.insert(real, (path, Origin::Module { variable: variable.to_owned(), within }));
         self.add_names(&text, false);
         Ok(())
-    }
-
-    fn note_imports(&mut self, text: &str) {
-        for line in mentions::code_lines(text) {
-            let loads = LOADERS.iter().any(|loader| line.contains(loader));
-            let loaded = mentions::quoted_modules(line).filter(|_| loads);
-            let python = mentions::imports(line).into_iter().chain(loaded);
-            let python = python.flat_map(|name| [format!("{name}.py"), name.to_owned()]);
-            self.imports.extend(python.map(|name| ("PYTHONPATH", name)));
-            self.imports.extend(mentions::perl_modules(line).map(|name| ("PERL5LIB", name)));
-        }
     }
 
     /// Finds the files that the texts name. Those that look like scripts may name more, but stay
@@ -205,8 +182,8 @@ impl Search {
             self.add_shell_names(&String::from_utf8_lossy(&text));
         }
         let (mut libraries, mut installed) = (Vec::new(), BTreeSet::new());
-        for variable in MODULE_PATHS {
-            for folder in environment::folders(variable)? {
+        for language in &LANGUAGES {
+            for folder in environment::folders(language.variable)? {
                 // Where a script is, the user's files may share a folder with installed ones.
                 if !self.folders.contains(&folder) {
                     installed.extend(environment::installed_in(&folder)?);
@@ -277,14 +254,19 @@ impl Search {
             self.names.add_path(word);
             self.names.add_text(word);
         }
+        // One variable may name another, for a sum or for `${!name}`.
+        self.variables.extend(assigned.into_iter().filter(|it| mentions::may_be_variable(it)));
         self.add_names(&text, true);
     }
 
     /// Adds the variables that a text reads, and the names in it and in their values.
     fn add_names(&mut self, text: &str, is_shell: bool) {
         let variables = mentions::variables_of_script(text, is_shell);
-        variables.iter().flat_map(env::var).for_each(|value| self.names.add_text(&value));
-        self.names.add_text(text);
+        let values = Vec::from_iter(variables.iter().flat_map(env::var));
+        for text in values.iter().map(String::as_str).chain([text]) {
+            self.names.add_text(text);
+            self.words.add(text);
+        }
         self.variables.extend(variables);
     }
 
@@ -388,6 +370,9 @@ impl Search {
         }
         // Behind a link, a script may look for its helpers in either folder.
         for folder in [&path, &real].into_iter().filter_map(|path| path.parent()) {
+            if !self.is_known(folder)? {
+                self.names.add_folder_above(folder);
+            }
             self.add_folder(folder)?;
         }
         let text = head(&path, SEARCHED_BYTES)?;
@@ -411,7 +396,6 @@ impl Search {
         for file in mentions::code_lines(text).flat_map(mentions::perl_modules) {
             self.add_named(&file, false)?;
         }
-        self.note_imports(text);
         if LOADERS.iter().any(|loader| text.contains(loader)) {
             self.add_mentioned("*.py")?;
         }
@@ -478,6 +462,11 @@ impl Search {
         Ok(leads_anywhere)
     }
 
+    fn is_known(&self, folder: &Path) -> Result<bool> {
+        Ok(self.folders.iter().any(|known| known == folder)
+            || look::canonical(folder)? == look::canonical(".".as_ref())?)
+    }
+
     fn add_folders(&mut self, word: &str) -> Result<()> {
         self.places(word).iter().try_for_each(|folder| self.add_folder(folder))
     }
@@ -506,7 +495,7 @@ impl Search {
 }
 
 /// All modules of a Python package.
-fn modules_of(folder: &Path) -> Result<Vec<PathBuf>> {
+pub fn modules_of(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut modules = Vec::new();
     for path in unless_forbidden(look::entries(folder))?.unwrap_or_default() {
         match path.extension() {
@@ -566,7 +555,8 @@ fn is_of_system(path: &Path) -> bool {
 
 /// Installed packages are not the user's scripts, and may be thousands of files.
 pub fn is_of_package(path: &Path) -> bool {
-    path.iter().any(|step| step == "site-packages" || step == "dist-packages")
+    path.iter()
+        .any(|step| ["site-packages", "dist-packages", "node_modules"].iter().any(|it| step == *it))
 }
 
 pub fn leads_to_system(path: &Path) -> Result<bool> {
@@ -606,14 +596,6 @@ pub fn unless_forbidden<T>(looked: Result<T>) -> Result<Option<T>> {
 }
 
 /// What is searched of a file. A compiled one has no text.
-fn text_of(path: &Path) -> Result<String> {
+pub fn text_of(path: &Path) -> Result<String> {
     if head(path, 512)?.contains('\0') { Ok(String::new()) } else { head(path, SEARCHED_BYTES) }
-}
-
-/// The start of a file.
-fn head(path: &Path, bytes: u64) -> Result<String> {
-    let mut head = Vec::new();
-    let read = fs::File::open(path).and_then(|file| file.take(bytes).read_to_end(&mut head));
-    read.with_context(|| unreadable(path))?;
-    Ok(String::from_utf8_lossy(&head).into_owned())
 }

@@ -76,6 +76,8 @@ fn a_file_is_a_bystander_however_a_text_names_it() {
         ("t.tsv", "#!/bin/sh\nuntil tool t.tsv; do sleep 1; done"),
         ("t.fa", r#"os.system("grep '>' t.fa")"#),
         ("h.py", "#!/bin/sh\npython - <<E\nimport h\nE"),
+        ("bin/h.rb", "require_relative 'h'"),
+        ("bin/h.js", "const tool = require('./h')"),
         ("H.pm", "#!/bin/sh\nperl -MH -e 1"),
         ("t.tsv", "#!/bin/sh\nreadlink /proc/self/ns/net; cat t.tsv"),
         ("t.tsv", "top = here + '/../'; proc, self, ns, net = open('t.tsv')"),
@@ -123,8 +125,8 @@ fn scripts_are_found_and_files_that_are_only_written_are_not() {
         ("echo cat >made.sh; sh made.sh", ""),
         ("perl -ne print log; sort -o log; cut -f 1 log; sh \"$LOGSTEP_SHARED/plain\"", ""),
     ] {
-        let Scripts { scripts: found, .. } = of(&format!("cd {}; {command}", dir.path().display()));
-        let names = found.iter().map(|script| script.path.strip_prefix(dir.path()).unwrap());
+        let found = Vec::from_iter(of(&format!("cd {}; {command}", dir.path().display())).paths());
+        let names = found.iter().map(|path| path.strip_prefix(dir.path()).unwrap());
         let names: Vec<_> = names.map(|name| name.to_str().unwrap()).collect();
         assert_eq!(names.join(","), expected, "{command}");
     }
@@ -189,6 +191,17 @@ fn a_script_is_found_however_its_path_is_put_together() {
         let mut paths = found.scripts.iter().map(|script| &script.path);
         assert!(paths.any(|path| path.ends_with(helper)), "{main}, {command}: {found:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "it is no script")]
+fn a_script_is_found_if_its_path_is_joined_from_several_strings() {
+    let dir = TempDir::new().unwrap();
+    fs::create_dir(dir.path().join("own")).unwrap();
+    fs::write(dir.path().join("own/h.sh"), "#!/bin/sh").unwrap();
+    fs::write(dir.path().join("m"), "run(['sh', join('own', 'h.sh')])").unwrap();
+    let found = of(&format!("cd {}; python m", dir.path().display()));
+    assert!(found.paths().any(|path| path.ends_with("own/h.sh")), "it is no script");
 }
 
 #[test]

@@ -151,7 +151,8 @@ impl Splitter {
 
 /// Whether an assignment may follow this word.
 fn declares(word: &str) -> bool {
-    ["export", "readonly", "local", "declare", "typeset"].contains(&word) || word.starts_with('-')
+    ["export", "readonly", "local", "declare", "typeset", "{", "then", "else", "do"].contains(&word)
+        || word.starts_with('-')
 }
 
 /// Reads the rest of a redirection that has begun with `<`, if it starts a here-document.

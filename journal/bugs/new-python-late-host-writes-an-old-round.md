@@ -6,12 +6,12 @@
 
 **Cause.** A worker compared a file only as it first met it, and never one that was newer than the step.
 
-**Fix.** On several hosts, each script keeps the size of what it has written, and the versions of its earlier rounds (`_rewritten`). A function that opens a shorter or an earlier one waits up to 20 s for the right one.
-Its call fails if that does not come, or if the file changes meanwhile, unless the step's own tasks write it.
+**Fix.** On several hosts, each script keeps the start of what it has written, and the versions of its earlier rounds (`_rewritten`). A function that is about to use an earlier one, or only the first part of the right one,
+waits up to 20 s, and else fails, unless the step's own tasks write the file. A tester broke the first fix, which waited for any shorter file, and ran a call again whenever its file had been replaced.
 
-**Open.** An old version is not known if each host's differs, as when it holds a time, or if a program wrote it. A file that is written in place may also be taken for right as a worker starts.
+**Open.** An old version is not known if each host's differs, as when it holds a time, or if a program wrote it. A file that is written in place may also be taken for right as a worker starts, or change while a function has it open.
 To fail on every version but the script's own would fail each job whose hosts' files differ harmlessly. Write such files under `is_first_host`.
 
 **Test.** `test_a_function_waits_while_a_slow_host_puts_part_of_a_file_there_or_an_old_one` and the next two in `python/tests/test_script_files.py`. Expected to fail: `test_nor_does_it_use_an_old_one_that_differs_from_its_own_scripts`.
 
-**Cost.** Before each step, a script reads up to 1 MiB of each of the last 100 files that it has written. A call that uses one looks at it twice, and may be tried again.
+**Cost.** Before each step, a script reads up to 1 MiB of each of the last 100 files that it has written. A call looks at one before each use. A step fails if its programs, unseen, cut such a file short.

@@ -9,9 +9,12 @@
 **Fix.** The first host's script shows life, and the step that it has reached (`_first_host`). Once a script has asked `is_first_host`, it waits for that. If the first host is lost, the others go on,
 but a function fails if it uses a file that that host has been seen to write at a line which it has now missed. On a resume, they take its word on whether its files have changed.
 
+A tester broke the first fix. Its sign came from a thread, which fell silent in a long call into C, went on while the engine hung, and disturbed the watch on the script's files. It now comes from a process,
+and counts for only 30 s while the script is in logstep's own code. The first host also told only of the files that it had written in that launch, and a function failed for merely naming their folder.
+
 **Open.** A lost first host's file is not known if a program writes it, or if no launch has reached that line. An older version is then used. To stop whenever that host is lost would stop every script that only prints there.
 
 **Test.** `python/tests/test_script_files.py`. Expected to fail: `test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached`. The same wait keeps the other ranks of one host from giving up on a first rank that is busy for five minutes.
 
-**Cost.** The first host writes a small file twice a second. A script that asks `is_first_host` waits for it, and for 10 s more if it is lost, or for `start_wait` if it never starts.
+**Cost.** The first host has one more process, which writes a small file twice a second. A script that asks `is_first_host` waits for it, and for 10 s more if it is lost, or for `start_wait` if it never starts.
 A job whose steps read what a lost first host writes has to be resumed.

@@ -7,7 +7,7 @@ functions may not use a file that it would have written meanwhile.
 When steps are reused, it may be far ahead, and have written the same files again. So the others take
 its word on whether those have changed.
 
-    runs/first          Its sign of life.
+    runs/first          Its sign of life, which `_beat` writes.
     inputs/first-host/  Notes of the files that it writes, each by the line at which it had asked.
 """
 
@@ -16,34 +16,45 @@ from __future__ import annotations
 import json
 import os
 import secrets
+import subprocess
 import sys
-import threading
 import time
 from contextlib import suppress
-from itertools import count
+from enum import Enum
 from pathlib import Path
 from typing import AbstractSet, Any, Callable, Iterable, NamedTuple
 
-from . import _engine, _script_reads
-from ._errors import JobFailed
+from . import _beat, _engine, _script_reads
+from ._errors import JobFailed, warn
 from ._inputs import READ, accesses
 from ._notes import Notes
 from ._storage import make_folder, refresh_name, wait_for
 
-_BEAT_SECONDS = 0.5
 _SILENT_SECONDS = 10
+# Its script's own code may take any time. In ours it has this long, once another host waits for it.
+_STUCK_SECONDS = 30
+_LAST_BEAT_SECONDS = 2
 _FILES_NOTED = 100
 # In place of a line, for a script that has kept the answer from before an earlier step.
 _ANYWHERE = "anywhere"
 
 
-class _Sign(NamedTuple):
+class Phase(str, Enum):
+    """Where the first host's script is, as to its latest step."""
+
+    ARRIVED = "arrived"
+    COMPARED = "compared"
+    PASSED = "passed"
+    LEFT = "left"
+
+
+class _State(NamedTuple):
     # Tells its script from that of an earlier launch.
     name: str
-    beat: int
     step: int
-    # The new versions of those of its files that have changed for that step.
-    changed: dict[str, str]
+    # The new versions of the files that have changed for that step, if it has compared them.
+    changed: dict[str, str] | None
+    phase: Phase
 
 
 class FirstHostFiles(NamedTuple):
@@ -56,8 +67,8 @@ class FirstHostFiles(NamedTuple):
     changed: dict[str, str] | None = None
 
     def check(self, used: set[str]) -> None:
-        """After a call, with the files and folders that it has read."""
-        if unready := [it for it in self.unready if {it, os.path.dirname(it)} & used]:
+        """After a call, with the files that it has used."""
+        if unready := self.unready & used:
             raise JobFailed(
                 f"the first host was lost before this step, and only its script writes "
                 f"{min(unready)}: run the script again. The steps before are saved"
@@ -91,15 +102,16 @@ class FirstHost:
     def meet(self, step: int, is_finished: Callable[[], bool]) -> FirstHostFiles:
         """Before a step."""
         files = FirstHostFiles()
+        self.tell(step=step, changed=None, phase=Phase.ARRIVED)
         if isinstance(self._role, _Following) and self._lines is not None:
             files = self._role.await_first(step, self._lines, is_finished)
         self._lines = None if self._lines is None else []
         return files
 
-    def reach(self, step: int, changed: dict[str, str]) -> None:
-        """Once this script has compared a step's files. Their paths are absolute."""
+    def tell(self, **news: Any) -> None:
+        """Fields of the first host's state. On another host, this does nothing."""
         if isinstance(self._role, _Leading):
-            self._role.reach(step, changed)
+            self._role.tell(**news)
 
     def _latest_line(self) -> str | None:
         return None if self._lines is None else [_ANYWHERE, *self._lines][-1]
@@ -109,41 +121,31 @@ class _Leading:
     def __init__(
         self, sign: Path, notes: Notes, state: str, line: Callable[[], str | None]
     ) -> None:
-        self._sign, self._notes, self._state, self._line = sign, notes, state, line
-        self._now = _Sign(secrets.token_hex(8), 0, 0, {})
+        self._notes, self._state, self._line = notes, state, line
         self._noted: set[tuple[str, str]] = set()
-        self._is_open, self._wake = True, threading.Event()
+        self._now = _State(secrets.token_hex(8), 0, None, Phase.PASSED)
+        self._file = os.memfd_create("logstep-first-host")
+        self.tell()
+        command = [sys.executable, "-I", "-S", _beat.__file__, os.getpid(), self._file, sign]
+        nowhere = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.DEVNULL)
+        self._beat = subprocess.Popen(list(map(str, command)), pass_fds=[self._file], **nowhere)
         sys.addaudithook(self._note_writes)
-        threading.Thread(target=self._beat, daemon=True).start()
 
-    def reach(self, step: int, changed: dict[str, str]) -> None:
-        own = {path: changed[path] for _, path in self._noted if path in changed}
-        self._now = self._now._replace(step=step, changed=own)
-        self._wake.set()
+    def tell(self, **news: Any) -> None:
+        self._now = self._now._replace(**news)
+        os.pwrite(self._file, f"{json.dumps(self._now)}\n".encode(), 0)
 
     def close(self) -> None:
-        self._is_open = False
-
-    def _beat(self) -> None:
-        draft = self._sign.with_name(f"draft-{self._now.name}")
-        for beat in count():
-            self._wake.clear()
-            if not self._is_open:
-                return
-            # The others go on without a host that cannot write.
-            with suppress(OSError):
-                draft.write_text(json.dumps(self._now._replace(beat=beat)))
-                draft.replace(self._sign)
-            self._wake.wait(_BEAT_SECONDS)
+        self.tell(phase=Phase.LEFT)
+        os.close(self._file)
+        with suppress(subprocess.TimeoutExpired):
+            self._beat.wait(_LAST_BEAT_SECONDS)
+        self._beat.kill()
 
     def _note_writes(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_heeded = event in _script_reads.WRITES and _script_reads.is_listening()
-        if (
-            is_heeded
-            and self._is_open
-            and len(self._noted) < _FILES_NOTED
-            and (line := self._line())
-        ):
+        has_room = self._now.phase != Phase.LEFT and len(self._noted) < _FILES_NOTED
+        if is_heeded and has_room and (line := self._line()):
             with suppress(OSError, TypeError, ValueError):
                 written = (path for path, how in accesses(event, arguments) if how != READ)
                 pairs = {(line, it) for it in written if not it.startswith(f"{self._state}/")}
@@ -156,40 +158,54 @@ class _Leading:
 class _Following:
     def __init__(self, sign: Path, notes: Notes, start_wait: float) -> None:
         self._sign, self._notes = sign, notes
-        self._last = self._read()
         # A sign that never changes may be that of an earlier launch.
-        self._live_name: str | None = None
-        self._due = time.monotonic() + max(start_wait, _SILENT_SECONDS)
+        self._last = self._read()
+        self._live: _State | None = None
+        self._silent_at = time.monotonic() + max(start_wait, _SILENT_SECONDS)
+        self._stuck_at = float("inf")
         # The lines that this script has passed and the first host's has not, if there are any.
         self._unmatched: set[str] = set()
 
     def await_first(
         self, step: int, lines: list[str], is_finished: Callable[[], bool]
     ) -> FirstHostFiles:
-        self._unmatched.update(lines, [_ANYWHERE])
-        wait_for(lambda: self._reached(step) or self._is_lost() or is_finished(), float("inf"))
-        sign, written = self._reached(step), self._notes.read()
-        if sign:
-            self._unmatched.clear()
-            changed = sign.changed if sign.step == step else None
-            return FirstHostFiles(vouched=_only_its_own(written.values()), changed=changed)
-        unready = _only_its_own(written.get(line, set()) for line in self._unmatched)
-        return FirstHostFiles(unready=unready)
+        def has_compared() -> bool:
+            first = self._live
+            return bool(first) and (first.step, first.changed is not None) >= (step, True)
 
-    def _reached(self, step: int) -> _Sign | None:
-        if (now := self._read()) and now != self._last:
-            self._last, self._live_name = now, now.name
-            self._due = time.monotonic() + _SILENT_SECONDS
-        return now if now and now.name == self._live_name and now.step >= step else None
+        wait_for(lambda: self._look() or has_compared() or is_finished(), float("inf"))
+        first, written = self._live, self._notes.read()
+        if not first or first.step < step:
+            if not self._unmatched and not is_finished():
+                warn(
+                    f"step {step} begins without the first host, and what only it does is not done"
+                )
+            self._unmatched.update(lines, [_ANYWHERE])
+            unready = _only_its_own(written.get(line, set()) for line in self._unmatched)
+            return FirstHostFiles(unready=unready)
+        self._unmatched.clear()
+        vouched = _only_its_own(written.values() if has_compared() else ())
+        return FirstHostFiles(
+            vouched=vouched, changed=first.changed if first.step == step else None
+        )
 
-    def _is_lost(self) -> bool:
-        return time.monotonic() > self._due
+    def _look(self) -> bool:
+        """Whether it is lost."""
+        sign, now = self._read(), time.monotonic()
+        if sign and sign != self._last:
+            if sign[1] != self._live:
+                self._stuck_at = now + _STUCK_SECONDS
+            self._last, self._live, self._silent_at = sign, sign[1], now + _SILENT_SECONDS
+        phase = self._live and self._live.phase
+        is_stuck = phase in (Phase.ARRIVED, Phase.COMPARED) and now > self._stuck_at
+        return phase == Phase.LEFT or is_stuck or now > self._silent_at
 
-    def _read(self) -> _Sign | None:
+    def _read(self) -> tuple[int, _State] | None:
         refresh_name(self._sign)
         # A crash of storage may have left it empty.
         with suppress(FileNotFoundError, ValueError):
-            return _Sign(*json.loads(self._sign.read_text()))
+            beat, state = json.loads(self._sign.read_text())
+            return beat, _State(*state)
         return None
 
 

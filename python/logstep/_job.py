@@ -14,7 +14,7 @@ from ._calls import Step
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
 from ._fingerprint import texts_in
-from ._first_host import FirstHost
+from ._first_host import FirstHost, Phase
 from ._identity import EARLIER, RUN, Identity, version_of
 from ._inherited import refuse_lost_pools
 from ._keys import Key
@@ -209,11 +209,11 @@ class Job:
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
         patiently(self._runs.check_folder)
-        if self._place.launch:
-            patiently(self._rewritten.update)
         first_hosts = patiently(
             lambda: self._first_host.meet(number, lambda: self._run <= self._runs.last_finished())
         )
+        if self._place.launch:
+            patiently(self._rewritten.update)
         for made in self._made:
             patiently(made.look_after_step)
         lives = patiently(
@@ -227,7 +227,7 @@ class Job:
                 parts, number, context, code, lives, self._options, first_hosts, self._rewritten
             )
         )
-        self._first_host.reach(number, identity.opened.changed_files())
+        self._first_host.tell(changed=identity.opened.changed_files(), phase=Phase.COMPARED)
 
         patiently(lambda: self._look_at_saved(folder, identity, lives))
         if self._overwrites:
@@ -268,6 +268,7 @@ class Job:
         self._lives = lives
         self._note_missing_files()
         lives.mark_between_steps(True)
+        self._first_host.tell(phase=Phase.PASSED)
         return result
 
     def _context(self, chunksize: int | None, lives: Lives) -> dict[str, str]:

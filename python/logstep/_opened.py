@@ -56,6 +56,7 @@ _DATED = ", dated "
 _MADE = ", made from "
 _FILES_A_WORKER = 10_000
 _FILES_NAMED = 5
+_FILES_TOLD = 1000
 _WORDS_A_COMMAND = 100
 # For the files that programs have named by themselves, and how many entries of a folder each tries.
 _SEARCHES_A_WORKER, _ENTRIES_A_SEARCH = 3, 100
@@ -168,8 +169,9 @@ class Opened:
         return settings
 
     def changed_files(self) -> dict[str, str]:
-        """Their new versions, by their absolute paths."""
-        return {os.path.abspath(name): version for name, version in self._changed.items()}
+        """The new versions of some, by their absolute paths."""
+        changed = sorted(self._changed.items())[:_FILES_TOLD]
+        return {os.path.abspath(name): version for name, version in changed}
 
     def _without_waived(self, changed: dict[str, str], mentioned: list[str]) -> dict[str, str]:
         """What does not matter keeps the version of the saved work."""
@@ -327,12 +329,12 @@ class Opened:
             if event not in _EVENTS or self._is_noting:
                 return
             written = [path for path, how in accesses(event, arguments) if how != READ]
+            written = [it for it in written if not it.startswith(_NO_FILES)]
             for path in filter(self._is_older_data, written):
                 self._lives.note_rewrite(path)
-            files = [it for it in written if not it.startswith(_NO_FILES)]
-            self._written.update(dict.fromkeys(filter(os.path.isfile, files)))
+            self._written.update(dict.fromkeys(filter(os.path.isfile, written)))
             self._new += [it for it in written if self.made.has_room() and not os.path.exists(it)]
-            may_write = event in (*_HANDED_ON, _USED) or not all(map(self._is_the_jobs, files))
+            may_write = event in (*_HANDED_ON, _USED) or not all(map(self._is_the_jobs, written))
             if may_write and not self._has_written:
                 self._has_written = True
                 self._lives.note_writing()
@@ -360,7 +362,7 @@ class Opened:
                     continue
                 if how == READ:
                     self._read.add(path)
-                if how in (READ, _GIVEN) and path not in self._in_call:
+                if how in (READ, _GIVEN) and self._in_call.get(path, READ) == READ:
                     with self._unheard():
                         self._rewritten.before_use(path, self._lives.is_being_rewritten)
                 earlier = self._in_call.get(path)
@@ -453,8 +455,7 @@ class Opened:
     def _check_script_files(self) -> None:
         used = {path for path, how in self._in_call.items() if how != WRITTEN}
         self._first_hosts.check(used)
-        read = {path for path in used if self._in_call[path] == READ}
-        self._rewritten.check(read, used, self._lives.is_being_rewritten)
+        self._rewritten.check(used)
 
     def _updated(self) -> Iterator[str]:
         """By the present call, which may have opened a file for writing only to lock it."""

@@ -76,7 +76,7 @@ def listen() -> None:
                     source = (
                         os.path.abspath(os.fsdecode(arguments[0])) if event == "os.rename" else ""
                     )
-                    version = _unheard_likeness(source) if _EMPTIED.pop(source, None) else None
+                    version = likeness(source) if _EMPTIED.pop(source, None) else None
                     _EMPTIED.pop(path, None)
                     _EMPTIED[path] = Beginning(coarse_time(), version)
 
@@ -107,16 +107,6 @@ def _emptied_by(event: str, arguments: tuple[Any, ...]) -> list[str]:
         appended = re.findall(r">>\s*['\"]?([^\s'\";&|)]+)", command)
         return [it for it in paths if it not in map(os.path.abspath, appended)]
     return paths[-1:]
-
-
-def _unheard_likeness(path: str) -> str:
-    """That reading is not the script's."""
-    global _is_listening
-    _is_listening = False
-    try:
-        return likeness(path)
-    finally:
-        _is_listening = True
 
 
 def _has_data(path: str) -> bool:

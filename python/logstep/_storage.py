@@ -137,9 +137,14 @@ def sample(path: str, size: int) -> str:
 def likeness(path: str) -> str:
     """The same for files of the same content, whatever their dates. It reads little."""
     status = status_of(path)
-    if status and stat.S_ISREG(status.st_mode) and status.st_size > _SMALL_BYTES:
+    if not status or not stat.S_ISREG(status.st_mode):
+        return ""
+    if status.st_size > _SMALL_BYTES:
         return f"{status.st_size} bytes like {sample(path, status.st_size)}"
-    return str(stamp(path))
+    # Opened here, so that it does not count among what the script has read.
+    with suppress(PermissionError, FileNotFoundError), open(path, "rb") as file:
+        return digest(file.read())
+    return ""
 
 
 def refresh_name(path: str | Path) -> None:

@@ -75,6 +75,44 @@ def test_a_step_waits_for_what_the_first_host_writes(launch, asks):
 DIES = "if turn and host == 0: os.kill(os.getpid(), 9)\n            "
 
 
+def test_even_if_it_is_in_a_long_call_that_lets_no_thread_run(launch):
+    sleep = "__import__('ctypes').PyDLL(None).sleep(15 * turn)"
+    statuses, said = ends_of(launch(f"if job.is_first_host: {sleep}, write(str(turn))"))
+    assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
+
+
+def test_but_not_for_one_that_is_stuck_in_a_step_that_is_over(launch):
+    stuck = "logstep._first_host._STUCK_SECONDS = 1\n            "
+    stuck += "if not host: job._note_missing_files = lambda: time.sleep(600)\n            "
+    _, *others = launch(stuck + "if job.is_first_host: print(turn)\n            replace('0')")
+    statuses, said = ends_of(others)
+    assert (statuses, answer()) == ([0, 0], "round\n0") and "without the first host" in said
+
+
+def test_an_edit_counts_on_all_hosts_to_a_file_that_the_first_wrote_in_an_earlier_launch(launch):
+    between = "if job.is_first_host and not os.path.exists('table'): write('old')\n            "
+    between += "if turn: sys.exit(3)"
+    assert ends_of(launch(between))[0] == [3, 3, 3]
+    Path("table").write_text("new")
+    statuses, said = ends_of(launch(between))
+    assert statuses == [1, 1, 1] and said.count("its `map` changed (table)") == 3
+
+
+@pytest.mark.parametrize(
+    "between",
+    [
+        "write('9' * (9 - host) + ' of its own')",
+        "turn or write('1000')\n            if turn and job.is_first_host: write('1')",
+    ],
+)
+def test_a_file_may_rightly_be_shorter_than_a_hosts_own_script_left_it(launch, between):
+    """No call fails, whichever host makes it."""
+    patient = "logstep._rewritten._WAIT_SECONDS = 600\n            "
+    all_call = "\n            job.run(range(9), map=lambda n: time.sleep(0.2) or use(0))"
+    statuses, said = ends_of(launch(patient + between + all_call))
+    assert statuses == [0, 0, 0] and "still writing" not in said
+
+
 def test_no_function_uses_what_a_lost_first_host_would_have_written(launch):
     between = "if job.is_first_host: write(str(turn))"
     dying = (
@@ -136,6 +174,20 @@ def test_a_function_waits_while_a_slow_host_puts_part_of_a_file_there_or_an_old_
     catches_up = "until('seen', 600), until('out', 3)"
     statuses, said = read_while_the_other_host_writes(launch, write, text, catches_up)
     assert (statuses, answer()) == ([0], "round\n1"), said
+
+
+def test_a_call_runs_once_though_a_slow_host_replaces_its_file_with_the_same(launch, monkeypatch):
+    reads_first = ROUNDS.replace(
+        "def use(turn):", "def use(turn):\n        open('tab' + 'le').read()"
+    )
+    counts = reads_first.replace("yield 0,", "open('ran', 'a').write(str(turn))\n        yield 0,")
+    monkeypatch.setattr(sys.modules[__name__], "ROUNDS", counts)
+    Path("hold").touch()
+    slow = (
+        "if turn and host: until('using1', 600), replace('1'), os.remove('hold'), until('no', 600)"
+    )
+    first, _ = launch(f"{slow}\n            replace(str(turn))", hosts=2)
+    assert ends_of([first])[0] == [0] and Path("ran").read_text() == "01"
 
 
 def test_and_fails_if_that_host_never_catches_up(launch, monkeypatch):

@@ -102,7 +102,7 @@ fn damaged_old_records_cost_only_the_tasks_that_they_told_of() {
     copy(&job, "in0");
     copy(&job, "table");
     job.run(OPTIONS).assert_refused(&[
-        "in0 may have been edited",
+        "in0 may have been edited: record ",
         "damaged or gone",
         "--overwrite",
     ]);

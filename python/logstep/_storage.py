@@ -233,7 +233,11 @@ def revise(path: Path, value: Any) -> None:
 
 def recall(path: Path) -> Any:
     try:
-        return json.loads(path.read_text())
+        if not (text := path.read_text()):
+            # For a second, GlusterFS may show an empty stub in the place of a file with a new name.
+            wait_for(lambda: path.stat().st_mode != stat.S_IFREG | stat.S_ISVTX, 10)
+            text = path.read_text()
+        return json.loads(text)
     except ValueError:
         raise JobFailed(
             f"{path} is damaged: restore it, or remove the state folder to start again"

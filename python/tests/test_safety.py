@@ -263,3 +263,14 @@ def test_nor_if_it_comes_just_as_a_step_is_launched(run):
     run(SWAP.format(then=f"{hook}; list(job.run([(0, 0)]))"), status=1)
     if os.path.exists("out.state/step-2"):
         raise Leaked
+
+
+@needs_root
+def test_the_stub_that_glusterfs_shows_of_a_new_record_is_no_damage(run):
+    script = """
+        from pathlib import Path
+        Path("record").touch(0o1000), Path("whole").write_text("7")
+        time.sleep = lambda _: os.replace("whole", "record")
+        print(logstep._storage.recall(Path("record")))
+    """
+    assert run(script).startswith("7\n")

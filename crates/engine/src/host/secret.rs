@@ -121,6 +121,15 @@ mod tests {
     }
 
     #[test]
+    fn the_stub_that_glusterfs_shows_of_a_new_secret_is_not_taken_for_a_strangers_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let stub = fs::File::create(dir.path().join("secret")).unwrap();
+        stub.set_permissions(PermissionsExt::from_mode(0o1000)).unwrap();
+        // Only root can open it.
+        assert!(logstep_io::fs::user() != 0 || find(dir.path()).unwrap().is_none());
+    }
+
+    #[test]
     fn a_secret_that_others_can_read_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         obtain(dir.path()).unwrap();

@@ -205,7 +205,13 @@ impl OpenFile for File {
     }
 
     fn metadata(&self) -> io::Result<Metadata> {
-        Ok((&File::metadata(self)?).into())
+        let found = File::metadata(self)?;
+        // GlusterFS gives a file a new name by way of such a stub, and a client that looks just then
+        // shows that for a second. It is a name that has yet to appear, and not a damaged file.
+        if found.mode() == libc::S_IFREG | libc::S_ISVTX && found.len() == 0 {
+            return Err(Errno::NOENT.into());
+        }
+        Ok((&found).into())
     }
 
     fn place(&self) -> io::Result<Place> {

@@ -19,6 +19,18 @@ fn reading_an_empty_log_creates_nothing() {
 }
 
 #[test]
+fn the_stub_that_glusterfs_shows_of_a_new_record_is_no_damage() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let (log, mode) = (log(&dir, "a"), PermissionsExt::from_mode(0o1000));
+    fs::create_dir_all(log.path(0).parent().unwrap()).unwrap();
+    fs::File::create(log.path(0)).unwrap().set_permissions(mode).unwrap();
+    let read = log.read(0);
+    assert!(!matches!(read, Err(LogError::Damaged { .. })), "{read:?}");
+}
+
+#[test]
 fn of_racing_writers_one_wins_and_the_rest_learn_its_record() {
     let dir = tempfile::tempdir().unwrap();
     let outcomes: Vec<_> = std::thread::scope(|scope| {

@@ -102,10 +102,12 @@ def test_an_edit_counts_on_all_hosts_to_a_file_that_the_first_wrote_in_an_earlie
     "between",
     [
         "write('9' * (9 - host) + ' of its own')",
+        "replace(str(turn))\n            job.run([(0, 0)])\n            replace('x')\n            job.run([(0, 0)])\n"
+        "            if job.is_first_host: os.system(f'(echo round; printf {turn}) | tee table')",
         "turn or write('1000')\n            if turn and job.is_first_host: write('1')",
     ],
 )
-def test_a_file_may_rightly_be_shorter_than_a_hosts_own_script_left_it(launch, between):
+def test_a_file_may_rightly_be_shorter_or_older_than_a_hosts_own_script_left_it(launch, between):
     """No call fails, whichever host makes it."""
     patient = "logstep._rewritten._WAIT_SECONDS = 600\n            "
     all_call = "\n            job.run(range(9), map=lambda n: time.sleep(0.2) or use(0))"

@@ -81,6 +81,16 @@ fn a_new_output_has_the_group_and_acl_of_its_own_folder_wherever_the_state_lies(
     }
 }
 
+/// The owner may open the state folder for reading.
+#[test]
+fn that_acl_lets_nobody_into_the_folder_in_which_the_output_is_made() {
+    let mut job = job("old");
+    job.sh("mkdir lab; setfacl -d -m g::rwx .");
+    job.set("--map", "stat -c %a lab/state/out >mode; sed 's/$/ old/'");
+    job.finish([job.start_under(&with_umask("022"), "--threads 1 --state lab/state")]);
+    assert_eq!(job.sh("cat mode"), "700\n");
+}
+
 #[test]
 fn the_rights_of_a_group_that_the_user_is_not_in_do_not_pass_to_another() {
     if !machine::have_root() {

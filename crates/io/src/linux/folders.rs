@@ -88,11 +88,13 @@ pub fn copy_inheritance(from: &Path, to: &Path) -> io::Result<()> {
         setgid = 0;
         acl.iter_mut().for_each(|acl| shut_out_owning_group(acl));
     }
-    set_acl(DEFAULT_ACL, acl, &to)?;
-    match to.metadata()?.mode() & 0o7777 {
-        mode if mode & SETGID == setgid => regrouped,
-        mode => to.set_permissions(Permissions::from_mode(mode ^ SETGID)).and(regrouped),
+    // An ACL overrules the umask, so nobody else may reach what is made here.
+    let kept = if acl.is_some() { OWNER } else { 0o777 };
+    let mode = to.metadata()?.mode() & 0o7777;
+    if mode != mode & kept | setgid {
+        to.set_permissions(Permissions::from_mode(mode & kept | setgid))?;
     }
+    set_acl(DEFAULT_ACL, acl, &to).and(regrouped)
 }
 
 /// A POSIX ACL is a version of four bytes, and entries of a tag, rights and an id, of two, two and four.

@@ -8,8 +8,12 @@ So did a running job as soon as a node or a host started, or if saved files had 
 **Cause.** A folder without its marker was taken for a wrong mount, and only a new launch made the marker again.
 
 **Fix.** A host that finds the folder on the shared mount, and not its marker, makes that again. A client that is only blind to the marker cannot, and still resigns.
-The hidden folder is its own witness of the right mount: whoever makes one makes its marker too.
+A sealed folder needs no marker, since its name has the launch's id.
 
-**Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder`, the two after it, and `saved_work::a_running_job_makes_good_a_purge_of_its_packs_and_markers`.
+**Open.** Before the seal, a node knows the hidden folder by [a file that its launch has made](new-state-old-copy-of-the-hidden-folder.md) in the marker. If a purge takes even that, a host on which a node starts afterwards is excluded, and the launch may fail.
+The same command resumes it. Going by the folder's name alone was tried, and let a host publish on an old copy, which looks just the same.
+
+**Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder` and `saved_work::a_running_job_makes_good_a_purge_of_its_packs_and_markers`.
+Expected to fail: `known_issues::state::a_node_may_start_after_a_purge_has_taken_its_launchs_witness`.
 
 **Cost.** None while the markers are there.

@@ -30,7 +30,7 @@ use logstep_protocol::{
 use logstep_store::{
     anchor::Anchor,
     ranges::RangeSet,
-    run::{MARKER, Traffic},
+    run::Traffic,
     storage::{create_dir_durably, patiently, refresh, until_seen},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -171,7 +171,8 @@ pub fn prepare(
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
         ensure!(votes > 1 && 2 * started.max(votes) > named, Unconfirmed(discard.account.clone()));
     }
-    Folders::new(anchor, &out, Arc::default()).create_after(sealed)?;
+    let folders = Folders::new(anchor, &out, Arc::default());
+    folders.create_after(sealed)?;
     inherit_from_outputs_folder(spec, &out);
     let state_mark = mark_of(anchor);
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));
@@ -203,6 +204,7 @@ pub fn prepare(
         layout: plan.layout,
         task_bytes: seen.bytes / seen.tasks.max(1),
         out,
+        witness: folders.leave_witness(sealed, id)?,
         data_bytes: plan.data.len(),
     };
     let data = postcard::to_extend(&plan.sources, plan.data)?;
@@ -318,19 +320,12 @@ fn plan_again(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<Sight> {
     }
     let out = out_folder(&spec.output, anchor)?;
     if !out.starts_with(&spec.state)
-        && let Some(absence) = absence_of(&marker_of(&out, anchor), anchor)?
+        && let Some(witness) = plans::read_node_plan(&spec.state, launch)?.witness
+        && let Some(absence) = absence_of(&witness, anchor)?
     {
         return Ok(absence);
     }
     plan(spec)?.sight(spec, &out, None)
-}
-
-/// The marker of the hidden folder `out`. It is made again if a purge has taken it.
-fn marker_of(out: &Path, anchor: &Anchor) -> PathBuf {
-    if fs::exists(out) {
-        let _ = Folders::new(anchor, out, Arc::default()).out.check_mount();
-    }
-    out.join(MARKER)
 }
 
 /// What this host sees in the place of a file, unless it finds that after all.
@@ -343,10 +338,8 @@ fn absence_of(path: &Path, anchor: &Anchor) -> Result<Option<Sight>> {
 
 /// Whether this host finds the inputs and the output's folder as a running `launch` has them.
 pub fn plans_alike(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<bool> {
-    let out = plans::read_out_folder(&spec.state, launch)?;
-    if out_folder(&spec.output, anchor)? != out
-        || !(out.starts_with(&spec.state) || is_seen(&marker_of(&out, anchor))?)
-    {
+    let NodePlan { out, witness, .. } = plans::read_node_plan(&spec.state, launch)?;
+    if out_folder(&spec.output, anchor)? != out || !witness.map_or(Ok(true), |it| is_seen(&it))? {
         return Ok(false);
     }
     let (ours, theirs) = (plan(spec)?.dependencies, plans::read_dependencies(&spec.state, launch)?);
@@ -415,7 +408,7 @@ fn look_for(path: &Path, anchor: &Anchor) -> Result<Sight> {
 /// Whether a file that another host has just made shows here.
 fn is_seen(path: &Path) -> Result<bool> {
     let look = || {
-        path.ancestors().skip(1).take(2).for_each(refresh);
+        path.ancestors().skip(1).take(3).for_each(refresh);
         fs::try_exists(path).map(|is_there| is_there.then_some(()))
     };
     Ok(until_seen(look).with_context(|| format!("cannot read {}", path.display()))?.is_some())
@@ -805,7 +798,7 @@ fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
     if ledger.parts().is_empty() || fs::try_exists(out)? {
         return Ok(());
     }
-    let saved_in = plans::read_out_folder(state, ledger.launch())?;
+    let saved_in = plans::read_node_plan(state, ledger.launch())?.out;
     if out.starts_with(state) && saved_in == out {
         return Ok(());
     }

@@ -309,7 +309,7 @@ impl Anchor {
         let look = || {
             let found = open_if_there(witness)?;
             if found.is_none() {
-                witness.parent().into_iter().for_each(refresh);
+                witness.ancestors().skip(1).take(2).for_each(refresh);
             }
             io::Result::Ok(found)
         };

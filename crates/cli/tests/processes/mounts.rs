@@ -146,6 +146,36 @@ fn parts_count_only_in_the_shared_folder_on_whichever_file_system_that_is() {
 }
 
 #[test]
+fn a_host_that_joins_with_an_older_copy_of_the_hidden_folder_is_excluded() {
+    if !machine::have_root() {
+        return;
+    }
+    let (mut job, elsewhere) =
+        (Job::numbered(TASKS, GATES, ""), tempfile::tempdir_in("/dev/shm").unwrap());
+    job.sh("mkdir results");
+    job.store_in(&job.path("results"));
+    let state = format!("--state {} --threads 1", elsewhere.path().display());
+    let earlier = job.start(&state);
+    wait_until("the job runs", || !job.attempts().is_empty());
+    earlier.kill();
+    job.sh("cp -a results copy; rm ran");
+    let list = Job::loopback_hosts(3);
+    let options = |index| format!("{state} {list} --host-index {index} --start-wait 100ms");
+    let sound = [0, 1].map(|index| job.start(&options(index)));
+    wait_until("both are at work", || job.attempts().len() >= 2);
+    let on_the_copy = r#"mount --bind copy results && exec "$@""#;
+    let sick = job.start_under(&["unshare", "--mount", "sh", "-c", on_the_copy, "sh"], &options(2));
+    let is_excluded = || sick.stderr().contains("this host is excluded");
+    wait_until("it has joined", || job.attempts().len() >= 3 || is_excluded());
+    job.sh("touch go end");
+    wait_until("it is done", || {
+        is_excluded() || job.output().exists() || job.attempts().len() > 2 * TASKS
+    });
+    assert_eq!(job.sh("find copy -name '*.part' -size +0"), "");
+    job.finish(sound);
+}
+
+#[test]
 fn a_leader_with_a_copy_of_the_old_output_leaves_its_replacement_to_the_others() {
     if !machine::have_root() {
         return;

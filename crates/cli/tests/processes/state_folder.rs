@@ -353,35 +353,6 @@ fn a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_fol
 }
 
 #[test]
-fn so_is_a_running_one_whose_node_starts_after_that() {
-    let (job, elsewhere) = (job("old"), TempDir::new_in("/dev/shm").unwrap());
-    job.write("hold-old", "");
-    let host = job.start(&format!("{ONE} --state {}", path_of(&elsewhere)));
-    wait_until("it maps", || job.path("ran").exists());
-    job.sh("rm -r .out.logstep-*/.logstep");
-    host.nodes()[0].signal(Signal::KILL);
-    job.sh("rm hold-old");
-    job.finish([host]);
-}
-
-#[test]
-fn so_is_one_that_a_second_host_joins_after_that() {
-    let (job, elsewhere) = (job("old"), TempDir::new_in("/dev/shm").unwrap());
-    job.write("hold-old", "");
-    let (list, state) = (Job::loopback_hosts(2), path_of(&elsewhere));
-    let start = |index| {
-        job.start(&format!("{ONE} --state {state} {list} --host-index {index} --start-wait 100ms"))
-    };
-    let first = start(0);
-    wait_until("it maps", || job.path("ran").exists());
-    job.sh("rm -r .out.logstep-*/.logstep");
-    let mut second = start(1);
-    wait_until("it has joined", || second.has_exited() || first.stderr().contains("joined by"));
-    job.sh("rm hold-old");
-    job.finish([first, second]);
-}
-
-#[test]
 fn a_purge_of_empty_folders_fails_no_job() {
     let job = job("old");
     job.write("hold-old", "");

@@ -136,8 +136,9 @@ impl JobRuntime {
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
         let Loaded { dir, crcs, took, tally } = loaded;
         let (plan, [data, sources]) = plans::open_node_plan(&dir)?;
+        let (files, witness) = (&node_state.files, plan.witness.as_ref().unwrap_or(&plan.out));
         let folders =
-            Folders::new(&node_state.files.anchor, &plan.out, node_state.files.traffic.clone());
+            Folders::with_witness(&files.anchor, &plan.out, witness, files.traffic.clone());
         folders.settle();
         let runtime = Arc::new(Self {
             node_state: node_state.clone(),

@@ -33,7 +33,7 @@ use logstep_io::{
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
-    run::{Folder, Traffic},
+    run::{Folder, MARKER, Traffic},
     storage::patiently,
 };
 use logstep_timing::UNSEEN;
@@ -79,13 +79,18 @@ pub struct Folders {
 impl Folders {
     /// Touches nothing.
     pub fn new(state: &Anchor, out: &Path, traffic: Arc<Traffic>) -> Self {
+        Self::with_witness(state, out, out, traffic)
+    }
+
+    /// The same for one who writes work. A hidden folder `out` counts only if it has the launch's
+    /// [`witness`](Self::leave_witness).
+    pub fn with_witness(state: &Anchor, out: &Path, witness: &Path, traffic: Arc<Traffic>) -> Self {
         let folder =
             |name| Folder::marked(&state.home().join(name), state.clone(), traffic.clone());
         let out = match out.parent() {
             Some(home) if home != state.home() => {
                 let anchor = state.elsewhere(home);
-                // Its marker would be no better a witness, and a purge of old files may take that.
-                anchor.expect(out.to_owned());
+                anchor.expect(witness.to_owned());
                 anchor.confine(out.to_owned(), ownership::open_closed);
                 Folder::marked(out, anchor, traffic.clone())
             }
@@ -121,7 +126,7 @@ impl Folders {
     /// clean-up may still be at work, so each folder gets a lease in the name of the next epoch.
     pub fn create_after(&self, sealed: Option<Epoch>) -> Result<()> {
         // Other launches take one too, or a purge of empty folders would remove the marker.
-        let lease = sealed.map_or(0, |Epoch(last)| last + 1).to_string();
+        let lease = lease_after(sealed);
         let make = |folder: &Folder| {
             if !folder.path().starts_with(self.runs.anchor().home()) {
                 ownership::claim(folder.path())?;
@@ -143,6 +148,19 @@ impl Folders {
             }
             make(folder)
         })
+    }
+
+    /// Makes a file by which the hosts of a `launch` tell the hidden folder from an older copy, if there
+    /// is such a folder. It is a lease too, and goes as those do.
+    pub fn leave_witness(&self, sealed: Option<Epoch>, launch: u64) -> Result<Option<PathBuf>> {
+        if self.out.path().starts_with(self.runs.anchor().home()) {
+            return Ok(None);
+        }
+        let (marker, name) =
+            (self.out.path().join(MARKER), format!("{}-{launch:016x}", lease_after(sealed)));
+        patiently(|| self.out.make(&name).and_then(|()| self.out.sync_names(&marker)))
+            .with_context(|| format!("cannot write in {}", marker.display()))?;
+        Ok(Some(marker.join(name)))
     }
 
     /// Finds out which mounts are the shared ones now, before any can change.
@@ -206,6 +224,10 @@ impl Folders {
     fn all(&self) -> [&Folder; 4] {
         [&self.listings, &self.manifests, &self.out, &self.runs]
     }
+}
+
+fn lease_after(sealed: Option<Epoch>) -> String {
+    sealed.map_or(0, |Epoch(last)| last + 1).to_string()
 }
 
 /// The folder of [`Folders::listings`], for a process that knows no more than the state folder.

@@ -35,6 +35,8 @@ pub struct NodePlan {
     pub task_bytes: u64,
     /// See [`Folders::out`](crate::state::files::Folders::out).
     pub out: PathBuf,
+    /// See [`Folders::leave_witness`](crate::state::files::Folders::leave_witness).
+    pub witness: Option<PathBuf>,
     /// The size of the job's own data.
     pub data_bytes: usize,
 }
@@ -92,9 +94,9 @@ pub fn basis_path(state: &Path, launch: u64) -> PathBuf {
     path_of(state, launch, "basis")
 }
 
-/// The folder in which a launch wrote its parts.
-pub fn read_out_folder(state: &Path, launch: u64) -> Result<PathBuf> {
-    read_head::<NodePlan>(&path_of(state, launch, "blueprint")).map(|plan| plan.out)
+/// A launch's plan, without the sections that follow it.
+pub fn read_node_plan(state: &Path, launch: u64) -> Result<NodePlan> {
+    read_head(&path_of(state, launch, "blueprint"))
 }
 
 /// Opens the node plan in a host's folder of shared files, with the two sections that follow it.

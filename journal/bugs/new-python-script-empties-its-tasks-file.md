@@ -8,7 +8,7 @@ and the next step counted 15 rows of 20, with status 0.
 **Cause.** Only files that tasks had made, and that the script had removed, [were looked for](new-python-script-clears-its-tasks-files.md).
 
 **Fix.** Each worker also notes the first eight files that it has written, with their dates. A step has changed if the script has since begun one anew on its way there:
-by opening, truncating or replacing it, or by a shell's `>`.
+by opening, truncating or replacing it, or by a shell's `>`. A tester broke the first fix, which took a `chmod`, or another host's script, for a task's write.
 
 **Open.** A program or a library in C that the script has write the file is not seen to do so. It may as well have read it, and the file's date may be that of another host's task.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Slurm signals every process. The program died, while the worker ignored the signal so that its node could stop in order. The function returned, and the last save took its pairs.
 
-**Fix.** A worker that has had such a signal answers no more calls. Its node hangs up, or else it dies of the signal after 10 s, and the task is tried again.
+**Fix.** A worker that has had such a signal reports no more success. Its node hangs up, or else the attempt fails after 10 s.
 Children may be signalled first, so a worker that has started any waits a little before it answers.
 
 **Open.** A program that is ended longer before its worker, or alone, as for want of memory, costs its lines if the function does not ask its status. So it would in plain Python.
@@ -14,4 +14,4 @@ logstep cannot fail such a call: functions end their own programs too, and expec
 
 **Test.** `test_a_call_does_not_count_if_a_signal_to_stop_may_have_cut_its_program_short` and the next two in `python/tests/test_faults.py`. Expected to fail: `test_nor_if_it_gets_it_long_before_the_worker`.
 
-**Cost.** Once a worker has started a process, each call takes 5% longer: at least 5 ms, and at most 0.2 s.
+**Cost.** Once a worker has started a process, each call takes 5% longer: at least 5 ms, and at most 0.2 s. A program that runs `kill 0` fails its task, as it would end a plain script.

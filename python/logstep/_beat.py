@@ -30,7 +30,7 @@ def _beat(script: int, descriptor: int, sign: str) -> None:
             except OSError:
                 # The others go on without a host that cannot write.
                 pass
-        if published.endswith(b'"left"]'):
+        if published.endswith((b'"left"]', b'"failed"]')):
             return
         time.sleep(_LOOK_SECONDS)
 

@@ -37,6 +37,10 @@ _LAST_BEAT_SECONDS = 2
 _FILES_NOTED = 100
 # In place of a line, for a script that has kept the answer from before an earlier step.
 _ANYWHERE = "anywhere"
+# A longer time between two looks is this host's own pause, and says nothing of the first.
+_LOOK_SECONDS = 3
+# The answer may be kept for a later job.
+_has_asked = False
 
 
 class Phase(str, Enum):
@@ -46,6 +50,8 @@ class Phase(str, Enum):
     COMPARED = "compared"
     PASSED = "passed"
     LEFT = "left"
+    # Its own code has raised an error that would have ended the job on one machine too.
+    FAILED = "failed"
 
 
 class _State(NamedTuple):
@@ -81,8 +87,8 @@ class FirstHost:
     def __init__(self, state: str) -> None:
         self._state, self._sign = state, Path(state, "runs", "first")
         self._notes = Notes(Path(state, "inputs", "first-host"))
-        # The lines at which this script has asked since its last step. None if it never has.
-        self._lines: list[str] | None = None
+        # The lines at which this script has asked since its last step.
+        self._lines: list[str] = []
         self._role: _Leading | _Following | None = None
 
     def open(self, place: _engine.Place) -> None:
@@ -91,21 +97,24 @@ class FirstHost:
         elif place.launch:
             self._role = _Following(self._sign, self._notes, place.start_wait)
 
-    def close(self) -> None:
+    def close(self, error: BaseException | None) -> None:
+        is_the_hosts = isinstance(error, (OSError, MemoryError, JobFailed))
+        has_failed = isinstance(error, Exception) and not is_the_hosts
         if isinstance(self._role, _Leading):
-            self._role.close()
+            self._role.close(Phase.FAILED if has_failed else Phase.LEFT)
         self._role = None
 
     def asked_at(self, line: str) -> None:
-        self._lines = [*(it for it in self._lines or () if it != line), line]
+        global _has_asked
+        _has_asked, self._lines = True, [*(it for it in self._lines if it != line), line]
 
     def meet(self, step: int, is_finished: Callable[[], bool]) -> FirstHostFiles:
         """Before a step."""
         files = FirstHostFiles()
         self.tell(step=step, changed=None, phase=Phase.ARRIVED)
-        if isinstance(self._role, _Following) and self._lines is not None:
+        if isinstance(self._role, _Following) and _has_asked:
             files = self._role.await_first(step, self._lines, is_finished)
-        self._lines = None if self._lines is None else []
+        self._lines = []
         return files
 
     def tell(self, **news: Any) -> None:
@@ -114,7 +123,7 @@ class FirstHost:
             self._role.tell(**news)
 
     def _latest_line(self) -> str | None:
-        return None if self._lines is None else [_ANYWHERE, *self._lines][-1]
+        return [_ANYWHERE, *self._lines][-1] if _has_asked else None
 
 
 class _Leading:
@@ -135,8 +144,8 @@ class _Leading:
         self._now = self._now._replace(**news)
         os.pwrite(self._file, f"{json.dumps(self._now)}\n".encode(), 0)
 
-    def close(self) -> None:
-        self.tell(phase=Phase.LEFT)
+    def close(self, ending: Phase) -> None:
+        self.tell(phase=ending)
         os.close(self._file)
         with suppress(subprocess.TimeoutExpired):
             self._beat.wait(_LAST_BEAT_SECONDS)
@@ -144,7 +153,7 @@ class _Leading:
 
     def _note_writes(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_heeded = event in _script_reads.WRITES and _script_reads.is_listening()
-        has_room = self._now.phase != Phase.LEFT and len(self._noted) < _FILES_NOTED
+        has_room = self._now.phase == Phase.PASSED and len(self._noted) < _FILES_NOTED
         if is_heeded and has_room and (line := self._line()):
             with suppress(OSError, TypeError, ValueError):
                 written = (path for path, how in accesses(event, arguments) if how != READ)
@@ -161,7 +170,9 @@ class _Following:
         # A sign that never changes may be that of an earlier launch.
         self._last = self._read()
         self._live: _State | None = None
-        self._silent_at = time.monotonic() + max(start_wait, _SILENT_SECONDS)
+        # For how long this host has been watching, and the times on that clock when it gives up.
+        self._watched, self._looked_at = 0.0, time.monotonic()
+        self._silent_at = max(start_wait, _SILENT_SECONDS)
         self._stuck_at = float("inf")
         # The lines that this script has passed and the first host's has not, if there are any.
         self._unmatched: set[str] = set()
@@ -175,8 +186,12 @@ class _Following:
 
         wait_for(lambda: self._look() or has_compared() or is_finished(), float("inf"))
         first, written = self._live, self._notes.read()
+        if not has_compared() and is_finished():
+            return FirstHostFiles(vouched=_only_its_own(written.values()))
         if not first or first.step < step:
-            if not self._unmatched and not is_finished():
+            if first and first.phase == Phase.FAILED:
+                raise JobFailed(f"the first host's script has failed before step {step}")
+            if not self._unmatched:
                 warn(
                     f"step {step} begins without the first host, and what only it does is not done"
                 )
@@ -191,14 +206,15 @@ class _Following:
 
     def _look(self) -> bool:
         """Whether it is lost."""
-        sign, now = self._read(), time.monotonic()
+        sign, earlier, self._looked_at = self._read(), self._looked_at, time.monotonic()
+        now = self._watched = self._watched + min(self._looked_at - earlier, _LOOK_SECONDS)
         if sign and sign != self._last:
             if sign[1] != self._live:
                 self._stuck_at = now + _STUCK_SECONDS
             self._last, self._live, self._silent_at = sign, sign[1], now + _SILENT_SECONDS
         phase = self._live and self._live.phase
         is_stuck = phase in (Phase.ARRIVED, Phase.COMPARED) and now > self._stuck_at
-        return phase == Phase.LEFT or is_stuck or now > self._silent_at
+        return phase in (Phase.LEFT, Phase.FAILED) or is_stuck or now > self._silent_at
 
     def _read(self) -> tuple[int, _State] | None:
         refresh_name(self._sign)

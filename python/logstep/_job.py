@@ -110,7 +110,7 @@ class Job:
             return
         self._is_open = False
         self._series.close()
-        self._first_host.close()
+        self._first_host.close(error)
         self._note_missing_files()
         if self._lives:
             self._lives.mark("script")

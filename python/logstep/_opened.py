@@ -20,7 +20,7 @@ import time
 import zlib
 from contextlib import contextmanager, suppress
 from functools import lru_cache
-from itertools import islice
+from itertools import filterfalse, islice
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
@@ -441,7 +441,8 @@ class Opened:
                 self._searches -= 1
                 self._new += self._new_files_beside(list(self._before))
             new_files = [self._name(it) for it in self._new if not self._is_the_jobs(it)]
-            self.made.note(new_files, map(self._name, self._updated()))
+            updated = filterfalse(self._rewritten.is_the_scripts, self._updated())
+            self.made.note(new_files, map(self._name, updated))
             self._new.clear()
             self._written.clear()
             self._in_call.clear()
@@ -462,7 +463,10 @@ class Opened:
         for path in self._written:
             if not self._is_the_jobs(path) and (status := status_of(path)) and self._is_new(status):
                 yield path
-        yield from (path for path, was in self._before.items() if was and was != glance(path))
+        for path, was in self._before.items():
+            # By its size and date. A `chmod` or a link writes nothing.
+            if was and (now := glance(path)) and was[:2] != now[:2]:
+                yield path
 
     def _new_files_beside(self, words: list[str]) -> Iterator[str]:
         """A program is often given only a folder for its files, or how their names begin."""
@@ -471,7 +475,7 @@ class Opened:
             if status and self._is_new(status) and not self._here.startswith(f"{folder}/"):
                 with suppress(OSError), os.scandir(folder) as entries:
                     for entry in islice(entries, _ENTRIES_A_SEARCH):
-                        if self._is_new(entry.stat()):
+                        if self._is_new(entry.stat()) and entry.path not in _script_reads.written():
                             yield entry.path
 
     def _kept_open(self) -> Iterator[str]:

@@ -70,6 +70,11 @@ class Rewritten:
                 "`if job.is_first_host:`, which the step waits for"
             )
 
+    def is_the_scripts(self, path: str) -> bool:
+        """Whether all that is in it may have been written by some host's script."""
+        file = self._files.get(path)
+        return bool(file) and (likeness(path) == file.version or not self._is_right(path))
+
     def _is_right(self, path: str) -> bool:
         file, looks = self._files[path], glance(path)
         if looks and looks != self._right.get(path):

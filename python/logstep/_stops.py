@@ -72,19 +72,21 @@ def watch_for_children() -> None:
     sys.addaudithook(hook)
 
 
-def drop_call_if_stopped(seconds: float) -> None:
-    """After a worker's call of that length. It does not return once the worker has had a signal.
+def why_call_may_be_cut(seconds: float) -> str:
+    """After a worker's call of that length. Empty unless the worker has had a signal.
 
     A scheduler signals every process of a job. A function that reads from a program then sees its
     output end early, and returns as if all were well.
     """
     if _has_children:
         time.sleep(min(max(seconds * _LAG_A_SECOND, _LEAST_LAG), _MOST_LAG))
-    if _heard:
-        time.sleep(_HANG_UP_SECONDS)
-        signal.signal(_heard, signal.SIG_DFL)
-        os.kill(os.getpid(), _heard)
-        os._exit(128 + _heard)
+    if not _heard:
+        return ""
+    time.sleep(_HANG_UP_SECONDS)
+    return (
+        f"its Python worker got {signal.Signals(_heard).name}, which may have cut the function's "
+        "programs short. If one of those runs `kill 0`, start it with start_new_session=True"
+    )
 
 
 def keep_from_children(number: int) -> None:

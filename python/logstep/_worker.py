@@ -127,7 +127,7 @@ def serve(
         stderr.flush()
         if os.getpid() != worker:
             os._exit(_status_after(raised))
-        _stops.drop_call_if_stopped(time.monotonic() - began)
+        problem = _stops.why_call_may_be_cut(time.monotonic() - began).encode() or problem
         if tail := stderr.take_tail():
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
         if leaks.are_too_large():

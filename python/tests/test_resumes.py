@@ -322,6 +322,7 @@ def test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in(start, run
     [
         ("os.path.exists('table') or open('table', 'w').write('head')", APPEND),
         ("open('table', 'a').write('launch'); os.system('echo launch >>table')", APPEND),
+        ("open('run.sh', 'w').write('true')", "os.system('chmod +x run.sh')"),
         ("open('lock', 'w').close()", "open('lock', 'w').close()"),
         ("open('table', 'w').write('data')", "open('table', 'r+').read()"),
     ],

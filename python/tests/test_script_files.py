@@ -4,9 +4,11 @@ import os
 import random
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import logstep
 import pytest
+from logstep import _first_host
 from test_faults import await_true
 
 
@@ -81,7 +83,54 @@ def test_even_if_it_is_in_a_long_call_that_lets_no_thread_run(launch):
     assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
 
 
-def test_but_not_for_one_that_is_stuck_in_a_step_that_is_over(launch):
+def test_a_hosts_own_pause_is_not_taken_for_the_first_hosts_silence(monkeypatch):
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(_first_host, "time", clock)
+    follower = _first_host._Following(Path("sign").absolute(), None, 0)
+    Path("sign").write_text('[1, ["name", 1, {}, "passed"]]')
+    verdicts = []
+    for clock.now in 0, 100, 102, 104, 106, 108:
+        verdicts.append(follower._look())
+    assert verdicts == [False] * 5 + [True]
+
+
+def test_a_step_waits_too_if_the_script_has_asked_an_earlier_job(launch, monkeypatch):
+    earlier = "    first = logstep.Job('x', hosts=hosts, host_index=host).is_first_host\n    with "
+    monkeypatch.setattr(
+        sys.modules[__name__], "ROUNDS", ROUNDS.replace("    with logstep", earlier + "logstep")
+    )
+    statuses, said = ends_of(launch("if first: write(str(turn), lambda: until('out', 6 * turn))"))
+    assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
+
+
+def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
+    statuses, said = ends_of(launch("if job.is_first_host: write(str(1 // (1 - turn)))"))
+    assert statuses == [1, 1, 1] and said.count("JobFailed: the first host's script has failed") == 2
+
+
+def test_a_finished_job_can_be_run_again_though_the_first_host_is_ahead(launch):
+    late = "host and os.path.exists('again') and until('left', 600)\n            "
+    between = late + "if job.is_first_host: write(str(turn))"
+    assert ends_of(launch(between))[0] == [0, 0, 0]
+    Path("again").touch()
+    first, *others = launch(between)
+    assert ends_of([first])[0] == [0]
+    Path("left").touch()
+    statuses, said = ends_of(others)
+    assert statuses == [0, 0], said
+
+
+def test_what_another_hosts_script_has_written_is_not_taken_for_the_tasks_work(launch, monkeypatch):
+    cat = ROUNDS.replace('open("tab" + "le").read()', 'os.popen("cat conf/table").read()')
+    monkeypatch.setattr(sys.modules[__name__], "ROUNDS", cat.replace('"table")', '"conf/table")'))
+    os.mkdir("conf")
+    between = "time.sleep(host * 0.5), replace('0')\n            if turn: sys.exit(3)"
+    for _ in range(2):
+        statuses, said = ends_of(launch(between))
+        assert statuses == [3, 3, 3], said
+
+
+def test_no_step_waits_for_a_first_host_that_is_stuck_in_a_step_that_is_over(launch):
     stuck = "logstep._first_host._STUCK_SECONDS = 1\n            "
     stuck += "if not host: job._note_missing_files = lambda: time.sleep(600)\n            "
     _, *others = launch(stuck + "if job.is_first_host: print(turn)\n            replace('0')")

@@ -9,7 +9,7 @@
 **Fix.** Each worker notes the first three files that it leaves behind (`_made`). A step has changed if the script has removed one on its way there, from Python or by a command with `rm`. Logs are left out.
 So are files that it had removed after the step: a tester showed that the first fix refused a loop that clears its scratch folder. Each host looks again before it publishes, since only one may have cleared.
 
-A worker's first three commands also have the folders that they name searched for new files. A launch that clears them and ends before the step leaves no sign, so it is enough
+A worker's first three commands also have the folders that they name searched for new files. One that then goes as the step runs was another task's draft, for which a tester had a job refused. A launch that clears them and ends before the step leaves no sign, so it is enough
 that the next one *would* remove a file that is gone, unless a launch has missed that after the step, when a later one may have used it up.
 
 **Open.** Files in a folder that no command names are not noted. A script that removes only what it finds, as by `glob`, shows nothing once an earlier launch has left it nothing.

@@ -47,7 +47,9 @@ class Made:
         found = self._notes.read()
         self._removals = len(found.get(_REMOVED, ()))
         self._is_cleared = False
+        # In a worker: the files whose dates it has noted, and those that it has only come across.
         self._written: set[str] = set()
+        self._found: set[str] = set()
         # One of the files that are left, if any is. None until the first look.
         self._sample: list[str] | None = None
         missed = found.get(f"{_MISSED} {self._removals}", set())
@@ -103,12 +105,17 @@ class Made:
     def has_room(self) -> bool:
         return self._room > 0
 
-    def note(self, new: list[str], updated: Iterable[str]) -> None:
-        """In a worker, after a call, of the files that it has made, and older ones that it has written."""
-        data = (it for it in dict.fromkeys(new) if not _is_log(it))
-        left = list(islice(filter(os.path.isfile, data), self._room))
-        self._room -= len(left)
-        notes = [(f"{_MADE} {self._removals}", it) for it in left]
+    def note(self, new: list[str], found: list[str], updated: Iterable[str]) -> None:
+        """In a worker, after a call, of the files that it has made, those that it may have made, and
+        older ones that it has written."""
+        # What has gone as the step runs was the scratch file of some other call.
+        gone = {it for it in self._found if not exists(it)}
+        notes = [(f"{_CLEARED} {self._removals}", it) for it in sorted(gone)]
+        data = (it for it in dict.fromkeys(new + found) if not _is_log(it))
+        left = list(islice(filter(os.path.isfile, data), self._room + len(gone)))
+        self._room += len(gone) - len(left)
+        self._found = self._found - gone | set(left) - set(new)
+        notes += [(f"{_MADE} {self._removals}", it) for it in left]
         for name in chain(left, updated):
             if len(self._written) == _WRITTEN_A_WORKER:
                 break

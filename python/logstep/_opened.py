@@ -437,12 +437,12 @@ class Opened:
             self._notes.add(new)
             self._arrivals.save()
             self._new += [path for path, before in self._before.items() if before is None]
+            found: list[str] = []
             if self._before and self._searches and self.made.has_room():
                 self._searches -= 1
-                self._new += self._new_files_beside(list(self._before))
-            new_files = [self._name(it) for it in self._new if not self._is_the_jobs(it)]
+                found += self._new_files_beside(list(self._before))
             updated = filterfalse(self._rewritten.is_the_scripts, self._updated())
-            self.made.note(new_files, map(self._name, updated))
+            self.made.note(self._names(self._new), self._names(found), map(self._name, updated))
             self._new.clear()
             self._written.clear()
             self._in_call.clear()
@@ -547,6 +547,9 @@ class Opened:
     def _name(self, path: str) -> str:
         """A project that is moved keeps its notes."""
         return path[len(self._here) :] if path.startswith(self._here) else path
+
+    def _names(self, paths: list[str]) -> list[str]:
+        return [self._name(it) for it in paths if not self._is_the_jobs(it)]
 
     def _is_data(self, path: str, name: str) -> bool:
         return not (

@@ -275,6 +275,22 @@ def test_but_not_if_a_later_step_has_used_them_up(run, end):
     assert run(script).count("is reused") == 2
 
 
+def test_nor_if_they_were_only_drafts_that_another_call_came_across(run):
+    script = """
+        os.makedirs("work", exist_ok=True), os.system("rm -f work/*.part")
+        def work(n):
+            # As if another task made the draft as this one ran, and then renamed it.
+            os.system(["touch work/$(echo 9).part", "mv work/$(echo 9).part work/9"][n])
+            yield n, n
+        with logstep.Job("out", threads=1) as job:
+            job.run([0, 1], map=work)
+            os._exit(3)
+    """
+    script = script.replace("job.run", "job._note_missing_files = lambda: None\n            job.run")
+    run(script, status=3)
+    assert "step 1 is reused" in run(script, status=3)
+
+
 def test_nor_if_the_script_has_tidied_up_after_the_job(run):
     script = CLEARING.format(before="shutil.rmtree('work')", between="") + "    shutil.rmtree('work')"
     script = script.replace('glob.glob("work/*")', "[]")

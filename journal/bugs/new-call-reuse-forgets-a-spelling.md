@@ -4,10 +4,12 @@
 
 **Found by.** A tester of the last fixes.
 
-**Cause.** The inventory keeps one spelling of each pattern, and a reuse replaces it.
+**Cause.** A pattern was known only by its spelling. The inventory keeps one, and a reuse replaces it.
 
-**Open.** No fix has been tried. The inventory could keep both.
+**Fix.** Two patterns are now also the same if one is the other made absolute or relative, or if they agree from the first wildcard on and have a file in common
+(`sheet/origin.rs`). That holds through any link or move. Keeping every spelling would have made the evidence depend on its history, and missed a spelling that is new.
+A pattern that has none of its old files, and leads to another folder or through another link, is a new row: nothing tells it from one.
 
-**Test.** None yet, not even an expected failure. The tester's script showed it, and passed without the trigger.
+**Test.** `reuse::no_spelling_of_its_folder_hides_that_a_pattern_has_lost_files`.
 
-**Cost.** None.
+**Cost.** Moving some of a pattern's files to another folder is no longer a way to do without the rest. The refusal says what is. The inventory keeps its size, but one of its hashes has a new meaning.

@@ -355,3 +355,42 @@ fn other_rows_do_not_hide_a_loss_from_a_pattern_that_was_respelt_at_the_last_reu
     name_runs(&["moved", "b"]);
     job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
 }
+
+#[test]
+fn no_spelling_of_its_folder_hides_that_a_pattern_has_lost_files() {
+    let job = sample_that_comes_in_parts();
+    let name = |patterns: &[&str]| {
+        let rows = patterns.iter().map(|pattern| format!("p,s,1,{pattern},\n"));
+        job.write("sim/sheet.csv", HEADER.to_owned() + &rows.collect::<String>());
+    };
+    job.sh("mkdir a b; cp sim/reads/P0001/00000_* a; cp sim/reads/P0001/00001_R1* b; ln -s a link");
+    let absolute = format!("{}/*.fq.gz", job.path("a").canonicalize().unwrap().display());
+    let spellings = ["../a/*.fq.gz", &absolute, "../link/*.fq.gz"];
+    for (number, spelling) in spellings.iter().enumerate() {
+        name(&[spelling]);
+        let reuse = if number == 0 { "" } else { "--reuse old0" };
+        keep_output_as(&job, &format!("old{number}"), reuse);
+    }
+    let assert_all_refused = |spellings: &[&str]| {
+        for spelling in spellings {
+            name(&[spelling, "../b/*.fq.gz"]);
+            for old in 0..spellings.len() {
+                let run = job.run(&format!("--serial --reuse old{old}"));
+                run.assert_refused(&["neither is the whole sample"]);
+            }
+        }
+    };
+    // A file that has changed is not lost, under whatever spelling.
+    job.sh("touch -d yesterday a/00000_R1.fq.gz");
+    name(&[spellings[2], "../b/*.fq.gz"]);
+    keep_output_as(&job, "changed", "--reuse old0");
+
+    job.sh("rm a/00000_R1.fq.gz");
+    assert_all_refused(&spellings);
+    // This is the way out that the refusal names.
+    name(&["../a/*_R2.fq.gz", "../b/*.fq.gz"]);
+    keep_output_as(&job, "rest", "--reuse old0");
+    // With no old file left, only the path tells that it is the same pattern.
+    job.sh("rm a/*; cp sim/reads/P0001/00001_R2* a");
+    assert_all_refused(&spellings[..2]);
+}

@@ -119,8 +119,7 @@ impl Row {
         if self.is_plain() {
             return 1;
         }
-        let is_fixed = |step: &&std::ffi::OsStr| !pattern::is_pattern(&step.to_string_lossy());
-        let steps = |cell: &Cell| Path::new(&cell.text).iter().skip_while(is_fixed).count();
+        let steps = |cell: &Cell| pattern::tail(cell.text.as_ref()).iter().count();
         self.files
             .iter()
             .map(steps)

@@ -52,7 +52,9 @@ pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> R
     // Other rows may have come or gone beside a pattern that has lost files.
     for old in candidates.iter().filter(|it| !has_same_rows(it) && !is_unchanged(it)) {
         let files = old.archived.inventory().context("--reuse")?;
-        ensure!(!left()?.has_pattern_that_lost_files_of(&files), old.neither_is_whole(&sample));
+        let aliases = RowSet::aliases(sets, folders)?;
+        let has_lost = left()?.has_pattern_that_lost_files_of(&files, &aliases);
+        ensure!(!has_lost, old.neither_is_whole(&sample));
     }
     let why = match candidates.iter().find(is_unchanged) {
         Some(_) => "that has no CRAM file with its names for the sample and the lanes",
@@ -135,7 +137,7 @@ impl Candidate {
         format!(
             "{sample} has new or changed files, or other rows, and files that {} was made from are gone, so \
              neither is the whole sample. Restore those, or undo the change. To call it from the \
-             files that are there, name them in another way in the sheet",
+             files that are there, name them one by one in the sheet, or with other wildcards",
             self.output()
         )
     }

@@ -1,7 +1,8 @@
 //! Which files a sample's reads come from, in a form that can be compared once they are gone.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
+    iter,
     ops::AddAssign,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
@@ -12,7 +13,7 @@ use logstep_api::{Checksum, FileStamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Lane, Row, Sheet};
+use super::{Lane, Row, Sheet, pattern};
 
 /// Digests of a sample's rows, whatever their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +42,7 @@ pub struct Inventory(Vec<Mark>);
 pub struct Version([u8; 8]);
 
 /// A file's version, and hashes of its place among the files of its sample, of its row's
-/// [pattern](Source::pattern), and of its path as that spells it.
+/// [pattern](Pattern::spelling), and of that pattern's [tail](Pattern::tail) with what it has matched.
 type Mark = [[u8; 8]; 4];
 
 /// What an [`Inventory`] keeps of the row that some files are of.
@@ -50,33 +51,67 @@ pub struct Source {
     /// How many of the last steps of their paths tell them from the other files of their sample.
     /// Each run of a sequencer may have a folder with the same names in it.
     pub(super) own_steps: usize,
-    /// A hash of its patterns as the sheet has them, unless its files are named one by one.
-    pub(super) pattern: Option<u64>,
+    /// There is none if its files are named one by one.
+    pub(super) pattern: Option<Pattern>,
 }
 
+/// The pattern of a row, or the two of its mates.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Pattern {
+    /// A hash of it as the sheet has it.
+    spelling: u64,
+    /// A hash of its steps from the first with a wildcard on, which stay the same wherever its folder
+    /// lies and however that is reached.
+    tail: u64,
+    tail_steps: usize,
+}
+
+/// A hash of a pattern as an earlier sheet may have spelt it, and one of it as this sheet does.
+pub type Alias = [u64; 2];
+
 /// In a [`Mark`], the pattern of a file that is named by itself.
-const PLAIN: u64 = 0;
+const PLAIN: Pattern = Pattern { spelling: 0, tail: 0, tail_steps: 0 };
 
 impl Sheet {
     /// The paths of each sample.
     pub fn paths(&self) -> Result<Vec<Paths>> {
-        let folder = self.folder.join(".");
-        let folder =
-            folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))?;
+        let folder = canonical(&self.folder)?;
         let mut all = vec![Paths::default(); self.samples.len()];
         for row in &self.rows {
             let Paths { absolute, as_written } = &mut all[row.sample as usize];
-            *absolute += row.digest(&folder);
-            *as_written += row.digest(Path::new(""));
+            *absolute += row.digest(|path| folder.join(path));
+            *as_written += row.digest(Path::to_owned);
         }
         Ok(all)
     }
 }
 
 impl Row {
-    /// That of its paths or patterns, from `start` on.
-    pub(super) fn digest(&self, start: &Path) -> Digest {
-        let paths = self.files.iter().map(|cell| tidy(&start.join(&cell.text)));
+    pub(super) fn pattern(&self) -> Option<Pattern> {
+        let tails = self.files.iter().map(|cell| pattern::tail(cell.text.as_ref()));
+        (!self.is_plain()).then(|| Pattern {
+            spelling: self.digest(Path::to_owned).files,
+            tail: self.digest(pattern::tail).files,
+            tail_steps: tails.map(|tail| tail.iter().count()).fold(1, usize::max),
+        })
+    }
+
+    /// Its pattern as it is, from the root of the file system, and from the sheet's canonical `folder`.
+    pub(super) fn aliases(&self, folder: &Path) -> [Alias; 3] {
+        let absolute = |path: &Path| tidy(&folder.join(path));
+        let relative = |path: &Path| {
+            let path = absolute(path);
+            let shared = folder.iter().zip(&path).take_while(|(a, b)| a == b).count();
+            let up = iter::repeat_n("..".as_ref(), folder.iter().count() - shared);
+            up.chain(path.iter().skip(shared)).collect()
+        };
+        let own = self.digest(Path::to_owned);
+        [own, self.digest(absolute), self.digest(relative)].map(|it| [it.files, own.files])
+    }
+
+    /// That of its paths or patterns, as `spell` has them.
+    fn digest(&self, spell: impl Fn(&Path) -> PathBuf) -> Digest {
+        let paths = self.files.iter().map(|cell| tidy(&spell(cell.text.as_ref())));
         Digest::new(&self.lane, paths.map(|it| [it.as_os_str().as_bytes(), b"\0"].concat()))
     }
 }
@@ -103,11 +138,14 @@ impl AddAssign for Digest {
 impl Inventory {
     /// That of some files of one row, with their `versions`.
     pub fn of(files: &[(PathBuf, FileStamp)], versions: &[Version], source: Source) -> Self {
-        let hash = |path: &Path| xxh3_64(path.as_os_str().as_bytes()).to_le_bytes();
         let mark = |((path, _), version): (&(PathBuf, _), &Version)| {
             let path = tidy(path);
-            let place: PathBuf = path.iter().rev().take(source.own_steps).collect();
-            [version.0, hash(&place), source.pattern.unwrap_or(PLAIN).to_le_bytes(), hash(&path)]
+            let hash = |steps: usize, seed: u64| {
+                let end: PathBuf = path.iter().rev().take(steps).collect();
+                xxh3_64_with_seed(end.as_os_str().as_bytes(), seed).to_le_bytes()
+            };
+            let Pattern { spelling, tail, tail_steps } = source.pattern.unwrap_or(PLAIN);
+            [version.0, hash(source.own_steps, 0), spelling.to_le_bytes(), hash(tail_steps, tail)]
         };
         Self::sorted(files.iter().zip(versions).map(mark).collect())
     }
@@ -146,13 +184,32 @@ impl Inventory {
     }
 
     /// Whether a pattern that both have has lost a file of `old`: it has neither changed nor moved.
-    pub fn has_pattern_that_lost_files_of(&self, old: &Self) -> bool {
-        let all = |part: usize| self.0.iter().map(|mark| mark[part]).collect::<HashSet<_>>();
-        let [versions, patterns, paths] = [0, 2, 3].map(all);
-        old.0.iter().any(|[version, _, pattern, path]| {
-            let is_asked_for = *pattern != PLAIN.to_le_bytes() && patterns.contains(pattern);
-            is_asked_for && !versions.contains(version) && !paths.contains(path)
+    ///
+    /// Two patterns are the same if they are `aliases`, or have the same tail and a file in common.
+    pub fn has_pattern_that_lost_files_of(&self, old: &Self, aliases: &[Alias]) -> bool {
+        let versions: HashSet<_> = self.0.iter().map(|[version, ..]| version).collect();
+        let (mut finders, mut matches) = (HashMap::new(), HashSet::new());
+        for [version, _, pattern, matched] in self.of_patterns() {
+            finders.insert([version, matched], pattern);
+            matches.insert([pattern, matched]);
+        }
+        // What each old pattern has become.
+        let mut heirs = HashMap::<_, HashSet<_>>::new();
+        let by_files = old.of_patterns().filter_map(|[version, _, pattern, matched]| {
+            Some([pattern, *finders.get(&[version, matched])?])
+        });
+        for [then, now] in aliases.iter().map(|it| it.map(u64::to_le_bytes)).chain(by_files) {
+            heirs.entry(then).or_default().insert(now);
+        }
+        let mut unseen = old.of_patterns().filter(|[version, ..]| !versions.contains(version));
+        unseen.any(|[_, _, pattern, matched]| {
+            let has_changed = |&heir: &[u8; 8]| matches.contains(&[heir, matched]);
+            heirs.get(&pattern).is_some_and(|heirs| !heirs.iter().any(has_changed))
         })
+    }
+
+    fn of_patterns(&self) -> impl Iterator<Item = Mark> {
+        self.0.iter().copied().filter(|[_, _, pattern, _]| *pattern != PLAIN.spelling.to_le_bytes())
     }
 
     fn sorted(mut marks: Vec<Mark>) -> Self {
@@ -179,6 +236,12 @@ impl Version {
     pub(super) fn read(file: &(PathBuf, FileStamp), root: &Path) -> Result<Self> {
         Ok(Self::new(file, Checksum::of_excerpts(&root.join(&file.0))?))
     }
+}
+
+/// The sheet's `folder` from the root of the file system, with no link on the way.
+pub(super) fn canonical(folder: &Path) -> Result<PathBuf> {
+    let folder = folder.join(".");
+    folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))
 }
 
 /// Takes out `.` and `..` without asking the file system.

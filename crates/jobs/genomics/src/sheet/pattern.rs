@@ -149,6 +149,11 @@ pub fn is_pattern(cell: &str) -> bool {
     cell.contains(WILDCARDS)
 }
 
+/// The steps of `pattern` from the first with a wildcard on.
+pub fn tail(pattern: &Path) -> PathBuf {
+    pattern.iter().skip_while(|step| !is_pattern(&step.to_string_lossy())).collect()
+}
+
 /// As in a shell.
 fn options() -> MatchOptions {
     let usual = MatchOptions::new();

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cell, Inventory, Lane, Place, Row, mates,
-    origin::{Source, Version},
+    origin::{self, Alias, Source, Version},
     pattern::{Folders, Glob},
     stamps,
 };
@@ -61,8 +61,7 @@ impl RowSet {
             samples.map(|it| (it[0].sample, shared_steps(it, root))).collect();
         let set = |rows: &[Row]| {
             let own_steps = rows[0].own_steps(shared[&rows[0].sample], root);
-            let pattern = (!rows[0].is_plain()).then(|| rows[0].digest(Path::new("")).files);
-            let source = Source { own_steps, pattern };
+            let source = Source { own_steps, pattern: rows[0].pattern() };
             Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files, source }
         };
         sets.into_iter().map(set).collect()
@@ -114,6 +113,13 @@ impl RowSet {
         let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
         let versions = stamps::in_parallel(&left, |file| Version::read(file, folders.root()))?;
         Ok(Inventory::of(&left, &versions, self.source))
+    }
+
+    /// The ways to spell each pattern of `sets`.
+    pub fn aliases(sets: &[Self], folders: &Folders) -> Result<Vec<Alias>> {
+        let folder = origin::canonical(folders.root())?;
+        let patterns = sets.iter().flat_map(|set| &set.rows).filter(|row| !row.is_plain());
+        Ok(patterns.flat_map(|row| row.aliases(&folder)).collect())
     }
 
     fn cells(&self) -> impl Iterator<Item = &Cell> {

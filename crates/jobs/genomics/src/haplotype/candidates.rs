@@ -58,6 +58,8 @@ pub struct Haplotype {
     pub misfits: Vec<u16>,
     /// The bases that it has twice in a row, by [long duplications](duplication).
     pub duplicated: usize,
+    /// Whether it adds several copies of one stretch, not all of them exact.
+    pub has_unlike_copies: bool,
     /// The reads that fit either copy, and so had twice the chance to be sequenced.
     pub doubled_reads: Vec<usize>,
 }
@@ -85,8 +87,10 @@ impl<'a> Candidates<'a> {
             let expected_cost = costs.map(|[_, expected]| u32::from(expected)).sum::<u32>() / 16;
             let diagonals = spelling.diagonals.clone();
             let Range { start, end } = read.overlap();
-            let [start, end] =
-                [start, end].map(|position| (position - diagonals[0]).max(0) as usize);
+            // Each mate is measured from its outer end, so the reverse one starts later by any insertion.
+            let (first, last) = (diagonals[0], diagonals[diagonals.len() - 1]);
+            let [start, end] = [start - first.min(last), end - first].map(|it| it.max(0) as usize);
+            let start = start.min(end);
             let overlap =
                 (read.span.start < read.overlap().start && 0 < start && end < bases.len())
                     .then_some(start..end);
@@ -124,6 +128,8 @@ impl<'a> Candidates<'a> {
             misfits[index] = misfits[index].min(self.misfit_apart(read, &bases, &shifts));
         }
         let priors = events.iter().map(|event| event.prior(self.reference)).collect();
+        let has_unlike_copies =
+            events.iter().any(|event| duplication::unlike_copies(event, self.reference) > Some(1));
         self.haplotypes.push(Haplotype {
             bases,
             records: Event::as_records(&events, self.reference),
@@ -131,6 +137,7 @@ impl<'a> Candidates<'a> {
             priors,
             misfits,
             duplicated,
+            has_unlike_copies,
             doubled_reads,
         });
     }
@@ -243,11 +250,11 @@ impl<'a> Candidates<'a> {
 }
 
 /// How far a base of the reference has moved, before the first gap of `events` and after each.
-/// A base that is copied several times has moved to each copy.
+/// A base that is copied several times has moved to each copy, also within a repeat's further units.
 fn shifts(events: &[Event], reference: &Reference) -> SmallVec<[i32; 4]> {
     let mut shifts = SmallVec::from_slice(&[0]);
     for event in events.iter().filter(|event| event.change() != 0) {
-        let steps = duplication::copies(event, reference).unwrap_or(1) as i32;
+        let steps = duplication::copies(event, reference).max().unwrap_or(1) as i32;
         for _ in 0..steps {
             shifts.push(shifts[shifts.len() - 1] + event.change() / steps);
         }

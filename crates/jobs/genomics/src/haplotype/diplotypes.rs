@@ -47,6 +47,8 @@ impl Diplotypes {
         let sites = |index: usize| haplotypes[index].events.iter().map(Event::site);
         let kin = self.slips.iter().filter(|slip| slip.from != 0 && slip.to != 0);
         let kin = kin.filter(|slip| !sites(slip.from).eq(sites(slip.to)));
+        // The prior of a slip knows only its length, and would undo the odds against such copies.
+        let kin = kin.filter(|slip| !haplotypes[slip.to].has_unlike_copies);
         let by_events = |index: usize| together(haplotypes[index].priors.iter().copied());
         let mut relief = vec![0.0; self.haplotypes];
         for &Slip { from, to, prior, .. } in kin.clone() {

@@ -19,6 +19,9 @@ use crate::{
 /// Enough reads cross a shorter duplication to tell its genotype.
 pub const SHORTEST: usize = 40;
 
+/// From this length on, hardly a read reaches beyond both ends of a copy.
+pub const UNCROSSED: usize = 120;
+
 /// The share of a duplication's further reads that are seen. Others are lost when their mates seem
 /// to overlap.
 const YIELD: f64 = 0.8;
@@ -38,7 +41,14 @@ const FLANK: i32 = 1000;
 
 /// The stretch of the reference that `event` copies, nine bases in ten at least, if it is long.
 pub fn source(event: &Event, reference: &Reference) -> Option<Range<i32>> {
-    let inserted = Some(event.allele.inserted()).filter(|bases| bases.len() >= SHORTEST)?;
+    source_of(event.allele.inserted(), event, reference)
+}
+
+/// The same, if `event` inserted only these bases.
+fn source_of(inserted: &[u8], event: &Event, reference: &Reference) -> Option<Range<i32>> {
+    if inserted.len() < SHORTEST {
+        return None;
+    }
     let (start, length) = (event.position + 1, inserted.len() as i32);
     // A difference between the copies keeps an insertion from moving to their start. It then begins
     // with what follows it in the reference, and ends with what comes before it.
@@ -57,20 +67,20 @@ pub fn source(event: &Event, reference: &Reference) -> Option<Range<i32>> {
 
 /// The bases that `events` add by long duplications.
 pub fn bases(events: &[Event], reference: &Reference) -> usize {
-    let copying = events.iter().filter(|event| copies(event, reference).is_some());
+    let copying = events.iter().filter(|event| copies(event, reference).next().is_some());
     copying.map(|event| event.allele.inserted().len()).sum()
 }
 
 /// How many copies of a long stretch `event` adds, if that is what it does. Several fit nearly all the
 /// reads of one, and would beat it if they did not have to answer for the number of reads too.
-pub fn copies(event: &Event, reference: &Reference) -> Option<usize> {
+///
+/// In a repeat, one copy of two units is also two copies of one. The fewest come first.
+pub fn copies(event: &Event, reference: &Reference) -> impl Iterator<Item = usize> {
     let inserted = event.allele.inserted();
-    let is_copy = |bases: &[u8]| {
-        source(&Event { allele: Allele::Insertion(bases.into()), ..*event }, reference).is_some()
-    };
+    let is_copy = |bases| source_of(bases, event, reference).is_some();
     (1..=inserted.len() / SHORTEST)
         .filter(|&count| inserted.len().is_multiple_of(count))
-        .find(|count| inserted.chunks(inserted.len() / count).all(is_copy))
+        .filter(move |count| inserted.chunks(inserted.len() / count).all(is_copy))
 }
 
 /// Other spellings of each duplication among `events`: an exact copy, and one whose first copy alone
@@ -103,10 +113,25 @@ pub fn respellings(events: &[Event], snps: &[Event], reference: &Reference) -> V
     all
 }
 
-/// The odds in decibels against `event`'s being an inexact duplication, if it is one.
+/// The odds in decibels against the differences between `event`'s copies and their source, if any.
 pub fn odds_against_difference(event: &Event, reference: &Reference) -> f64 {
-    let is_exact = |source| reference.get(source) == event.allele.inserted();
-    if source(event, reference).is_none_or(is_exact) { 0.0 } else { 30.0 }
+    let Some(count) = unlike_copies(event, reference) else { return 0.0 };
+    // Several on one chromosome give nearly the reads of one on each, which is far commoner. But that
+    // pays for two insertions if they are spelt differently, so these must pay for one more too.
+    // Only a read that crosses a whole copy tells the two apart. Without any, the commoner must win.
+    match (count, event.allele.inserted().len() / count) {
+        (1, _) => 30.0,
+        (_, ..UNCROSSED) => 30.0 + 70.0,
+        _ => 1000.0,
+    }
+}
+
+/// The fewest of `event`'s [`copies`], if any of them is inexact.
+pub fn unlike_copies(event: &Event, reference: &Reference) -> Option<usize> {
+    let (count, inserted) = (copies(event, reference).next()?, event.allele.inserted());
+    let is_exact =
+        |copy| source_of(copy, event, reference).is_some_and(|it| reference.get(it) == copy);
+    (!inserted.chunks(inserted.len() / count).all(is_exact)).then_some(count)
 }
 
 /// Adds what the number of reads says to the Phred-scaled `likelihoods` of each pair of haplotypes.

@@ -60,7 +60,7 @@ pub fn ambit(event: &Event, reference: &Reference) -> Range<i32> {
     let (start, end) = (event.position - left, end + right + 1);
     // Only what a read has beyond the second copy can tell whether there is a third. No read has enough
     // beyond a longer one.
-    let beyond = if shift < 120 { shift.min(60) } else { 0 };
+    let beyond = if shift < duplication::UNCROSSED as i32 { shift.min(60) } else { 0 };
     let copied = duplication::source(event, reference);
     let copied = copied.map_or(start..end, |it| it.start - beyond..it.end + beyond);
     let (start, end) = (start.min(copied.start), end.max(copied.end));

@@ -40,6 +40,7 @@ pub fn merge(mates: [&Segment; 2], merged: &mut Segment) -> bool {
 
 /// Trims mates that stay apart, so that no position has both and neither runs into an adapter.
 pub fn separate(forward: &mut Segment, reverse: &mut Segment) {
+    doubt_lone_difference(forward, reverse);
     let Some(last) = reverse.blocks.last() else { return };
     let molecule_end = last.end() + (reverse.bases.len() - last.bases().end) as u64;
     forward.keep(0..forward.bases_before(molecule_end));
@@ -58,6 +59,21 @@ pub fn separate(forward: &mut Segment, reverse: &mut Segment) {
     }
 }
 
+/// One difference between good bases keeps mates apart if their overlap is short. The reverse one's
+/// word against that base must outlast its trimming, or one strand's misreadings would go unopposed.
+fn doubt_lone_difference(forward: &mut Segment, reverse: &Segment) {
+    let Some(joint) = Joint::as_aligned(forward, reverse) else { return };
+    let (ours, theirs) = joint.overlap(forward, reverse);
+    if joint.mismatches(forward, reverse) == 1 && !is_periodic(&forward.bases[ours.clone()]) {
+        for (ours, theirs) in
+            ours.zip(theirs).filter(|&(a, b)| forward.bases[a] != reverse.bases[b])
+        {
+            let quality = &mut forward.qualities[ours];
+            *quality = b'!' + quality.saturating_sub(reverse.qualities[theirs]);
+        }
+    }
+}
+
 /// With fewer bases in common, mates might agree by chance.
 const LEAST_OVERLAP: usize = 12;
 
@@ -70,6 +86,9 @@ const MOST_UNPLACED: usize = 4;
 /// The longest gap that is put between two mates' alignments. Few pairs cross a longer insertion,
 /// and each would spell it with its own errors.
 const LONGEST_GAP: usize = 100;
+
+/// With fewer differences than this, mates may have been misread where they overlap.
+const LEAST_CONTRADICTIONS: usize = 2;
 
 /// A way to lay the mates over each other.
 struct Joint {
@@ -117,19 +136,29 @@ impl Joint {
         let joint = joints.next()?;
         let is_sure = joint.matches(forward, reverse) >= LEAST_MATCHES
             && joint.shift.abs_diff(aligned.shift) <= LONGEST_GAP
+            && (!aligned.mostly_matches(forward, reverse)
+                || joint.mismatches(forward, reverse) + LEAST_CONTRADICTIONS
+                    <= aligned.mismatches(forward, reverse))
             && !is_periodic(&forward.bases[joint.overlap(forward, reverse).0])
             && joints.next().is_none();
         is_sure.then_some(joint)
     }
 
-    /// How the mates would lie with no gap between their alignments, if their bases rule that out.
-    /// If they do not, another shift may be just a unit of a tandem repeat further on.
+    /// How the mates are [aligned](Self::as_aligned), if their bases rule that out.
+    /// If they do not, another shift may be just a unit of a tandem repeat further on. A few good
+    /// bases are enough, since a repeat's units may differ by no more.
     fn contradicted(forward: &Segment, reverse: &Segment) -> Option<Self> {
+        Self::as_aligned(forward, reverse).filter(|it| {
+            !it.mostly_matches(forward, reverse) || it.discord(forward, reverse).is_none()
+        })
+    }
+
+    /// How the mates would lie with no gap between their alignments, if they then share enough bases.
+    fn as_aligned(forward: &Segment, reverse: &Segment) -> Option<Self> {
         let shift = reverse.blocks.first()?.diagonal() - forward.blocks.last()?.diagonal();
-        let joint = Self { blocks: None, shift: shift as isize };
         let least = LEAST_OVERLAP as i64;
         let shifts = least - reverse.bases.len() as i64..=forward.bases.len() as i64 - least;
-        (shifts.contains(&shift) && !joint.mostly_matches(forward, reverse)).then_some(joint)
+        shifts.contains(&shift).then_some(Self { blocks: None, shift: shift as isize })
     }
 
     /// Gives `merged` its blocks, and says whether it could. Each mate's alignment is trusted on
@@ -172,6 +201,10 @@ impl Joint {
 
     fn mostly_matches(&self, forward: &Segment, reverse: &Segment) -> bool {
         4 * self.matches(forward, reverse) >= 3 * self.overlap(forward, reverse).0.len()
+    }
+
+    fn mismatches(&self, forward: &Segment, reverse: &Segment) -> usize {
+        self.overlap(forward, reverse).0.len() - self.matches(forward, reverse)
     }
 
     fn matches(&self, forward: &Segment, reverse: &Segment) -> usize {

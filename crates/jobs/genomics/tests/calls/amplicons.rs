@@ -84,7 +84,6 @@ fn a_base_that_only_forward_mates_misread_is_not_called() {
 }
 
 #[test]
-#[should_panic(expected = "a false SNP passes")]
 fn a_base_that_only_forward_mates_misread_is_not_called_at_30x() {
     assert!(!is_misread_base_called(30), "a false SNP passes");
 }

@@ -35,6 +35,19 @@ fn shotgun(cohort: &mut Cohort, chromosomes: [&[Edit]; 2], depth: usize) {
     cohort.add_lane("a", &[reads]);
 }
 
+/// Adds pairs of 100 bases from two chromosomes. The mates of about half of the fragments overlap.
+fn short_fragments(cohort: &mut Cohort, chromosomes: [&[Edit]; 2], depth: usize) {
+    let (mut rng, mut fragments) = (Rng::with_seed(7), Vec::new());
+    for edits in chromosomes {
+        let bases = cohort.chromosome(0..cohort.genome.len(), edits);
+        for _ in 0..bases.len() * depth / 400 {
+            let fragment = &bases[rng.usize(..bases.len() - 280)..][..rng.usize(120..280)];
+            fragments.push(if rng.bool() { reverse_complement(fragment) } else { fragment.into() });
+        }
+    }
+    cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>());
+}
+
 /// Each passing record of the one sample as its change in length and its genotype.
 fn passing_changes(cohort: &Cohort) -> Vec<String> {
     let records = cohort.call(Builtin, "--keep-duplicates");
@@ -455,4 +468,111 @@ fn a_duplication_and_a_long_deletion_on_one_chromosome_are_not_spelt_as_a_cluste
     }
     shotgun(&mut cohort, [&both, &deletions], 300);
     assert_eq!(passing_changes(&cohort), expected);
+}
+
+#[test]
+fn a_homozygous_duplication_with_a_snp_in_one_copy_is_not_called_at_twice_its_length() {
+    for depth in [30, 300] {
+        let mut cohort = Cohort::new(&[21_000], &[]);
+        let copy = |step: usize, has_snp: bool| {
+            let (at, differing) = (1000 * step, 1000 * step + 30 + step);
+            let snp = has_snp.then(|| (differing, 1, cohort.other_base(differing)));
+            let span = at..at + 100 + 3 * step;
+            (span.end, cohort.chromosome(span, snp.as_slice()))
+        };
+        let copies =
+            [false, true].map(|has_snp| Vec::from_iter((1..=20).map(|it| copy(it, has_snp))));
+        let [exact, inexact] = copies.each_ref().map(|all| insertions(all));
+        shotgun(&mut cohort, [&exact, &inexact], depth);
+        let calls = passing_changes(&cohort);
+        for (_, bases) in &copies[0] {
+            let has = |length: usize| calls.iter().any(|it| it.starts_with(&format!("{length} ")));
+            assert!(
+                has(bases.len()) && !has(2 * bases.len()),
+                "{depth}x, {}: {calls:?}",
+                bases.len()
+            );
+        }
+    }
+}
+
+fn insertions(all: &[(usize, String)]) -> Vec<Edit<'_>> {
+    all.iter().map(|(at, bases)| (*at, 0, &**bases)).collect()
+}
+
+/// A genome with ten tandem repeats of so many `units`, which are of `shortest` bases or a few more and
+/// each have a SNP. Also gives an insertion of `more` such units after the first of each.
+fn repeats_of_long_units(
+    shortest: usize,
+    units: usize,
+    more: usize,
+) -> (Cohort, Vec<(usize, String)>) {
+    let rng = &mut Rng::with_seed(4);
+    let (mut repeats, mut added) = (Vec::new(), Vec::new());
+    for step in 1..=10 {
+        let unit = random_bases(shortest + step, rng);
+        let mut version = |_| {
+            let (mut bases, at) = (unit.clone(), rng.usize(..unit.len()));
+            bases.replace_range(at..=at, &reverse_complement(&unit[at..=at]));
+            bases
+        };
+        repeats.push((1000 * step, (0..units).map(&mut version).collect::<String>()));
+        added.push((1000 * step + unit.len(), (0..more).map(&mut version).collect()));
+    }
+    let planted: Vec<_> = repeats.iter().map(|(at, bases)| (*at, &**bases)).collect();
+    (Cohort::new(&[11_000], &planted), added)
+}
+
+#[test]
+fn a_repeat_that_has_grown_by_two_long_units_gets_no_longer_allele() {
+    let (mut cohort, added) = repeats_of_long_units(40, 2, 2);
+    shotgun(&mut cohort, [&insertions(&added); 2], 300);
+    let expected: Vec<_> = added.iter().map(|it| format!("{} 1/1", it.1.len())).collect();
+    assert_eq!(passing_changes(&cohort), expected);
+}
+
+/// An open bug: see `journal/bugs/new-call-long-units-miscounted.md`.
+#[test]
+#[should_panic(expected = "a repeat has the wrong length")]
+fn a_repeat_that_has_grown_far_beyond_a_reads_length_gets_its_true_length() {
+    let (mut cohort, added) = repeats_of_long_units(60, 3, 3);
+    shotgun(&mut cohort, [&insertions(&added), &[]], 300);
+    let expected: Vec<_> = added.iter().map(|it| format!("{} 0/1", it.1.len())).collect();
+    assert_eq!(passing_changes(&cohort), expected, "a repeat has the wrong length");
+}
+
+fn assert_triplications_are_homozygous(shortest: usize) {
+    let mut cohort = Cohort::new(&[9000], &[]);
+    let copies =
+        |step: usize| (1000 * step, cohort.genome[1000 * step..][..shortest + step].repeat(2));
+    let copies: Vec<_> = (1..=8).map(copies).collect();
+    short_fragments(&mut cohort, [&insertions(&copies); 2], 300);
+    let expected: Vec<_> = copies.iter().map(|it| format!("{} 1/1", it.1.len())).collect();
+    assert_eq!(passing_changes(&cohort), expected, "a false allele passes");
+}
+
+#[test]
+fn mates_that_are_merged_a_copy_too_soon_do_not_give_a_triplication_a_shorter_allele() {
+    assert_triplications_are_homozygous(40);
+}
+
+/// An open bug: see `journal/bugs/new-call-triplication-called-as-duplication.md`.
+#[test]
+#[should_panic(expected = "a false allele passes")]
+fn a_triplication_of_over_half_a_reads_length_gets_no_shorter_allele() {
+    assert_triplications_are_homozygous(55);
+}
+
+/// An open bug: see `journal/bugs/new-call-snp-within-a-long-duplication.md`.
+#[test]
+#[should_panic(expected = "a SNP is lost")]
+fn a_snp_is_called_under_a_duplication_that_is_longer_than_a_read() {
+    let mut cohort = Cohort::new(&[11_000], &[]);
+    let genome = cohort.genome.clone();
+    let places = (1..=10).map(|step| 1000 * step);
+    let snps: Vec<Edit> =
+        places.clone().map(|at| (at + 40, 1, cohort.other_base(at + 40))).collect();
+    let copies: Vec<Edit> = places.map(|at| (at, 0, &genome[at..][..230])).collect();
+    shotgun(&mut cohort, [&snps, &copies], 300);
+    assert_eq!(passing_changes(&cohort), ["230 0/1", "0 0/1"].repeat(10), "a SNP is lost");
 }

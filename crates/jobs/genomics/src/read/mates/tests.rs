@@ -103,3 +103,25 @@ fn no_single_pair_spells_a_very_long_insertion() {
         assert_eq!(merged(&forward, &reverse).is_some(), is_merged, "{length}");
     }
 }
+
+#[test]
+fn mates_are_merged_across_a_further_unit_that_differs_by_a_few_bases() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let unit: Vec<u8> = (0..60).filter_map(|_| rng.choice(*b"ACGT")).collect();
+    let version = |differing: &[usize]| {
+        let mut bases = unit.clone();
+        differing.iter().for_each(|&at| bases[at] = if unit[at] == b'A' { b'C' } else { b'A' });
+        String::from_utf8(bases).unwrap()
+    };
+    // The mates share the middle unit, but are aligned as if they shared more.
+    let molecule = [version(&[]), version(&[10, 20, 40]), version(&[30, 50])].concat();
+    let whole = merged(&read(100, &molecule[..120]), &read(100, &molecule[60..])).unwrap();
+    assert_eq!((&whole.bases[..], whole.span()), (molecule.as_bytes(), Some(100..220)));
+
+    // One difference may be a misreading, though the mates agree a unit further on.
+    let repeat = version(&[]).repeat(2);
+    let [mut forward, mut reverse] = [read(100, &repeat[..90]), read(110, &repeat[10..])];
+    forward.bases[20] = b'N';
+    (forward.qualities[20], reverse.qualities[10]) = (b'!' + 60, b'!' + 60);
+    assert!(merged(&forward, &reverse).is_none());
+}

@@ -166,6 +166,10 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
             continue;
         }
         refuse_swallowed_rows(&record, line)?;
+        ensure!(
+            !record[0].starts_with('#'),
+            "line {line}, column 1: a sheet has no comments: delete the row, or take out its `#`"
+        );
         let (fields, expected) = (record.len(), header.len());
         ensure!(fields <= expected, "line {line}, column {}: it has no heading", expected + 1);
         let cell = |(column, heading)| Cell {

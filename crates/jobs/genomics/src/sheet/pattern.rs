@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex, OnceLock, PoisonError},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use glob::{MatchOptions, Pattern};
 
 /// Older listings are forgotten once those in memory have this many names, or are this many.
@@ -21,6 +21,14 @@ pub struct Folders {
     root: PathBuf,
     /// The latest first.
     listings: Mutex<VecDeque<(PathBuf, Arc<Listing>)>>,
+}
+
+/// What becomes of a link that leads nowhere, where a pattern looks for a folder.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DeadLinks {
+    Refuse,
+    /// Its files count as gone.
+    Skip,
 }
 
 /// A path or a pattern, in a form in which it can be compared with others.
@@ -94,7 +102,7 @@ impl Folders {
     }
 
     /// The paths that `pattern` stands for, in order, which may be none. A plain path stands for itself.
-    pub fn expand(&self, pattern: &str) -> Result<Vec<PathBuf>> {
+    pub fn expand(&self, pattern: &str, dead_links: DeadLinks) -> Result<Vec<PathBuf>> {
         if !pattern.contains(WILDCARDS) || is_file(&self.root.join(pattern))? {
             return Ok(vec![pattern.into()]);
         }
@@ -103,7 +111,7 @@ impl Folders {
         for step in Path::new(pattern).iter().filter_map(|step| step.to_str()) {
             wild |= step.contains(WILDCARDS);
             if wild && step != ".." {
-                let found = paths.iter().map(|folder| self.matches(folder, step));
+                let found = paths.iter().map(|folder| self.matches(folder, step, dead_links));
                 paths = found.collect::<Result<Vec<_>>>()?.concat();
             } else {
                 paths.iter_mut().for_each(|path| path.push(step));
@@ -112,12 +120,22 @@ impl Folders {
         Ok(paths)
     }
 
-    fn matches(&self, folder: &Path, step: &str) -> Result<Vec<PathBuf>> {
+    fn matches(&self, folder: &Path, step: &str, dead_links: DeadLinks) -> Result<Vec<PathBuf>> {
         let pattern = Pattern::new(step)?;
         let full = self.root.join(folder).join(".");
         let listing = self.listing_of(&full);
         let names =
             listing.names(&full).with_context(|| format!("cannot list {}", full.display()))?;
+
+        if names.is_empty() && dead_links == DeadLinks::Refuse {
+            let link = self.root.join(folder);
+            ensure!(
+                !is_dead_link(&link).with_context(|| format!("cannot read {}", link.display()))?,
+                "{} is a link that leads nowhere, and may stand for reads. Restore what it led to, or \
+                 remove it",
+                link.display()
+            );
+        }
 
         let stem = step.split(WILDCARDS).next().unwrap_or_default();
         let from = names.partition_point(|name| name.as_str() < stem);
@@ -195,6 +213,13 @@ fn is_file(path: &Path) -> Result<bool> {
     match fs::metadata(path) {
         Err(error) if is_absence(&error) => Ok(false),
         found => Ok(found.with_context(|| format!("cannot read {}", path.display()))?.is_file()),
+    }
+}
+
+fn is_dead_link(path: &Path) -> io::Result<bool> {
+    match fs::symlink_metadata(path) {
+        Err(error) if is_absence(&error) => Ok(false),
+        found => Ok(found?.is_symlink() && !path.try_exists()?),
     }
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cell, Inventory, Lane, Place, Row, mates,
     origin::{self, Alias, Source, Version},
-    pattern::{Folders, Glob},
+    pattern::{DeadLinks, Folders, Glob},
     stamps,
 };
 
@@ -79,7 +79,7 @@ impl RowSet {
 
     /// Finds and stamps its files, in order.
     pub fn lanes(&self, folders: &Folders) -> Result<Vec<Lane>> {
-        let mut matches = self.matches(folders)?.into_iter();
+        let mut matches = self.matches(folders, DeadLinks::Refuse)?.into_iter();
         let mut found = Vec::new();
         for row in &self.rows {
             let own = matches.by_ref().take(row.files.len()).collect();
@@ -109,7 +109,7 @@ impl RowSet {
 
     /// Those of its files that are there, with or without their mates.
     pub fn files_left(&self, folders: &Folders) -> Result<Inventory> {
-        let matches = self.matches(folders)?;
+        let matches = self.matches(folders, DeadLinks::Skip)?;
         let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
         let versions = stamps::in_parallel(&left, |file| Version::read(file, folders.root()))?;
         Ok(Inventory::of(&left, &versions, self.source))
@@ -127,9 +127,10 @@ impl RowSet {
     }
 
     /// The paths that each cell stands for.
-    fn matches(&self, folders: &Folders) -> Result<Vec<Vec<PathBuf>>> {
-        let expand =
-            |cell: &Cell| folders.expand(&cell.text).with_context(|| cell.place.to_string());
+    fn matches(&self, folders: &Folders, dead_links: DeadLinks) -> Result<Vec<Vec<PathBuf>>> {
+        let expand = |cell: &Cell| {
+            folders.expand(&cell.text, dead_links).with_context(|| cell.place.to_string())
+        };
         let matches = self.cells().map(expand).collect::<Result<Vec<_>>>()?;
         self.refuse_twins(&self.with_places(&matches), folders.root())?;
         Ok(matches)

@@ -6,7 +6,7 @@ use std::{
 use logstep_api::FileStamp;
 use tempfile::TempDir;
 
-use super::*;
+use super::{pattern::DeadLinks, *};
 
 const HEADER: &str = "patient,sample,lane,fastq_1,fastq_2\n";
 
@@ -103,10 +103,28 @@ fn a_folder_that_could_not_be_listed_is_tried_again() {
     let folder = TempDir::new().unwrap();
     let (folders, link) = (Folders::new(folder.path().into()), folder.path().join("run"));
     symlink("run", &link).unwrap();
-    assert!(folders.expand("r*/*").is_err());
+    assert!(folders.expand("r*/*", DeadLinks::Refuse).is_err());
     fs::remove_file(&link).unwrap();
     fs::create_dir_all(link.join("a")).unwrap();
-    assert_eq!(folders.expand("r*/*").unwrap(), [Path::new("run/a")]);
+    assert_eq!(folders.expand("r*/*", DeadLinks::Refuse).unwrap(), [Path::new("run/a")]);
+}
+
+#[test]
+fn a_link_that_leads_nowhere_is_no_empty_folder() {
+    let folder = TempDir::new().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    ["runs/1", "empty"].iter().for_each(|name| fs::create_dir_all(at(name)).unwrap());
+    ["runs/1/a", "runs/notes"].iter().for_each(|name| fs::write(at(name), "").unwrap());
+    symlink("../empty", at("runs/2")).unwrap();
+    let text = format!("{HEADER}p,S,1,runs/*/a,\n");
+    assert_eq!(lanes(&list(&text, folder.path()).unwrap()), ["S: runs/1/a"]);
+
+    fs::remove_dir(at("empty")).unwrap();
+    let error = format!("{:#}", list(&text, folder.path()).unwrap_err());
+    assert!(error.contains("line 2") && error.contains("runs/2 is a link that leads"), "{error}");
+    // Reads that `--reuse` does without may well have been deleted from behind a link.
+    let sets = Sheet::parse(text.as_bytes(), folder.path()).unwrap().row_sets();
+    assert_eq!(sets[0].files_left(&Folders::new(folder.path().into())).unwrap().files(), 1);
 }
 
 #[test]
@@ -128,6 +146,7 @@ fn a_row_names_fastq_files_or_a_bam_or_a_cram() {
 fn each_mistake_is_refused_with_its_line_and_column() {
     let cases = [
         ("p,S,1,a_1,gone", "line 2, column 5 (fastq_2): cannot read"),
+        ("p,S,1,a_1,\n#q,T,1,b_1,", "line 3, column 1: a sheet has no comments"),
         ("p,,1,a_1,", "line 2, column 2 (sample): it is empty"),
         ("p,S,1,a_1,\n\n\np,S,2", "line 5, column 4 (fastq_1): it is empty"),
         ("p,S,1,a_1,a_2,x", "line 2, column 6: it has no heading"),

@@ -7,9 +7,6 @@ use std::{error::Error, fmt, io};
 /// Earlier tasks of its [sequence](crate::Item::sequence) may have read the damage and passed it, as
 /// when a checksum comes only at the end. So a resumed job does all of them again, even if the files
 /// have their old stamps.
-///
-/// As an error of planning, it says that some file is there and unfit, and that other hosts may
-/// not have noticed it. So they cannot outvote this one, unless they have the same mounts.
 #[derive(Debug)]
 pub struct Damage(anyhow::Error);
 

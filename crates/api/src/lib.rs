@@ -106,6 +106,14 @@ pub trait Job: Send + Sync + 'static {
         anyhow::bail!("the job's plan has the source {}, and the job cannot list it", source.name)
     }
 
+    /// Gives `found` each input that is not named one by one, such as a folder's files, with its size.
+    /// Hosts with other mounts compare these, so that none is left out for want of a mount.
+    ///
+    /// It should give all that it can before it fails, even files that planning would refuse.
+    fn find_inputs(&self, _found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
+        Ok(())
+    }
+
     /// Where one of an [`Item`]'s files lies, if the job does not name them from the working folder.
     fn path_of(&self, file: &Path) -> PathBuf {
         file.to_owned()

@@ -576,8 +576,8 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     fn yield_launch(&mut self, ending: E, reason: Option<String>) {
         self.log_requests.under_way = false;
         if let Role::Outsider(outsider) = &mut self.role {
-            let address = self.host_state.entry.address;
-            outsider.yield_launch(reason.map(|reason| Exclusion::for_plan(address, reason)));
+            let me = &self.host_state.entry;
+            outsider.yield_launch(reason.map(|reason| Exclusion::for_plan(me, reason)));
             self.refusal = Some(ending);
         }
     }

@@ -23,6 +23,8 @@ pub struct View {
 pub struct Exclusion {
     /// Where it listens. This names it even after its command has been started again.
     pub address: SocketAddr,
+    /// What it had mounted.
+    pub mounts: Mounts,
     /// What is wrong, for people.
     pub reason: String,
     /// How it can show that it is mended.
@@ -179,13 +181,13 @@ impl Trial {
 
 impl Exclusion {
     /// For a host that is set up differently from the others, such as one with a bad mount.
-    pub fn for_setup(address: SocketAddr, reason: String) -> Self {
-        Self { address, reason, trial: Trial::Write { within: None } }
+    pub fn for_setup(&Host { address, mounts, .. }: &Host, reason: String) -> Self {
+        Self { address, mounts, reason, trial: Trial::Write { within: None } }
     }
 
     /// For a host that cannot plan the job as the others do, such as one that lacks an input.
-    pub fn for_plan(address: SocketAddr, reason: String) -> Self {
-        Self { address, reason, trial: Trial::Plan }
+    pub fn for_plan(&Host { address, mounts, .. }: &Host, reason: String) -> Self {
+        Self { address, mounts, reason, trial: Trial::Plan }
     }
 }
 

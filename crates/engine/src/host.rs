@@ -5,6 +5,7 @@
 //! loop never touches storage, so a stalled file system cannot make it look dead.
 
 pub(crate) mod builds;
+mod census;
 mod child;
 mod console;
 mod detached;
@@ -34,6 +35,7 @@ mod write_coalescer;
 use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
+use logstep_api::Setting;
 use logstep_collective::view::Build;
 use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
@@ -49,6 +51,7 @@ use crate::{
     allocator,
     launch::{
         Outset,
+        count::Count,
         panel::{Finding, Panel, Question},
     },
 };
@@ -109,6 +112,11 @@ pub trait Workload: Send + Sync + 'static {
     /// What this host finds in the source at that place of its plan.
     fn list_source(&self, _place: u32) -> Result<Totals> {
         Ok(Totals::default())
+    }
+
+    /// The inputs that this host finds, unless it was given other options to name them.
+    fn count(&self, _input_options: &[Setting]) -> Option<Count> {
+        Some(Count::default())
     }
 
     /// Refuses to take part in a running launch of other inputs, going by their names.

@@ -1,6 +1,7 @@
 //! What is checked and planned once, before a launch's first epoch.
 
 pub(crate) mod again;
+pub(crate) mod count;
 mod disputes;
 mod edits;
 pub(crate) mod overwrite;
@@ -478,9 +479,7 @@ fn survey(
             checks::preview(&*spec.job, sources, saved.as_ref(), state).map_err(count_inputs)?
         }
     };
-    if !plan.sources.is_empty() {
-        disputes::check_sources(spec, anchor, &plan.sources, &commit_log.claims(records)?)?;
-    }
+    disputes::check_claims(spec, anchor, &plan.sources, &commit_log.claims(records)?)?;
     let sight = planned.sight(spec, &out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
     let (replaces, last_mark) = (history.old_output, history.state_mark);

@@ -3,7 +3,7 @@
 use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
-use logstep_api::Job;
+use logstep_api::{Job, Setting};
 use logstep_collective::view::Build;
 use logstep_io::{fs, process};
 use logstep_launcher::options::ClusterOptions;
@@ -18,6 +18,7 @@ use crate::{
     host::{self, Workload, builds},
     launch::{
         self, Outset,
+        count::Count,
         panel::{Finding, Panel, Question},
     },
     node, serial,
@@ -84,6 +85,10 @@ impl Workload for JobSpec {
 
     fn list_source(&self, place: u32) -> Result<Totals> {
         launch::list_source(self, place)
+    }
+
+    fn count(&self, input_options: &[Setting]) -> Option<Count> {
+        (self.job.input_options() == input_options).then(|| Count::take(&*self.job))
     }
 
     fn check_input_options(&self, launch: &Launch) -> Result<()> {

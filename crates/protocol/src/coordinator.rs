@@ -231,6 +231,7 @@ impl Coordinator {
             .stop
             .then_some(Halt::Stopped)
             .or(unlisted.err())
+            .or_else(|| self.objection())
             .or_else(|| failure().map(Halt::Failed))
         {
             self.stop(halt, now);
@@ -354,14 +355,24 @@ impl Coordinator {
 
     /// Whether the output waits only for a host that may yet find inputs which the job has missed.
     pub fn is_output_held(&self) -> bool {
-        let HostStatus { has_unheard_applicant, is_out_of_patience, .. } = self.health.host_status;
+        let HostStatus { has_unheard_applicant, is_taking_census, is_out_of_patience, .. } =
+            self.health.host_status;
         // A silent node may be one that would say that its host checks the plan.
         let is_checking_plan = self.levels.is_checking_plan || self.levels.silent > 0;
-        (is_checking_plan || has_unheard_applicant || self.map.awaits_an_envoy())
+        (is_checking_plan
+            || has_unheard_applicant
+            || is_taking_census
+            || self.map.awaits_an_envoy())
             && !is_out_of_patience
             && matches!(self.activity, Activity::Idle)
             && self.ledger.is_finished()
             && self.map.is_listed()
+    }
+
+    /// That of the census, once the listings have shown that the members' view is the job's.
+    fn objection(&self) -> Option<Halt> {
+        let is_settled = self.map.is_listed() && !self.health.is_renewing();
+        self.health.host_status.objection.clone().filter(|_| is_settled)
     }
 
     /// Whether a new epoch now would throw away costly work, such as a shuffle.

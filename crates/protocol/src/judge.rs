@@ -188,7 +188,8 @@ impl Judge {
         }
         self.speeds.close_cases();
         let exclusion = |(host, Fault { reason, trial })| {
-            Some(Exclusion { address: members.host(host)?.address, reason, trial })
+            let host = members.host(host)?;
+            Some(Exclusion { address: host.address, mounts: host.mounts, reason, trial })
         };
         faults.into_iter().filter_map(exclusion).collect()
     }

@@ -15,6 +15,7 @@ mod bam_input;
 mod bench;
 mod builds;
 mod call;
+mod census;
 mod cram;
 mod crashes;
 mod edits;

@@ -41,7 +41,7 @@ pub fn start(
 }
 
 /// Waits for the sound hosts to give the right answer, and checks that the others were named.
-fn finish_without(job: &Job, hosts: Vec<Host>, blind: &[usize]) {
+pub fn finish_without(job: &Job, hosts: Vec<Host>, blind: &[usize]) {
     let (_blind, sound): (Vec<_>, Vec<_>) =
         hosts.into_iter().enumerate().partition(|(index, _)| blind.contains(index));
     job.finish(sound.into_iter().map(|(_, host)| host));
@@ -283,7 +283,7 @@ fn nor_the_first_host_if_it_is_overtaken_as_it_plans() {
 }
 
 /// The `sound` host of three meets a `fault` as it looks in a folder that is `hidden` from the others.
-pub fn assert_output_waits_for(job: &Job, sound: usize, hidden: &str, fault: Fault) {
+fn assert_output_waits_for(job: &Job, sound: usize, hidden: &str, fault: Fault) {
     assert!(machine::have_root(), "the output has not waited, but it takes root to show");
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
     let options = |index| format!("{list} --host-index {index}");
@@ -663,13 +663,15 @@ fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_i
 }
 
 /// Two hosts of three lack `in/b`, and are about to finish. The third has started before they planned,
-/// and now applies to join, but cannot load the shared files for as long as there is a file `hold`.
-fn with_a_sound_applicant(options: &str) -> (Job, [Host; 3]) {
+/// and now applies to join, but cannot load the shared files for as long as there is a file `hold`. Nor can
+/// it look in the folder `held`, unless that is "".
+pub fn with_a_sound_applicant(held: &str, options: &str) -> (Job, [Host; 3]) {
     let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
     let list = format!("{} --threads 1 {options}", Job::loopback_hosts(3));
     job.write("hold", "");
-    let (calls, options) =
-        (Calls::all("mkdir", "*/logstep-shared-*"), format!("{list} --host-index 2"));
+    let paths = format!("@(*/logstep-shared-*|{held})");
+    let calls = Calls::all(if held.is_empty() { "mkdir" } else { "@(mkdir|opendir)" }, &paths);
+    let options = format!("{list} --host-index 2");
     let third = job.start_faulty(calls, Fault::Hold, &format!("{options} --start-wait 5m"));
     wait_until("it has started", || !third.nodes().is_empty());
     third.signal_all(Signal::STOP);
@@ -687,7 +689,7 @@ fn the_output_waits_for_a_host_with_other_mounts_that_has_yet_to_be_let_in() {
     if !machine::have_root() {
         return;
     }
-    let (job, mut hosts) = with_a_sound_applicant("--suspect-after 5m");
+    let (job, mut hosts) = with_a_sound_applicant("in/b", "--suspect-after 5m");
     wait_until("the work is done", || {
         hosts[0].has_exited() || job.status().to_string().contains("to check the plan")
     });
@@ -703,7 +705,7 @@ fn but_not_for_ever_and_that_host_then_names_what_the_output_lacks() {
     if !machine::have_root() {
         return;
     }
-    let (job, [first, second, third]) = with_a_sound_applicant("");
+    let (job, [first, second, third]) = with_a_sound_applicant("in/b", "");
     for host in [first, second] {
         host.wait().assert_success();
     }

@@ -64,6 +64,7 @@ impl Evictions {
     pub fn exclusion(&self, host: &Host, now: Duration) -> Option<Exclusion> {
         (self.count(host, now) >= TOLERATED).then(|| Exclusion {
             address: host.address,
+            mounts: host.mounts,
             reason: "its link keeps failing, or it keeps being paused".into(),
             trial: Trial::Send { within: OVERDUE },
         })

@@ -128,6 +128,7 @@ impl Outsider {
             let is_at_fault = is_own && alike.count() > 1;
             self.yield_launch(is_at_fault.then(|| Exclusion {
                 address,
+                mounts: host_state.entry.mounts,
                 reason: reason.into(),
                 trial,
             }));

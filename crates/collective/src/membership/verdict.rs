@@ -155,6 +155,7 @@ impl<'a> ViewPlanner<'a> {
             let is_lasting = is_stalled && timing.suspect_after >= OVERDUE;
             let for_storage = |reason: &str| Exclusion {
                 address: host.address,
+                mounts: host.mounts,
                 reason: format!("its storage {reason}"),
                 trial: Trial::Write { within: Some(OVERDUE) },
             };

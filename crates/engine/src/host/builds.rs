@@ -31,6 +31,6 @@ pub(super) fn is_outvoted(ours: Build, view: &View, last: Option<Build>) -> bool
 /// Leaves out the hosts that run another build than `ours`.
 pub(super) fn exclude_others(ours: Build, view: &mut View) {
     for host in view.hosts.extract_if(.., |host| host.build != ours) {
-        view.excluded.push(Exclusion::for_setup(host.address, OTHER_BUILD.into()));
+        view.excluded.push(Exclusion::for_setup(&host, OTHER_BUILD.into()));
     }
 }

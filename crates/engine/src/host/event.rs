@@ -9,6 +9,7 @@ use logstep_protocol::probation::TrialId;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
+    census::Answer,
     epoch_log::LoggedEpoch,
     messages::{Ending, ToHost},
     witness::Diagnosis,
@@ -41,6 +42,8 @@ pub(super) enum Event {
     Seconded(u64),
     /// This host does not find what the one that planned this launch did.
     NotSeconded(u64, Error),
+    /// What has come of asking a host with other mounts to count the inputs.
+    Counted(Answer),
     /// This host cannot go on. The others may.
     Fatal(Error),
 }

@@ -41,6 +41,7 @@ use tokio::sync::{
 
 use super::{
     Workload,
+    census::Census,
     console::Console,
     detached::detached,
     epoch_log::LoggedEpoch,
@@ -104,6 +105,8 @@ pub(super) struct EventLoop {
     /// The launch whose plan it has found right.
     confirmed: Option<u64>,
     latecomers: Latecomers,
+    /// That of the last epoch that this host has led.
+    census: Option<Census>,
     witness: Arc<Witness>,
     sender: Events,
     reap_lock: ReapLock,
@@ -168,12 +171,13 @@ impl EventLoop {
             seconded: None,
             confirmed: None,
             latecomers: Latecomers::new(patience),
+            census: None,
             witness: Arc::clone(&witness),
             sender: sender.clone(),
             reap_lock,
             stop: None,
             unrecorded: None,
-            fitness: Fitness::new(address, witness, sender.clone(), console.clone()),
+            fitness: Fitness::new((address, mounts), witness, sender.clone(), console.clone()),
             storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
             namesakes: Namesakes::new(Arc::clone(&roster), launched_before.is_some()),
             peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
@@ -453,6 +457,12 @@ impl EventLoop {
                 }
             }
             Event::NotSeconded(..) => {}
+            Event::Counted(answer) => {
+                if let Some(census) = &mut self.census {
+                    census.handle_answer(answer, now);
+                }
+                self.tell_status();
+            }
             Event::Unpublished(error) | Event::Fatal(error) => {
                 return Err(error);
             }
@@ -497,12 +507,18 @@ impl EventLoop {
         if let Some(epoch) = self.latest_epoch().filter(|_| self.progress_reporter.is_leading()) {
             let (applicants, now) = (self.membership.applicants(), self.started.elapsed());
             self.latecomers.handle_applicants(applicants, &epoch, now);
+            if let Some(census) = &mut self.census {
+                self.latecomers.awaited().for_each(|(host, it)| census.handle_applicant(host, it));
+                census.poll(now);
+            }
         }
         HostStatus {
             is_epoch_due: self.membership.is_epoch_due(),
             is_storage_stalled: self.membership.is_storage_stalled(),
             is_checking_plan: self.is_checking_plan(),
             has_unheard_applicant: self.latecomers.has_applicant(),
+            is_taking_census: self.census.as_ref().is_some_and(Census::is_incomplete),
+            objection: self.census.as_ref().and_then(Census::objection),
             is_out_of_patience: self.latecomers.is_out_of_patience(),
             has_storage_errors: self.membership.has_storage_errors(),
             is_checking_mount: self.fitness.is_checking_mount(),
@@ -743,6 +759,9 @@ impl EventLoop {
             }
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
+                let (witness, events) = (self.witness.clone(), self.sender.clone());
+                self.census =
+                    Some(Census::for_epoch(self.census.take(), &opening, witness, events));
                 if !opening.launch.discards.is_empty() {
                     // The report of the run that it overwrites must go.
                     self.recorder.report(true);

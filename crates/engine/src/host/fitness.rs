@@ -8,7 +8,7 @@ use std::{mem, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use logstep_collective::{
     membership::Local,
-    view::{Exclusion, Trial},
+    view::{Exclusion, Mounts, Trial},
 };
 use logstep_io::task;
 use logstep_protocol::{
@@ -28,6 +28,7 @@ const WITNESSES: usize = 2;
 
 pub(super) struct Fitness {
     address: SocketAddr,
+    mounts: Mounts,
     mount: Mount,
     probation: Probation,
     witness: Arc<Witness>,
@@ -61,13 +62,14 @@ pub(super) struct TaskTrial {
 
 impl Fitness {
     pub fn new(
-        address: SocketAddr,
+        (address, mounts): (SocketAddr, Mounts),
         witness: Arc<Witness>,
         events: Events,
         console: Console,
     ) -> Self {
         Self {
             address,
+            mounts,
             mount: Mount::Trusted,
             probation: Probation::default(),
             witness,
@@ -131,7 +133,7 @@ impl Fitness {
 
     /// Asks for this host to be excluded for its mount.
     pub fn resign(&self, reason: String, trial: Trial) -> Local<Ending> {
-        Local::Exclude(Exclusion { address: self.address, reason, trial })
+        Local::Exclude(Exclusion { address: self.address, mounts: self.mounts, reason, trial })
     }
 
     /// This host is in a new epoch. If it had resigned, that was not granted, and it checks again.

@@ -1,6 +1,6 @@
 //! How long the output waits for hosts that may see inputs which the job has missed.
 //!
-//! Such a host has yet to be let in, to check the plan, or to list the sources. One that is only slow
+//! Such a host has yet to be let in, to check the plan, to list the sources or to count the inputs. One that is only slow
 //! cannot be told from one that hangs for good, so all those waits share one limit. The leader's host
 //! keeps it, since a limit for each epoch would never be reached if epochs were short.
 
@@ -62,6 +62,12 @@ impl Latecomers {
         }
         self.held_at = is_output_held.then_some(now);
         had_patience && self.is_out_of_patience()
+    }
+
+    /// The hosts that the output is waiting to see let in.
+    pub fn awaited(&self) -> impl Iterator<Item = (SocketAddr, Mounts)> {
+        let applicants = self.applicants.iter().filter(|_| self.held_at.is_some());
+        applicants.map(|(&address, &(mounts, _))| (address, mounts))
     }
 
     pub fn has_applicant(&self) -> bool {

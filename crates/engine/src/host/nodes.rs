@@ -391,7 +391,7 @@ impl Nodes {
 
     /// Passes the host's status on, if it has changed.
     pub fn tell_status(&mut self, status: HostStatus) {
-        if self.status.replace(status) != Some(status) {
+        if self.status.replace(status.clone()).as_ref() != Some(&status) {
             self.tell_first(&ToNode::Status(status));
         }
     }

@@ -148,7 +148,7 @@ impl Dialer {
 }
 
 /// Whether no host of this job listens there.
-fn is_refusal(error: &LinkError) -> bool {
+pub(super) fn is_refusal(error: &LinkError) -> bool {
     match error {
         LinkError::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
         error => matches!(error, LinkError::Stranger | LinkError::Namesake),

@@ -447,8 +447,8 @@ impl LogClient {
             });
         let launch = launch?;
         for (address, reason) in dissenters {
-            if view.hosts.extract_if(.., |host| host.address == address).count() > 0 {
-                view.excluded.push(Exclusion::for_plan(address, reason));
+            if let Some(host) = view.hosts.extract_if(.., |host| host.address == address).last() {
+                view.excluded.push(Exclusion::for_plan(&host, reason));
             }
         }
         Ok(launch)

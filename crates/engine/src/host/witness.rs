@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use logstep_api::Setting;
 use logstep_collective::view::{Epoch, HostId, Mounts};
 use logstep_io::{
     fs::{self, File},
@@ -31,9 +32,12 @@ use logstep_timing::{OVERDUE, SECOND_OPINION};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
-use super::{Workload, detached::detached, supervisor::ReapLock};
+use super::{Workload, detached::detached, peers::is_refusal, supervisor::ReapLock};
 use crate::{
-    launch::panel::{Answers, Finding, Panel, Question},
+    launch::{
+        count::Count,
+        panel::{Answers, Finding, Panel, Question},
+    },
     state::files,
 };
 
@@ -88,6 +92,14 @@ enum Trouble {
     Hang,
 }
 
+/// What has come of asking a host to count the inputs.
+pub(super) enum Counted {
+    Found(Count),
+    /// It is not running this command.
+    Gone,
+    Unknown,
+}
+
 /// The first frame on a link.
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -99,6 +111,8 @@ enum Request {
     Read(Vec<PathBuf>),
     /// Answer with a finding, if any.
     Find(Question),
+    /// Answer with a count of the inputs, if these are the options that name them.
+    Count(Vec<Setting>),
 }
 
 impl Witness {
@@ -267,6 +281,20 @@ impl Witness {
         timeout(SECOND_OPINION, exchange).await.ok()?.ok()
     }
 
+    /// Has a host, which may be this one, count the inputs that these options name.
+    pub async fn count(&self, host: SocketAddr, input_options: Vec<Setting>) -> Counted {
+        let (_sender, mut receiver) = match self.call(host, &Request::Count(input_options)).await {
+            Ok(link) => link,
+            Err(error) if is_refusal(&error) => return Counted::Gone,
+            Err(_) => return Counted::Unknown,
+        };
+        match receiver.recv().await.map(|answer| postcard::from_bytes(&answer)) {
+            Ok(Ok(Some(count))) => Counted::Found(count),
+            Ok(Ok(None)) => Counted::Gone,
+            _ => Counted::Unknown,
+        }
+    }
+
     async fn call(
         &self,
         peer: SocketAddr,
@@ -299,6 +327,11 @@ impl Witness {
             }
             Request::Find(question) => {
                 postcard::to_stdvec(&detached(move || self.find(&question)).await.ok()?)
+            }
+            Request::Count(options) => {
+                let Planner { workload, reap_lock, .. } = self.planner.clone();
+                let count = detached(move || reap_lock.hold(|| workload.count(&options)));
+                postcard::to_stdvec(&count.await.ok()?)
             }
         };
         sender.send(&answer.ok()?).await.ok()

@@ -1,8 +1,8 @@
 //! What some host found that others did not, if that has stopped the last launch. The next one must
 //! find it too, whichever hosts take part and whatever their mounts.
 //!
-//! A dispute over the plan is kept in a file, since a refusal adds nothing to the log. One over a
-//! listing is in the record that ends the launch.
+//! A dispute over the plan is kept in a file, since a refusal adds nothing to the log. Any
+//! later one is in the record that ends the launch.
 
 use std::{io::ErrorKind::NotFound, net::SocketAddr};
 
@@ -10,14 +10,20 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Setting, Source, parallel};
 use logstep_collective::view::Mounts;
 use logstep_io::fs;
-use logstep_protocol::{coverage::Coverage, dispute::Claim};
+use logstep_protocol::{
+    coverage::Coverage,
+    dispute::{Claim, Find},
+};
 use logstep_store::{
     anchor::Anchor,
     storage::{patiently, refresh, replace_within},
 };
 use serde::{Deserialize, Serialize};
 
-use super::panel::{Finding, Objection};
+use super::{
+    count,
+    panel::{Finding, Objection},
+};
 use crate::{
     JobSpec,
     listing::{self, changes::digest_of},
@@ -121,9 +127,9 @@ pub fn check_plan(
     Ok(())
 }
 
-/// Refuses if this host finds less in some of the `sources` than was claimed. Hosts that agree on a plan
+/// Refuses if this host finds less than was claimed. Hosts that agree on a plan
 /// may differ in this, so each checks it for itself, and they vote.
-pub fn check_sources(
+pub fn check_claims(
     spec: &JobSpec,
     anchor: &Anchor,
     sources: &[Source],
@@ -132,16 +138,34 @@ pub fn check_sources(
     if claims.is_empty() || is_overruled(anchor)? {
         return Ok(());
     }
+    for Claim { finder, found } in claims {
+        if let Find::Count { input_options, inputs } = found
+            && *input_options == spec.job.input_options()
+        {
+            let (ours, looked) = count::take(&*spec.job);
+            if inputs.exceeds(&ours) {
+                looked?;
+                bail!(refusal(anchor, *finder, ""));
+            }
+        }
+    }
     let check = |&(place, source): &(u32, &Source)| {
         let digest = digest_of(source)?;
-        let claims = Vec::from_iter(claims.iter().filter(|it| it.source_digest == digest));
+        let claims = Vec::from_iter(claims.iter().filter_map(|claim| match &claim.found {
+            Find::Listing { source_digest, totals } if *source_digest == digest => {
+                Some((claim.finder, totals))
+            }
+            _ => None,
+        }));
         if claims.is_empty() {
             return Ok(());
         }
         let ours = listing::list(&*spec.job, (place, source), |_, _| Ok(()))?;
-        for Claim { finder, found, .. } in claims {
-            let place = format!(" for {}", source.name);
-            ensure!(!found.exceeds(&ours), refusal(anchor, *finder, &place));
+        for (finder, theirs) in claims {
+            ensure!(
+                !theirs.exceeds(&ours),
+                refusal(anchor, finder, &format!(" for {}", source.name))
+            );
         }
         Ok(())
     };
@@ -161,8 +185,8 @@ fn is_overruled(anchor: &Anchor) -> Result<bool> {
 
 fn refusal(anchor: &Anchor, finder: SocketAddr, place: &str) -> String {
     format!(
-        "the last launch stopped because host {} found inputs{place} that are not found now, or a \
-         damaged one that other hosts may lack. Mend the mounts. If those inputs are not wanted, first \
+        "the last launch stopped because host {} found inputs{place} that are not found now. \
+         Mend the mounts. If those inputs are not wanted, first \
          run `touch {}`",
         finder.ip(),
         anchor.home().join(OVERRULED).display()

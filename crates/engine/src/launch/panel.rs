@@ -7,7 +7,6 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Error, Result};
-use logstep_api::Damage;
 use logstep_collective::view::Mounts;
 use logstep_io::{
     sync::{Mutex, mpsc},
@@ -293,8 +292,7 @@ impl Finding {
             Ok(sight) => return Some(Self::Sight(sight)),
             Err(error) if wrong_mount_in(error).is_some() => return None,
             // It finds all that the output was made of, which hosts that lack a mount must not discard.
-            // Or it has stopped at a file that they do not find, so there is no telling what else they lack.
-            Err(error) if super::is_needless(error) || error.is::<Damage>() => {
+            Err(error) if super::is_needless(error) => {
                 let inputs = Coverage { count: u64::MAX, ..Coverage::default() };
                 return Some(Self::Refusal { why: format!("{error:#}"), inputs });
             }

@@ -86,7 +86,7 @@ impl Uplink {
     }
 
     pub fn host_status(&self) -> HostStatus {
-        *self.host_status.lock()
+        self.host_status.lock().clone()
     }
 
     pub fn request_stop(&self) {

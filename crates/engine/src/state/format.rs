@@ -7,6 +7,7 @@ use std::{fmt::Write, fs, net::SocketAddr, path::Path, sync::Arc};
 use logstep_api::{Binding, Item, Layout, Source, Width};
 use logstep_collective::view::{Epoch, Trial};
 use logstep_protocol::{
+    dispute::Find,
     file_names::WriteId,
     message::record::{Halt, Record},
     saved::{
@@ -28,7 +29,7 @@ use super::plans::{Dependencies, NodePlan};
 
 /// `FORMAT` of `store::log`, and the digests of what it stands for.
 const PINNED: (u32, &str) =
-    (9, "types e4521432, envelope 1135fef1, manifest 8e717cc8, run e1802abe");
+    (9, "types d0d9dfb3, envelope 1135fef1, manifest 8e717cc8, run e1802abe");
 
 #[test]
 fn what_is_stored_changes_only_with_the_formats_version() {
@@ -60,7 +61,7 @@ fn types() -> String {
         ($($type:ty),*) => { $(tracer.trace_simple_type::<$type>().unwrap();)* };
     }
     // The tracer follows only the first variant of an enum that it has not been given itself.
-    trace!(Binding, Body, Entry, Halt, Layout, SocketAddr, Trial, Width, Record);
+    trace!(Binding, Body, Entry, Find, Halt, Layout, SocketAddr, Trial, Width, Record);
     trace!(Directory, SavedPiece, AppendedFile, SavedPart, Index);
     trace!(NodePlan, Dependencies, Source, Item);
     let types = tracer.registry().expect("a new enum is to be listed, and the version raised");

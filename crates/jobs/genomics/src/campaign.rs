@@ -200,6 +200,10 @@ impl Job for Campaign {
         items.with_context(|| self.sheet.display().to_string())?.into_iter().try_for_each(add)
     }
 
+    fn find_inputs(&self, found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
+        plan::find_inputs(&self.reference, &self.sheet, &self.options, found)
+    }
+
     fn path_of(&self, file: &Path) -> PathBuf {
         // Evidence is named as in `--reuse`, and all else as in the sheet.
         match self.options.reuse.iter().any(|output| file.starts_with(output)) {

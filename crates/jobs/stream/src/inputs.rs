@@ -25,13 +25,7 @@ const OF_OTHER_JOBS: [(&str, &str, &str); 2] = [
 /// Replaces each `@LIST` with the paths in it, and each folder with the files below it. No folder may
 /// hold one of the job's `own` paths, or files that logstep has made for itself.
 pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let mut named = Vec::new();
-    for input in inputs {
-        match input.as_os_str().as_bytes() {
-            [b'@', list @ ..] => named.extend(read_list(OsStr::from_bytes(list).as_ref())?),
-            _ => named.push(input.clone()),
-        }
-    }
+    let named = named(inputs)?;
     let mut files = Vec::new();
     for (is_folder, path) in parallel::map(&named, |it| look::is_folder(it)).into_iter().zip(named)
     {
@@ -46,6 +40,31 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
     }
     ensure!(!files.is_empty(), "there is no input file: --input names only empty folders or lists");
     Ok(files)
+}
+
+/// See [`Job::find_inputs`](logstep_api::Job::find_inputs).
+pub fn find_in_folders(inputs: &[PathBuf], found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
+    let (named, mut files) = (named(inputs)?, Vec::new());
+    let look = |path: &PathBuf| fs::metadata(path).with_context(|| unreadable(path));
+    let walk = |(looked, path): (Result<fs::Metadata>, &PathBuf)| match looked?.is_dir() {
+        true => Walk { own: Vec::new(), above: Vec::new() }.descend(path, &mut files),
+        false => Ok(()),
+    };
+    let walked = Vec::from_iter(parallel::map(&named, look).into_iter().zip(&named).map(walk));
+    let sized = parallel::map(&files, |file| look(file).map(|it| found(file, it.len())));
+    walked.into_iter().chain(sized).collect()
+}
+
+/// Replaces each `@LIST` with the paths in it.
+fn named(inputs: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut named = Vec::new();
+    for input in inputs {
+        match input.as_os_str().as_bytes() {
+            [b'@', list @ ..] => named.extend(read_list(OsStr::from_bytes(list).as_ref())?),
+            _ => named.push(input.clone()),
+        }
+    }
+    Ok(named)
 }
 
 fn read_list(list: &Path) -> Result<Vec<PathBuf>> {

@@ -31,9 +31,7 @@ use std::{
 };
 
 use anyhow::Context as _;
-use logstep_api::{
-    Context, Damage, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId,
-};
+use logstep_api::{Context, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::tasks::TaskSize;
@@ -191,12 +189,7 @@ impl Job for Stream {
         let settings = (commands.map.settings("--map").into_iter())
             .chain(commands.combine.settings("--combine"))
             .chain(of_reduce.map(Setting::for_last_reduce));
-        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size);
-        // Other hosts may be missing an unfit file, unless it is named. Then they can outvote this one.
-        let plan = plan.map_err(|error| match inputs.iter().all(|input| input.is_file()) {
-            true => error,
-            false => Damage::unless_io(error),
-        })?;
+        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
         let all = [&commands.map, &commands.combine, &commands.reduce];
         Ok(Plan {
             combine: combine.is_some(),
@@ -206,6 +199,10 @@ impl Job for Stream {
             data: [postcard::to_stdvec(&commands)?, plan.data].concat(),
             ..plan
         })
+    }
+
+    fn find_inputs(&self, found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
+        inputs::find_in_folders(&self.options.inputs, found)
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {

@@ -116,6 +116,7 @@ impl Coordinator {
             }
             Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Idle if self.is_output_held() => {}
+            Activity::Idle if self.health.host_status.objection.is_some() => {}
             Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => {
                 self.map.give_up_envoys();
                 let write_id = self.next.write_id.advance();

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::message::record::Halt;
+
 /// What a host knows and its nodes do not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostStatus {
     /// Whether a new epoch is about to open, as when hosts wait to join. It would end any wave that
     /// the leader started now.
@@ -18,6 +20,10 @@ pub struct HostStatus {
     /// Whether a host waits to join that could see inputs which the members do not. The output waits
     /// for that too.
     pub has_unheard_applicant: bool,
+    /// Whether a host with other mounts has yet to count the inputs. The output waits for that too.
+    pub is_taking_census: bool,
+    /// How the launch is to end, if such a host has found more than the members.
+    pub objection: Option<Halt>,
     /// Whether the output has waited long enough for all such hosts.
     pub is_out_of_patience: bool,
     /// Whether it is finding out if an error of storage is its own.

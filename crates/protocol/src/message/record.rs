@@ -175,7 +175,7 @@ pub enum Halt {
         /// The tasks.
         tasks: BadTasks,
     },
-    /// Because hosts with other mounts have listed other files.
+    /// Because hosts with other mounts have found other files.
     Disputed {
         /// The message for the user.
         cause: String,

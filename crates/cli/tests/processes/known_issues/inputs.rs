@@ -90,48 +90,10 @@ fn a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_m
     assert_has_both_folders(&job, blind);
 }
 
-#[test]
-#[should_panic(expected = "the output lacks some lanes")]
-fn lanes_are_missed_if_their_only_host_refuses_one_of_them() {
-    assert_lanes_are_heard(
-        "for run in data/run2/*; do cp $run/00001_R1.fq.gz $run/lone_R1.fq.gz; done",
-    );
-}
-
-#[test]
-#[should_panic(expected = "the output lacks some lanes")]
-fn lanes_are_missed_if_their_only_host_is_excluded_at_the_launch() {
-    assert_lanes_are_heard("mount --bind -o ro out.state out.state");
-}
-
-/// Only the third host has half of the lanes, and it starts after these commands.
-fn assert_lanes_are_heard(commands: &str) {
-    assert!(machine::have_root(), "the output lacks some lanes, but it takes root to show");
-    let (job, _data) = two_runs();
-    job.sh("mkdir -m 700 out.state");
-    let others = "mount -t tmpfs none data/run2";
-    let [blind, _second, _third] = start_after(&job, [others, others, commands]);
-    assert!(!blind.wait().status.success(), "the output lacks some lanes");
-}
-
 fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {
     let is_refused = hosts.map(|host| host.wait().status.success()) == [false; 2];
     let is_right = is_refused || job.sh("cat results/out/part-*").contains("49");
     assert!(is_right, "the output lacks a folder");
-}
-
-#[test]
-#[should_panic(expected = "its files are left out")]
-fn the_only_host_with_a_mount_is_heard_though_it_is_denied_its_first_look() {
-    assert!(machine::have_root(), "its files are left out, but it takes root to show");
-    let job = two_folders("cat");
-    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
-    let look = Calls { numbers: 1..=1, ..Calls::all("opendir", "in/b") };
-    let denial = Fault::Error(rustix::io::Errno::ACCESS);
-    let _sound = job.start_faulty(look, denial, &format!("{list} --host-index 2"));
-    for host in [0, 1].map(|at| start_without(&job, "in/b", &format!("{list} --host-index {at}"))) {
-        assert!(!host.wait().status.success(), "its files are left out");
-    }
 }
 
 #[test]

@@ -1,17 +1,12 @@
 //! Hosts that start long before the others, or long after.
 
-use rustix::io::Errno;
-
 use crate::{
     harness::{
         Job,
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{
-        ON_THE_COPY, assert_output_waits_for, await_verdict, copied, start_with_a_damaged_copy,
-        start_without, two_folders, two_runs,
-    },
+    views::{ON_THE_COPY, await_verdict, copied, start_without, two_folders},
 };
 
 #[test]
@@ -52,16 +47,6 @@ fn a_host_that_lacks_some_inputs_of_a_finished_job_exits_as_the_others_do() {
 }
 
 #[test]
-#[should_panic(expected = "the output has not waited")]
-fn the_output_waits_for_a_host_with_other_mounts_that_meets_errors_as_it_lists() {
-    let (job, _data) = two_runs();
-    job.sh("cd data; head -n 2 samples.csv >one.csv; mv one.csv samples.csv");
-    // The output is to wait for longer than that host repeats its listing.
-    let job = job.args(["--suspect-after", "3m"]);
-    assert_output_waits_for(&job, 2, "data/run2", Fault::Error(Errno::IO));
-}
-
-#[test]
 #[should_panic(expected = "it has passed a stale output")]
 fn the_only_host_with_a_new_input_refuses_a_finished_job_though_it_plans_slowly() {
     assert!(machine::have_root(), "it has passed a stale output, but it takes root to show");
@@ -75,14 +60,4 @@ fn the_only_host_with_a_new_input_refuses_a_finished_job_though_it_plans_slowly(
     wait_until("it is overdue", || slow.stderr().contains("takes another host's word"));
     job.sh("rm hold");
     assert!(!slow.wait().status.success(), "it has passed a stale output");
-}
-
-#[test]
-#[should_panic(expected = "one host has stopped all")]
-fn a_host_with_a_damaged_copy_of_a_file_in_a_folder_is_outvoted() {
-    assert!(machine::have_root(), "one host has stopped all, but it takes root to show");
-    let (_job, [first, _second, _third]) = start_with_a_damaged_copy("in", 2);
-    let exit = first.wait();
-    assert!(!exit.stderr.contains("the hosts see different files"), "one host has stopped all");
-    exit.assert_success();
 }

@@ -25,6 +25,25 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     Ok(plan)
 }
 
+/// See [`Job::find_inputs`](logstep_api::Job::find_inputs). Only `--reuse` makes it need the reference.
+pub fn find_inputs(
+    reference: &Path,
+    sheet: &Path,
+    options: &Options,
+    found: &(dyn Fn(&Path, u64) + Sync),
+) -> Result<()> {
+    let folders = Folders::new(crate::sheet::folder_of(sheet));
+    let looked = if options.reuse.is_empty() {
+        let sets = Sheet::read(sheet)?.row_sets();
+        parallel::map_on(8, &sets, |set| set.find_matches(&folders, found))
+    } else {
+        parallel::map_on(8, &make(reference, sheet, options)?.sources, |source| {
+            postcard::from_bytes::<Rows>(&source.data)?.find_matches(&folders, found)
+        })
+    };
+    looked.into_iter().collect()
+}
+
 /// The guide lets the user delete a reused output once the job has finished. The job's own `output`
 /// then tells whether each sample is still the one that was called.
 pub fn by_output(

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cell, Inventory, Lane, Place, Row, mates,
     origin::{self, Alias, Source, Version},
-    pattern::{DeadLinks, Folders, Glob},
+    pattern::{DeadLinks, Folders, Glob, is_absence},
     stamps,
 };
 
@@ -120,6 +120,27 @@ impl RowSet {
         let folder = origin::canonical(folders.root())?;
         let patterns = sets.iter().flat_map(|set| &set.rows).filter(|row| !row.is_plain());
         Ok(patterns.flat_map(|row| row.aliases(&folder)).collect())
+    }
+
+    /// Gives `found` each file that its patterns match, with its size, whatever is wrong with it.
+    pub fn find_matches(&self, folders: &Folders, found: &dyn Fn(&Path, u64)) -> Result<()> {
+        for Cell { text, place } in
+            self.rows.iter().filter(|row| !row.is_plain()).flat_map(|row| &row.files)
+        {
+            let paths = folders.expand(text, DeadLinks::Skip).with_context(|| place.to_string())?;
+            let size = |path: &PathBuf| match fs::metadata(folders.root().join(path)) {
+                Err(error) if is_absence(&error) => Ok(None),
+                looked => {
+                    let looked =
+                        looked.with_context(|| format!("cannot read {}", path.display()))?;
+                    Ok(Some(looked.len()))
+                }
+            };
+            for (path, bytes) in paths.iter().zip(stamps::in_parallel(&paths, size)?) {
+                bytes.into_iter().for_each(|bytes| found(&folders.root().join(path), bytes));
+            }
+        }
+        Ok(())
     }
 
     fn cells(&self) -> impl Iterator<Item = &Cell> {

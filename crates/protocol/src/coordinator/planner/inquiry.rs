@@ -11,7 +11,7 @@ use logstep_store::ranges::RangeSet;
 
 use crate::{
     ballot::Ballot,
-    dispute::{Claim, MOST_CLAIMS_A_HOST},
+    dispute::{Claim, Find, MOST_CLAIMS_A_HOST},
     judge::Fault,
     members::{MemberHost, Members},
     saved::listing::Listing,
@@ -350,8 +350,7 @@ impl Inquiry {
             });
             Vec::from_iter(more.take(MOST_CLAIMS_A_HOST).map(|(_, ours)| Claim {
                 finder,
-                source_digest: ours.source_digest,
-                found: ours.totals,
+                found: Find::Listing { source_digest: ours.source_digest, totals: ours.totals },
             }))
         };
         self.findings().flat_map(claims_of).collect()

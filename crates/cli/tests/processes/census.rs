@@ -1,0 +1,151 @@
+//! The only host with some mount is heard, though it cannot take part in the votes on the inputs.
+
+use rustix::io::Errno;
+
+use crate::{
+    harness::{
+        Host, Job,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
+    views::{
+        finish_without, start, start_after, start_with_a_damaged_copy, start_without, two_folders,
+        two_runs, with_a_sound_applicant,
+    },
+};
+
+const DIFFERENT: &str = "the hosts see different files";
+
+const WAITS: &str = "touch mapping; until [ -e go ]; do sleep 0.1; done; cat";
+
+/// The options of each of so many hosts.
+fn options_of<const HOSTS: usize>() -> [String; HOSTS] {
+    let list =
+        format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(HOSTS));
+    std::array::from_fn(|index| format!("{list} --host-index {index}"))
+}
+
+fn assert_all_stop(job: &Job, hosts: impl IntoIterator<Item = Host>, words: &[&str]) {
+    hosts.into_iter().for_each(|host| host.wait().assert_refused(words));
+    job.assert_no_output();
+}
+
+#[test]
+fn it_is_heard_though_its_first_looks_are_denied_or_find_nothing() {
+    if !machine::have_root() {
+        return;
+    }
+    for (error, last) in [(Errno::ACCESS, 1), (Errno::ACCESS, 3), (Errno::NOENT, 3)] {
+        let job = two_folders("cat");
+        let looks = Calls { numbers: 1..=last, ..Calls::all("opendir", "in/b") };
+        let [blind @ .., sound] = options_of::<3>();
+        let _sound = job.start_faulty(looks, Fault::Error(error), &sound);
+        assert_all_stop(&job, blind.map(|it| start_without(&job, "in/b", &it)), &[DIFFERENT]);
+    }
+}
+
+#[test]
+fn or_it_gets_that_mount_only_once_it_has_been_excluded() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders(WAITS);
+    job.sh("mv in/b b; mkdir in/b");
+    let [first, second, third] = start_after(&job, ["true", "true", "mount -t tmpfs none in/a"]);
+    wait_until("it is excluded", || third.stderr().contains("this host is excluded"));
+    let mend = "umount -l in/a && mount --bind b in/b";
+    job.sh(&format!("nsenter --target {} --mount --wd sh -c '{mend}'", third.pid()));
+    wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
+    assert_all_stop(&job, [first, second], &["2 inputs of 120 bytes"]);
+}
+
+#[test]
+fn or_it_joins_late_and_must_refuse_a_file_that_only_it_finds() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders(WAITS);
+    job.sh("seq 9999 | gzip | head -c 999 >in/b/2.gz");
+    let options = options_of::<3>();
+    let [blind @ .., other] = options.each_ref().map(|it| start_without(&job, "in/b", it));
+    wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 3);
+    other.kill();
+    wait_until("two hosts are left", || job.count("live_nodes") == 2);
+    let mut late = job.start(&options[2]);
+    wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") == 3);
+    job.write("go", "");
+    assert_all_stop(&job, blind, &[DIFFERENT, "3 inputs"]);
+}
+
+#[test]
+fn or_its_planning_hangs_as_it_reads_those_files() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.write("hold", "");
+    let [sound, blind @ ..] = options_of::<3>();
+    let _sound = job.start_faulty(Calls::all("open64", "in/b/1"), Fault::Hold, &sound);
+    let blind = blind.map(|it| start_without(&job, "in/b", &it));
+    assert_all_stop(&job, blind, &[DIFFERENT]);
+}
+
+#[test]
+fn or_it_is_never_let_in() {
+    if machine::have_root() {
+        let (job, [first, second, _third]) = with_a_sound_applicant("", "--suspect-after 5m");
+        assert_all_stop(&job, [first, second], &[DIFFERENT, "2 inputs of 120 bytes"]);
+    }
+}
+
+#[test]
+fn so_is_the_only_one_with_some_lanes_though_it_refuses_one_or_is_excluded_at_the_launch() {
+    if !machine::have_root() {
+        return;
+    }
+    for commands in [
+        "for run in data/run2/*; do cp $run/00001_R1.fq.gz $run/lone_R1.fq.gz; done",
+        "mount --bind -o ro out.state out.state",
+    ] {
+        let (job, _data) = two_runs();
+        job.sh("mkdir -m 700 out.state");
+        let others = "mount -t tmpfs none data/run2";
+        let [first, second, _third] = start_after(&job, [others, others, commands]);
+        assert_all_stop(&job, [first, second], &[DIFFERENT]);
+    }
+}
+
+#[test]
+fn the_output_waits_while_it_meets_errors_and_no_launch_goes_on_without_those_lanes() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    // Its errors last for as long as this folder is in the place of its mount.
+    job.sh("cd data; mkdir loops; for name in $(ls run2); do ln -s $name loops/$name; done");
+    let script = r#"mount --bind data/loops data/run2 && exec "$@""#;
+    let [blind @ .., third] = options_of::<3>();
+    let third = job.start_under(&["unshare", "--mount", "sh", "-c", script, "sh"], &third);
+    let mut blind = blind.map(|it| start_without(&job, "data/run2", &it));
+    wait_until("the work is done", || {
+        blind[0].has_exited() || job.status().to_string().contains("to check the plan")
+    });
+    assert!(!blind[0].has_exited(), "the output has not waited");
+    job.sh(&format!("nsenter --target {} --mount --wd umount -l data/run2", third.pid()));
+    assert_all_stop(&job, blind, &[DIFFERENT]);
+    let _ = third.wait();
+    let again = start(&job, 2, (&[0, 1], "data/run2"), "");
+    assert_all_stop(&job, again, &[".3 found inputs", "dispute-overruled"]);
+    job.finish(start(&job, 2, (&[], ""), "--overwrite"));
+}
+
+#[test]
+fn but_one_with_a_damaged_copy_of_a_file_in_a_folder_is_outvoted() {
+    if !machine::have_root() {
+        return;
+    }
+    for place in [0, 2] {
+        let (job, hosts) = start_with_a_damaged_copy("in", place);
+        finish_without(&job, hosts.into(), &[place]);
+    }
+}

@@ -1,0 +1,308 @@
+//! Makes sure that no live host sees inputs which the job has missed.
+//!
+//! A host that cannot plan or list, for whatever reason, has no say in the votes on the inputs. Yet it
+//! may be the only one with some mount. So the leader's host has one host [count](Count) the inputs for
+//! each table of mounts but the members' commonest, be it a member, excluded, or waiting to join. If it
+//! finds more than most of a few members do, the job stops.
+//!
+//! An error is no answer, and the output waits for one, within the [limit](super::latecomers) of all
+//! such waits. An excluded host is asked again now and then, since it may have been mended.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use logstep_api::Setting;
+use logstep_collective::view::{Mounts, Trial, View};
+use logstep_io::{
+    task::{self, JoinSet},
+    time::{Instant, timeout},
+};
+use logstep_protocol::{
+    ballot::{Electorate, MOST_ENVOYS},
+    coverage::Coverage,
+    dispute::{Claim, Find},
+    message::record::{EpochRecord, Halt},
+};
+use logstep_timing::{Backoff, FOR_EVER, SECOND_OPINION, TRIALS};
+use tokio::sync::Mutex;
+
+use super::{
+    event::{Event, Events},
+    witness::{Counted, Witness},
+};
+use crate::launch::count::Count;
+
+/// So many members count too, if a host finds more than they are known to.
+const CONTROLS: usize = 3;
+
+/// How long a count is awaited, by how many have been overdue. The inputs may simply be many.
+const PATIENCE: Backoff = Backoff { first: SECOND_OPINION, factor: 10, limit: FOR_EVER };
+
+/// A host that is asked again spends at most one part in so many of its time counting.
+const REST: u32 = 10;
+
+/// The census of one launch.
+pub(super) struct Census {
+    launch: u64,
+    input_options: Vec<Setting>,
+    /// The hosts of the latest epoch that may be asked, by their mounts.
+    hosts: BTreeMap<Mounts, Vec<Candidate>>,
+    /// Its first members, in the order in which they vote.
+    voters: Vec<(SocketAddr, Mounts)>,
+    /// Hosts that have turned out not to be running the command.
+    gone: BTreeSet<SocketAddr>,
+    tables: BTreeMap<Mounts, Table>,
+    /// What a member has found lately. A host that finds no more needs no controls.
+    usual: Arc<Mutex<Coverage>>,
+    objection: Option<Objection>,
+    witness: Arc<Witness>,
+    events: Events,
+}
+
+#[derive(Clone)]
+struct Candidate {
+    address: SocketAddr,
+    /// Why it is excluded, if it is.
+    exclusion: Option<String>,
+}
+
+/// How far the census is with one table of mounts.
+#[derive(Default)]
+struct Table {
+    is_heard: bool,
+    is_being_asked: bool,
+    /// No host is asked again before then.
+    rests_until: Duration,
+    asked: u32,
+    overdue: u32,
+}
+
+/// What has come of asking one host.
+pub(super) struct Answer {
+    launch: u64,
+    mounts: Mounts,
+    took: Duration,
+    outcome: Outcome,
+}
+
+enum Outcome {
+    NothingMore,
+    More(Objection),
+    Gone(SocketAddr),
+    Failed,
+    Overdue,
+}
+
+struct Objection {
+    halt: Halt,
+    /// The members that have found less.
+    controls: Vec<SocketAddr>,
+}
+
+/// One host's count, and the controls that it may take.
+struct Inquiry {
+    host: Candidate,
+    controls: Vec<SocketAddr>,
+    patience: Duration,
+    input_options: Vec<Setting>,
+    usual: Arc<Mutex<Coverage>>,
+    witness: Arc<Witness>,
+}
+
+impl Census {
+    /// Takes an epoch that this host leads, and its census of the last that it has led.
+    pub fn for_epoch(
+        earlier: Option<Self>,
+        EpochRecord { view, launch, .. }: &EpochRecord,
+        witness: Arc<Witness>,
+        events: Events,
+    ) -> Self {
+        let earlier = earlier.filter(|it| it.launch == launch.id);
+        let (tables, usual, mut objection) =
+            earlier.map(|it| (it.tables, it.usual, it.objection)).unwrap_or_default();
+        // A member that has since been outvoted on the inputs was no measure.
+        let is_outvoted = |host: &SocketAddr| {
+            let mut trials = view.excluded.iter().filter(|it| it.address == *host);
+            trials.any(|it| matches!(it.trial, Trial::Plan | Trial::List { .. }))
+        };
+        objection.take_if(|it| it.controls.iter().any(is_outvoted));
+        let electorate = Electorate::new(view.hosts.iter().map(|host| host.mounts));
+        let voters = electorate.voters(0).map(|at| (view.hosts[at].address, view.hosts[at].mounts));
+        Self {
+            launch: launch.id,
+            input_options: launch.input_options.clone(),
+            hosts: candidates(view, &electorate),
+            voters: voters.take(MOST_ENVOYS).collect(),
+            gone: BTreeSet::new(),
+            tables,
+            usual,
+            objection,
+            witness,
+            events,
+        }
+    }
+
+    /// Takes a host that waits to join, and has other mounts than the members.
+    pub fn handle_applicant(&mut self, address: SocketAddr, mounts: Mounts) {
+        if self.hosts.len() < 3 * MOST_ENVOYS && self.voters.iter().all(|it| it.1 != mounts) {
+            self.hosts.entry(mounts).or_insert(vec![Candidate { address, exclusion: None }]);
+        }
+    }
+
+    /// Asks the hosts that are due. Each answer comes as an event, for [`Self::handle_answer`].
+    pub fn poll(&mut self, now: Duration) {
+        for (&mounts, hosts) in self.hosts.iter().filter(|_| self.objection.is_none()) {
+            let table = self.tables.entry(mounts).or_default();
+            if table.is_being_asked || now < table.rests_until {
+                continue;
+            }
+            let is_due = |it: &&Candidate| {
+                !self.gone.contains(&it.address) && (!table.is_heard || it.exclusion.is_some())
+            };
+            let mut in_turn = hosts.iter().filter(is_due).cycle();
+            let Some(host) = in_turn.nth(table.asked as usize % hosts.len()) else { continue };
+            let controls = self.voters.iter().filter(|(_, theirs)| *theirs != mounts);
+            let inquiry = Inquiry {
+                host: host.clone(),
+                controls: controls.map(|&(address, _)| address).take(CONTROLS).collect(),
+                patience: PATIENCE.after(table.overdue),
+                input_options: self.input_options.clone(),
+                usual: Arc::clone(&self.usual),
+                witness: Arc::clone(&self.witness),
+            };
+            table.is_being_asked = true;
+            let (launch, events) = (self.launch, self.events.clone());
+            task::spawn(async move {
+                let began = Instant::now();
+                let outcome = inquiry.run().await;
+                let answer = Answer { launch, mounts, took: began.elapsed(), outcome };
+                let _ = events.send(Event::Counted(answer));
+            });
+        }
+    }
+
+    pub fn handle_answer(&mut self, answer: Answer, now: Duration) {
+        let table = self.tables.get_mut(&answer.mounts).filter(|_| answer.launch == self.launch);
+        let Some(table) = table else { return };
+        let mut pause = TRIALS.after(table.asked);
+        match answer.outcome {
+            Outcome::NothingMore => {
+                (table.is_heard, pause) = (true, pause.max(REST * answer.took));
+            }
+            Outcome::More(objection) => (table.is_heard, self.objection) = (false, Some(objection)),
+            Outcome::Gone(host) => _ = self.gone.insert(host),
+            Outcome::Failed => {}
+            Outcome::Overdue => table.overdue += 1,
+        }
+        (table.is_being_asked, table.rests_until) = (false, now + pause);
+        table.asked += 1;
+    }
+
+    /// Whether some table has yet to be heard.
+    pub fn is_incomplete(&self) -> bool {
+        self.hosts.iter().any(|(mounts, hosts)| {
+            !self.tables.get(mounts).is_some_and(|table| table.is_heard)
+                && hosts.iter().any(|host| !self.gone.contains(&host.address))
+        })
+    }
+
+    /// How the launch is to end, if some host has found more than the members.
+    pub fn objection(&self) -> Option<Halt> {
+        self.objection.as_ref().map(|it| it.halt.clone())
+    }
+}
+
+/// A few hosts for each of the members' commonest tables but the first, and for a few that only excluded
+/// hosts have.
+fn candidates(view: &View, electorate: &Electorate) -> BTreeMap<Mounts, Vec<Candidate>> {
+    let envoys = electorate.envoys(0, |_| true);
+    let mut tables = Vec::from_iter(envoys.into_iter().map(|at| view.hosts[at].mounts));
+    let excluded = Electorate::new(view.excluded.iter().map(|it| it.mounts));
+    tables.extend(excluded.envoys(0, |_| true).into_iter().map(|at| view.excluded[at].mounts));
+    let members = view.hosts.iter().map(|it| (it.mounts, it.address, None));
+    let all =
+        members.chain(view.excluded.iter().map(|it| (it.mounts, it.address, Some(&it.reason))));
+    let with = |table: &Mounts| {
+        let hosts = all.clone().filter(|(mounts, ..)| mounts == table).take(MOST_ENVOYS);
+        let hosts = hosts.map(|(_, address, why)| Candidate { address, exclusion: why.cloned() });
+        (*table, hosts.collect())
+    };
+    tables.iter().filter(|table| **table != tables[0]).map(with).collect()
+}
+
+impl Inquiry {
+    async fn run(self) -> Outcome {
+        let count = match timeout(self.patience, self.ask(self.host.address)).await {
+            Ok(Counted::Found(count)) => count,
+            Ok(Counted::Gone) => return Outcome::Gone(self.host.address),
+            Ok(Counted::Unknown) => return Outcome::Failed,
+            Err(_) => return Outcome::Overdue,
+        };
+        // The lock has the members count for one table at a time, which mostly does for all.
+        let mut usual = self.usual.lock().await;
+        if count.inputs.exceeds(&usual) {
+            match self.hear_controls(&count).await {
+                Ok(covering) => *usual = covering,
+                Err(outcome) => return outcome,
+            }
+        }
+        if count.error.is_none() { Outcome::NothingMore } else { Outcome::Failed }
+    }
+
+    /// Gives what a member finds that has all of this `count`, unless most lack some. They count after
+    /// that host, so inputs that are added meanwhile do no harm.
+    async fn hear_controls(&self, count: &Count) -> Result<Coverage, Outcome> {
+        let ask = |&host: &SocketAddr| {
+            let counted = timeout(self.patience, self.ask(host));
+            async move { (host, counted.await) }
+        };
+        let mut answers: JoinSet<_> = self.controls.iter().map(ask).collect();
+        let (mut short, mut covering, mut no_answer) = (Vec::new(), Vec::new(), Outcome::Failed);
+        while 2 * short.len() <= self.controls.len()
+            && 2 * covering.len() < self.controls.len()
+            && let Some(answer) = answers.join_next().await
+        {
+            match answer {
+                Ok((_, Ok(Counted::Found(theirs)))) if !count.inputs.exceeds(&theirs.inputs) => {
+                    covering.push(theirs.inputs);
+                }
+                Ok((host, Ok(Counted::Found(theirs)))) if theirs.error.is_none() => {
+                    short.push((host, theirs));
+                }
+                Ok((_, Err(_))) => no_answer = Outcome::Overdue,
+                _ => {}
+            }
+        }
+        if short.len() > covering.len() {
+            return Err(Outcome::More(self.object(count, &short)));
+        }
+        covering.pop().ok_or(no_answer)
+    }
+
+    fn ask(&self, host: SocketAddr) -> impl Future<Output = Counted> + Send + use<> {
+        let (witness, input_options) = (Arc::clone(&self.witness), self.input_options.clone());
+        async move { witness.count(host, input_options).await }
+    }
+
+    fn object(&self, count: &Count, short: &[(SocketAddr, Count)]) -> Objection {
+        let Candidate { address: finder, exclusion } = self.host.clone();
+        let views = short.iter().map(|(host, it)| format!("\n  on host {}: {it}", host.ip()));
+        let cause = format!(
+            "the hosts see different files in the folders or patterns of the inputs:{}\n  on host {}: \
+             {count}{}\nCheck their mounts, and that no input is being written. Then run the same \
+             command again.",
+            String::from_iter(views),
+            finder.ip(),
+            exclusion.map(|why| format!(". It is excluded: {why}")).unwrap_or_default()
+        );
+        let found = Find::Count { input_options: self.input_options.clone(), inputs: count.inputs };
+        Objection {
+            halt: Halt::Disputed { cause, claims: vec![Claim { finder, found }] },
+            controls: short.iter().map(|&(host, _)| host).collect(),
+        }
+    }
+}

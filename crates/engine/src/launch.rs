@@ -36,15 +36,17 @@ use logstep_store::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::rerun::Unchecked;
 use self::{
     edits::Work,
     overwrite::{Discard, History, Unconfirmed},
     panel::{Finding, Panel, Question},
-    rerun::{Errand, Tick},
+    rerun::{Errand, Look, Tick},
 };
 use crate::{
     JobSpec,
     date::unix_ms,
+    errors::outlast_trouble,
     listing::{
         self,
         checks::{self, Preview, Size},
@@ -532,10 +534,12 @@ fn share_check(
     match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
         (Some(pass), Errand::CheckInputs) => {
             let (spec, launch) = (spec.clone(), launch.clone());
-            pass.look_again(move |tick| {
-                check_visible_items(&spec, &check_visible_plan(&spec, &launch)?, tick)
+            pass.look_again(move |look, tick| match look {
+                Look::Full => {
+                    check_is_unchanged(&spec, &launch, &CommitLog::open(&spec.state, "checker"))
+                }
+                Look::Visible => check_has_nothing_new(&spec, &launch, tick),
             })
-            .context(Disputed)
         }
         _ => Ok(()),
     }
@@ -546,8 +550,8 @@ fn share_check(
 ///
 /// `tick` is called as it gets on.
 pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
-    let sources = check_visible_plan(spec, launch)?;
-    let check = |tick: Tick| check_visible_items(spec, &sources, tick);
+    let sources = check_visible_plan(spec, launch)?.unwrap_or_default();
+    let check = |tick: Tick| check_visible_items(spec, &sources, tick).map(drop);
     match logstep_launcher::host_number(&spec.options) {
         Some(host) if !sources.is_empty() => {
             rerun::check_once_for_excluded(&spec.state, host, tick, check)
@@ -556,27 +560,52 @@ pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Resu
     }
 }
 
-/// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources.
-fn check_visible_plan(spec: &JobSpec, launch: &Launch) -> Result<Vec<Source>> {
-    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(Vec::new()) };
-    if let Ok(old) = plans::read_dependencies(state, launch.id) {
-        refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
-    }
-    Ok(new.plan.sources)
-}
-
-/// The same for the files of those sources.
-fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result<()> {
-    if sources.is_empty() {
+/// Refuses any input that is new or edited since a finished `launch`. What keeps this host from planning
+/// or listing may be a new input too, so it then counts them.
+fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    if let Some(sources) = check_visible_plan(spec, launch)?
+        && check_visible_items(spec, &sources, tick)?
+    {
         return Ok(());
     }
     let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
-    match (|| commit_log.ledger(commit_log.count()?))() {
-        Ok(Some(saved)) => {
-            refuse(state, checks::new_or_edited(&*spec.job, sources, (&saved, state), tick))
-        }
-        _ => Ok(()),
+    // A host that cannot see the job's own files has nothing to compare.
+    let (Ok(planned), Ok(Some(saved))) = (
+        plans::read_dependencies(state, launch.id),
+        commit_log.count().and_then(|records| commit_log.ledger(records)),
+    ) else {
+        return Ok(());
+    };
+    let read = planned.input_bytes(&[]) + saved.listings().map(|it| it.totals.bytes).sum::<u64>();
+    let found = outlast_trouble(|| {
+        let (found, looked) = count::take(&*spec.job);
+        looked.or_else(|error| if found.bytes > read { Ok(()) } else { Err(error) })?;
+        Ok(found.bytes)
+    })?;
+    ensure!(found <= read, "there are inputs of {found} bytes, and the job has read only {read}");
+    Ok(())
+}
+
+/// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,
+/// unless it cannot plan.
+fn check_visible_plan(spec: &JobSpec, launch: &Launch) -> Result<Option<Vec<Source>>> {
+    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(None) };
+    if let Ok(old) = plans::read_dependencies(state, launch.id) {
+        refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
     }
+    Ok(Some(new.plan.sources))
+}
+
+/// The same for the files of those sources. Says whether it could list them all.
+fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result<bool> {
+    if sources.is_empty() {
+        return Ok(true);
+    }
+    let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
+    let Ok(Some(saved)) = (|| commit_log.ledger(commit_log.count()?))() else { return Ok(false) };
+    let found = checks::new_or_edited(&*spec.job, sources, (&saved, state), tick);
+    let is_whole = found.iter().all(Option::is_some);
+    refuse(state, found.into_iter().flatten().flatten().collect()).map(|()| is_whole)
 }
 
 /// Refuses the word of other hosts that the job is complete, if this one finds no output. It takes

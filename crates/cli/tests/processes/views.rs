@@ -1142,6 +1142,69 @@ fn a_later_host_whose_inputs_hang_takes_the_first_ones_word() {
 }
 
 #[test]
+fn unless_it_has_other_mounts_and_so_may_be_the_only_one_with_a_new_input() {
+    if !machine::have_root() {
+        return;
+    }
+    for fault in [Fault::Hold, Fault::Error(Errno::ACCESS)] {
+        let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
+        start_without(&job, "in/b", "").wait().assert_success();
+        start_without(&job, "in/b", &format!("{list} --host-index 0")).wait().assert_success();
+        await_verdict(&job);
+        job.write("hold", "");
+        let looks = Calls::all("opendir", "in/b");
+        let sick = job.start_faulty(looks, fault, &format!("{list} --host-index 1"));
+        sick.wait().assert_refused(&["cannot tell whether they hold new inputs"]);
+    }
+}
+
+#[test]
+fn nor_does_it_pass_the_job_if_it_must_refuse_that_input() {
+    if !machine::have_root() {
+        return;
+    }
+    let (calling, _data) = two_runs();
+    for (job, hidden, unfit) in [
+        (two_folders("cat"), "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
+        (
+            calling,
+            "data/run2",
+            "for run in data/run2/*; do cp $run/00001_R1.fq.gz $run/lone_R1.fq.gz; done",
+        ),
+    ] {
+        let list = Job::loopback_hosts(2);
+        start_without(&job, hidden, "").wait().assert_success();
+        start_without(&job, hidden, &format!("{list} --host-index 0")).wait().assert_success();
+        await_verdict(&job);
+        job.sh(unfit);
+        job.run(&format!("{list} --host-index 1")).assert_refused(&["the job has read only"]);
+    }
+}
+
+#[test]
+fn a_change_just_after_other_hosts_have_run_the_job_again_is_refused() {
+    if !machine::have_root() {
+        return;
+    }
+    // The last time, the later hosts have other mounts than the first.
+    for (change, hidden) in
+        [("echo 1 >>in/b/1", ""), ("rm in/b/1", ""), ("echo 1 >in/b/2", "empty")]
+    {
+        let (job, list) = (two_folders("cat"), Job::loopback_hosts(3));
+        job.sh("mkdir empty");
+        job.run("").assert_success();
+        job.run(&format!("{list} --host-index 0")).assert_success();
+        await_verdict(&job);
+        let run =
+            |index| start_without(&job, hidden, &format!("{list} --host-index {index}")).wait();
+        run(1).assert_success();
+        await_verdict(&job);
+        job.sh(change);
+        run(2).assert_refused(&["in/b/"]);
+    }
+}
+
+#[test]
 fn but_a_later_host_that_only_lacks_inputs_takes_the_first_ones_word() {
     if !machine::have_root() {
         return;

@@ -44,7 +44,7 @@ use crate::{
     date::unix_ms,
     errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     launch::{
-        Disputed, Outset, Unpublished, is_needless,
+        Disputed, Outset, Unchecked, Unpublished, is_needless,
         overwrite::Unconfirmed,
         panel::{Finding, Objection},
     },
@@ -269,7 +269,7 @@ impl LogClient {
             self.epoch_log.outdate_seal();
         }
         match self.log_status(heartbeat.as_ref()) {
-            Err(error) if error.is::<Disputed>() => Err(error),
+            Err(error) if error.is::<Disputed>() || error.is::<Unchecked>() => Err(error),
             // These say nothing of whether the job has changed.
             Err(error) if error.is::<Unpublished>() => Err(error),
             Err(error) if is_trouble(&error) || wrong_mount_in(&error).is_some() => Err(error),

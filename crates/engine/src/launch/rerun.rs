@@ -9,6 +9,9 @@
 //!
 //! No one host's verdict stands for all. A refusal gets a second opinion. A pass may come of a missing
 //! mount, so the other hosts share a [second look](Pass::look_again) with those that have their mounts.
+//!
+//! A host cannot tell whether it is late for one run or early for the next. So it takes no verdict on a
+//! second look that was there before it came. That makes one look after another for as long as hosts come.
 
 use std::{
     io,
@@ -20,7 +23,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use logstep_io::{
     fs, process,
     sync::{Mutex, mpsc},
@@ -33,6 +36,7 @@ use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, ROUND, SECOND_OPINION, VE
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::Disputed;
 use crate::{
     errors::system_errors,
     report,
@@ -48,13 +52,13 @@ const REFUSERS: u8 = 2;
 /// How long a verdict is awaited before another round begins.
 const PATIENCE: Backoff = Backoff { first: OVERDUE, factor: 2, limit: FOR_EVER };
 
-const UNCHECKED: &str = "this host's look at the inputs does not get on, so it takes another host's word that \
-    they are unchanged. Check its mounts";
+const UNCHECKED: &str =
+    "this host cannot check the inputs, so it takes another host's word that they are unchanged";
 
 #[derive(Serialize, Deserialize)]
 enum Verdict {
-    /// By a check that `took` so long.
-    Passed { took: Duration },
+    /// By a check that `took` so long, on a host with these `mounts`.
+    Passed { took: Duration, mounts: u64 },
     /// Made `by` one host, which is the last of so many `hosts` to refuse.
     Refused { message: String, hosts: u8, by: u64 },
 }
@@ -74,12 +78,14 @@ struct Rounds<'a> {
     progress: &'a dyn Fn() -> Option<Vec<u8>>,
     folder: PathBuf,
     host: u64,
+    /// Whether a recent verdict counts, though it was there before this host came.
+    takes_earlier: bool,
 }
 
 /// What is left for a host to do.
 enum Turn {
-    /// Take the verdict of the round with this number.
-    Accept(u64, Verdict),
+    /// Take the verdict of a round, and whether that was there before this host came.
+    Accept { round: u64, verdict: Verdict, is_earlier: bool },
     /// Make the check for this round, after so many refusals.
     Check { round: u64, refusals: u8 },
 }
@@ -95,7 +101,28 @@ pub struct Pass {
     host: u64,
     /// How long the check took.
     took: Duration,
+    /// Whether it was made with this host's mounts.
+    is_alike: bool,
+    /// Whether it was over before this host came.
+    is_earlier: bool,
 }
+
+/// What a second look is to refuse.
+#[derive(Clone, Copy)]
+pub enum Look {
+    /// Only inputs that are new or edited, since this host may lack a mount.
+    Visible,
+    /// Any change. The pass was made with the same mounts, and may be of an earlier run.
+    Full,
+}
+
+/// A host with other mounts than the one that has passed a job may be alone in seeing a change.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the job is finished, and another host has found it unchanged. But this host has other mounts, and \
+     cannot tell whether they hold new inputs. Check them, then run the same command again"
+)]
+pub struct Unchecked;
 
 /// Gives the result of `check`, as made by host number `host`, or else the pass of another of the same run.
 pub fn check_once(
@@ -108,7 +135,8 @@ pub fn check_once(
         Errand::CheckInputs => folder_of(state, command_digest()),
         Errand::Publish(launch) => folder_of(state, launch),
     };
-    take_turn(&Rounds { progress: &|| last_check::progress(state), folder, host }, |_| check())
+    let progress = &|| last_check::progress(state);
+    take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)
 }
 
 /// As [`check_once`], for the excluded hosts that have this one's mounts. `check` calls its argument as
@@ -120,32 +148,41 @@ pub fn check_once_for_excluded(
     check: impl FnOnce(Tick) -> Result<()>,
 ) -> Result<()> {
     let folder = folder_of(state, with_own_mounts(command_digest()));
-    take_ticking_turn(folder, host, tick, |_, tick| check(tick))
+    take_ticking_turn(folder, host, tick, check)
 }
 
 impl Pass {
     /// Gives the result of `look`, as made by one of the hosts that have taken this pass and have this
     /// one's mounts. Only the first few sets of mounts get a look, since every host may have its own.
     ///
-    /// If the look hangs, the pass stands. Planning does not tick, so it gets far longer than the check took.
-    pub fn look_again(self, look: impl FnOnce(Tick) -> Result<()> + Send + 'static) -> Result<()> {
-        let patience = 3 * self.took + SECOND_OPINION;
+    /// If the look hangs, the pass stands only for a host with the same mounts. Planning does not tick, so
+    /// it gets far longer than the check took.
+    pub fn look_again(
+        self,
+        look: impl FnOnce(Look, Tick) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (patience, is_alike) = (3 * self.took + SECOND_OPINION, self.is_alike);
+        let kind = if is_alike && self.is_earlier { Look::Full } else { Look::Visible };
         let ((sender, result), has_advanced) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
         let advances = Arc::clone(&has_advanced);
         thread::spawn("second-look", move || {
             let tick = || advances.store(true, Relaxed);
-            let _ = sender.send(self.look_again_for(with_own_mounts(0), &tick, look));
+            let mounts = with_own_mounts(kind as u64);
+            let _ = sender.send(self.look_again_for(mounts, &tick, |tick| look(kind, tick)));
         })?;
-        loop {
+        let trouble = loop {
             match result.recv_timeout(patience) {
-                Ok(looked) => return looked,
+                Ok(Err(error)) if is_storage_failure(&error) => break error,
+                Ok(looked) => return looked.context(Disputed),
                 Err(_) if has_advanced.swap(false, Relaxed) => {}
-                Err(_) => {
-                    report::warn(&[UNCHECKED.to_owned()]);
-                    return Ok(());
-                }
+                Err(_) => break anyhow!("its look does not get on"),
             }
+        };
+        if !is_alike {
+            return Err(trouble.context(Unchecked));
         }
+        report::warn(&[format!("{UNCHECKED}: {trouble:#}")]);
+        Ok(())
     }
 
     fn look_again_for(
@@ -159,10 +196,14 @@ impl Pass {
             made.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
         };
         let folder = self.round.join(format!("{mounts:016x}"));
-        // A later round goes on with what the first has begun, and needs no place of its own.
-        take_ticking_turn(folder, self.host, tick, |round, tick| match round {
-            Some(1) if (0..MOST_ENVOYS).all(is_taken) => Ok(()),
-            _ => look(tick),
+        // Later rounds keep the place that the first has taken.
+        let placed = folder.join("placed");
+        take_ticking_turn(folder, self.host, tick, |tick| {
+            if !fs::try_exists(&placed).unwrap_or(true) && (0..MOST_ENVOYS).all(is_taken) {
+                return Ok(());
+            }
+            let _ = fs::File::create_new(&placed);
+            look(tick)
         })
     }
 }
@@ -176,7 +217,7 @@ fn take_ticking_turn(
     folder: PathBuf,
     host: u64,
     tick: Tick,
-    check: impl FnOnce(Option<u64>, Tick) -> Result<()>,
+    check: impl FnOnce(Tick) -> Result<()>,
 ) -> Result<()> {
     let (sign, seen, shown) =
         (Arc::new(folder.join("progress")), Mutex::new(None), Mutex::new(None));
@@ -201,28 +242,31 @@ fn take_ticking_turn(
             }
         }
     };
-    take_turn(&Rounds { progress, folder, host }, |round| check(round, &show)).map(drop)
+    take_turn(&Rounds { progress, folder, host, takes_earlier: false }, || check(&show)).map(drop)
 }
 
 fn folder_of(state: &Path, name: u64) -> PathBuf {
     state.join(RERUNS).join(format!("{name:016x}"))
 }
 
-/// `check` is told the number of its round, if it has one.
-fn take_turn(
-    rounds: &Rounds,
-    check: impl FnOnce(Option<u64>) -> Result<()>,
-) -> Result<Option<Pass>> {
+fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<Option<Pass>> {
     match rounds.await_turn() {
-        Ok(Turn::Accept(round, Verdict::Passed { took })) => {
-            Ok(Some(Pass { round: rounds.path(round), host: rounds.host, took }))
+        Ok(Turn::Accept { round, verdict: Verdict::Passed { took, mounts }, is_earlier }) => {
+            let is_alike = mounts == with_own_mounts(0);
+            Ok(Some(Pass {
+                round: rounds.path(round),
+                host: rounds.host,
+                took,
+                is_alike,
+                is_earlier,
+            }))
         }
-        Ok(Turn::Accept(_, Verdict::Refused { message, .. })) => Err(anyhow!(message)),
+        Ok(Turn::Accept { verdict: Verdict::Refused { message, .. }, .. }) => Err(anyhow!(message)),
         Ok(Turn::Check { round, refusals }) => {
             let began = Instant::now();
-            let result = check(Some(round)).map(|()| None);
+            let result = check().map(|()| None);
             let verdict = match &result {
-                Ok(_) => Verdict::Passed { took: began.elapsed() },
+                Ok(_) => Verdict::Passed { took: began.elapsed(), mounts: with_own_mounts(0) },
                 // A storage failure says nothing about the inputs and may pass, so do not record it
                 // as a verdict.
                 Err(error) if is_storage_failure(error) => return result,
@@ -237,7 +281,7 @@ fn take_turn(
             result
         }
         // The state folder of a finished job may well be read-only.
-        Err(_) => check(None).map(|()| None),
+        Err(_) => check().map(|()| None),
     }
 }
 
@@ -246,7 +290,10 @@ impl Rounds<'_> {
         fs::create_dir_all(&self.folder)?;
         let (mut joined, mut refusals, mut overdue) = (Vec::new(), 0, 0);
         let (mut latest, mut refuser) = (self.latest()?, None);
-        if latest > 0 && self.sign(latest, self.host) && self.is_fresh(latest) {
+        refresh(&self.path(latest));
+        let decided = fs::try_exists(self.path(latest).join("verdict"))?.then_some(latest);
+        let may_join = decided.is_none() || self.takes_earlier;
+        if latest > 0 && may_join && self.sign(latest, self.host) && self.is_fresh(latest) {
             joined.push(latest);
         }
         loop {
@@ -258,7 +305,9 @@ impl Rounds<'_> {
                         continue;
                     }
                 }
-                Some((round, verdict)) => return Ok(Turn::Accept(round, verdict)),
+                Some((round, verdict)) => {
+                    return Ok(Turn::Accept { round, verdict, is_earlier: decided == Some(round) });
+                }
                 None if joined.is_empty() => {}
                 None => overdue += 1,
             }
@@ -393,12 +442,32 @@ mod tests {
     fn a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts() {
         let state = tempfile::tempdir().unwrap();
         for (sets, expected) in [(1, 1), (3, 3), (50, MOST_ENVOYS as u32), (1, 1)] {
+            let take =
+                |host| check_once(state.path(), Errand::CheckInputs, host, || Ok(())).unwrap();
+            let passes = Vec::from_iter(parallel::each(0..51, take).into_iter().flatten());
+            assert_eq!(passes.len(), 50);
             let looks = AtomicU32::new(0);
-            parallel::each(0..50, |host| {
-                let pass = check_once(state.path(), Errand::CheckInputs, host, || Ok(())).unwrap();
-                let look = |_: Tick| Ok(_ = looks.fetch_add(1, Relaxed));
-                pass.map(|pass| pass.look_again_for(host % sets, &|| {}, look).unwrap())
+            let look_again = |at: usize, company: &[&Pass]| {
+                let mounts = (at % sets) as u64;
+                let round = passes[at].round.join(format!("{mounts:016x}/1"));
+                let look = |tick: Tick| {
+                    looks.fetch_add(1, Relaxed);
+                    while !company.iter().all(|it| round.join(format!("host-{}", it.host)).exists())
+                    {
+                        tick();
+                        thread::sleep(ROUND / 100);
+                    }
+                    Ok(())
+                };
+                passes[at].look_again_for(mounts, &|| {}, look).unwrap();
+            };
+            // All come while their look is under way.
+            parallel::each(0..50, |at| {
+                look_again(at, &Vec::from_iter(passes.iter().skip(at % sets).step_by(sets)));
             });
+            assert_eq!(looks.swap(0, Relaxed), expected);
+            // Those that come after it look again, if they have a place.
+            (0..sets).for_each(|at| look_again(at, &[]));
             assert_eq!(looks.into_inner(), expected);
         }
     }
@@ -407,7 +476,7 @@ mod tests {
     fn a_verdict_is_awaited_for_as_long_as_the_last_check_advances() {
         let (state, looks) = (tempfile::tempdir().unwrap(), AtomicU32::new(0));
         let progress = &|| Some(vec![looks.fetch_add(1, Relaxed).min(4) as u8]);
-        let rounds = Rounds { progress, folder: state.path().into(), host: 0 };
+        let rounds = Rounds { progress, folder: state.path().into(), host: 0, takes_earlier: true };
         assert!(rounds.await_verdict(&mut vec![1], Duration::ZERO).is_none());
         assert_eq!(looks.into_inner(), 6);
     }
@@ -435,7 +504,12 @@ mod tests {
     #[test]
     fn a_host_does_not_wait_out_each_round_that_has_no_verdict() {
         let state = tempfile::tempdir().unwrap();
-        let rounds = |progress| Rounds { progress, folder: state.path().into(), host: 0 };
+        let rounds = |progress| Rounds {
+            progress,
+            folder: state.path().into(),
+            host: 0,
+            takes_earlier: true,
+        };
         let (others, looks) = (rounds(&|| None), AtomicU32::new(0));
         // While it waits, the first round ends in a refusal. Only the last of those that follow has a verdict.
         let progress = || {
@@ -444,7 +518,7 @@ mod tests {
                 let refusal = Verdict::Refused { message: String::new(), hosts: 1, by: 1 };
                 others
                     .announce(1, &refusal)
-                    .and(others.announce(3, &Verdict::Passed { took: ROUND }))
+                    .and(others.announce(3, &Verdict::Passed { took: ROUND, mounts: 0 }))
                     .unwrap();
             }
             None
@@ -452,7 +526,7 @@ mod tests {
         fs::create_dir(others.path(1)).unwrap();
         assert!(matches!(
             rounds(&progress).await_turn(),
-            Ok(Turn::Accept(_, Verdict::Passed { .. }))
+            Ok(Turn::Accept { verdict: Verdict::Passed { .. }, .. })
         ));
         assert_eq!(looks.load(Relaxed), 1);
     }
@@ -460,7 +534,12 @@ mod tests {
     #[test]
     fn a_host_that_meets_a_refusal_late_waits_for_the_second_opinion_that_is_under_way() {
         let state = tempfile::tempdir().unwrap();
-        let rounds = |progress| Rounds { progress, folder: state.path().into(), host: 0 };
+        let rounds = |progress| Rounds {
+            progress,
+            folder: state.path().into(),
+            host: 0,
+            takes_earlier: true,
+        };
         let (others, looks) = (rounds(&|| None), AtomicU32::new(0));
         let refusal = Verdict::Refused { message: String::new(), hosts: 1, by: 1 };
         // While it waits, two rounds end in a refusal, and a third begins.
@@ -469,14 +548,14 @@ mod tests {
                 (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
                 (1..=2).for_each(|round| others.announce(round, &refusal).unwrap());
             } else {
-                others.announce(3, &Verdict::Passed { took: ROUND }).unwrap();
+                others.announce(3, &Verdict::Passed { took: ROUND, mounts: 0 }).unwrap();
             }
             None
         };
         fs::create_dir(others.path(1)).unwrap();
         assert!(matches!(
             rounds(&progress).await_turn(),
-            Ok(Turn::Accept(_, Verdict::Passed { .. }))
+            Ok(Turn::Accept { verdict: Verdict::Passed { .. }, .. })
         ));
     }
 
@@ -486,7 +565,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         // A write to it never returns.
         mknodat(CWD, folder.path().join("progress"), FileType::Fifo, Mode::RWXU, 0).unwrap();
-        let check = |_, tick: Tick| {
+        let check = |tick: Tick| {
             tick();
             Ok(())
         };

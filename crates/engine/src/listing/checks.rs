@@ -87,19 +87,18 @@ pub fn changed(
     found.into_iter().filter_map(Result::transpose).collect()
 }
 
-/// [`changes::new_or_edited`] for every source. One that this host cannot list says nothing.
+/// [`changes::new_or_edited`] for every source. It is `None` for one that this host cannot list.
 pub fn new_or_edited(
     job: &dyn Job,
     sources: &[Source],
     (saved, state): (&Ledger, &Path),
     tick: &(dyn Fn() + Sync),
-) -> Vec<String> {
+) -> Vec<Option<Vec<String>>> {
     let check = |old: &&Listing| {
         tick();
         changes::new_or_edited(job, sources.get(old.source as usize)?, (old, state), tick).ok()
     };
-    let found = parallel::map_on(THREADS, &Vec::from_iter(saved.listings()), check);
-    found.into_iter().flatten().flatten().collect()
+    parallel::map_on(THREADS, &Vec::from_iter(saved.listings()), check)
 }
 
 /// As [`all`], for about the first [`PREVIEW_FILES`]. A job may hold all files of a source in memory

@@ -11,21 +11,6 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "the edit went unnoticed")]
-fn an_edit_just_after_another_hosts_rerun_is_refused() {
-    let job = Job::grouping(b"old\n");
-    job.finish([job.start("")]);
-    let list = Job::loopback_hosts(3);
-    job.finish([0, 1].map(|index| job.start(&format!("{list} --host-index {index}"))));
-    // The verdicts stay recent, however slow the test is.
-    job.sh("echo new >>in0; find out.state/reruns -name verdict -exec touch -d '1 hour' {} +");
-    assert!(
-        !job.run(&format!("{list} --host-index 2")).status.success(),
-        "the edit went unnoticed"
-    );
-}
-
-#[test]
 #[should_panic(expected = "a sound host was excluded")]
 fn a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded() {
     let job = half_done("seq 1000000 1999999 >in/a; echo 1 >in/b", 1, "cat", "--whole-files");

@@ -1,11 +1,7 @@
 //! Hosts that start long before the others, or long after.
 
 use crate::{
-    harness::{
-        Job,
-        file_faults::{Calls, Fault},
-        machine, wait_until,
-    },
+    harness::{Job, machine, wait_until},
     views::{ON_THE_COPY, await_verdict, copied, start_without, two_folders},
 };
 
@@ -44,20 +40,4 @@ fn a_host_that_lacks_some_inputs_of_a_finished_job_exits_as_the_others_do() {
     let exit = blind.wait();
     assert!(!exit.stderr.contains("is no longer an input"), "it has refused the finished job");
     exit.assert_success();
-}
-
-#[test]
-#[should_panic(expected = "it has passed a stale output")]
-fn the_only_host_with_a_new_input_refuses_a_finished_job_though_it_plans_slowly() {
-    assert!(machine::have_root(), "it has passed a stale output, but it takes root to show");
-    let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
-    start_without(&job, "in/b", "").wait().assert_success();
-    start_without(&job, "in/b", &format!("{list} --host-index 0")).wait().assert_success();
-    await_verdict(&job);
-    job.write("hold", "");
-    let looks = Calls::all("opendir", "in/b");
-    let slow = job.start_faulty(looks, Fault::Hold, &format!("{list} --host-index 1"));
-    wait_until("it is overdue", || slow.stderr().contains("takes another host's word"));
-    job.sh("rm hold");
-    assert!(!slow.wait().status.success(), "it has passed a stale output");
 }

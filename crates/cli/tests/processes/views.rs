@@ -1364,6 +1364,37 @@ fn an_input_that_is_hidden_from_most_hosts_for_a_moment_does_not_end_the_launch(
 }
 
 #[test]
+fn nor_does_one_that_they_lack_for_longer_while_another_host_finds_it() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, hosts) = start_with_most_unmounted(6);
+    job.finish(hosts);
+}
+
+/// Starts three hosts, of which the last two get the input's mount once the first has planned so often.
+pub fn start_with_most_unmounted(plans: usize) -> (Job, [Host; 3]) {
+    let mut job = two_folders("cat");
+    job.set("--input", "in/a/1");
+    job.sh("cp in/a/1 expected");
+    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+    let options = |index| format!("{list} --host-index {index}");
+    // There is no file `hold`, so these calls are only counted.
+    let mut first = job.start_faulty(Calls::all("open64", "in/a/1"), Fault::Hold, &options(0));
+    let [second, third] = [1, 2].map(|index| start_without(&job, "in/a", &options(index)));
+    wait_until("it has planned again and again", || {
+        first.has_exited() || job.matching_calls() >= OPENS_A_PLAN * plans
+    });
+    assert!(!first.has_exited(), "the launch has ended");
+    for host in [&second, &third] {
+        job.sh(&format!("nsenter --target {} --mount --wd umount -l in/a", host.pid()));
+    }
+    (job, [first, second, third])
+}
+
+const OPENS_A_PLAN: usize = 2;
+
+#[test]
 fn one_that_stays_hidden_from_them_is_refused_with_their_names() {
     let job = Job::grouping(b"b\na\n");
     for host in start_with_most_blind(&job, 1..=1000) {

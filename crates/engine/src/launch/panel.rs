@@ -18,7 +18,7 @@ use logstep_protocol::{
     coverage::Coverage,
     message::record::Sight,
 };
-use logstep_timing::{ROUND, UNSEEN};
+use logstep_timing::{ROUND, STORAGE_WAIT, UNSEEN};
 use serde::{Deserialize, Serialize};
 
 use super::disputes::Demand;
@@ -89,8 +89,14 @@ pub struct Panel<'a> {
     pub heard: Vec<Mounts>,
     /// What some have found beyond others, if a question could not be settled for that reason.
     pub demands: Vec<Demand>,
-    /// Whether most of those could not find or use some file.
-    were_most_blind: bool,
+    /// Whether the last question was settled by hosts that could not find or use some file.
+    blindness: Option<Blindness>,
+}
+
+/// Which of the hosts that have answered could not find some file.
+enum Blindness {
+    OfMost,
+    OfAll,
 }
 
 /// Why a host does not go ahead with what it has found.
@@ -124,21 +130,30 @@ impl<'a> Panel<'a> {
             asks_envoys: true,
             heard,
             demands: Vec::new(),
-            were_most_blind: false,
+            blindness: None,
         }
     }
 
     /// As [`Self::settle`], but it asks again for a few seconds while most hosts cannot find some file.
-    /// Its mount may be about to come, as when thousands of hosts wait for an automounter.
+    /// Its mount may be about to come, as when thousands of hosts wait for an automounter. If
+    /// some host does find the file, it is no slip of the user's, and is awaited for longer.
     pub fn settle_patiently<T>(
         &mut self,
         question: &Question,
         look: impl Fn() -> Result<(T, Sight)>,
     ) -> Result<(T, usize)> {
-        let mut pauses = UNSEEN.pauses();
+        let (mut pauses, mut first_missed) = (UNSEEN.pauses(), None);
         loop {
             let settled = self.settle(question, None, &look);
-            match pauses.next().filter(|_| std::mem::take(&mut self.were_most_blind)) {
+            let waited = first_missed.get_or_insert_with(Instant::now).elapsed();
+            let pause = match self.blindness.take() {
+                Some(Blindness::OfAll) => pauses.next(),
+                Some(Blindness::OfMost) => {
+                    pauses.next().or((waited < STORAGE_WAIT).then_some(UNSEEN.limit))
+                }
+                None => None,
+            };
+            match pause {
                 Some(pause) => thread::sleep(pause),
                 None => return settled,
             }
@@ -264,7 +279,9 @@ impl<'a> Panel<'a> {
             Finding::Sight(_) => format!("it finds {odd}, and other hosts find {winner}"),
             _ => format!("it cannot plan the job, and another host can: {odd}"),
         };
-        self.were_most_blind = matches!(winner, Finding::Blind(_));
+        let is_seen = findings.iter().any(|(_, it)| matches!(it, Finding::Sight(_)));
+        let blindness = if is_seen { Blindness::OfMost } else { Blindness::OfAll };
+        self.blindness = matches!(winner, Finding::Blind(_)).then_some(blindness);
         let odd = findings.iter().filter(|(_, finding)| finding != winner);
         match winner {
             Finding::Sight(_) if winner == own => {

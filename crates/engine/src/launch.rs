@@ -46,7 +46,7 @@ use self::{
 use crate::{
     JobSpec,
     date::unix_ms,
-    errors::outlast_trouble,
+    errors::{outlast_trouble, system_errors},
     listing::{
         self,
         checks::{self, Preview, Size},
@@ -59,7 +59,7 @@ use crate::{
         commit_log::CommitLog,
         files::{self, Folders, out_beside},
         plans::{self, Dependencies, NodePlan},
-        refusal::{listed, refuse, with_inputs},
+        refusal::{Unfit, listed, refuse, with_inputs},
     },
 };
 
@@ -447,7 +447,13 @@ fn survey(
         anchor.find(&state.join("log"))?;
         Err(refusal)
     })?;
-    let mut planned = plan(spec)?;
+    let mut planned = plan(spec).map_err(|why| {
+        // The census would come too late for work that hosts which lack a mount have discarded.
+        match may_overwrite && system_errors(&why).next().is_none() {
+            true => Unfit { why, inputs: count::take(&*spec.job).0 }.into(),
+            false => why,
+        }
+    })?;
     let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
     let mut discard = discard.transpose()?.flatten();
     if history.finished.is_some() && discard.is_none() {

@@ -60,6 +60,20 @@ fn or_it_gets_that_mount_only_once_it_has_been_excluded() {
 }
 
 #[test]
+fn or_it_is_a_member_that_has_at_first_found_what_the_others_do() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders(WAITS);
+    job.sh("mv in/b b; mkdir in/b");
+    let [first, second, third] = start_after(&job, ["true", "true", "mount -t tmpfs none in/b"]);
+    wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 3);
+    job.sh(&format!("nsenter --target {} --mount --wd mount --bind b in/b", third.pid()));
+    wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
+    assert_all_stop(&job, [first, second, third], &["2 inputs of 120 bytes"]);
+}
+
+#[test]
 fn or_it_joins_late_and_must_refuse_a_file_that_only_it_finds() {
     if !machine::have_root() {
         return;
@@ -137,6 +151,22 @@ fn the_output_waits_while_it_meets_errors_and_no_launch_goes_on_without_those_la
     let again = start(&job, 2, (&[0, 1], "data/run2"), "");
     assert_all_stop(&job, again, &[".3 found inputs", "dispute-overruled"]);
     job.finish(start(&job, 2, (&[], ""), "--overwrite"));
+}
+
+#[test]
+fn most_hosts_discard_no_work_while_it_refuses_a_file_that_only_it_finds() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.run("").assert_success();
+    job.sh("seq 9999 | gzip | head -c 999 >in/b/2.gz");
+    let [blind @ .., sound] = options_of::<3>().map(|it| it + " --overwrite");
+    let _sound = job.start(&sound);
+    for host in blind.map(|it| start_without(&job, "in/b", &it)) {
+        host.wait().assert_refused(&[DIFFERENT, "in/b/2.gz"]);
+    }
+    assert!(!job.sh("cat host-*.log").contains("--overwrite discards"));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! finds more than most of a few members do, the job stops.
 //!
 //! An error is no answer, and the output waits for one, within the [limit](super::latecomers) of all
-//! such waits. An excluded host is asked again now and then, since it may have been mended.
+//! such waits. Each table is asked again now and then, since a mount may have been away for a while.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,7 +27,7 @@ use logstep_protocol::{
     dispute::{Claim, Find},
     message::record::{EpochRecord, Halt},
 };
-use logstep_timing::{Backoff, FOR_EVER, SECOND_OPINION, TRIALS};
+use logstep_timing::{Backoff, FOR_EVER, SECOND_OPINION, TRIALS, UNSEEN};
 use tokio::sync::Mutex;
 
 use super::{
@@ -160,10 +160,7 @@ impl Census {
             if table.is_being_asked || now < table.rests_until {
                 continue;
             }
-            let is_due = |it: &&Candidate| {
-                !self.gone.contains(&it.address) && (!table.is_heard || it.exclusion.is_some())
-            };
-            let mut in_turn = hosts.iter().filter(is_due).cycle();
+            let mut in_turn = hosts.iter().filter(|it| !self.gone.contains(&it.address)).cycle();
             let Some(host) = in_turn.nth(table.asked as usize % hosts.len()) else { continue };
             let controls = self.voters.iter().filter(|(_, theirs)| *theirs != mounts);
             let inquiry = Inquiry {
@@ -191,7 +188,11 @@ impl Census {
         let mut pause = TRIALS.after(table.asked);
         match answer.outcome {
             Outcome::NothingMore => {
-                (table.is_heard, pause) = (true, pause.max(REST * answer.took));
+                // An excluded host may be mended at any time. Members are asked ever more seldom.
+                let mut hosts = self.hosts.get(&answer.mounts).into_iter().flatten();
+                let is_excluded = hosts.any(|host| host.exclusion.is_some());
+                let least = if is_excluded { pause } else { now.max(UNSEEN.limit) };
+                (table.is_heard, pause) = (true, least.max(REST * answer.took));
             }
             Outcome::More(objection) => (table.is_heard, self.objection) = (false, Some(objection)),
             Outcome::Gone(host) => _ = self.gone.insert(host),

@@ -23,6 +23,15 @@ struct Changed {
     inputs: Coverage,
 }
 
+/// Any other refusal, by a host that has found some inputs all the same.
+#[derive(Debug, thiserror::Error)]
+#[error("{why:#}")]
+pub struct Unfit {
+    pub why: Error,
+    /// See [`inputs_in`].
+    pub inputs: Coverage,
+}
+
 /// Fails unless there are no differences.
 pub fn refuse(state: &Path, differences: Vec<String>) -> Result<()> {
     if differences.is_empty() { Ok(()) } else { Err(refusal(state, differences)) }
@@ -41,7 +50,8 @@ pub fn with_inputs(mut error: Error, inputs: &Coverage) -> Error {
 /// The inputs that the host that refuses has found, so that hosts which lack a mount cannot outvote it.
 /// A source that has more than its last listing counts as one more.
 pub fn inputs_in(error: &Error) -> Coverage {
-    error.downcast_ref::<Changed>().map(|changed| changed.inputs).unwrap_or_default()
+    let changed = error.downcast_ref::<Changed>().map(|it| it.inputs);
+    changed.or(error.downcast_ref::<Unfit>().map(|it| it.inputs)).unwrap_or_default()
 }
 
 /// The differences for which a check has refused. Any other failure stays one.

@@ -7,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{start_after, start_without, two_folders, two_runs},
+    views::{await_verdict, start_after, start_without, two_folders, two_runs},
 };
 
 #[test]
@@ -73,6 +73,63 @@ fn a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_m
     let others = "mount --bind c in/c";
     let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/b"]);
     assert_has_both_folders(&job, blind);
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_if_its_only_host_hangs_there_for_longer_than_the_output_waits() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    job.write("hold", "");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let options = |index| format!("{list} --host-index {index}");
+    let _sound = job.start_faulty(Calls::all("opendir", "in/b"), Fault::Hold, &options(2));
+    assert_has_both_folders(&job, [0, 1].map(|at| start_without(&job, "in/b", &options(at))));
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_if_its_only_host_has_the_ninth_table_of_mounts() {
+    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
+    let job = two_folders("cat");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(11));
+    let _sound = job.start(&format!("{list} --host-index 10"));
+    // The first three have one table, and do the voting.
+    let [first, second, _others @ ..]: [Host; 10] = std::array::from_fn(|index| {
+        let own = format!("own{}", index.max(2));
+        let script = format!(
+            "mkdir -p {own}; mount -t tmpfs none {own} && mount -t tmpfs none in/b && exec \"$@\""
+        );
+        let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
+        job.start_under(&wrapper, &format!("{list} --host-index {index}"))
+    });
+    assert_has_both_folders(&job, [first, second]);
+}
+
+#[test]
+#[should_panic(expected = "it has passed a stale output")]
+fn a_removal_just_after_a_rerun_is_refused_by_a_host_with_other_mounts() {
+    assert!(machine::have_root(), "it has passed a stale output, but it takes root to show");
+    let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
+    job.run("").assert_success();
+    job.run(&format!("{list} --host-index 0")).assert_success();
+    await_verdict(&job);
+    job.sh("mkdir empty; rm in/b/1");
+    let exit = start_without(&job, "empty", &format!("{list} --host-index 1")).wait();
+    assert!(!exit.status.success(), "it has passed a stale output");
+}
+
+#[test]
+#[should_panic(expected = "it has passed a stale output")]
+fn a_change_just_after_a_rerun_is_refused_by_a_host_with_the_same_mounts_that_cannot_look() {
+    let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
+    job.run("").assert_success();
+    job.run(&format!("{list} --host-index 0")).assert_success();
+    await_verdict(&job);
+    job.sh("echo 1 >in/b/2");
+    let (looks, denial) = (Calls::all("opendir", "in/b"), Fault::Error(rustix::io::Errno::ACCESS));
+    let exit = job.start_faulty(looks, denial, &format!("{list} --host-index 1")).wait();
+    assert!(!exit.status.success(), "it has passed a stale output");
 }
 
 fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {

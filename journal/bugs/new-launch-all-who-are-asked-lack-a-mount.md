@@ -16,13 +16,15 @@ waits for that. So a table is heard though it comes late, or its first host has 
 has, and more than a host with a recorded table finds now, so lanes that are added meanwhile do not stop it.
 A host that refuses saved work says how many inputs it finds, and is not outvoted if they are more.
 An envoy that hangs or crawls gets a last call for each source that it has missed, which runs beside the work for as long as it takes.
-The output waits for those, for a check of the plan, and for a host with new mounts that has applied to join, which is then let in. All those
+A host that can neither plan nor list, or is slow to, is heard by a [census](new-launch-sound-host-is-not-heard.md).
+The output waits for all those, for a check of the plan, and for a host with new mounts that has applied to join, which is then let in. All those
 waits together last 30 s at most, or `--suspect-after` if that is longer (`host/latecomers`). The job then goes on with a warning.
 A host with new mounts that has yet to check the plan by then looks for new inputs as it ends, and exits 1 if it finds one.
 
 **Open.** A host that is alone from start to end cannot know. In one run its folder is empty and the other hosts are dead,
 and it must finish. In another it lacks a mount and the others have yet to start. It sees the same in both.
-The same goes for several hosts, if the only sound one has yet to speak, or hangs for longer than the output waits: no wait tells it from one that hangs for good.
+The same goes for several hosts, if the only sound one has yet to speak, or hangs for longer than the output waits: no wait tells it from one that hangs for good, and the job promises to go on without that.
+Only the eight commonest tables are heard, since thousands of hosts that all differ would each list ten million lanes.
 Equal tables can hide different folders, as when a mount is lost after its host has started, or an automounter fails.
 A host that finds more then looks like one with a stale copy, which must not end the job, so it is excluded and named.
 
@@ -30,7 +32,7 @@ A host that finds more then looks like one with a stale copy, which must not end
 `nor_with_that_of_most_hosts` and the two after it, `but_the_output_waits_a_while_for_that_check` and the three after that, in `crates/cli/tests/processes/views.rs`.
 `planner::tests::a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more` and the two after it,
 and `a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while` with the two after that. Expected to fail:
-`known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the two after it.
+`known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the five after it.
 
 **Cost.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest
 tables lists every source once before its tasks are dealt, even if only one host has it. A table that comes later costs two more listings of each. One host with a mount of its own that

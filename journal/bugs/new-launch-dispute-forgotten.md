@@ -6,7 +6,7 @@
 
 **Cause.** Each launch voted afresh, and nothing stored what an outnumbered host had found.
 
-**Fix.** The stopped launch keeps what each host found beyond the others: the sums of its plan, for those `--input` options, or of up to four sources (`launch/disputes`).
+**Fix.** The stopped launch keeps what each host found beyond the others: the sums of its plan, for those `--input` options, of up to four sources, or of its [count](new-launch-sound-host-is-not-heard.md) (`launch/disputes`).
 The next is refused for as long as it finds less, whatever its hosts and their mounts. Each host that votes lists those sources for itself.
 That looks just like a launch after inputs have been removed on purpose, so the error names a file to make in that case.
 A host that has refused may not have seen everything. The next launch must then have that host, or find more than the others did.

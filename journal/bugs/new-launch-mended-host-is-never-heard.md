@@ -6,8 +6,8 @@
 
 **Cause.** By reading: its answer loses the vote, and yet its table of mounts counts as heard. Its trial then fails in silence, since it finds more inputs than the launch has.
 
-**Open.** No fix has been tried. Such an answer should not count as heard, and a trial that finds more should object.
+**Fix.** The [census](new-launch-sound-host-is-not-heard.md) asks it, excluded or not. A denial is no answer, what is absent is looked for again for four seconds, and the host is asked again for as long as the job runs.
 
-**Test.** Expected to fail: `known_issues::inputs::the_only_host_with_a_mount_is_heard_though_it_is_denied_its_first_look`.
+**Test.** `it_is_heard_though_its_first_looks_are_denied_or_find_nothing` and the two after it, in `crates/cli/tests/processes/census.rs`.
 
-**Cost.** None. The warning that the host is excluded is the only sign.
+**Cost.** That of the census.

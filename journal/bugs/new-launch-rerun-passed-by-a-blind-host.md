@@ -9,15 +9,15 @@ command again. Both exited 0 and left the old output, though the second could se
 
 **Fix.** The hosts that take another's pass share a second look, one for each table of mounts, the passer's too. It refuses an input that is new or edited,
 and the hosts with that table exit 1. They do so under `--overwrite` too, since they may be the ones that lack a mount: at first they did the work again, and a stray lane in a bare
-mount point then cost the right output. For the same reason, a host with other mounts that finds the job unchanged is never outvoted on `--overwrite`. What it cannot find or read says nothing. Only the first eight tables get one, or a cluster whose
+mount point then cost the right output. For the same reason, a host with other mounts that finds the job unchanged is never outvoted on `--overwrite`. What it cannot find says nothing. Only the first eight tables get one, or a cluster whose
 hosts all differ would list every lane on each. The host that passed still exits 0, as [one that is alone](new-launch-all-who-are-asked-lack-a-mount.md) must.
 
-**Open.** The second look is given up after 30 s and three times as long as the first host's check took, so that one that hangs ends. But planning gives no signs of progress, and the first host may have had little to plan.
-So a host that is only slow, as with many new gzip files, passes the stale output, with a warning. That came with the limit. Planning should tick; no fix has been tried.
+The look is given up after 30 s and three times as long as the first host's check took, so that one that hangs ends. At first the pass then stood, so a host that was only slow, as with many new gzip files, passed the stale output.
+Now a host with other mounts than the passer's exits 1 if its look hangs or meets errors, and says that it cannot tell. If it cannot plan or list, it counts the inputs, and refuses if they have more bytes than the job has read.
 
-**Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the three after it, in `crates/cli/tests/processes/views.rs`.
+**Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the three after it, and
+`unless_it_has_other_mounts_and_so_may_be_the_only_one_with_a_new_input` and the one after it, in `crates/cli/tests/processes/views.rs`.
 `rerun::tests::a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts`.
-Expected to fail: `known_issues::launching::the_only_host_with_a_new_input_refuses_a_finished_job_though_it_plans_slowly`.
 
 **Cost.** The rerun of a finished job on several hosts takes up to twice as long, and lists the inputs two to nine times in place of once. A host whose
-own look hangs exits after 30 s or more, with a warning. One host that lacks the mount of a new input now stops `--overwrite` for all.
+own look hangs exits after 30 s or more: with a warning if it has the passer's mounts, and otherwise with status 1. One host that lacks the mount of a new input now stops `--overwrite` for all.

@@ -13,22 +13,20 @@
 **Cause.** 1: a refusal has a `Coverage` only if the job has changed. 2: a failed check of the plan is repeated only in the next epoch, and an envoy that fails twice counts as heard.
 3: the output waits for no excluded host. 4: `check_sources` takes an empty log for no saved work. 5: the look has no limit.
 
-**Fix.** 1, for `stream`: a file that is there and unfit is `Damage`, which no missing mount explains, so such a refusal contests the plan.
-It does not if every `--input` is a file, since no host can then miss one unawares. At first it did, and one damaged copy stopped all hosts.
-2: while storage gives errors, the check of the plan is repeated for as long as the host is a member, and an envoy's listing for 30 s. Both hold the output.
-3: a slow planner is excluded only if another host has its mounts. Otherwise the output waits for it, as for any late host. An excluded host whose mounts were not heard on the plan looks at the inputs as it exits.
-4: a finished job without a ledger is taken for a wrong mount. 5: the look may go 30 s, and three times as long as the first host's check took, without a sign of progress. The pass then stands, with a warning.
+**Fix.** 1 to 3 share a cause: a host that cannot plan or list has no say. So the leader's host takes a *census* beside the work (`host/census`). For each table of mounts but the members' commonest, one host
+counts the files in the inputs' folders and patterns (`Job::find_inputs`), be it a member, excluded or waiting to join. That needs no state folder, reads no input and refuses none.
+If it finds more than most of three members then do, the job saves its work and stops, and [the next launch must find as much](new-launch-dispute-forgotten.md). An error is no answer, and the output waits for one, within its limit.
+Also, 2: while storage gives errors, the check of the plan is repeated for as long as the host is a member, and an envoy's listing for 30 s.
+3: a slow planner is excluded only if another host has its mounts. An excluded host whose mounts were not heard on the plan looks at the inputs as it exits.
+4: a finished job without a ledger is taken for a wrong mount. 5: the look may go 30 s, and three times as long as the first host's check took, without a sign of progress.
 
-**Open.** 1, for `call`: a lane without its mate may come of a missing mount, and an envoy's failure is only a text, so it contests nothing. Nor does the refusal of a host that joins after the launch.
-1, for `stream` with a folder or a list: the refusal contests even if the other hosts have found and read that very file, and counts as a [dispute](new-launch-dispute-forgotten.md).
-Hosts would have to compare their listings apart from their plans.
-2, for `call`: an envoy whose errors last for over 30 s counts as heard, and the output lacks its lanes without a warning.
-3, for `call`: a host that the vote on the plan excludes, as for a read-only state folder, is never asked for its lanes, since only members list.
-Planning gives no signs of progress, so a host whose planning outlasts these limits exits 0 too.
+The first fix of 1 had any unfit file contest the plan, so one host with a damaged copy of a file in a folder stopped all. It is now outvoted, and the census tells whether it has more.
+Under `--overwrite` that would come after work has been discarded, so there a host that cannot plan counts at once.
 
-**Test.** In `crates/cli/tests/processes/views.rs`: `nor_one_whose_first_looks_fail`, `nor_one_whose_looks_fail_for_over_half_a_minute`, `nor_one_that_must_refuse_a_file_which_only_it_finds` and the three after it, `and_so_is_one_with_a_damaged_copy_of_a_file_that_is_named`,
+**Open.** A host whose count hangs or fails for longer than the output waits [is still not heard](new-launch-all-who-are-asked-lack-a-mount.md).
+
+**Test.** `crates/cli/tests/processes/census.rs`. In `views.rs`: `nor_one_whose_first_looks_fail`, `nor_one_whose_looks_fail_for_over_half_a_minute`, `nor_one_that_must_refuse_a_file_which_only_it_finds` and the three after it,
 `a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them`, and `a_later_host_whose_inputs_hang_takes_the_first_ones_word`.
-Expected to fail: `known_issues::inputs::lanes_are_missed_if_their_only_host_refuses_one_of_them` and `lanes_are_missed_if_their_only_host_is_excluded_at_the_launch`, and in `known_issues::launching`,
-`the_output_waits_for_a_host_with_other_mounts_that_meets_errors_as_it_lists` and `a_host_with_a_damaged_copy_of_a_file_in_a_folder_is_outvoted`.
 
-**Cost.** A host with new mounts whose errors last, or that is slow to plan, delays the output by up to 30 s, or `--suspect-after` if that is longer. One with other mounts and a damaged copy of an input stops a `stream` job that reads a folder or a list.
+**Cost.** None if all hosts have the same mounts. Otherwise one host for each of up to 24 tables, and three members, look at every input's size, and again under each new leader. A member repeats that at doubling intervals, and an excluded host for up to a tenth of its time.
+A host with mounts of its own delays the output by up to 4 s if it lacks an input, and by 30 s (or `--suspect-after`) if it hangs or is denied one. An exclusion has four more bytes.

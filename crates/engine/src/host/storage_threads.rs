@@ -49,6 +49,7 @@ use crate::{
         panel::{Finding, Objection},
     },
     state::{
+        commit_log::CommitLog,
         heartbeat::{Heartbeat, HeartbeatReader},
         presence::Presence,
         waiting::Waiting,
@@ -441,7 +442,13 @@ impl LogClient {
         let (launch, dissenters) =
             witness.with_panel(me.address, hosts, |workload, state, panel| {
                 let (entered, epoch) = (Arc::clone(&self.entered), view.epoch);
-                panel.is_overtaken = Box::new(move || *entered.lock() >= epoch);
+                let (log, began) = (CommitLog::anchored(state, "planner"), Instant::now());
+                // A host that has been cut off hears of no epoch, and this thread is the log's only reader.
+                panel.is_overtaken = Box::new(move || {
+                    *entered.lock() >= epoch
+                        || began.elapsed() > OVERDUE
+                            && log.has_epoch_after(outset.records).unwrap_or(false)
+                });
                 panel.looking_since = Arc::clone(&self.planning_since);
                 (workload.prepare(state, outset, panel), std::mem::take(&mut panel.dissenters))
             });

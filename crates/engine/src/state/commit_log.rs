@@ -128,6 +128,16 @@ impl CommitLog {
         Ok(())
     }
 
+    /// Whether an epoch has been opened since the log had so many `records`.
+    pub fn has_epoch_after(&self, records: u64) -> Result<bool> {
+        for position in records..self.count()? {
+            if let Record::Epoch(_) = self.read(position)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The claims that have ended the launch, if that is the last of the first `records`.
     pub fn claims(&self, records: u64) -> Result<Vec<Claim>> {
         Ok(match self.backwards(records).next().transpose()? {

@@ -16,7 +16,7 @@ KEPT_FILES = re.compile(
     r"heartbeat|waiting|secret|report\.(html|json)|provenance\.json|logstep_mqc\.json"
     r"|(log|plans)/.+|listings/.+\.listing|(listings|out)/\.logstep/\d+"
     r"|logs/\w+\.jsonl|reruns/(\w+/\d+/)+(host-\d+|envoy-\d|verdict.*)|reruns/overwrite-\w+/\w+"
-    r"|reruns/again-\w+/(host-\d+|new-run|resumed)|reruns/(\w+/)*progress"
+    r"|reruns/again-\w+/(host-\d+|new-run|resumed)|reruns/(\w+/)*(progress|placed)"
 )
 REPORT_FIELDS = """wall_seconds shared_load_seconds shuffle_seconds total_tasks tasks_run phases
     epochs storage_read_bytes storage_written_bytes spilled_bytes max_peers

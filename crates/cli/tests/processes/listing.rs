@@ -100,8 +100,10 @@ fn the_hosts_of_a_rerun_share_one_check_and_all_refuse_a_changed_input() {
     let list = Job::loopback_hosts(6);
     let rerun = || (0..6).map(|index| job.start(&format!("{list} --host-index {index}")));
     job.finish(rerun());
-    // The check, and one second look.
-    assert_eq!(job.sh("find out.state/reruns -name verdict").lines().count(), 2);
+    // A host that comes after a second look makes another, so only the first check is one for all.
+    let verdicts = |depth| job.sh(&format!("ls out.state/reruns/{depth}/verdict")).lines().count();
+    assert_eq!(verdicts("*/*"), 1);
+    assert!((1..=5).contains(&verdicts("*/*/*/*")));
     job.sh("echo b >>in0");
     rerun().collect::<Vec<_>>().into_iter().for_each(|host| host.wait().assert_refused(&["in0"]));
 }

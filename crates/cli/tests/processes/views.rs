@@ -724,6 +724,20 @@ fn a_host_whose_writes_hang_as_it_plans_leaves_the_launch_to_the_next() {
     job.finish([1, 2].map(|index| job.start(&format!("{list} --host-index {index}"))));
 }
 
+#[test]
+fn a_planner_that_awaits_a_silent_voter_notices_that_the_job_has_been_finished_without_it() {
+    let job = two_folders("cat");
+    job.write("hold", "");
+    let list =
+        format!("{} --threads 1 --start-wait 5m --suspect-after 20m", Job::loopback_hosts(2));
+    let planner = job.start(&format!("{list} --host-index 0"));
+    let looks = Calls::all("opendir", "in/b");
+    let voter = job.start_faulty(looks, Fault::Hold, &format!("{list} --host-index 1"));
+    wait_until("it is asked", || job.matching_calls() > 0);
+    voter.signal_all(Signal::STOP);
+    job.finish([job.start(""), planner]);
+}
+
 /// A campaign with half of each sample's lanes in `data/run2`. The serial run has seen them all.
 pub fn two_runs() -> (Job, TempDir) {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -1375,24 +1389,22 @@ fn nor_does_one_that_they_lack_for_longer_while_another_host_finds_it() {
 /// Starts three hosts, of which the last two get the input's mount once the first has planned so often.
 pub fn start_with_most_unmounted(plans: usize) -> (Job, [Host; 3]) {
     let mut job = two_folders("cat");
-    job.set("--input", "in/a/1");
+    job.set("--input", "in/a");
     job.sh("cp in/a/1 expected");
     let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
     let options = |index| format!("{list} --host-index {index}");
     // There is no file `hold`, so these calls are only counted.
-    let mut first = job.start_faulty(Calls::all("open64", "in/a/1"), Fault::Hold, &options(0));
-    let [second, third] = [1, 2].map(|index| start_without(&job, "in/a", &options(index)));
+    let mut first = job.start_faulty(Calls::all("opendir", "in/a"), Fault::Hold, &options(0));
+    let [second, third] = [1, 2].map(|index| start_without(&job, "in", &options(index)));
     wait_until("it has planned again and again", || {
-        first.has_exited() || job.matching_calls() >= OPENS_A_PLAN * plans
+        first.has_exited() || job.matching_calls() >= plans
     });
     assert!(!first.has_exited(), "the launch has ended");
     for host in [&second, &third] {
-        job.sh(&format!("nsenter --target {} --mount --wd umount -l in/a", host.pid()));
+        job.sh(&format!("nsenter --target {} --mount --wd umount -l in", host.pid()));
     }
     (job, [first, second, third])
 }
-
-const OPENS_A_PLAN: usize = 2;
 
 #[test]
 fn one_that_stays_hidden_from_them_is_refused_with_their_names() {

@@ -179,3 +179,14 @@ fn but_one_with_a_damaged_copy_of_a_file_in_a_folder_is_outvoted() {
         finish_without(&job, hosts.into(), &[place]);
     }
 }
+
+#[test]
+fn nor_does_one_stop_the_job_for_reads_whose_evidence_is_reused() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    job.run("").assert_success();
+    job.sh("mv out old; rm -r out.state");
+    job.finish(start(&job, 3, (&[0, 1], "data/run2"), "--reuse old"));
+}

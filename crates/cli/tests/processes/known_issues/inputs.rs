@@ -78,12 +78,22 @@ fn a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_m
 #[test]
 #[should_panic(expected = "the output lacks a folder")]
 fn a_folder_is_missed_if_its_only_host_hangs_there_for_longer_than_the_output_waits() {
+    assert_is_heard_in_spite_of(Fault::Hold);
+}
+
+#[test]
+#[should_panic(expected = "the output lacks a folder")]
+fn a_folder_is_missed_if_its_only_host_meets_errors_there_for_as_long() {
+    assert_is_heard_in_spite_of(Fault::Error(rustix::io::Errno::IO));
+}
+
+fn assert_is_heard_in_spite_of(fault: Fault) {
     assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
     let job = two_folders("cat");
     job.write("hold", "");
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
     let options = |index| format!("{list} --host-index {index}");
-    let _sound = job.start_faulty(Calls::all("opendir", "in/b"), Fault::Hold, &options(2));
+    let _sound = job.start_faulty(Calls::all("opendir", "in/b"), fault, &options(2));
     assert_has_both_folders(&job, [0, 1].map(|at| start_without(&job, "in/b", &options(at))));
 }
 

@@ -7,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{await_verdict, start_after, start_without, two_folders, two_runs},
+    views::{await_verdict, start_after, start_without, two_folders},
 };
 
 #[test]

@@ -165,8 +165,8 @@ pub fn prepare(
     let question = Question::Launch { command: command_of(spec)?, records, overwrites };
     let (survey, votes) = panel
         .settle_patiently(&question, || survey(spec, anchor, records, overwrites.is_some()))
-        .inspect_err(|_| disputes::remember(spec, anchor, mem::take(&mut panel.demands)))?;
-    disputes::check_plan(spec, anchor, &survey.planned.coverage(), &panel.hosts)?;
+        .inspect_err(|_| disputes::remember(anchor, mem::take(&mut panel.demands)))?;
+    disputes::check_plan(anchor, &survey.planned.coverage(), &panel.hosts)?;
     let Survey { planned, discard, replaces, last_mark, sealed, out, preview } = survey;
     let mounts = mem::take(&mut panel.heard);
     panel.asks_envoys = false;
@@ -273,7 +273,7 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Fi
 /// mounts. The error is that of [`Panel::settle`].
 pub fn second(spec: &JobSpec, anchor: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
     compare_plans(spec, anchor, launch, panel)
-        .inspect_err(|_| disputes::remember(spec, anchor, mem::take(&mut panel.demands)))
+        .inspect_err(|_| disputes::remember(anchor, mem::take(&mut panel.demands)))
 }
 
 fn compare_plans(

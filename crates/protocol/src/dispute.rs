@@ -6,7 +6,6 @@
 
 use std::net::SocketAddr;
 
-use logstep_api::Setting;
 use serde::{Deserialize, Serialize};
 
 use crate::{coverage::Coverage, saved::listing::Totals};
@@ -34,10 +33,5 @@ pub enum Find {
         totals: Totals,
     },
     /// Those that [`Job::find_inputs`](logstep_api::Job::find_inputs) gives.
-    Count {
-        /// The options that name them.
-        input_options: Vec<Setting>,
-        /// What they come to.
-        inputs: Coverage,
-    },
+    Count(Coverage),
 }

@@ -157,20 +157,60 @@ fn nor_once_an_unrelated_mount_has_come_or_gone_or_the_finder_has_lost_its_own()
 }
 
 #[test]
-fn a_dispute_ends_once_the_missing_files_have_been_copied_in_or_the_inputs_are_others() {
+fn a_dispute_ends_once_the_missing_files_have_been_copied_in() {
     if !machine::have_root() {
         return;
     }
-    for (mend, input) in [("cp b/1 in/b", "in"), ("cp in/a/1 expected", "in/a")] {
-        let mut job = two_folders("cat");
-        job.sh("mv in/b b; mkdir in/b");
-        for host in start_after(&job, ["true", "true", "mount --bind b in/b"]) {
-            host.wait().assert_refused(&["the hosts see different files"]);
-        }
-        job.sh(mend);
-        job.set("--input", input);
-        job.finish(start(&job, 2, (&[], ""), ""));
+    let job = disputed();
+    job.sh("cp b/1 in/b");
+    job.finish(start(&job, 2, (&[], ""), ""));
+}
+
+#[test]
+fn but_not_by_other_inputs_or_options_or_a_later_dispute() {
+    if !machine::have_root() {
+        return;
     }
+    let assert_refused = |job: &Job, options| {
+        for host in start(job, 2, (&[], ""), options) {
+            host.wait().assert_refused(&["found inputs", "dispute-overruled"]);
+        }
+    };
+    let mut job = disputed();
+    assert_refused(&job, "--share expected");
+    job.set("--input", "in/a");
+    assert_refused(&job, "");
+    job.set("--input", "in");
+    // These outweigh what is missing, and one of them is in its folder.
+    job.sh("seq 99 >in/a/new; seq 99 >in/b/new");
+    assert_refused(&job, "");
+
+    let job = disputed();
+    job.sh("mkdir c in/c; echo >c/1");
+    for host in start_after(&job, ["true", "mount --bind c in/c", "true"]) {
+        host.wait().assert_refused(&["the hosts see different files"]);
+    }
+    job.sh("cp c/1 in/c");
+    assert_refused(&job, "");
+
+    let (job, _data) = two_runs();
+    for host in start(&job, 3, (&[0, 1], "data/run2"), "") {
+        host.wait().assert_refused(&["the hosts see different files"]);
+    }
+    job.sh("sed -i s/,L,/,L1,/ data/samples.csv");
+    for host in start(&job, 2, (&[0, 1], "data/run2"), "") {
+        host.wait().assert_refused(&["found inputs", "dispute-overruled"]);
+    }
+}
+
+/// Its launch has stopped, since only the third host has the mount `in/b`.
+fn disputed() -> Job {
+    let job = two_folders("cat");
+    job.sh("mv in/b b; mkdir in/b");
+    for host in start_after(&job, ["true", "true", "mount --bind b in/b"]) {
+        host.wait().assert_refused(&["the hosts see different files"]);
+    }
+    job
 }
 
 /// Starts three hosts, each after its own commands.

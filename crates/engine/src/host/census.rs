@@ -300,7 +300,7 @@ impl Inquiry {
             finder.ip(),
             exclusion.map(|why| format!(". It is excluded: {why}")).unwrap_or_default()
         );
-        let found = Find::Count { input_options: self.input_options.clone(), inputs: count.inputs };
+        let found = Find::Count(count.inputs);
         Objection {
             halt: Halt::Disputed { cause, claims: vec![Claim { finder, found }] },
             controls: short.iter().map(|&(host, _)| host).collect(),

@@ -1,13 +1,15 @@
 //! What some host found that others did not, if that has stopped the last launch. The next one must
-//! find it too, whichever hosts take part and whatever their mounts.
+//! find the very same, whichever hosts take part and whatever their mounts. Only that shows that they have
+//! been mended: new files, or another command, could make up for those that are missing. After any such
+//! change, it takes the user's word.
 //!
 //! A dispute over the plan is kept in a file, since a refusal adds nothing to the log. Any
 //! later one is in the record that ends the launch.
 
 use std::{io::ErrorKind::NotFound, net::SocketAddr};
 
-use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Setting, Source, parallel};
+use anyhow::{Context, Result, bail};
+use logstep_api::{Source, parallel};
 use logstep_collective::view::Mounts;
 use logstep_io::fs;
 use logstep_protocol::{
@@ -35,28 +37,19 @@ const DISPUTE: &str = "dispute";
 /// The user makes this file to say that the hosts which have found less are right.
 const OVERRULED: &str = "dispute-overruled";
 
-/// A dispute over the plan.
-#[derive(Serialize, Deserialize)]
-struct Dispute {
-    /// It says nothing of a command that names other inputs.
-    input_options: Vec<Setting>,
-    demands: Vec<Demand>,
-}
-
 /// What one host's finding asks of the next plan.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Demand {
     finder: SocketAddr,
     inputs: Bound,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Bound {
     /// All that the host has found.
-    AtLeast(Coverage),
-    /// More than another host has found. The finder has refused, perhaps before it had seen everything,
-    /// so this holds only while it is not there to look again.
-    MoreThan(Coverage),
+    Found(Coverage),
+    /// The finder has refused, perhaps before it had seen everything, so it has to look again.
+    Unknown,
 }
 
 impl Demand {
@@ -69,66 +62,91 @@ impl Demand {
             let mut short = others
                 .map(|(_, _, other)| other.inputs())
                 .filter(|other| other.count > 0 && finding.inputs().exceeds(other));
-            let bounds = match finding {
-                Finding::Sight(sight) => {
-                    Vec::from_iter(short.next().map(|_| Bound::AtLeast(sight.inputs)))
-                }
-                _ => short.map(Bound::MoreThan).collect(),
+            let inputs = match finding {
+                Finding::Sight(sight) => Bound::Found(sight.inputs),
+                _ => Bound::Unknown,
             };
-            demands.extend(bounds.into_iter().map(|inputs| Self { finder, inputs }));
+            demands.extend(short.next().map(|_| Self { finder, inputs }));
         }
         demands
     }
 
-    fn is_met_by(&self, plan: &Coverage, hosts: &[(SocketAddr, Mounts)]) -> bool {
+    fn outcome(&self, plan: &Coverage, hosts: &[(SocketAddr, Mounts)]) -> Outcome {
         match &self.inputs {
-            Bound::AtLeast(found) => !found.exceeds(plan),
-            Bound::MoreThan(short) => {
-                plan.exceeds(short) || hosts.iter().any(|&(host, _)| host == self.finder)
-            }
+            Bound::Found(found) => Outcome::of(found == plan, found.exceeds(plan)),
+            Bound::Unknown if hosts.iter().any(|&(host, _)| host == self.finder) => Outcome::Same,
+            Bound::Unknown => Outcome::Less,
         }
     }
 }
 
-/// Keeps a dispute over the plan, if there is one. The launch ends whether or not that can be done.
-pub fn remember(spec: &JobSpec, anchor: &Anchor, demands: Vec<Demand>) {
-    if demands.is_empty() {
-        return;
-    }
-    let dispute = Dispute { input_options: spec.job.input_options(), demands };
-    let (bytes, path) =
-        (postcard::to_stdvec(&dispute).expect("it is plain data"), anchor.home().join(DISPUTE));
-    if let Err(error) = patiently(|| replace_within(anchor, &path, bytes.clone(), |_| Ok(()))) {
-        report::warn(&[format!("cannot write {}: {error}", path.display())]);
+/// What is found now, beside what one host has found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Same,
+    Less,
+    Other,
+}
+
+impl Outcome {
+    fn of(is_same: bool, is_less: bool) -> Self {
+        match (is_same, is_less) {
+            (true, _) => Self::Same,
+            (_, true) => Self::Less,
+            _ => Self::Other,
+        }
     }
 }
 
-/// Refuses the plan that has won the vote of these `hosts`, if it lacks what one was found to have.
-pub fn check_plan(
-    spec: &JobSpec,
-    anchor: &Anchor,
-    plan: &Coverage,
-    hosts: &[(SocketAddr, Mounts)],
-) -> Result<()> {
+/// A host whose find keeps the dispute alive, if any does.
+fn unsatisfied(outcomes: &[(SocketAddr, Outcome)]) -> Option<SocketAddr> {
+    let first = |wanted| outcomes.iter().find(|&&(_, it)| it == wanted).map(|&(host, _)| host);
+    first(Outcome::Less)
+        .or_else(|| first(Outcome::Other).filter(|_| first(Outcome::Same).is_none()))
+}
+
+/// Keeps a dispute over the plan, if there is one, with any earlier one that is not settled. The launch
+/// ends whether or not that can be done.
+pub fn remember(anchor: &Anchor, new: Vec<Demand>) {
+    if new.is_empty() {
+        return;
+    }
+    let path = anchor.home().join(DISPUTE);
+    let write = |mut demands: Vec<Demand>| {
+        demands.retain(|old| !new.contains(old));
+        demands.extend(new);
+        let bytes = postcard::to_stdvec(&demands).expect("it is plain data");
+        Ok(patiently(|| replace_within(anchor, &path, bytes.clone(), |_| Ok(())))?)
+    };
+    if let Err(error) = recall(anchor).and_then(write) {
+        report::warn(&[format!("cannot write {}: {error:#}", path.display())]);
+    }
+}
+
+fn recall(anchor: &Anchor) -> Result<Vec<Demand>> {
     let path = anchor.home().join(DISPUTE);
     refresh(anchor.home());
-    let Dispute { input_options, demands } = match patiently(|| fs::read(&path)) {
+    match patiently(|| fs::read(&path)) {
         Ok(bytes) => postcard::from_bytes(&bytes)
-            .with_context(|| format!("{} is damaged: delete it", path.display()))?,
-        Err(error) if error.kind() == NotFound => return Ok(()),
-        Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
-    };
-    if input_options == spec.job.input_options()
-        && let Some(unmet) = demands.iter().find(|it| !it.is_met_by(plan, hosts))
+            .with_context(|| format!("{} is damaged: delete it", path.display())),
+        Err(error) if error.kind() == NotFound => Ok(Vec::new()),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+/// Refuses the plan that has won the vote of these `hosts`, unless it settles the dispute.
+pub fn check_plan(anchor: &Anchor, plan: &Coverage, hosts: &[(SocketAddr, Mounts)]) -> Result<()> {
+    let outcome = |it: Demand| (it.finder, it.outcome(plan, hosts));
+    if let Some(finder) = unsatisfied(&Vec::from_iter(recall(anchor)?.into_iter().map(outcome)))
         && !is_overruled(anchor)?
     {
-        bail!(Objection::Final(refusal(anchor, unmet.finder, "")));
+        bail!(Objection::Final(refusal(anchor, finder)));
     }
     Ok(())
 }
 
-/// Refuses if this host finds less than was claimed. Hosts that agree on a plan
-/// may differ in this, so each checks it for itself, and they vote.
+/// Refuses unless this host finds what was claimed. Hosts that agree on a plan may differ in this, so
+/// each checks it for itself, and they vote.
 pub fn check_claims(
     spec: &JobSpec,
     anchor: &Anchor,
@@ -138,38 +156,32 @@ pub fn check_claims(
     if claims.is_empty() || is_overruled(anchor)? {
         return Ok(());
     }
-    for Claim { finder, found } in claims {
-        if let Find::Count { input_options, inputs } = found
-            && *input_options == spec.job.input_options()
-        {
-            let (ours, looked) = count::take(&*spec.job);
-            if inputs.exceeds(&ours) {
-                looked?;
-                bail!(refusal(anchor, *finder, ""));
+    let digests = sources.iter().map(digest_of).collect::<Result<Vec<_>>>()?;
+    let outcome = |Claim { finder, found }: &Claim| {
+        let outcome = match found {
+            Find::Count(theirs) => {
+                let (ours, looked) = count::take(&*spec.job);
+                if *theirs != ours {
+                    looked?;
+                }
+                Outcome::of(*theirs == ours, theirs.exceeds(&ours))
             }
-        }
-    }
-    let check = |&(place, source): &(u32, &Source)| {
-        let digest = digest_of(source)?;
-        let claims = Vec::from_iter(claims.iter().filter_map(|claim| match &claim.found {
-            Find::Listing { source_digest, totals } if *source_digest == digest => {
-                Some((claim.finder, totals))
+            Find::Listing { source_digest, totals } => {
+                match digests.iter().position(|it| it == source_digest) {
+                    None => Outcome::Other,
+                    Some(place) => {
+                        let source = (place as u32, &sources[place]);
+                        let ours = listing::list(&*spec.job, source, |_, _| Ok(()))?;
+                        let is_same = (totals.tasks, totals.bytes) == (ours.tasks, ours.bytes);
+                        Outcome::of(is_same && !totals.exceeds(&ours), totals.exceeds(&ours))
+                    }
+                }
             }
-            _ => None,
-        }));
-        if claims.is_empty() {
-            return Ok(());
-        }
-        let ours = listing::list(&*spec.job, (place, source), |_, _| Ok(()))?;
-        for (finder, theirs) in claims {
-            ensure!(
-                !theirs.exceeds(&ours),
-                refusal(anchor, finder, &format!(" for {}", source.name))
-            );
-        }
-        Ok(())
+        };
+        Ok((*finder, outcome))
     };
-    parallel::map(&Vec::from_iter((0..).zip(sources)), check).into_iter().collect()
+    let outcomes = parallel::map(claims, outcome).into_iter().collect::<Result<Vec<_>>>()?;
+    unsatisfied(&outcomes).map_or(Ok(()), |finder| bail!(refusal(anchor, finder)))
 }
 
 /// For a launch that has passed both checks. A file that stays does no more than refuse a later one.
@@ -183,11 +195,11 @@ fn is_overruled(anchor: &Anchor) -> Result<bool> {
     patiently(|| fs::try_exists(&path)).with_context(|| format!("cannot read {}", path.display()))
 }
 
-fn refusal(anchor: &Anchor, finder: SocketAddr, place: &str) -> String {
+fn refusal(anchor: &Anchor, finder: SocketAddr) -> String {
     format!(
-        "the last launch stopped because host {} found inputs{place} that are not found now. \
-         Mend the mounts. If those inputs are not wanted, first \
-         run `touch {}`",
+        "the last launch stopped because host {} found inputs that others did not, and this one does \
+         not find the same as that host. Mend the mounts. If they are right, and the inputs or the \
+         command have changed, first run `touch {}`",
         finder.ip(),
         anchor.home().join(OVERRULED).display()
     )

@@ -8,6 +8,7 @@
 
 **Fix.** Whoever publishes notes that it leaves just before the rename. So one host of the next launch knows that it is not late, and begins the next run for all.
 
-**Test.** `test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run` in `python/tests/test_overwrite.py`. It now kills the hosts, where it used to delete their notes.
+**Test.** `test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run` in `python/tests/test_overwrite.py`. It now kills the hosts, where it used to delete their notes, which no kill can leave missing any more.
+Its `start_wait` is longer, so that a host that starts slowly still takes part. With the fix, nothing waits for that long.
 
 **Cost.** If just that host is killed then, and is started again, it takes itself for a new launch, as it did if it was killed a moment later.

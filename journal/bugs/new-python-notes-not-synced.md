@@ -13,7 +13,7 @@ Deleted notes were not missed either. Now each record of how an input first look
 must also have `inputs/` and `runs/id`, its oldest file, which a purge by age takes first.
 
 **Open.** Notes that are lost together with those folders leave no trace: if someone removes a folder within `inputs/`, or restores a copy that was made as the job ran.
-Only the engine's saved work could list them. It is saved by ranges of tasks, and knows nothing of what workers do.
+Only the engine's saved work could list them. It is saved by ranges of tasks, and knows nothing of what workers do. A digest of the notes in each phase's record is left to try.
 
 **Test.** `test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence` in `python/tests/test_faults.py`. `test_a_task_that_writes_many_files_still_has_its_reads_noted`. `test_a_resume_is_refused_if_notes_have_been_deleted`, in `test_resumes.py`, whose last case is expected to fail.
 

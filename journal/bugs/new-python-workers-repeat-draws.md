@@ -6,7 +6,7 @@
 
 **Cause.** Such a sampler moves on without drawing from the generator inside it, which was all that was watched. And only what exists before the fork is watched.
 
-**Fix.** SciPy's samplers count as generators, unless the code calls their `reset`.
+**Fix.** SciPy's samplers count as generators, unless the code calls `reset` on that very variable. At first any object's `reset` did, as a tester saw.
 
 **Open.** A generator that a function makes and keeps is not watched. Its seed may come from the system or from the task, and then its draws are sound. One worker cannot tell, and one that runs a single task never uses it twice.
 

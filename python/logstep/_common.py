@@ -78,7 +78,10 @@ class Rewinds:
         )
 
     def cover(self, cursor: Any) -> bool:
-        method = "reset" if is_a(cursor, _QUASI) else "seed" if is_generator(cursor) else "seek"
+        if is_a(cursor, _QUASI):
+            # Many other objects have that method.
+            return ("reset", id(cursor)) in self.calls
+        method = "seed" if is_generator(cursor) else "seek"
         called = {(method, None), (method, id(cursor))} & self.calls
         return bool(called) and hasattr(cursor, method)
 

@@ -197,8 +197,9 @@ def test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it(run, kind):
     script = f"""
         from scipy.stats import qmc
         it = qmc.{kind}(1, seed=0)
+        def other(thing): return thing and thing.reset()
         with logstep.Job("out", threads=1) as job:
-            job.run(range(3), map=lambda n: [(n, it.random(2))])
+            job.run(range(3), map=lambda n: [(n, other(0) or it.random(2))])
     """
     assert "share the random generator in `it" in run(script, status=1)
     if kind != "LatinHypercube":

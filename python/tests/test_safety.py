@@ -232,6 +232,7 @@ def test_hosts_publish_together_on_another_file_system(start, elsewhere):
 def test_the_output_and_the_saved_step_cannot_be_changed_through_each_other(run, umask):
     run(f"os.umask({umask})\nwith logstep.Job('out') as job: job.run([(0, 0)])")
     assert [it.stat().st_nlink for it in Path("out").iterdir()] == [1, 1, 1]
+    assert mode_of("out/part-00000") == 0o666 & ~int(umask, 8)
 
 
 SWAP = """

@@ -241,11 +241,12 @@ def test_a_call_runs_once_though_a_slow_host_replaces_its_file_with_the_same(lau
     assert ends_of([first])[0] == [0] and Path("ran").read_text() == "01"
 
 
-def test_and_fails_if_that_host_never_catches_up(launch, monkeypatch):
+@pytest.mark.parametrize("write, text", [("write", ""), ("replace", "0")])
+def test_and_fails_if_that_host_never_catches_up(launch, monkeypatch, write, text):
     monkeypatch.setattr(
         sys.modules[__name__], "ROUNDS", "\n    logstep._rewritten._WAIT_SECONDS = 0" + ROUNDS
     )
-    statuses, said = read_while_the_other_host_writes(launch, "replace", "0")
+    statuses, said = read_while_the_other_host_writes(launch, write, text)
     assert statuses == [1] and "is still writing" in said and not answer()
 
 

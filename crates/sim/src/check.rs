@@ -1,4 +1,4 @@
-//! The brief's five promises, held against what can be seen from outside the engine.
+//! The five main promises, held against what can be seen from outside the engine.
 //!
 //! 1. The output equals a single-machine run's: [`Checker::inspect_output`].
 //! 2. It is complete and final, or absent: [`Checker::stored`] and [`Checker::exited`].

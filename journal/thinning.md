@@ -72,9 +72,40 @@ The table is from before [a change to the merging of mates](bugs/new-call-amplic
 and the paralogues have 492 at 300x. No other figure moves by more than 4. At 300x, HLA has 1,828 if clipped mates that stay apart give up their overlap again,
 and 1,754 if mates are not merged by their bases either.
 
+## With all the fixes
+
+The same sets again, against 27d24a8. These are sums over the three seeds, and rows with a star have only the first.
+
+| | Of | 30x, before | after | 300x, before | after |
+| --- | --- | --- | --- | --- | --- |
+| HG001, plain\* | 940 | 0 | 0 | 0 | 0 |
+| HG001 with stutter | 2,820 | 13 | 13 | 1 | 1 |
+| HG001 with short inserts\* | 940 | 10 | 10 | 0 | 0 |
+| One haplotype at 5%\* | 2,126 | 0 | 0 | 0 | 0 |
+| One at 10% | 12,307 | 140 | 141 | 88 | 87 |
+| Both at 10% | 12,590 | 166 | 156 | 109 | 100 |
+| HLA | 16,890 and 18,710 | 1,494 | 1,425 | 2,297 | 1,793 |
+| *H. pylori* | 11,342 | 2,239 | 2,244 | 2,122 | 2,141 |
+| Segmental duplications\* | 897 | 158 | 158 | 150 | 143 |
+| Missing paralogues | 2,668 | 512 | 510 | 1,083 | 482 |
+| Beside structural variants | 1,975 | 2 | 2 | 2 | 2 |
+| SNP sites in 15 people with a missing paralogue\* | 870 and 862 | 7 | 7 | 53 | 1 |
+| Real reads of HG002 and NA12878, at their own depths | 432 | 4 | 4 | | |
+
+At 30x no kind is worse beyond chance. At 300x none is worse than at 30x but HLA. A tenth of the same people's reads gives 1,710 errors there, so 300x is 5% worse:
+689 against 641, 641 against 561, and 463 against 508. One such set moves by a tenth by chance, but [strays](bugs/new-call-strays-pass-at-300x.md) are a known cause.
+
+The sets of full size, at 30x and with seed 561204, compare so with `bench/results/accuracy.json`. The rivals, `ceu`, `calibration` and `breakpoints` were not run again.
+
+| | Plain | Stutter | Short inserts | 5% | 10% | Both at 10% | HLA | *H. pylori* | Duplications | Paralogues | Structural |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Recorded | 0 | 46 | 74 | 6 | 188 | 100 | 504 | 2,745 | 461 | 490 | 15 |
+| Now | 0 | 45 | 76 | 9 | 193 | 77 | 459 | 2,734 | 461 | 484 | 15 |
+
 ## The cost
 
-The evidence grows by 0.1% at 30x and 0.7% at 300x, and by 16 bytes for each file of reads. Its format is now 2, and `--reuse` refuses older outputs.
+Over those sets, the evidence grows by 0.3% at 30x and 0.7% at 300x, with 32 bytes for each file of reads. Its format is now 3, and `--reuse` refuses older outputs.
 
-CPU time did not change beyond the noise of a crowded machine. In five alternating serial runs of development builds over 500 kb, the median was 2.86 s before
-and 2.84 s after at 300x (ranges 2.66 to 3.02, and 2.58 to 3.03), and 0.34 s and 0.31 s at 30x.
+CPU time may have risen by a few percent, within the noise of a crowded machine. In seven alternating serial runs of release builds over 500 kb, the median was 3.09 s before
+and 3.21 s after at 300x (ranges 2.60 to 3.60, and 2.75 to 4.05), and 0.30 s for both at 30x. One run of each small set above, hard ones and all, came to 179 s and 180 s at 300x,
+and to 23 s and 27 s at 30x.

@@ -11,4 +11,4 @@ And a backup that was copied over the state folder turned the output into an old
 
 **Test.** `test_the_output_and_the_saved_step_cannot_be_changed_through_each_other` in `python/tests/test_safety.py`.
 
-**Cost.** The last step's pairs are stored twice, and one host copies them. It used only to read them.
+**Cost.** The last step's pairs are stored twice, and one host copies them. It used only to read them. If the disk has no room for that, the script says so, and its steps stay saved.

@@ -1,5 +1,6 @@
 """What a job raises, and what it warns of."""
 
+import errno
 import os
 import sys
 from contextlib import contextmanager, suppress
@@ -18,7 +19,9 @@ def reporting_storage() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise JobFailed(f"{error}: check this host's mounts, and run the script again") from error
+        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        remedy = "make room" if is_full else "check this host's mounts"
+        raise JobFailed(f"{error}: {remedy}, and run the script again") from error
 
 
 def say(text: str) -> None:

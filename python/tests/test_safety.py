@@ -235,6 +235,19 @@ def test_the_output_and_the_saved_step_cannot_be_changed_through_each_other(run,
     assert mode_of("out/part-00000") == 0o666 & ~int(umask, 8)
 
 
+def test_a_disk_with_no_room_for_that_copy_is_named_and_costs_no_step(run):
+    script = """
+        def fill(event, _):
+            if event == "shutil.copyfile" and not os.path.exists("room"): raise OSError(28, "full")
+        sys.addaudithook(fill)
+        with logstep.Job("out") as job: job.run([(0, 0)])
+    """
+    assert "full: make room" in run(script, status=1)
+    assert sorted(os.listdir()) == ["job.py", "out.state"]
+    Path("room").touch()
+    assert "step 1 is reused" in run(script)
+
+
 SWAP = """
     def swap():
         if not os.path.exists("real"):

@@ -183,7 +183,7 @@ fn the_slices_of_a_lane_never_mix_two_versions_of_it() {
     let held = ["env", &job.preload("held_reads")];
     let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
     job.await_saved_over(10);
-    job.sh("mv R1 R1.sound; mv edited R1; rm hold");
+    job.sh("cp -p R1 R1.sound; mv edited R1; rm hold");
     host.wait().assert_refused(&["R1 may have changed while the job ran"]);
     job.run("--nodes 2 --threads 1").assert_refused(&["R1 may have been edited"]);
     job.assert_no_output();

@@ -735,3 +735,20 @@ fn the_files_that_logstep_has_made_for_another_job_are_not_taken_for_input() {
     job.sh("rm -r data/one");
     job.finish([job.start("")]);
 }
+
+/// Its first attempt sends SIGINT to `whom`, as a scheduler might, and a program then ends early with 0.
+pub fn interrupted_once(whom: &str) -> Job {
+    let job = Job::grouping(b"a\nb\n").args(["--map", "sh tool $$"]);
+    let wait = "until grep -q '^State:.[SZ]' /proc/$1/status; do :; done";
+    job.write(
+        "tool",
+        format!("trap 'exit 0' INT; if mkdir once; then {wait}; kill -INT {whom}; fi; cat"),
+    );
+    job
+}
+
+#[test]
+fn a_task_does_not_count_if_its_shell_is_interrupted_and_a_program_takes_that_calmly() {
+    let job = interrupted_once("$1 $$");
+    job.finish([job.start("--nodes 1 --threads 1")]);
+}

@@ -9,6 +9,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -42,10 +43,22 @@ static void account_for(int status) {
   unseen.status = 0;
 }
 
+/* A shell that waits would outlive a SIGINT that its child has caught. But a scheduler may send that to
+ * every process, and a child that then ends with 0 has not done all its work. So the shell dies of it. */
+static pid_t wait_unless_interrupted(pid_t which, int *how, int options) {
+  struct sigaction own, fatal = {.sa_handler = SIG_DFL};
+  if (!judged || options & WNOHANG || sigaction(SIGINT, NULL, &own) || own.sa_handler == SIG_IGN)
+    return wait4(which, how, options, NULL);
+  sigaction(SIGINT, &fatal, NULL);
+  pid_t child = wait4(which, how, options, NULL);
+  sigaction(SIGINT, &own, NULL);
+  return child;
+}
+
 /* The shell calls this from a signal handler too, where `dlsym` would not be safe. */
 pid_t waitpid(pid_t which, int *result, int options) {
   int how;
-  pid_t child = wait4(which, &how, options, NULL);
+  pid_t child = wait_unless_interrupted(which, &how, options);
   if (child <= 0) return child;
   if (result) *result = how;
   if (!judged || !(WIFEXITED(how) || WIFSIGNALED(how))) return child;

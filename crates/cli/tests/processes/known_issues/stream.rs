@@ -1,6 +1,8 @@
 use crate::{
     harness::Job,
-    streaming::{partly_saved, with_a_program_that_is_killed_once, with_an_excused_host},
+    streaming::{
+        interrupted_once, partly_saved, with_a_program_that_is_killed_once, with_an_excused_host,
+    },
 };
 
 #[test]
@@ -117,4 +119,12 @@ fn a_late_host_whose_start_up_file_is_excused_exits_with_the_others() {
     let exit = other.wait();
     assert!(!exit.stderr.contains("the job has changed"), "the excuse has lapsed too soon");
     exit.assert_success();
+}
+
+#[test]
+#[should_panic(expected = "a task that was cut short has counted")]
+fn a_task_does_not_count_if_only_its_program_is_interrupted() {
+    let job = interrupted_once("$$");
+    job.run("--nodes 1 --threads 1").assert_success();
+    assert!(job.sh("cat out/part-*") == "a\nb\n", "a task that was cut short has counted");
 }

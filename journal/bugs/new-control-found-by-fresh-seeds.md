@@ -28,7 +28,11 @@ a lone host's stalled commit while its log is hidden, a late exclusion for reduc
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
+- A task that crashes the leader's node three times during one commit gets that host excluded, as a commit that crashes would. In a busy job some task runs beside every commit, so that cannot acquit it.
+- If a stall of all storage ends just as `--suspect-after` runs out, a host whose probe has yet to return may be excluded. That has no test, but for seed 9001688 at 9ce69d8f.
+- An outsider exits with a last member whose tasks have failed for its mount. And one that cannot publish a sealed folder waits for a paused member, though it now says why. These have no test either.
 
-**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's.
+**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, that page's,
+and `health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`.
 
-**Cost.** `make test` runs 800 seeds, so at that rate about one commit in twenty meets a failure.
+**Cost.** About one fresh seed in 7,000 fails. `make test` runs 800, so about one in ten of the commits that change their course meets a failure.

@@ -457,7 +457,10 @@ fn a_leader_that_alone_cannot_use_one_file_leaves_the_job_to_another() {
 
 #[test]
 fn leaders_whose_commits_hang_are_excluded_one_after_another() {
-    let (job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(5));
+    let (mut job, hosts) = (Job::numbered(6, "", ""), Job::loopback_hosts(5));
+    // Only a witness whose syncs are quick shows anything, and other tests keep the disk busy.
+    let storage = tempfile::tempdir_in("/dev/shm").unwrap();
+    job.store_in(storage.path());
     job.write("hold", "");
     let start = |index| {
         let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 5m");

@@ -669,6 +669,17 @@ fn a_second_leader_whose_commit_keeps_stalling_is_excluded_too() {
     assert!(bench.excluded() == 1, "it is waited for");
 }
 
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "a sound leader is excluded")]
+fn a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded() {
+    let (mut bench, places) = (Bench::new(), [(6, 0), (7, 0), (8, 0)]);
+    for work in [Work::Map(7.into()), Work::Commit] {
+        bench.replay(work, Cause::Crash { alone: false }, &places);
+    }
+    assert!(bench.excluded() == 0, "a sound leader is excluded");
+}
+
 #[test]
 fn stalls_of_different_commits_do_not_add_up() {
     let mut bench = Bench::new();

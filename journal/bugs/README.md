@@ -29,13 +29,15 @@ also among the README's [known issues](../../README.md#known-issues).
 - large-outputs 4: [`status` said "stopped" while a new launch made the last check](large-outputs-04-status-stopped-while-publishing.md).
 - large-outputs 5: [A file that stays locked after a stall of storage holds up its node's commands](large-outputs-05-locked-file-holds-up-commands.md). **Open.**
 - mounts 11: [A host whose log was hidden exited instead of being excluded](mounts-11-hidden-log-ends-a-host.md).
-- mounts 11: [A sealed folder that is deleted loses the job](mounts-11-sealed-folder-deleted.md).
+- mounts 11: [A sealed folder that is deleted loses the job](mounts-11-sealed-folder-deleted.md). **Open.**
 - new: [The rounds of a join met damaged sections one by one](new-output-damaged-sections-met-one-by-one.md).
 - new: [If the leader dies in the last check, every host makes that check at once](new-output-every-host-publishes.md).
 - new: [Files that were joined from discarded work took up space until the next assembly](new-output-joined-files-outlive-overwrite.md).
 - new: [No output can be replaced on a mount that forbids `chmod` or ACLs](new-output-mount-forbids-chmod.md).
 - new: [The thread that starts commands lost signals, and had its children killed](new-output-starter-loses-signals-and-kills-children.md).
 - new: [The estimate for `ulimit -u` left out the threads that wait for commands](new-output-waiting-threads-not-counted.md).
+- new: [A client's cache can hide a moved output or an edited lane](new-state-cache-hides-a-change.md). **Open.**
+- new: [A locked file that the job did not need kept a bad block from being repaired](new-state-census-waits-for-a-locked-file.md).
 - new: [A rerun deletes in a folder that is no longer the job's](new-state-clean-up-in-a-foreign-folder.md).
 - new: [The last clean-up deleted a user's copies of the report](new-state-copies-of-the-report-deleted.md).
 - new: [Under `--overwrite`, a passing error makes a finished job look changed](new-state-error-taken-for-change.md).
@@ -43,21 +45,34 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md). **Open.**
 - new: [A full disk under stderr failed the job](new-state-full-disk-under-stderr.md).
 - new: [A launch wrote its epoch into a gap in the log](new-state-gap-in-log-is-filled.md).
+- new: [On GlusterFS, a file that had just been given its name was taken for a damaged one](new-state-glusterfs-stub-taken-for-damage.md).
+- new: [Another account could have `logstep index` overwrite the owner's files](new-state-index-follows-a-planted-link.md).
 - new: [Kills leave drafts and probes in a finished state folder](new-state-kills-leave-drafts-and-probes.md).
 - new: [The last host to plan ends the others with its own wrong mount](new-state-last-planner-blames-its-mount.md).
 - new: [The clean-up of a finished job failed the run that overwrote it](new-state-late-clean-up-fails-overwrite.md).
 - new: [A log that was spliced from two histories was believed](new-state-log-of-two-histories.md).
-- new: [A damaged record of tasks that were done again hides an edit](new-state-lost-record-hides-redone-tasks.md). **Open.**
+- new: [A damaged record of tasks that were done again hides an edit](new-state-lost-record-hides-redone-tasks.md).
+- new: [A missing record kept a launch on several hosts from ending](new-state-missing-record-hangs-a-cluster.md).
+- new: [A state folder that was moved between the seal and the rename had the mounts blamed](new-state-moved-after-its-seal.md).
 - new: [`status` called a moved Python project failed](new-state-moved-project-shows-as-failed.md).
+- new: [A disk that is full as the job ends leaves it without `report.json`](new-state-no-report-on-a-full-disk.md). **Open.**
+- new: [A host with an old copy of the output's file system published there](new-state-old-copy-of-the-hidden-folder.md). **Open.**
 - new: [Before Linux 5.8, work was saved in a private folder of the same file system](new-state-old-kernel-confuses-mounts.md).
 - new: [`chmod g+rx` on the state folder lets the group write in it](new-state-opened-folder-is-writable.md).
+- new: [A new output had the group and ACL of the folder around `--state`](new-state-output-takes-access-from-the-state.md).
 - new: [A clean-up that is paused deletes the next job's work](new-state-paused-clean-up.md).
 - new: [`--overwrite` discards the work of a job that is paused on another machine](new-state-paused-job-overwritten.md). **Open.**
-- new: [A sealed job could never be finished once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md). **Open.**
-- new: [One mishap was taken for storage that keeps damaging files](new-state-repairs-are-given-up.md). **Open.**
+- new: [A paused `--overwrite` deleted another job's output](new-state-paused-run-buries-another-output.md).
+- new: [A power cut can hide an output that has been seen](new-state-power-cut-hides-the-output.md). **Open.**
+- new: [A job failed, or could never be finished, once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md). **Open.**
+- new: [One mishap was taken for storage that keeps damaging files](new-state-repairs-are-given-up.md).
 - new: [The report of an overwritten run stayed while the new one ran](new-state-report-outlives-its-run.md).
+- new: [After a restore, `--overwrite` failed in every launch, and gave no way out](new-state-restored-output-blocks-overwrite.md).
+- new: [A job that was killed just before its rename published the answer of an old table](new-state-sealed-job-ignores-an-edit.md).
+- new: [Another account's empty folder cost a job all its work](new-state-stranger-takes-the-outputs-name.md).
 - new: [One unreadable lane failed its sample's listing, even with `--keep-going`](new-state-unreadable-lane-fails-listing.md).
 - new: [A leader that wakes as the job ends may leave a manifest](new-state-woken-leader-leaves-a-manifest.md).
+- new: [A wrong mount misled `--overwrite` as it watched the last run](new-state-wrong-mount-during-the-wait.md).
 - new: [A planner with a wrong mount ends a sound host that is paused](new-state-wrong-mount-ends-a-paused-host.md).
 - new: [A wrong mount on the leader failed `--overwrite` on every host](new-state-wrong-mount-fails-the-replacement.md).
 - storage 1: [The old output passes for the new one, which is deleted](storage-01-old-output-taken-for-new.md).
@@ -88,15 +103,17 @@ also among the README's [known issues](../../README.md#known-issues).
 - mounts 7: [One or two hosts with a wrong view ended the launch for all](mounts-07-few-bad-hosts-end-the-launch.md).
 - mounts 9: [A host without the state's mount ran a job of its own](mounts-09-private-state-runs-its-own-job.md).
 - new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md). **Open.**
+- new: [`campaign.sbatch` was not requeued if its own host crashed](new-launch-batch-host-crash.md).
 - new: [A host exited 0 on the word of others, though it could see that the job was another](new-launch-complete-on-hearsay.md).
-- new: [A launch that stopped because the hosts saw different files was forgotten](new-launch-dispute-forgotten.md). **Open.**
+- new: [A launch that stopped because the hosts saw different files was forgotten](new-launch-dispute-forgotten.md).
 - new: [An excluded host that came late exited 0 though a lane had changed](new-launch-excluded-host-skips-the-lanes.md).
 - new: [A planner whose first writes hung held up the launch for good](new-launch-first-writes-hang.md).
 - new: [The guard of a killed host deleted whatever was in a folder of the right name](new-launch-guard-deletes-a-planted-folder.md).
+- new: [In the shell of `srun -n 2 --pty bash`, a command waited five minutes and failed](new-launch-interactive-srun-shell.md).
 - new: [The last member's own fault ended the launch for hosts that were outside it](new-launch-last-member-fails-for-all.md).
 - new: [A late host exited 1 from a complete job, if it could not read the plans just then](new-launch-late-host-fails-at-the-end.md). **Open.**
 - new: [Each host writes a folder of links in its own `/tmp`](new-launch-links-in-tmp.md). **Open.**
-- new: [A host that missed its mount for a second is never heard](new-launch-mended-host-is-never-heard.md). **Open.**
+- new: [A host that missed its mount for a second is never heard](new-launch-mended-host-is-never-heard.md).
 - new: [A host checked a finished job's inputs again, while another was doing so](new-launch-needless-third-opinion.md).
 - new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md). **Open.**
 - new: [One slow host with mounts of its own held up every listing](new-launch-one-host-sets-the-pace-of-listing.md).
@@ -104,8 +121,9 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The output was made just as the host that it had waited for was let in](new-launch-output-outruns-the-joiner.md).
 - new: [The only host with a mount was outvoted, unless it found a larger number of files](new-launch-outvoted-by-count.md). **Open.**
 - new: [A passing error of storage made all hosts refuse `--overwrite`](new-launch-passing-error-blocks-overwrite.md).
+- new: [A planner that had been cut off waited long after the job was complete](new-launch-planner-outwaits-the-job.md).
 - new: [A lone survivor was refused, where clients make up their own inode numbers](new-launch-remount-taken-for-a-copy.md).
-- new: [A finished job was taken to be up to date, if the host that checked it could not see the change](new-launch-rerun-passed-by-a-blind-host.md). **Open.**
+- new: [A finished job was taken to be up to date, if the host that checked it could not see the change](new-launch-rerun-passed-by-a-blind-host.md).
 - new: [A host that lacks some inputs of a finished job exits 1, though the others exit 0](new-launch-rerun-refused-on-one-host.md). **Open.**
 - new: [One host of two whose writes hang held up the listing](new-launch-second-lister-cannot-write.md).
 - new: [A host with new mounts passed for heard if a listing was slow](new-launch-slow-listing-hides-new-mounts.md).
@@ -143,6 +161,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - flaky 6: [A lock on the heartbeat file holds up the next epoch, a rerun and `status`](flaky-06-locked-heartbeat-holds-up-everyone.md).
 - flaky 7: [The harness held up its own tests for seconds](flaky-07-harness-holds-up-its-tests.md).
 - flaky 8: [Tests raced the jobs that they watched](flaky-08-tests-that-race-their-jobs.md).
+- flaky 9: [One test's mount changed what another test's hosts did](flaky-09-tests-share-a-table-of-mounts.md).
 - known 9: [A crash of the leader that is bound to recur is repeated nine times for each node](known-09-leader-crash-loop.md).
 - new: [Further attempts at a hung task went to the host on which it hung](new-control-attempts-go-back-to-a-hung-host.md).
 - new: [A bad task is named late, or never, if it hangs on one of only three hosts](new-control-bad-task-beside-a-hung-host.md). **Open.**
@@ -169,7 +188,10 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Of two hosts with a failing link, the junior may be excluded, whichever end is bad](new-control-junior-of-two-is-blamed.md). **Open.**
 - new: [Several tasks that each take down their host take down all](new-control-killer-tasks-excuse-each-other.md).
 - new: [The only member holds the job though none of its reads returns](new-control-last-member-cannot-read.md).
+- new: [A last member failed at its first error in a save](new-control-last-member-fails-at-one-error.md). **Open.**
+- new: [A host that had joined late exited 1 from a complete job, if its log was hidden by then](new-control-late-host-with-a-wrong-mount-exits-1.md).
 - new: [Errors of storage on the leader's host alone fail the job on all hosts](new-control-leader-with-storage-errors-fails-the-job.md).
+- new: [A second leader whose commits hung was never replaced](new-control-leaders-whose-commits-hang.md). **Open.**
 - new: [A listing waited for ever for a host whose writes hung](new-control-listing-waits-for-a-hung-host.md).
 - new: [A host was excluded for a reducer that it had made good alone](new-control-lone-host-blamed-later.md).
 - new: [A long task that only one host could run failed the job](new-control-long-task-on-the-only-able-host.md).
@@ -193,6 +215,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The second opinion on a listing waited for a write that nobody needed](new-control-review-waits-for-a-write.md).
 - new: [A short save made a hung reducer look alive](new-control-short-save-hides-a-hung-reducer.md).
 - new: [A leader with a bad link gets a sound host excluded](new-control-slow-leader-gets-another-excluded.md).
+- new: [A sound host is now and then excluded as slow](new-control-sound-host-is-excluded.md). **Open.**
 - new: [Sound files of a withdrawn output were made again](new-control-stale-listing-hides-sound-parts.md).
 - new: [A stall of all hosts' writes got the most senior hosts excluded](new-control-stall-of-all-writes-excludes-seniors.md).
 - new: [A reducer that was given up made the next stall take three times as long](new-control-stall-taken-for-harmless.md).
@@ -235,6 +258,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - large-inputs 8: [`logstep index` passed an edited reference, and a truncated one](large-inputs-08-reference-edit-unnoticed.md).
 - new: [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md). **Open.**
 - new: [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md). **Open.**
+- new: [A sheet was not read as meant: a link that leads nowhere, and a row behind `#`](new-call-dead-link-and-comment-in-a-sheet.md).
 - new: [A deep haploid genotype with mixed reads was decided by the prior](new-call-deep-haploid-genotype-by-prior.md).
 - new: [At 300x, true homozygotes were filtered as `StrandBias`](new-call-deep-homozygotes-fail-strand-bias.md).
 - new: [A duplication beside a long deletion was called as a cluster of false variants](new-call-duplication-beside-deletion.md).
@@ -242,18 +266,20 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A file that is listed twice by way of a link may pass unnoticed](new-call-file-listed-twice-through-link.md).
 - new: [A repeat that had grown by about 30 bases was called too short](new-call-grown-repeat-wrong-length.md).
 - new: [The rules against strays lost true heterozygotes](new-call-grown-repeats-lost-in-deep-piles.md).
-- new: [A homozygous duplication with a SNP in one copy is called at twice its length](new-call-homozygous-duplication-doubled.md). **Open.**
+- new: [A homozygous duplication with a SNP in one copy is called at twice its length](new-call-homozygous-duplication-doubled.md).
 - new: [A hot spot with stray reads has its true homozygotes masked](new-call-hot-spot-with-strays-masked.md). **Open.**
 - new: [Joined CRAM files that store no read names are refused](new-call-joined-cram-without-names.md).
+- new: [Repeats of long units that had grown were lost, or got a wrong length](new-call-long-units-miscounted.md). **Open.**
 - new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
 - new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md). **Open.**
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
 - new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).
 - new: [Under `--reuse`, a new row hides that a pattern has lost files](new-call-reuse-added-row-hides-lost-files.md).
-- new: [Evidence that was reused under another spelling forgets its first one](new-call-reuse-forgets-a-spelling.md). **Open.**
+- new: [Evidence that was reused under another spelling forgets its first one](new-call-reuse-forgets-a-spelling.md).
 - new: [Under `--reuse`, a new file can pass for a lost one of its name, size and date](new-call-reuse-takes-a-twin-for-a-lost-file.md).
 - new: [A site had no record if two alleles explained its reads about as well](new-call-rival-alleles-hide-a-site.md).
 - new: [True heterozygotes were taken for strays, because their reads counted for no allele](new-call-shares-of-clear-reads.md).
+- new: [A SNP within a long duplication may be lost](new-call-snp-within-a-long-duplication.md). **Open.**
 - new: [In short repeats, a few strays made a deep homozygote heterozygous](new-call-strays-in-short-repeats.md).
 - new: [Reads from elsewhere make false heterozygotes more surely at 300x than at 30x](new-call-strays-pass-at-300x.md). **Open.**
 - new: [Two further copies of a stretch are called as one](new-call-triplication-called-as-duplication.md). **Open.**
@@ -312,10 +338,14 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A kill as a script published left a hidden copy of the output](new-python-draft-left-by-kill.md).
 - new: [A Python task that met a full shared disk got its host excluded](new-python-full-disk-blames-host.md).
 - new: [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md). **Open.**
-- new: [Steps that were saved after a kill at the very end of a run are discarded](new-python-late-run-loses-saved-steps.md). **Open.**
+- new: [After a kill, a later step's last file got an earlier step refused](new-python-kill-refuses-an-earlier-step.md).
+- new: [A Python step that is killed before its clean-up keeps its map's output](new-python-killed-step-keeps-its-packs.md). **Open.**
+- new: [A late host put an old round's file under the running step](new-python-late-host-writes-an-old-round.md). **Open.**
+- new: [Steps that were saved after a kill at the very end of a run are discarded](new-python-late-run-loses-saved-steps.md).
 - new: [A Python resume missed edits in later steps, in `python -m`, and behind a frame](new-python-later-step-misses-edits.md).
 - new: [A script whose host lacked the output's mount could still publish there](new-python-lone-host-publishes-privately.md).
 - new: [The notes of what functions had read were not synced, and their loss hid an edit](new-python-notes-not-synced.md). **Open.**
+- new: [A script's output and its last saved step could be changed through each other](new-python-output-linked-to-saved-step.md).
 - new: [A resume mixed two values of a variable that seemed to be only logged, or two listings of a folder](new-python-parameter-taken-for-a-message.md).
 - new: [A Python script failed if a node's port was taken between two steps](new-python-port-taken-between-steps.md).
 - new: [A script published on its own host's view](new-python-publishes-on-one-view.md).
@@ -326,37 +356,49 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A Python resume mixed two versions of a file that it could have compared](new-python-resume-mixes-used-files.md).
 - new: [A Python resume can mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). **Open.**
 - new: [A resumed Python script read the notes of every host](new-python-resume-reads-all-notes.md).
+- new: [A script whose functions used long doubles or an open xarray file could never resume](new-python-same-value-other-digest.md). **Open.**
 - new: [A script that begins by clearing its folders resumed without its tasks' files](new-python-script-clears-its-tasks-files.md). **Open.**
+- new: [A script that begins its result file anew resumed without what tasks had put there](new-python-script-empties-its-tasks-file.md). **Open.**
 - new: [A `seed` on one generator hid that tasks shared another](new-python-seed-excuses-other-generators.md).
 - new: [A saved step's part from another run was believed](new-python-stale-part-believed.md).
+- new: [A script used a folder that another account had put in the place of its state folder](new-python-state-folder-swapped.md). **Open.**
+- new: [A script failed for nothing once its finished job's state folder was removed or moved](new-python-state-removed-or-moved.md).
+- new: [A step began while another host's script was writing its file](new-python-step-begins-before-its-file-is-written.md). **Open.**
 - new: [A damaged step was done again, and the later steps were kept though they no longer held](new-python-step-done-again-under-later-ones.md). **Open.**
 - new: [One build reused the steps that another had saved](new-python-steps-of-two-builds.md).
 - new: [A script that was stopped between steps died by the signal](new-python-stop-between-steps.md).
 - new: [A Python step failed if a task's program removed the task's file](new-python-task-uses-up-its-file.md).
+- new: [A scheduler's signal cut tasks' programs short, and the tasks were saved](new-python-time-limit-saves-cut-tasks.md). **Open.**
 - new: [An unchanged Python job was refused, and could only go on by losing its work](new-python-unchanged-job-refused.md). **Open.**
 - new: [Sound Python scripts failed, or did not resume](new-python-unchanged-script-refused.md).
 - new: [An edit that was undone revived a step whose files it had written over](new-python-undone-edit-revives-a-step.md).
+- new: [A script's later steps were done by another build](new-python-upgrade-between-steps.md).
 - new: [A Python resume mixed versions of things that the guide says are compared](new-python-uses-that-were-not-noted.md).
 - new: [The hosts of a Python job can work with different values of a variable](new-python-variable-differs-by-host.md). **Open.**
 - new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md). **Open.**
 - new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md). **Open.**
+- new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md). **Open.**
 - new: [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md).
 - new: [A `$BASH_ENV` that redirected stderr hid failed stages, and hung `eval`](new-stream-bash-env-redirects-stderr.md).
 - new: [Under `ssh`, what `~/.bashrc` printed went into the output of `stream`](new-stream-bashrc-under-ssh.md).
 - new: [What `eval` or `source` was given could be skipped, with status 0](new-stream-eval-text-lost.md).
 - new: [`source env.sh; tool`, `module load` and `a | grep -q x && b` no longer ran](new-stream-everyday-idioms-refused.md).
+- new: [A late host whose difference was excused exits 1 at the end](new-stream-excuse-lapses-too-soon.md). **Open.**
 - new: [An exported function wrote wrong bytes if a sourced file called it](new-stream-exported-function-loses-accents.md).
 - new: [A mapper whose input never came, or whose retry hung, was not taken over](new-stream-hung-attempt-not-taken-over.md).
+- new: [A mapper that a scheduler's SIGINT had cut short was saved](new-stream-interrupted-mapper-counts.md). **Open.**
 - new: [`echo $MSG` was refused if the message began with a function's name](new-stream-message-taken-for-a-call.md).
-- new: [A missing `$BASH_ENV` passed for unchanged](new-stream-missing-start-up-file.md). **Open.**
+- new: [A missing `$BASH_ENV` passed for unchanged](new-stream-missing-start-up-file.md).
 - new: [Modules that were loaded in other ways, and the files beside them, were not compared](new-stream-module-path-mixes.md). **Open.**
-- new: [Three more spellings let `stream` mix two versions](new-stream-more-spellings-of-a-module.md). **Open.**
+- new: [Three more spellings let `stream` mix two versions](new-stream-more-spellings-of-a-module.md).
 - new: [A resume of `stream` mixed two versions of a file or a script that was named in full](new-stream-named-file-not-compared.md).
+- new: [`stream` took logstep's own files for input](new-stream-own-files-read-as-input.md).
 - new: [Some variables that a command names were not compared](new-stream-parameter-taken-for-a-host-name.md).
 - new: [A resume of `stream` mixed two versions of a data file that is not shared](new-stream-resume-mixes-unnamed-data.md). **Open.**
 - new: [A last backslash, `eval break` and `caller` did not do what they do in bash](new-stream-rewriting-changes-meaning.md).
 - new: [The search for a command's files hung, refused unchanged jobs, and still missed some](new-stream-search-reached-too-far.md). **Open.**
 - new: [A program that was killed in text that logstep had not seen cost lines](new-stream-text-that-runs-unseen.md). **Open.**
 - new: [A harmless failure in a trap that `$BASH_ENV` sets failed the job](new-stream-trap-from-bash-env-fails-job.md). **Open.**
+- new: [A `--whole-files` task times out while logstep reads what its mapper has left](new-stream-unread-rest-times-out.md). **Open.**
 - new: [A script that is never run kept a job from resuming](new-stream-unrelated-script-blocks-resume.md). **Open.**
 - new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md). **Open.**

@@ -5,23 +5,28 @@ of JSON, and the path at which to publish the state with a count.
 """
 
 import os
+import signal
 import sys
 import time
 
 _BEAT_SECONDS = 0.5
 _LOOK_SECONDS = 0.01
+_ENDED, _STOPPED = b"Z", (b"T", b"t")
 
 
-def _is_stopped(process: int) -> bool:
-    with open(f"/proc/{process}/stat", "rb") as file:
-        return file.read().rpartition(b")")[2].split()[0] in (b"T", b"t")
+def _state_of(process: int) -> bytes:
+    """By its open `stat` file, which leads to no later process of the same id."""
+    try:
+        return os.pread(process, 4096, 0).rpartition(b")")[2].split()[0]
+    except ProcessLookupError:
+        return _ENDED
 
 
 def _beat(script: int, descriptor: int, sign: str) -> None:
     draft, published, due, beat = f"{sign}-draft-{os.urandom(8).hex()}", b"", 0.0, 0
-    while os.getppid() == script:
+    while (script_is := _state_of(script)) != _ENDED:
         state = os.pread(descriptor, 1 << 20, 0).partition(b"\n")[0]
-        if (state != published or time.monotonic() > due) and not _is_stopped(script):
+        if (state != published or time.monotonic() > due) and script_is not in _STOPPED:
             published, due, beat = state, time.monotonic() + _BEAT_SECONDS, beat + 1
             try:
                 with open(draft, "wb") as file:
@@ -36,4 +41,10 @@ def _beat(script: int, descriptor: int, sign: str) -> None:
 
 
 if __name__ == "__main__":
-    _beat(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
+    # A scheduler signals every process, and the script may have a handler.
+    for number in signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2:
+        signal.signal(number, signal.SIG_IGN)
+    status = os.open(f"/proc/{sys.argv[1]}/stat", os.O_RDONLY)
+    # The script may wait for all its children.
+    if os.fork() == 0:
+        _beat(status, int(sys.argv[2]), sys.argv[3])

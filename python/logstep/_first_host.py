@@ -16,6 +16,7 @@ from __future__ import annotations
 import json
 import os
 import secrets
+import select
 import subprocess
 import sys
 import time
@@ -136,8 +137,11 @@ class _Leading:
         self._file = os.memfd_create("logstep-first-host")
         self.tell()
         command = [sys.executable, "-I", "-S", _beat.__file__, os.getpid(), self._file, sign]
-        nowhere = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.DEVNULL)
-        self._beat = subprocess.Popen(list(map(str, command)), pass_fds=[self._file], **nowhere)
+        nowhere = dict.fromkeys(["stdin", "stderr"], subprocess.DEVNULL)
+        # This pipe ends when the beat does.
+        self._beat, its_end = os.pipe()
+        subprocess.call(list(map(str, command)), pass_fds=[self._file], stdout=its_end, **nowhere)
+        os.close(its_end)
         sys.addaudithook(self._note_writes)
 
     def tell(self, **news: Any) -> None:
@@ -147,9 +151,10 @@ class _Leading:
     def close(self, ending: Phase) -> None:
         self.tell(phase=ending)
         os.close(self._file)
-        with suppress(subprocess.TimeoutExpired):
-            self._beat.wait(_LAST_BEAT_SECONDS)
-        self._beat.kill()
+        end = select.poll()
+        end.register(self._beat)
+        end.poll(_LAST_BEAT_SECONDS * 1000)
+        os.close(self._beat)
 
     def _note_writes(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_heeded = event in _script_reads.WRITES and _script_reads.is_listening()

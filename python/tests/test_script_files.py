@@ -83,6 +83,24 @@ def test_even_if_it_is_in_a_long_call_that_lets_no_thread_run(launch):
     assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
 
 
+def test_or_if_a_scheduler_signals_its_processes_and_its_script_has_a_handler(launch):
+    between = """import glob
+            def mine(process):
+                try: return (os.getcwd() + "/out.state/runs/first") in open(process + "/cmdline", errors="replace").read()
+                except OSError: return False
+            if job.is_first_host:
+                for beat in filter(mine, glob.glob('/proc/[0-9]*')): os.kill(int(beat[6:]), 10)
+                write(str(turn), lambda: until('out', 15 * turn))"""
+    statuses, said = ends_of(launch(between))
+    assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
+
+
+def test_the_first_hosts_script_has_no_child_that_it_has_not_started(launch):
+    between = """write('0')
+            with __import__('contextlib').suppress(ChildProcessError): os.wait()"""
+    assert ends_of(launch(between, hosts=2))[0] == [0, 0]
+
+
 def test_a_hosts_own_pause_is_not_taken_for_the_first_hosts_silence(monkeypatch):
     clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
     monkeypatch.setattr(_first_host, "time", clock)
@@ -105,7 +123,9 @@ def test_a_step_waits_too_if_the_script_has_asked_an_earlier_job(launch, monkeyp
 
 def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
     statuses, said = ends_of(launch("if job.is_first_host: write(str(1 // (1 - turn)))"))
-    assert statuses == [1, 1, 1] and said.count("JobFailed: the first host's script has failed") == 2
+    assert (
+        statuses == [1, 1, 1] and said.count("JobFailed: the first host's script has failed") == 2
+    )
 
 
 def test_a_finished_job_can_be_run_again_though_the_first_host_is_ahead(launch):

@@ -17,6 +17,7 @@ exported functions. Data files are [still open](new-stream-resume-mixes-unnamed-
 `a_late_host_does_not_start_the_work_again_but_joins_those_that_do`,
 `streaming::a_resume_refuses_another_helper_variable_or_exported_function`, and
 `a_script_is_found_however_its_path_is_put_together`.
+Expected to fail, for the cost below: `known_issues::ending::overwrite_runs_no_task_of_a_finished_job_of_commands_that_has_not_changed`.
 
 **Cost.** `--overwrite` on a finished job of commands takes the whole job's time, where it took none. A late host with
 that option waits for `--start-wait` before it exits. Some resumes are refused for a script or a variable that did not

@@ -13,6 +13,7 @@ on which its task has failed, since it would be given ten minutes on a node wher
 
 **Test.** `streaming::a_slow_command_has_its_files_to_itself`, and `a_retry_avoids_the_node_on_which_its_task_has_failed`
 in the coordinator's `health`.
+Expected to fail, for the cost below: `a_slow_task_with_side_effects_is_also_started_on_an_idle_thread` in `task_queue`.
 
 **Cost.** A mapper that hangs costs a minute and ten times the usual time, instead of a second. With one host of three on which every
 command hangs, a job took 71 s instead of 17 s. `the_tasks_of_a_node_that_crawls_are_taken_over` takes that minute. A slow host that is not excluded holds up the

@@ -9,6 +9,7 @@ and one on a badly overloaded machine was outrun in planning. It breaks P35.
 
 **Open.** No fix has been tried for these three. Such a host loses its unsaved work, and returns once it passes its trial: after 11 s, in the first case. No answer is wrong.
 
-**Test.** None, not even an expected failure.
+**Test.** Expected to fail: `a_host_is_not_blamed_for_its_links_to_two_slow_ones` in the protocol's `judge`. It gives the judge the measurements that we guess were behind the second case.
+The other two have none: a host that is starved or outrun gives the same measurements as a sick one, and no test makes that happen every time by load alone.
 
 **Cost.** None.

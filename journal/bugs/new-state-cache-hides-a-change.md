@@ -7,8 +7,14 @@ A sheet of over 1,000 files is checked against such listings too, so a rerun may
 
 **Cause.** The client answers from its cache.
 
-**Open.** No fix has been tried for listings. To open each of ten million files, or to wait out the cache, would cost every rerun that much. Wait a minute between such a change and the rerun.
+**Open.** Each case has a fix left to try, and neither has been tried. Meanwhile, wait a minute between such a change and the rerun.
 
-**Test.** None, not even an expected failure.
+- *The lane.* `stamps::of_all` opens each file of a small sheet, which gets past NFS's cache, and takes those of a large one from listings. A source of over 64 lanes that hold reads then has none read again whose listed inode and change time are the same. The rerun could open them all, at five requests for each of up to ten million files.
+- *The output.* `whereabouts::occupant` opens the parent first, which has an NFS client ask its server, and believes the name only if the listing agrees. So it takes a client that keeps both in spite of that, as with `nocto` or some FUSE mounts.
+  The rerun could make and delete a file in the output by its path. That reaches the server, but needs the right to write there, and a client may follow the moved folder's handle.
+
+For both, a rerun on a network file system could look again once `CACHE_LIFE` has passed since it began. That is sure for any cache that lasts no longer, but a finished job would take a minute to exit.
+
+**Test.** Expected to fail: both tests in `known_issues::caches`. A preloaded library stands for the client.
 
 **Cost.** None.

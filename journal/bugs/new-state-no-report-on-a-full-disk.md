@@ -8,6 +8,6 @@
 
 **Open.** No fix has been tried. A rerun could write what the log still tells.
 
-**Test.** None, not even an expected failure.
+**Test.** Expected to fail: `known_issues::ending::a_rerun_writes_the_report_for_which_the_disk_had_no_room`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Open.** No fix is possible. The rename and the `fsync` are two calls, and the second cannot come first. Go by the exit status, and not by the folder.
 
-**Test.** None that is expected to fail.
+**Test.** Expected to fail: `known_issues::ending::the_output_is_not_seen_while_a_power_cut_could_take_it_back`. It holds up the `fsync` and sees the output; it cuts no power.
 
 **Cost.** None.

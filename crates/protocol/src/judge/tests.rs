@@ -22,6 +22,8 @@ enum Ailment {
     Processor(f64),
     /// The link is so many times as slow, each way.
     Link(f32),
+    /// It is sound, but only its links to two hosts with slow ones have had much to carry.
+    SlowPeers,
     Lossy,
     /// It is silent for two seconds in every six.
     Flapping,
@@ -148,11 +150,12 @@ impl Campaign {
 fn links(ailment: Ailment, noise: f32, busy: Duration) -> Links {
     let (best_rate, total_rate, least_loss) = match ailment {
         Ailment::Link(slowdown) => (LINK_RATE / slowdown / 4.0, LINK_RATE / slowdown, 0.0),
+        Ailment::SlowPeers => (LINK_RATE / 400.0, LINK_RATE / 200.0, 0.0),
         Ailment::Lossy => (LINK_RATE / 40.0, LINK_RATE / 3.0, 0.04),
         _ => (LINK_RATE / 2.0, 2.0 * LINK_RATE, 0.0),
     };
     Links {
-        strained: 6,
+        strained: if ailment == Ailment::SlowPeers { 2 } else { 6 },
         best_rate: best_rate * noise,
         total_rate: total_rate * noise,
         least_loss,
@@ -277,6 +280,19 @@ fn five_slow_links_of_sixteen_go_together() {
         Campaign::new(16, |id| if id % 3 == 1 { Ailment::Link(100.0) } else { Ailment::None })
             .run(10);
     assert_eq!((campaign.excluded, campaign.epochs), ([1, 4, 7, 10, 13].into(), 2));
+}
+
+#[test]
+#[should_panic(expected = "a sound host is excluded")]
+fn a_host_is_not_blamed_for_its_links_to_two_slow_ones() {
+    let ailment = |id| match id {
+        1 | 2 => Ailment::Link(100.0),
+        3 => Ailment::SlowPeers,
+        _ => Ailment::None,
+    };
+    let excluded = Campaign::new(8, ailment).run(10).excluded;
+    assert!(excluded.contains(&1) && excluded.contains(&2));
+    assert!(!excluded.contains(&3), "a sound host is excluded");
 }
 
 #[test]

@@ -265,3 +265,15 @@ fn a_task_with_side_effects_runs_once_however_long_it_waits() {
     task_queue.handle_idleness(batch, two_minutes, NOW + two_minutes);
     assert!(!task_queue.is_hung(batch), "a task that only waits is started over");
 }
+
+#[test]
+#[should_panic(expected = "it gets no second attempt")]
+fn a_slow_task_with_side_effects_is_also_started_on_an_idle_thread() {
+    let (mut task_queue, batch) = running_alone(None, NOW);
+    let is_overdue = |seconds| {
+        let now = NOW + Duration::from_secs(seconds);
+        task_queue.handle_idleness(batch, Duration::ZERO, now);
+        !task_queue.poll_claims(true, now).overdue.is_empty()
+    };
+    assert!((1..300).any(is_overdue), "it gets no second attempt");
+}

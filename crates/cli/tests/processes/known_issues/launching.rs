@@ -51,3 +51,20 @@ fn a_launch_outlasts_most_hosts_lacking_an_input_for_over_half_a_minute() {
     let (job, hosts) = start_with_most_unmounted(20);
     job.finish(hosts);
 }
+
+#[test]
+#[should_panic(expected = "it has published on the copy")]
+fn a_host_that_is_alone_on_an_old_copy_of_the_outputs_file_system_publishes_nothing() {
+    assert!(machine::have_root(), "it has published on the copy, but it takes root to show");
+    let mut job = Job::numbered(2, "until [ -e go ]; do sleep 0.1; done", "");
+    job.sh("mkdir results");
+    job.store_in(&job.path("results"));
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    let options = format!("--state {} --threads 1", elsewhere.path().display());
+    let earlier = job.start(&options);
+    wait_until("the job runs", || !job.attempts().is_empty());
+    earlier.kill();
+    job.sh("cp -a results copy; touch go");
+    let _ = job.start_under(&ON_THE_COPY, &options).wait();
+    assert!(!job.path("copy/out").exists(), "it has published on the copy");
+}

@@ -23,7 +23,7 @@ Also, 2: while storage gives errors, the check of the plan is repeated for as lo
 The first fix of 1 had any unfit file contest the plan, so one host with a damaged copy of a file in a folder stopped all. It is now outvoted, and the census tells whether it has more.
 Under `--overwrite` that would come after work has been discarded, so there a host that cannot plan counts at once.
 
-**Open.** A host whose count hangs or fails for longer than the output waits [is still not heard](new-launch-all-who-are-asked-lack-a-mount.md).
+A host whose count hangs or fails for longer than the output waits is [another bug, which is open](new-launch-all-who-are-asked-lack-a-mount.md).
 
 **Test.** `crates/cli/tests/processes/census.rs`. In `views.rs`: `nor_one_whose_first_looks_fail`, `nor_one_whose_looks_fail_for_over_half_a_minute`, `nor_one_that_must_refuse_a_file_which_only_it_finds` and the three after it,
 `a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them`, and `a_later_host_whose_inputs_hang_takes_the_first_ones_word`.

@@ -12,6 +12,7 @@ but a function fails if it uses a file that that host has been seen to write at 
 A tester broke the first fix. Its sign came from a thread, which fell silent in a long call into C, went on while the engine hung, and disturbed the watch on the script's files. It now comes from a process,
 and counts for only 30 s while the script is in logstep's own code. The first host also told only of the files that it had written in that launch, and a function failed for merely naming their folder.
 Nor does a host's own pause count as the first's silence now, and all fail if the first host's own code has. A second tester found that process killed by a scheduler's signal, and waited for by `os.wait()`. It now ignores those, and is no child.
+Outside a `with` block there is no sign, and that tester had the others begin a second job too soon. They now fail if the script has asked there, and the first host does not come within `start_wait`.
 
 **Open.** A lost first host's file is not known if a program writes it, or if no launch has reached that line. An older version is then used. To stop whenever that host is lost would stop every script that only prints there.
 

@@ -42,6 +42,8 @@ _ANYWHERE = "anywhere"
 _LOOK_SECONDS = 3
 # The answer may be kept for a later job.
 _has_asked = False
+# Since its last step, and outside a `with` block, where the first host shows no life.
+_has_asked_outside = False
 
 
 class Phase(str, Enum):
@@ -106,16 +108,18 @@ class FirstHost:
         self._role = None
 
     def asked_at(self, line: str) -> None:
-        global _has_asked
+        global _has_asked, _has_asked_outside
+        _has_asked_outside = _has_asked_outside or not self._role
         _has_asked, self._lines = True, [*(it for it in self._lines if it != line), line]
 
     def meet(self, step: int, is_finished: Callable[[], bool]) -> FirstHostFiles:
         """Before a step."""
+        global _has_asked_outside
         files = FirstHostFiles()
         self.tell(step=step, changed=None, phase=Phase.ARRIVED)
         if isinstance(self._role, _Following) and _has_asked:
             files = self._role.await_first(step, self._lines, is_finished)
-        self._lines = []
+        self._lines, _has_asked_outside = [], False
         return files
 
     def tell(self, **news: Any) -> None:
@@ -196,6 +200,11 @@ class _Following:
         if not first or first.step < step:
             if first and first.phase == Phase.FAILED:
                 raise JobFailed(f"the first host's script has failed before step {step}")
+            if not first and _has_asked_outside:
+                raise JobFailed(
+                    "the first host has not begun this job, and may still be making its inputs: do "
+                    "that inside the `with` block, or give a longer start_wait"
+                )
             if not self._unmatched:
                 warn(
                     f"step {step} begins without the first host, and what only it does is not done"

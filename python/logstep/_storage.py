@@ -24,7 +24,14 @@ CONTENT_BYTES = 16 << 20
 _SMALL_BYTES = 1 << 20
 _SAMPLES = 4
 WITNESS = "had-"
-_TROUBLE = errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.EROFS
+# A client that has lost its server passes on the errors of its connection.
+_CUT_OFF = (
+    errno.ENOLINK,
+    errno.ECOMM,
+    errno.EREMOTEIO,
+    *range(errno.ENETDOWN, errno.EHOSTUNREACH + 1),
+)
+_TROUBLE = errno.EIO, errno.ESTALE, errno.EROFS, *_CUT_OFF
 # Four seconds in all, as in the engine.
 _PAUSES = 0.01, 0.1, 0.4, 0.5, 1, 2
 _T = TypeVar("_T")

@@ -721,3 +721,15 @@ def test_a_stop_that_comes_as_the_script_forks_its_workers_is_not_lost(run):
         with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
     """
     run(script, status=75)
+
+
+@pytest.mark.parametrize("name", ["ENOTCONN", "ESHUTDOWN", "EHOSTDOWN", "ETIMEDOUT"])
+def test_a_script_outlasts_a_client_that_loses_its_server_for_a_moment(run, name):
+    run(f"""
+        errors = [OSError(__import__("errno").{name}, "cut off")]
+        def fail(event, _):
+            if event == "os.listdir" and errors and "job" in globals(): raise errors.pop()
+        sys.addaudithook(fail)
+        with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+        assert not errors
+    """)

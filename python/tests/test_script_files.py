@@ -121,6 +121,17 @@ def test_a_step_waits_too_if_the_script_has_asked_an_earlier_job(launch, monkeyp
     assert (statuses, answer()) == ([0, 0, 0], "round\n1"), said
 
 
+def test_no_host_begins_a_job_while_the_first_is_still_at_work_before_it(launch, monkeypatch):
+    before = """    logstep._first_host._SILENT_SECONDS = 0
+    if logstep.Job('x', hosts=hosts, host_index=host).is_first_host: time.sleep(600)
+    with logstep"""
+    script = ROUNDS.replace("    with logstep", before).replace("threads=1", 'start_wait="1s"')
+    monkeypatch.setattr(sys.modules[__name__], "ROUNDS", script)
+    Path("table").write_text("old")
+    statuses, said = ends_of(launch("pass")[1:])
+    assert statuses == [1, 1] and "the first host has not begun this job" in said
+
+
 def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
     statuses, said = ends_of(launch("if job.is_first_host: write(str(1 // (1 - turn)))"))
     assert (

@@ -7,7 +7,8 @@ use logstep_io::fs;
 use serde::{Deserialize, Serialize};
 
 /// The user's word that some difference does not matter. It is a folder that the user makes in the
-/// scratch folder, so it holds on all hosts at once, and until the job is complete.
+/// scratch folder, so it holds on all hosts at once, and until the job is complete. One that is given
+/// after that holds until the job is overwritten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Excuse(pub(crate) u64);
 
@@ -20,6 +21,9 @@ impl Excuse {
         Self(xxhash_rust::xxh3::xxh3_64(subject.as_bytes()))
     }
 
+    /// How the name of each one's folder starts.
+    pub const FOLDER_START: &str = "allow-";
+
     /// Whether the job with this `scratch` folder has it.
     pub fn is_given(self, scratch: &Path) -> Result<bool> {
         let path = scratch.join(self.folder());
@@ -28,8 +32,8 @@ impl Excuse {
 
     fn folder(self) -> String {
         match self {
-            Self::TOUCHED_INPUTS => "allow-touched-inputs".to_owned(),
-            Self(number) => format!("allow-{number:016x}"),
+            Self::TOUCHED_INPUTS => format!("{}touched-inputs", Self::FOLDER_START),
+            Self(number) => format!("{}{number:016x}", Self::FOLDER_START),
         }
     }
 }

@@ -193,6 +193,9 @@ pub fn prepare(
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
     }
+    if sealed.is_some() {
+        cleanup::remove_excuses(&spec.state);
+    }
     if !keeps_work {
         cleanup::remove_marks(&spec.state);
     }
@@ -582,7 +585,8 @@ fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<
     ) else {
         return Ok(());
     };
-    let read = planned.input_bytes(&[]) + saved.listings().map(|it| it.totals.bytes).sum::<u64>();
+    let read = planned.input_bytes(&launch.shared)
+        + saved.listings().map(|it| it.totals.bytes).sum::<u64>();
     let found = outlast_trouble(|| {
         let (found, looked) = count::take(&*spec.job);
         looked.or_else(|error| if found.bytes > read { Ok(()) } else { Err(error) })?;

@@ -190,3 +190,16 @@ fn nor_does_one_stop_the_job_for_reads_whose_evidence_is_reused() {
     job.sh("mv out old; rm -r out.state");
     job.finish(start(&job, 3, (&[0, 1], "data/run2"), "--reuse old"));
 }
+
+#[test]
+fn it_is_heard_though_its_mount_holds_what_planning_refuses() {
+    if !machine::have_root() {
+        return;
+    }
+    let loops = "for n in $(seq 50); do ln -s . in/b/$n.up; done";
+    for unfit in [r"rm in/b/1; printf '#crc64nvme\t' >in/b/checksums.tsv", loops] {
+        let job = two_folders("cat");
+        job.sh(unfit);
+        assert_all_stop(&job, start(&job, 3, (&[0, 1], "in/b"), ""), &[DIFFERENT]);
+    }
+}

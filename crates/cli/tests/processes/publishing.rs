@@ -361,3 +361,19 @@ fn a_sealed_output_is_not_published_if_a_file_of_its_command_has_changed_meanwhi
     job.sh("sed -i s/old/new/ expected");
     job.finish([job.start(AGAIN)]);
 }
+
+#[test]
+fn an_excuse_for_a_finished_job_outlives_the_first_host_and_not_the_job() {
+    let job = job("old");
+    job.finish([job.start(ONE)]);
+    job.sh("mkdir -p out.state/scratch/allow-touched-inputs out.state/scratch/other");
+    job.finish([job.start(ONE)]);
+    assert_eq!(job.sh("ls out.state/scratch"), "allow-touched-inputs\n");
+    job.write("hold-old", "");
+    job.sh("rm ran");
+    let again = job.start(AGAIN);
+    wait_until("it maps", || job.path("ran").exists());
+    assert!(!job.path("out.state/scratch/allow-touched-inputs").exists());
+    job.sh("rm hold-old");
+    job.finish([again]);
+}

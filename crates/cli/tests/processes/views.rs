@@ -203,6 +203,21 @@ fn but_not_by_other_inputs_or_options_or_a_later_dispute() {
     }
 }
 
+#[test]
+fn nor_by_the_users_word_on_an_earlier_one() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = disputed();
+    job.sh("touch $(find . -name '*.state')/dispute-overruled");
+    for host in start_after(&job, ["true", "true", "mount --bind b in/b"]) {
+        host.wait().assert_refused(&["the hosts see different files"]);
+    }
+    for host in start(&job, 2, (&[], ""), "") {
+        host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+    }
+}
+
 /// Its launch has stopped, since only the third host has the mount `in/b`.
 fn disputed() -> Job {
     let job = two_folders("cat");
@@ -1218,8 +1233,11 @@ fn nor_does_it_pass_the_job_if_it_must_refuse_that_input() {
         return;
     }
     let (calling, _data) = two_runs();
+    let sharing = two_folders("cat").args(["--share", "table"]);
+    sharing.sh("seq 9999 >table");
     for (job, hidden, unfit) in [
         (two_folders("cat"), "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
+        (sharing, "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
         (
             calling,
             "data/run2",

@@ -113,6 +113,11 @@ pub fn remember(anchor: &Anchor, new: Vec<Demand>) {
     }
     let path = anchor.home().join(DISPUTE);
     let write = |mut demands: Vec<Demand>| {
+        // The user's word was on the earlier dispute alone.
+        if is_overruled(anchor)? {
+            patiently(|| fs::remove_file(anchor.home().join(OVERRULED)))?;
+            demands.clear();
+        }
         demands.retain(|old| !new.contains(old));
         demands.extend(new);
         let bytes = postcard::to_stdvec(&demands).expect("it is plain data");

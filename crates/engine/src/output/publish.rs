@@ -96,7 +96,7 @@ pub fn remove_work(commit_log: &CommitLog, sealed: &Sealed) {
     }
     let Some(pinned) = pin(commit_log, sealed) else { return };
     replacement::remove_old(sealed);
-    cleanup::remove_scratch(&pinned);
+    cleanup::remove_scratch_but_excuses(&pinned);
     cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
 }
 

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use logstep_api::{Binding, parallel};
+use logstep_api::{Binding, Excuse, parallel};
 use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -224,7 +224,21 @@ fn is_made_by(name: &str, last: Epoch) -> bool {
 
 /// Deletes the scratch folder, once the output is in place.
 pub fn remove_scratch(pinned: &Pinned) {
-    let entries = leftovers(&pinned.scratch, |_| true);
+    remove_from_scratch(pinned, |_| true);
+}
+
+/// The same for a job that was finished already. Its excuses have been given since, for all its hosts.
+pub fn remove_scratch_but_excuses(pinned: &Pinned) {
+    remove_from_scratch(pinned, |name| !name.starts_with(Excuse::FOLDER_START));
+}
+
+/// For a launch that overwrites a finished job.
+pub fn remove_excuses(state: &Path) {
+    delete_all(&leftovers(&state.join(SCRATCH), |name| name.starts_with(Excuse::FOLDER_START)));
+}
+
+fn remove_from_scratch(pinned: &Pinned, is_wanted: impl Fn(&str) -> bool) {
+    let entries = leftovers(&pinned.scratch, is_wanted);
     entries.iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
     delete_all(&entries);
     let _ = pinned.remove_root(&pinned.scratch);

@@ -2,12 +2,12 @@
 
 use std::{
     ffi::OsStr,
-    fs,
+    fs, io,
     os::unix::ffi::OsStrExt,
     path::{self, Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use logstep_api::parallel;
 
 use crate::{look, survey::unreadable};
@@ -35,7 +35,7 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
         }
         let first = files.len();
         let own = own.iter().map(|path| resolve(path)).collect::<Result<_>>()?;
-        Walk { own, above: Vec::new() }.descend(&path, &mut files)?;
+        Walk { own, above: Vec::new(), passed: None }.descend(&path, &mut files)?;
         files[first..].sort_unstable_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
     }
     ensure!(!files.is_empty(), "there is no input file: --input names only empty folders or lists");
@@ -46,13 +46,17 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
 pub fn find_in_folders(inputs: &[PathBuf], found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
     let (named, mut files) = (named(inputs)?, Vec::new());
     let look = |path: &PathBuf| fs::metadata(path).with_context(|| unreadable(path));
-    let walk = |(looked, path): (Result<fs::Metadata>, &PathBuf)| match looked?.is_dir() {
-        true => Walk { own: Vec::new(), above: Vec::new() }.descend(path, &mut files),
+    let mut walk = Walk { own: Vec::new(), above: Vec::new(), passed: Some(Vec::new()) };
+    let descend = |(looked, path): (Result<fs::Metadata>, &PathBuf)| match looked?.is_dir() {
+        true => walk.descend(path, &mut files),
         false => Ok(()),
     };
-    let walked = Vec::from_iter(parallel::map(&named, look).into_iter().zip(&named).map(walk));
+    let walked = Vec::from_iter(parallel::map(&named, look).into_iter().zip(&named).map(descend));
     let sized = parallel::map(&files, |file| look(file).map(|it| found(file, it.len())));
-    walked.into_iter().chain(sized).collect()
+    let errors = walked.into_iter().chain(sized).filter_map(Result::err);
+    // Only an error of storage may hide more.
+    let is_refusal = |error: &Error| !error.chain().any(|cause| cause.is::<io::Error>());
+    errors.chain(walk.passed.into_iter().flatten()).min_by_key(is_refusal).map_or(Ok(()), Err)
 }
 
 /// Replaces each `@LIST` with the paths in it.
@@ -83,6 +87,8 @@ fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
 struct Walk {
     own: Vec<PathBuf>,
     above: Vec<PathBuf>,
+    /// The errors that it has gone on after, unless the first is to end it.
+    passed: Option<Vec<Error>>,
 }
 
 impl Walk {
@@ -95,20 +101,37 @@ impl Walk {
                 "the job would read its own {own} in the input folder {name}: put it elsewhere"
             );
         }
+        let entries = fs::read_dir(folder).with_context(|| unreadable(folder))?;
         self.above.push(real);
-        for entry in fs::read_dir(folder).with_context(|| unreadable(folder))? {
-            let entry = entry.with_context(|| unreadable(folder))?;
-            let path = entry.path();
-            // A listing tells most entries' kinds, so they cost no request.
-            if !entry.file_type().is_ok_and(|it| it.is_file()) && look::is_folder(&path)? {
-                self.descend(&path, files)?;
-            } else {
-                check_is_no_jobs(folder, &path)?;
-                files.push(path);
+        for entry in entries {
+            let has_ended = entry.is_err();
+            let entry = entry.with_context(|| unreadable(folder));
+            if let Err(error) = entry.and_then(|entry| self.visit(folder, &entry, files)) {
+                let Some(passed) = &mut self.passed else { return Err(error) };
+                passed.push(error);
+            }
+            if has_ended {
+                break;
             }
         }
         self.above.pop();
         Ok(())
+    }
+
+    fn visit(
+        &mut self,
+        folder: &Path,
+        entry: &fs::DirEntry,
+        files: &mut Vec<PathBuf>,
+    ) -> Result<()> {
+        let path = entry.path();
+        // A listing tells most entries' kinds, so they cost no request.
+        if !entry.file_type().is_ok_and(|it| it.is_file()) && look::is_folder(&path)? {
+            return self.descend(&path, files);
+        }
+        let checked = check_is_no_jobs(folder, &path);
+        files.push(path);
+        checked
     }
 }
 

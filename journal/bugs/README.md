@@ -42,6 +42,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The last clean-up deleted a user's copies of the report](new-state-copies-of-the-report-deleted.md).
 - new: [Under `--overwrite`, a passing error makes a finished job look changed](new-state-error-taken-for-change.md).
 - new: [An excluded host exited 1 while the others published the output](new-state-excluded-host-fails-at-the-seal.md).
+- new: [The way out of a finished job's refusal worked only for the first host](new-state-first-host-deletes-the-excuse.md).
 - new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md). **Open.**
 - new: [A full disk under stderr failed the job](new-state-full-disk-under-stderr.md).
 - new: [A launch wrote its epoch into a gap in the log](new-state-gap-in-log-is-filled.md).
@@ -104,7 +105,10 @@ also among the README's [known issues](../../README.md#known-issues).
 - mounts 9: [A host without the state's mount ran a job of its own](mounts-09-private-state-runs-its-own-job.md).
 - new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md). **Open.**
 - new: [`campaign.sbatch` was not requeued if its own host crashed](new-launch-batch-host-crash.md).
+- new: [The census never had a count from the leader's own host](new-launch-census-cannot-ask-the-leader.md).
+- new: [Files that come and go in an input folder pass for a difference of mounts](new-launch-changing-folder-makes-a-dispute.md). **Open.**
 - new: [A host exited 0 on the word of others, though it could see that the job was another](new-launch-complete-on-hearsay.md).
+- new: [A count of the inputs ended at the first thing that planning would refuse](new-launch-count-stops-at-a-refusal.md). **Open.**
 - new: [A launch that stopped because the hosts saw different files was forgotten](new-launch-dispute-forgotten.md).
 - new: [An excluded host that came late exited 0 though a lane had changed](new-launch-excluded-host-skips-the-lanes.md).
 - new: [A planner whose first writes hung held up the launch for good](new-launch-first-writes-hang.md).
@@ -127,7 +131,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A host that lacks some inputs of a finished job exits 1, though the others exit 0](new-launch-rerun-refused-on-one-host.md). **Open.**
 - new: [One host of two whose writes hang held up the listing](new-launch-second-lister-cannot-write.md).
 - new: [A host with new mounts passed for heard if a listing was slow](new-launch-slow-listing-hides-new-mounts.md).
-- new: [More ways in which the only host with a mount is not heard](new-launch-sound-host-is-not-heard.md). **Open.**
+- new: [More ways in which the only host with a mount is not heard](new-launch-sound-host-is-not-heard.md).
 - new: [A host takes the pass of a rerun that it had no part in](new-launch-stale-pass.md). **Open.**
 - new: [Another account can stop a minority of the hosts as they start](new-launch-stranger-stops-a-minority.md). **Open.**
 - new: [The trial of a host that lacked inputs did not tell whether it was mended](new-launch-trial-ignores-lanes.md).
@@ -344,6 +348,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Steps that were saved after a kill at the very end of a run are discarded](new-python-late-run-loses-saved-steps.md).
 - new: [A Python resume missed edits in later steps, in `python -m`, and behind a frame](new-python-later-step-misses-edits.md).
 - new: [A script whose host lacked the output's mount could still publish there](new-python-lone-host-publishes-privately.md).
+- new: [One error of a client's connection failed a script at once](new-python-lost-server-fails-a-script.md).
 - new: [The notes of what functions had read were not synced, and their loss hid an edit](new-python-notes-not-synced.md). **Open.**
 - new: [A script's output and its last saved step could be changed through each other](new-python-output-linked-to-saved-step.md).
 - new: [A resume mixed two values of a variable that seemed to be only logged, or two listings of a folder](new-python-parameter-taken-for-a-message.md).

@@ -74,6 +74,38 @@ fn or_it_is_a_member_that_has_at_first_found_what_the_others_do() {
 }
 
 #[test]
+fn or_it_is_the_leaders_host() {
+    if !machine::have_root() {
+        return;
+    }
+    // Whichever of them leads.
+    for odd in 0..3 {
+        let (job, mut mounts) = (two_folders(WAITS), ["true"; 3]);
+        job.sh("mv in/b b; mkdir in/b");
+        mounts[odd] = "mount -t tmpfs none in/b";
+        let hosts = start_after(&job, mounts);
+        let is_running = || job.path("mapping").exists() && job.count("live_nodes") == 3;
+        wait_until("the job runs", is_running);
+        job.sh(&format!("nsenter --target {} --mount --wd mount --bind b in/b", hosts[odd].pid()));
+        wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
+        assert_all_stop(&job, hosts, &["2 inputs of 120 bytes"]);
+    }
+}
+
+#[test]
+fn two_hosts_whose_mounts_differ_harmlessly_do_not_wait_for_a_count() {
+    if !machine::have_root() {
+        return;
+    }
+    for odd in 0..2 {
+        let job = two_folders("cat");
+        job.sh("mkdir unrelated");
+        // The output would wait for longer than the test does.
+        job.finish(start(&job, 2, (&[odd], "unrelated"), "--suspect-after 1h"));
+    }
+}
+
+#[test]
 fn or_it_joins_late_and_must_refuse_a_file_that_only_it_finds() {
     if !machine::have_root() {
         return;

@@ -48,6 +48,7 @@ const REST: u32 = 10;
 /// The census of one launch.
 pub(super) struct Census {
     launch: u64,
+    me: SocketAddr,
     input_options: Vec<Setting>,
     /// The hosts of the latest epoch that may be asked, by their mounts.
     hosts: BTreeMap<Mounts, Vec<Candidate>>,
@@ -105,6 +106,7 @@ struct Objection {
 
 /// One host's count, and the controls that it may take.
 struct Inquiry {
+    me: SocketAddr,
     host: Candidate,
     controls: Vec<SocketAddr>,
     patience: Duration,
@@ -134,6 +136,7 @@ impl Census {
         let voters = electorate.voters(0).map(|at| (view.hosts[at].address, view.hosts[at].mounts));
         Self {
             launch: launch.id,
+            me: view.hosts[0].address,
             input_options: launch.input_options.clone(),
             hosts: candidates(view, &electorate),
             voters: voters.take(MOST_ENVOYS).collect(),
@@ -164,6 +167,7 @@ impl Census {
             let Some(host) = in_turn.nth(table.asked as usize % hosts.len()) else { continue };
             let controls = self.voters.iter().filter(|(_, theirs)| *theirs != mounts);
             let inquiry = Inquiry {
+                me: self.me,
                 host: host.clone(),
                 controls: controls.map(|&(address, _)| address).take(CONTROLS).collect(),
                 patience: PATIENCE.after(table.overdue),
@@ -286,7 +290,13 @@ impl Inquiry {
 
     fn ask(&self, host: SocketAddr) -> impl Future<Output = Counted> + Send + use<> {
         let (witness, input_options) = (Arc::clone(&self.witness), self.input_options.clone());
-        async move { witness.count(host, input_options).await }
+        let is_here = host == self.me;
+        async move {
+            match is_here {
+                true => witness.count_here(input_options).await,
+                false => witness.count(host, input_options).await,
+            }
+        }
     }
 
     fn object(&self, count: &Count, short: &[(SocketAddr, Count)]) -> Objection {

@@ -281,7 +281,16 @@ impl Witness {
         timeout(SECOND_OPINION, exchange).await.ok()?.ok()
     }
 
-    /// Has a host, which may be this one, count the inputs that these options name.
+    /// Counts the inputs that these options name, on this host. It cannot dial itself.
+    pub async fn count_here(&self, input_options: Vec<Setting>) -> Counted {
+        let Planner { workload, reap_lock, .. } = self.planner.clone();
+        match detached(move || reap_lock.hold(|| workload.count(&input_options))).await {
+            Ok(count) => count.map_or(Counted::Gone, Counted::Found),
+            Err(_) => Counted::Unknown,
+        }
+    }
+
+    /// Has another host count them.
     pub async fn count(&self, host: SocketAddr, input_options: Vec<Setting>) -> Counted {
         let (_sender, mut receiver) = match self.call(host, &Request::Count(input_options)).await {
             Ok(link) => link,
@@ -328,11 +337,11 @@ impl Witness {
             Request::Find(question) => {
                 postcard::to_stdvec(&detached(move || self.find(&question)).await.ok()?)
             }
-            Request::Count(options) => {
-                let Planner { workload, reap_lock, .. } = self.planner.clone();
-                let count = detached(move || reap_lock.hold(|| workload.count(&options)));
-                postcard::to_stdvec(&count.await.ok()?)
-            }
+            Request::Count(options) => postcard::to_stdvec(&match self.count_here(options).await {
+                Counted::Found(count) => Some(count),
+                Counted::Gone => None,
+                Counted::Unknown => return None,
+            }),
         };
         sender.send(&answer.ok()?).await.ok()
     }

@@ -8,6 +8,6 @@
 
 **Open.** No fix has been tried. The finder could count again before the job stops, but must still be heard if its folder only grows. The fixes stay, since the bugs before them were wrong answers. No work is lost.
 
-**Test.** None yet. The refusal after new files is in `views::but_not_by_other_inputs_or_options_or_a_later_dispute`.
+**Test.** Expected to fail: `known_issues::inputs::a_dispute_ends_once_all_its_hosts_agree_though_a_file_has_come`. The stop for scratch files is a race, and has no test.
 
 **Cost.** None.

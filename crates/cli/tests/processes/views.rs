@@ -219,7 +219,7 @@ fn nor_by_the_users_word_on_an_earlier_one() {
 }
 
 /// Its launch has stopped, since only the third host has the mount `in/b`.
-fn disputed() -> Job {
+pub fn disputed() -> Job {
     let job = two_folders("cat");
     job.sh("mv in/b b; mkdir in/b");
     for host in start_after(&job, ["true", "true", "mount --bind b in/b"]) {

@@ -7,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{await_verdict, start_after, start_without, two_folders},
+    views::{await_verdict, disputed, start_after, start_without, two_folders},
 };
 
 #[test]
@@ -174,4 +174,23 @@ fn a_new_unfit_input_is_noticed_in_a_rerun_though_a_named_one_is_larger() {
     job.sh("seq 9999 | gzip | head -c 999 >in/b/2.gz");
     let exit = job.run(&format!("{list} --host-index 1"));
     assert!(!exit.status.success(), "a named input has made up for it");
+}
+
+#[test]
+#[should_panic(expected = "a new file has kept the dispute alive")]
+fn a_dispute_ends_once_all_its_hosts_agree_though_a_file_has_come() {
+    assert!(
+        machine::have_root(),
+        "a new file has kept the dispute alive, but it takes root to show"
+    );
+    let job = disputed();
+    job.sh("echo >in/a/new");
+    for host in start_after(&job, ["mount --bind b in/b"; 3]) {
+        let exit = host.wait();
+        assert!(
+            !exit.stderr.contains("dispute-overruled"),
+            "a new file has kept the dispute alive"
+        );
+        exit.assert_success();
+    }
 }

@@ -1,16 +1,22 @@
 """The program that shows the first host's life. A thread would fall silent in a long call into C.
 
 Its arguments are the script's process, the descriptor of a file in which that keeps its state as a line
-of JSON, and the path at which to publish the state with a count.
+of JSON, and the path at which to publish the state with a count. An empty line ends it.
+
+Once the script has left the job, it may remove the state folder. So no file is made there any more, and
+only the sign's date shows life.
 """
 
 import os
 import signal
 import sys
 import time
+from contextlib import suppress
 
 _BEAT_SECONDS = 0.5
 _LOOK_SECONDS = 0.01
+_NAME = os.urandom(8).hex()
+_LEFT = b'"left"]', b'"failed"]'
 _ENDED, _STOPPED = b"Z", (b"T", b"t")
 
 
@@ -22,21 +28,30 @@ def _state_of(process: int) -> bytes:
         return _ENDED
 
 
+def publish(sign: str, beat: int, state: bytes) -> None:
+    draft = f"{sign}-draft-{_NAME}"
+    with open(draft, "wb") as file:
+        file.write(b"[%d, %b]" % (beat, state))
+    os.replace(draft, sign)
+
+
 def _beat(script: int, descriptor: int, sign: str) -> None:
-    draft, published, due, beat = f"{sign}-draft-{os.urandom(8).hex()}", b"", 0.0, 0
+    published, due, beat = b"", 0.0, 0
     while (script_is := _state_of(script)) != _ENDED:
-        state = os.pread(descriptor, 1 << 20, 0).partition(b"\n")[0]
-        if (state != published or time.monotonic() > due) and script_is not in _STOPPED:
-            published, due, beat = state, time.monotonic() + _BEAT_SECONDS, beat + 1
-            try:
-                with open(draft, "wb") as file:
-                    file.write(b"[%d, %b]" % (beat, state))
-                os.replace(draft, sign)
-            except OSError:
-                # The others go on without a host that cannot write.
-                pass
-        if published.endswith((b'"left"]', b'"failed"]')):
+        if not (state := os.pread(descriptor, 1 << 20, 0).partition(b"\n")[0]):
             return
+        if (state != published or time.monotonic() > due) and script_is not in _STOPPED:
+            due, beat = time.monotonic() + _BEAT_SECONDS, beat + 1
+            # The others go on without a host that cannot write.
+            with suppress(OSError):
+                if published.endswith(_LEFT):
+                    os.utime(sign)
+                else:
+                    publish(sign, beat, state)
+            if state.endswith(_LEFT) and not published.endswith(_LEFT):
+                # The script waits for that.
+                os.close(1)
+            published = state
         time.sleep(_LOOK_SECONDS)
 
 

@@ -75,8 +75,7 @@ class Job:
 
         The next step waits for that script.
         """
-        caller = sys._getframe(1)
-        self._first_host.asked_at(f"{caller.f_code.co_name}:{caller.f_lineno}")
+        self._first_host.asked_in(sys._getframe(1))
         return self._place.is_first
 
     @cached_property
@@ -87,8 +86,9 @@ class Job:
     @_script_reads.paused()
     def __enter__(self) -> Job:
         _stops.heed()
+        self._first_host.prepare(self._place)
         patiently(self._begin)
-        patiently(lambda: self._first_host.open(self._place))
+        patiently(lambda: self._first_host.open(self._place, self._run))
         self._is_open, self._script = True, os.getpid()
         self._series = _engine.Series(self._options)
         return self
@@ -110,7 +110,13 @@ class Job:
             return
         self._is_open = False
         self._series.close()
-        self._first_host.close(error)
+        self._first_host.tell(phase=Phase.PUBLISHING)
+        try:
+            self._end(error)
+        finally:
+            self._first_host.close(error)
+
+    def _end(self, error: BaseException | None) -> None:
         self._note_missing_files()
         if self._lives:
             self._lives.mark("script")

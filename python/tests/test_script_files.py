@@ -104,7 +104,7 @@ def test_the_first_hosts_script_has_no_child_that_it_has_not_started(launch):
 def test_a_hosts_own_pause_is_not_taken_for_the_first_hosts_silence(monkeypatch):
     clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
     monkeypatch.setattr(_first_host, "time", clock)
-    follower = _first_host._Following(Path("sign").absolute(), None, 0)
+    follower = _first_host._Following(Path("sign").absolute(), "state", 0)
     Path("sign").write_text('[1, ["name", 1, {}, "passed"]]')
     verdicts = []
     for clock.now in 0, 100, 102, 104, 106, 108:
@@ -130,6 +130,69 @@ def test_no_host_begins_a_job_while_the_first_is_still_at_work_before_it(launch,
     Path("table").write_text("old")
     statuses, said = ends_of(launch("pass")[1:])
     assert statuses == [1, 1] and "the first host has not begun this job" in said
+
+
+# The second job reads the table. The first host may be silent for 5 s between the two.
+TWO_JOBS = """
+    logstep._first_host._SILENT_SECONDS = 5
+    host = int(os.environb[b"HOST"])
+    options = dict(hosts=f"{{sys.argv[1]}}.[1-{hosts}]", host_index=host, threads=1, suspect_after="5s")
+    def fit():
+        end = time.monotonic() + 15
+        while not os.path.exists("out") and time.monotonic() < end: time.sleep(0.01)
+        os.system("printf new | tee $(echo elbat | rev)")
+    def die(): host or os.kill(os.getpid(), 9)
+    with logstep.Job("one", **options) as job:
+        job.run([(0, 0)])
+        {between}
+    with logstep.Job("out", start_wait="5s", **options) as job:
+        job.run([0], map=lambda n: [(n, open("tab" + "le").read())])
+"""
+
+
+@pytest.fixture
+def two_jobs(launch, monkeypatch):
+    monkeypatch.setattr(sys.modules[__name__], "ROUNDS", TWO_JOBS)
+    Path("table").write_text("old")
+    return launch
+
+
+@pytest.mark.parametrize(
+    "between",
+    [
+        "if job.is_first_host: fit()",
+        "first = job.is_first_host\n    if first: fit()",
+        "pass\n    if job.is_first_host: fit()",
+    ],
+)
+def test_a_job_waits_for_what_the_first_host_does_after_the_last_step_of_another(two_jobs, between):
+    statuses, said = ends_of(two_jobs(between))
+    assert (statuses, answer()) == ([0, 0, 0], "new"), said
+
+
+def test_but_not_for_one_that_was_lost_in_that_job_and_would_only_have_printed(two_jobs):
+    between = "die()\n    if job.is_first_host: print('the table is next')"
+    statuses, said = ends_of(two_jobs(between))
+    assert (statuses, answer()) == ([-9, 0, 0], "old"), said
+
+
+@pytest.mark.parametrize(
+    "between, error",
+    [
+        ("die()\n    if job.is_first_host: open('table', 'w')", "only its script writes"),
+        ("pass\n    if job.is_first_host: 1 / 0", "script has failed"),
+        ("if job.is_first_host: 1 / 0", "script has failed"),
+        (
+            "pass\n    open(f'left{host}', 'w')\n    if job.is_first_host:\n"
+            "        while not (os.path.exists('left1') and os.path.exists('left2')): time.sleep(0.01)\n"
+            "        __import__('shutil').rmtree('one.state'), time.sleep(600)",
+            "has not begun this job",
+        ),
+    ],
+)
+def test_nor_does_it_go_on_without_what_that_host_may_have_made(two_jobs, between, error):
+    statuses, said = ends_of(two_jobs(between)[1:])
+    assert statuses == [1, 1] and error in said and not answer(), said
 
 
 def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
@@ -231,12 +294,42 @@ def test_but_the_job_goes_on_if_it_would_only_have_printed(launch):
     assert (statuses, answer()) == ([-9, 0, 0], "round\n0"), said
 
 
-@pytest.mark.xfail(strict=True, raises=Wrong, reason="nobody has seen which file it writes there")
-def test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached(launch):
+@pytest.mark.parametrize(
+    "work",
+    [
+        "write('1')",
+        "os.system(f'echo {turn} | tee ./table')",
+        pytest.param(
+            "os.system('echo 1 | tee $(echo elbat | rev)')",
+            marks=pytest.mark.xfail(strict=True, raises=Wrong, reason="nothing names the file"),
+        ),
+    ],
+)
+def test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached(launch, work):
     between = "if not turn and job.is_first_host: write('0')\n            "
-    ends_of(launch(between + DIES + "if turn and job.is_first_host: write('1')"))
+    statuses, said = ends_of(launch(between + DIES + f"if turn and job.is_first_host: {work}"))
     if answer() == "round\n0":
         raise Wrong
+    assert statuses == [-9, 1, 1] and "only its script writes" in said
+
+
+def test_nor_what_its_program_writes_in_each_round(launch):
+    work = "if job.is_first_host: os.system(f'echo {turn} | tee table')"
+    statuses, said = ends_of(launch(DIES + work))
+    assert statuses == [-9, 1, 1] and "only its script writes" in said and not answer()
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "turn and job.is_first_host: print('table', open('table').read()), open('other', 'w')",
+        "job.is_first_host: __import__('shutil').copy('table', f'copy{turn}')",
+    ],
+)
+def test_a_file_that_it_would_only_have_read_stops_nothing(launch, work):
+    Path("table").write_text("input")
+    statuses, said = ends_of(launch(f"{DIES}if {work}"))
+    assert (statuses, answer()) == ([-9, 0, 0], "input"), said
 
 
 def read_while_the_other_host_writes(launch, write, text, then="until('never', 600)"):

@@ -6,11 +6,9 @@
 
 **Cause.** The count used planning's walk, which returns at its first error. And the rerun compared it with all that the job had read.
 
-**Fix.** That walk goes on when it counts, and reports an error of storage before a refusal. Shared files are left out of the comparison.
+**Fix.** That walk goes on when it counts, and reports an error of storage before a refusal. A rerun compares each file that it counts with those that the job has read, by name and size.
+At first it compared the sums, less the shared files, and inputs that are named one by one made up for new ones. Sums are now left only for a listing that cannot be read.
 
-**Open.** Inputs that are named one by one are in what the job has read, and not in the count. So in a rerun they can make up for new files, if only one host has those and cannot plan for them. Counting them too is left to try.
+**Test.** `census::it_is_heard_though_its_mount_holds_what_planning_refuses`, and `views::nor_does_it_pass_the_job_if_it_must_refuse_that_input` with the one after it.
 
-**Test.** `census::it_is_heard_though_its_mount_holds_what_planning_refuses` and `views::nor_does_it_pass_the_job_if_it_must_refuse_that_input`.
-Expected to fail: `known_issues::inputs::a_new_unfit_input_is_noticed_in_a_rerun_though_a_named_one_is_larger`.
-
-**Cost.** None.
+**Cost.** In a rerun, one host for each table of mounts that cannot plan or list reads the listings, and holds up to 40 bytes for each input. It exits 1 if it has a stray file, however small.

@@ -46,7 +46,7 @@ use self::{
 use crate::{
     JobSpec,
     date::unix_ms,
-    errors::{outlast_trouble, system_errors},
+    errors::system_errors,
     listing::{
         self,
         checks::{self, Preview, Size},
@@ -585,15 +585,7 @@ fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<
     ) else {
         return Ok(());
     };
-    let read = planned.input_bytes(&launch.shared)
-        + saved.listings().map(|it| it.totals.bytes).sum::<u64>();
-    let found = outlast_trouble(|| {
-        let (found, looked) = count::take(&*spec.job);
-        looked.or_else(|error| if found.bytes > read { Ok(()) } else { Err(error) })?;
-        Ok(found.bytes)
-    })?;
-    ensure!(found <= read, "there are inputs of {found} bytes, and the job has read only {read}");
-    Ok(())
+    count::check_all_were_read(spec, &planned.inputs, &saved)
 }
 
 /// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,

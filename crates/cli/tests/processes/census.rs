@@ -235,3 +235,58 @@ fn it_is_heard_though_its_mount_holds_what_planning_refuses() {
         assert_all_stop(&job, start(&job, 3, (&[0, 1], "in/b"), ""), &[DIFFERENT]);
     }
 }
+
+#[test]
+fn so_is_the_leaders_host_if_no_table_of_mounts_is_the_commonest() {
+    if !machine::have_root() {
+        return;
+    }
+    let (odd, other) = ("mount -t tmpfs none in/b", "mount -t tmpfs none unrelated");
+    let assert_stops = |job: &Job, hosts: Vec<Host>| {
+        wait_until("the job runs", || {
+            job.path("mapping").exists() && job.count("live_nodes") == hosts.len()
+        });
+        job.sh(&format!("nsenter --target {} --mount --wd mount --bind b in/b", hosts[0].pid()));
+        wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
+        assert_all_stop(job, hosts, &["2 inputs of 120 bytes"]);
+    };
+    let [two, three] = [(); 2].map(|()| two_folders(WAITS));
+    two.sh("mv in/b b; mkdir in/b");
+    assert_stops(&two, start(&two, 2, (&[0], "in/b"), ""));
+    three.sh("mv in/b b; mkdir in/b unrelated");
+    assert_stops(&three, start_after(&three, [odd, "true", other]).into());
+}
+
+#[test]
+fn but_a_latecomer_that_lacks_inputs_does_not_stop_the_only_other_host() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders(WAITS);
+    let [first, second] = options_of::<2>();
+    let [first, other] = [&first, &second].map(|it| job.start(it));
+    wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 2);
+    other.kill();
+    wait_until("one host is left", || job.count("live_nodes") == 1);
+    let late = start_without(&job, "in/b", &second);
+    wait_until("it is in or out", || {
+        job.count("live_nodes") == 2
+            || late.stderr().contains("is excluded")
+            || job.status().to_string().contains(DIFFERENT)
+    });
+    job.write("go", "");
+    job.finish([first]);
+}
+
+#[test]
+fn a_count_ends_though_folders_link_to_each_other_or_to_the_root() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.sh("mv in/b b; mkdir in/b; cp in/a/1 expected; rm b/1; ln -s / b/root
+        for a in $(seq 14); do mkdir b/$a; for b in $(seq 14); do ln -s ../$b b/$a/$b; done; done");
+    let hosts = start_after(&job, ["true", "true", "mount --bind b in/b"]);
+    finish_without(&job, hosts.into(), &[2]);
+    assert!(!job.sh("cat host-*.log").contains("waits no longer"));
+}

@@ -4,7 +4,14 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use crate::harness::{Job, machine, wait_until};
+use crate::{
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
+    views::await_verdict,
+};
 
 /// For each of four samples. Together they are more than the planning host previews.
 const EMPTY_FILES: usize = 9000;
@@ -99,11 +106,21 @@ fn the_hosts_of_a_rerun_share_one_check_and_all_refuse_a_changed_input() {
     job.finish([job.start("")]);
     let list = Job::loopback_hosts(6);
     let rerun = || (0..6).map(|index| job.start(&format!("{list} --host-index {index}")));
-    job.finish(rerun());
-    // A host that comes after a second look makes another, so only the first check is one for all.
-    let verdicts = |depth| job.sh(&format!("ls out.state/reruns/{depth}/verdict")).lines().count();
-    assert_eq!(verdicts("*/*"), 1);
-    assert!((1..=5).contains(&verdicts("*/*/*/*")));
+    job.run(&format!("{list} --host-index 0")).assert_success();
+    await_verdict(&job);
+    // A host that came after the second look would make another, so that is held until all have signed.
+    job.write("hold", "");
+    let later = [1, 2, 3, 4, 5].map(|index| {
+        let look = Calls::all("open64", "*/reruns/*/placed");
+        job.start_faulty(look, Fault::Hold, &format!("{list} --host-index {index}"))
+    });
+    let signatures = "for look in out.state/reruns/*/1/*/; do
+        [ ! -d $look ] || { date +%N >$look/progress; find $look -path '*/1/host-?'; }; done";
+    wait_until("all have signed", || job.sh(signatures).lines().count() == 5);
+    job.sh("rm hold");
+    job.finish(later);
+    // The check, and one second look.
+    assert_eq!(job.sh("find out.state/reruns -name verdict").lines().count(), 2);
     job.sh("echo b >>in0");
     rerun().collect::<Vec<_>>().into_iter().for_each(|host| host.wait().assert_refused(&["in0"]));
 }

@@ -1234,10 +1234,12 @@ fn nor_does_it_pass_the_job_if_it_must_refuse_that_input() {
     }
     let (calling, _data) = two_runs();
     let sharing = two_folders("cat").args(["--share", "table"]);
-    sharing.sh("seq 9999 >table");
+    let naming = two_folders("cat").args(["--input", "table"]);
+    [&sharing, &naming].into_iter().for_each(|job| drop(job.sh("seq 9999 >table")));
     for (job, hidden, unfit) in [
         (two_folders("cat"), "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
         (sharing, "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
+        (naming, "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
         (
             calling,
             "data/run2",
@@ -1249,8 +1251,51 @@ fn nor_does_it_pass_the_job_if_it_must_refuse_that_input() {
         start_without(&job, hidden, &format!("{list} --host-index 0")).wait().assert_success();
         await_verdict(&job);
         job.sh(unfit);
-        job.run(&format!("{list} --host-index 1")).assert_refused(&["the job has read only"]);
+        let exit = job.run(&format!("{list} --host-index 1"));
+        exit.assert_refused(&["has not read", hidden.trim_start_matches("data/")]);
     }
+}
+
+#[test]
+fn but_it_does_if_the_job_has_read_all_that_it_finds() {
+    if !machine::have_root() {
+        return;
+    }
+    let (calling, _data) = two_runs();
+    let sharing = two_folders("cat").args(["--share", "in/a/1"]);
+    // It can count the inputs, but it cannot plan for those that it lacks.
+    let naming = two_folders("cat").args(["--input", "named/1", "--share", "in/a/1"]);
+    sharing.sh("mkdir empty");
+    naming.sh("mkdir named; touch named/1");
+    calling.sh("mkdir data/more; cd data; name=$(ls run2 | head -n 1); mv run2/$name/00001_* more
+        echo $name,$name,M,more/00001_R1.fq.gz,more/00001_R2.fq.gz >>samples.csv");
+    for (job, hidden) in [(sharing, "empty"), (naming, "named"), (calling, "data/more")] {
+        job.run("").assert_success();
+        rerun_together_without(&job, hidden).wait().assert_success();
+    }
+}
+
+fn rerun_together_without(job: &Job, hidden: &str) -> Host {
+    let script = format!("mount -t tmpfs none {hidden} && exec \"$@\"");
+    rerun_together(job, &["unshare", "--mount", "sh", "-c", &script, "sh"])
+}
+
+/// Runs a finished job again on two hosts. The second comes as the first checks it, by way of the command
+/// `outer`.
+fn rerun_together(job: &Job, outer: &[&str]) -> Host {
+    let list = format!("{} --threads 1", Job::loopback_hosts(2));
+    let [first, late] = [(0, &[][..]), (1, outer)].map(|(index, outer)| {
+        let signing = Calls::first("open64", "*/reruns/*/host-?");
+        let options = format!("{list} --host-index {index}");
+        let host = job.start_faulty_under(outer, signing, Fault::Stop, &options);
+        wait_until("it has come", || procfs::is_stopped(host.pid()));
+        host
+    });
+    first.signal_all(Signal::CONT);
+    first.wait().assert_success();
+    await_verdict(job);
+    late.signal_all(Signal::CONT);
+    late
 }
 
 #[test]

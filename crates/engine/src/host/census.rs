@@ -2,8 +2,8 @@
 //!
 //! A host that cannot plan or list, for whatever reason, has no say in the votes on the inputs. Yet it
 //! may be the only one with some mount. So the leader's host has one host [count](Count) the inputs for
-//! each table of mounts but the members' commonest, be it a member, excluded, or waiting to join. If it
-//! finds more than most of a few members do, the job stops.
+//! each table of mounts, be it a member, excluded, or waiting to join. If it finds more than most of a few
+//! members do, the job stops. A table that more members have than any other is the measure, and is not asked.
 //!
 //! An error is no answer, and the output waits for one, within the [limit](super::latecomers) of all
 //! such waits. Each table is asked again now and then, since a mount may have been away for a while.
@@ -54,10 +54,12 @@ pub(super) struct Census {
     hosts: BTreeMap<Mounts, Vec<Candidate>>,
     /// Its first members, in the order in which they vote.
     voters: Vec<(SocketAddr, Mounts)>,
+    /// The tables whose hosts have voted on the plan.
+    planners: Vec<Mounts>,
     /// Hosts that have turned out not to be running the command.
     gone: BTreeSet<SocketAddr>,
     tables: BTreeMap<Mounts, Table>,
-    /// What a member has found lately. A host that finds no more needs no controls.
+    /// What a member has lately been seen to have. A host that finds no more needs no controls.
     usual: Arc<Mutex<Coverage>>,
     objection: Option<Objection>,
     witness: Arc<Witness>,
@@ -109,6 +111,8 @@ struct Inquiry {
     me: SocketAddr,
     host: Candidate,
     controls: Vec<SocketAddr>,
+    /// Whether this count is the measure for later ones, and takes no controls.
+    is_measure: bool,
     patience: Duration,
     input_options: Vec<Setting>,
     usual: Arc<Mutex<Coverage>>,
@@ -140,6 +144,7 @@ impl Census {
             input_options: launch.input_options.clone(),
             hosts: candidates(view, &electorate),
             voters: voters.take(MOST_ENVOYS).collect(),
+            planners: launch.mounts.clone(),
             gone: BTreeSet::new(),
             tables,
             usual,
@@ -166,10 +171,17 @@ impl Census {
             let mut in_turn = hosts.iter().filter(|it| !self.gone.contains(&it.address)).cycle();
             let Some(host) = in_turn.nth(table.asked as usize % hosts.len()) else { continue };
             let controls = self.voters.iter().filter(|(_, theirs)| *theirs != mounts);
+            let controls = Vec::from_iter(controls.take(CONTROLS));
+            // A latecomer may always have lacked inputs. Beside it, the first table is only held to its own count.
+            let is_measure = !table.is_heard
+                && self.voters.first().is_some_and(|first| first.1 == mounts)
+                && self.planners.contains(&mounts)
+                && controls.iter().any(|(_, theirs)| !self.planners.contains(theirs));
             let inquiry = Inquiry {
                 me: self.me,
                 host: host.clone(),
-                controls: controls.map(|&(address, _)| address).take(CONTROLS).collect(),
+                controls: controls.iter().map(|&&(address, _)| address).collect(),
+                is_measure,
                 patience: PATIENCE.after(table.overdue),
                 input_options: self.input_options.clone(),
                 usual: Arc::clone(&self.usual),
@@ -221,11 +233,13 @@ impl Census {
     }
 }
 
-/// A few hosts for each of the members' commonest tables but the first, and for a few that only excluded
-/// hosts have.
+/// A few hosts for each of the members' commonest tables, and for a few that only excluded hosts have.
+/// The first table has none, unless another is as common.
 fn candidates(view: &View, electorate: &Electorate) -> BTreeMap<Mounts, Vec<Candidate>> {
     let envoys = electorate.envoys(0, |_| true);
     let mut tables = Vec::from_iter(envoys.into_iter().map(|at| view.hosts[at].mounts));
+    let members_with = |table| view.hosts.iter().filter(|it| it.mounts == table).count();
+    let is_tied = tables.get(1).is_some_and(|&next| members_with(next) == members_with(tables[0]));
     let excluded = Electorate::new(view.excluded.iter().map(|it| it.mounts));
     tables.extend(excluded.envoys(0, |_| true).into_iter().map(|at| view.excluded[at].mounts));
     let members = view.hosts.iter().map(|it| (it.mounts, it.address, None));
@@ -236,7 +250,7 @@ fn candidates(view: &View, electorate: &Electorate) -> BTreeMap<Mounts, Vec<Cand
         let hosts = hosts.map(|(_, address, why)| Candidate { address, exclusion: why.cloned() });
         (*table, hosts.collect())
     };
-    tables.iter().filter(|table| **table != tables[0]).map(with).collect()
+    tables.iter().filter(|table| is_tied || **table != tables[0]).map(with).collect()
 }
 
 impl Inquiry {
@@ -250,30 +264,33 @@ impl Inquiry {
         // The lock has the members count for one table at a time, which mostly does for all.
         let mut usual = self.usual.lock().await;
         if count.inputs.exceeds(&usual) {
-            match self.hear_controls(&count).await {
-                Ok(covering) => *usual = covering,
-                Err(outcome) => return outcome,
+            if !self.is_measure
+                && let Err(outcome) = self.hear_controls(&count).await
+            {
+                return outcome;
             }
+            // Not what the controls find. That may be more, and one of them has yet to answer for it.
+            *usual = count.inputs;
         }
         if count.error.is_none() { Outcome::NothingMore } else { Outcome::Failed }
     }
 
-    /// Gives what a member finds that has all of this `count`, unless most lack some. They count after
-    /// that host, so inputs that are added meanwhile do no harm.
-    async fn hear_controls(&self, count: &Count) -> Result<Coverage, Outcome> {
+    /// Passes a `count` if a member has all of it, unless most lack some. They count after that host, so
+    /// inputs that are added meanwhile do no harm.
+    async fn hear_controls(&self, count: &Count) -> Result<(), Outcome> {
         let ask = |&host: &SocketAddr| {
             let counted = timeout(self.patience, self.ask(host));
             async move { (host, counted.await) }
         };
         let mut answers: JoinSet<_> = self.controls.iter().map(ask).collect();
-        let (mut short, mut covering, mut no_answer) = (Vec::new(), Vec::new(), Outcome::Failed);
+        let (mut short, mut covering, mut no_answer) = (Vec::new(), 0, Outcome::Failed);
         while 2 * short.len() <= self.controls.len()
-            && 2 * covering.len() < self.controls.len()
+            && 2 * covering < self.controls.len()
             && let Some(answer) = answers.join_next().await
         {
             match answer {
                 Ok((_, Ok(Counted::Found(theirs)))) if !count.inputs.exceeds(&theirs.inputs) => {
-                    covering.push(theirs.inputs);
+                    covering += 1;
                 }
                 Ok((host, Ok(Counted::Found(theirs)))) if theirs.error.is_none() => {
                     short.push((host, theirs));
@@ -282,10 +299,10 @@ impl Inquiry {
                 _ => {}
             }
         }
-        if short.len() > covering.len() {
+        if short.len() > covering {
             return Err(Outcome::More(self.object(count, &short)));
         }
-        covering.pop().ok_or(no_answer)
+        if covering > 0 { Ok(()) } else { Err(no_answer) }
     }
 
     fn ask(&self, host: SocketAddr) -> impl Future<Output = Counted> + Send + use<> {

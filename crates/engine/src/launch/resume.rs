@@ -111,12 +111,14 @@ pub fn check_finished_but_for_tasks(state: &Path, launch: u64, new: &Dependencie
 
 /// Describes each of the `new` inputs that is not among the `old` as it is now.
 pub fn new_or_edited(old: &[Input], new: &[Input]) -> Vec<String> {
-    let was: HashMap<_, _> = old.iter().map(|input| (&input.name, &input.version)).collect();
-    let describe = |Input { name, version, .. }: &Input| match was.get(name) {
-        None => Some(format!("{name} is a new input")),
-        Some(&then) => {
-            (then != version).then(|| format!("{name} was {then}, and is now {version}"))
+    // An input that is also a shared file has two versions.
+    let was: BTreeSet<(&str, &str)> = old.iter().map(|it| (&*it.name, &*it.version)).collect();
+    let describe = |Input { name, version, .. }: &Input| match was.range((&**name, "")..).next() {
+        _ if was.contains(&(&**name, &**version)) => None,
+        Some((same, then)) if same == name => {
+            Some(format!("{name} was {then}, and is now {version}"))
         }
+        _ => Some(format!("{name} is a new input")),
     };
     new.iter().filter_map(describe).collect()
 }

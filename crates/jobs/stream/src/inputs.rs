@@ -1,6 +1,7 @@
 //! The files that `--input` stands for.
 
 use std::{
+    collections::HashSet,
     ffi::OsStr,
     fs, io,
     os::unix::ffi::OsStrExt,
@@ -35,7 +36,7 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
         }
         let first = files.len();
         let own = own.iter().map(|path| resolve(path)).collect::<Result<_>>()?;
-        Walk { own, above: Vec::new(), passed: None }.descend(&path, &mut files)?;
+        Walk { own, ..Walk::default() }.descend(&path, &mut files)?;
         files[first..].sort_unstable_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
     }
     ensure!(!files.is_empty(), "there is no input file: --input names only empty folders or lists");
@@ -46,7 +47,7 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
 pub fn find_in_folders(inputs: &[PathBuf], found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
     let (named, mut files) = (named(inputs)?, Vec::new());
     let look = |path: &PathBuf| fs::metadata(path).with_context(|| unreadable(path));
-    let mut walk = Walk { own: Vec::new(), above: Vec::new(), passed: Some(Vec::new()) };
+    let mut walk = Walk { passed: Some(Vec::new()), ..Walk::default() };
     let descend = |(looked, path): (Result<fs::Metadata>, &PathBuf)| match looked?.is_dir() {
         true => walk.descend(path, &mut files),
         false => Ok(()),
@@ -84,22 +85,31 @@ fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// A walk that follows links. Its paths are canonical.
+#[derive(Default)]
 struct Walk {
     own: Vec<PathBuf>,
     above: Vec<PathBuf>,
     /// The errors that it has gone on after, unless the first is to end it.
     passed: Option<Vec<Error>>,
+    /// The folders that it has entered since it met a loop. The paths to each may be countless.
+    since_loop: Option<HashSet<PathBuf>>,
 }
 
 impl Walk {
     fn descend(&mut self, folder: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
         let (real, name) = (resolve(folder)?, folder.display());
-        ensure!(!self.above.contains(&real), "{name} is a link to a folder that holds it");
         if let Some(own) = self.own.iter().find(|own| own.starts_with(&real)) {
             let own = own.display();
             anyhow::bail!(
                 "the job would read its own {own} in the input folder {name}: put it elsewhere"
             );
+        }
+        if self.above.iter().any(|above| above.starts_with(&real)) {
+            self.since_loop.get_or_insert_default();
+            anyhow::bail!("{name} is a link to a folder that holds it");
+        }
+        if self.since_loop.as_mut().is_some_and(|entered| !entered.insert(real.clone())) {
+            return Ok(());
         }
         let entries = fs::read_dir(folder).with_context(|| unreadable(folder))?;
         self.above.push(real);

@@ -163,20 +163,6 @@ fn reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts() {
 }
 
 #[test]
-#[should_panic(expected = "a named input has made up for it")]
-fn a_new_unfit_input_is_noticed_in_a_rerun_though_a_named_one_is_larger() {
-    assert!(machine::have_root(), "a named input has made up for it, but it takes root to show");
-    let (job, list) = (two_folders("cat").args(["--input", "named"]), Job::loopback_hosts(2));
-    job.sh("seq 9999 >named");
-    start_without(&job, "in/b", "").wait().assert_success();
-    start_without(&job, "in/b", &format!("{list} --host-index 0")).wait().assert_success();
-    await_verdict(&job);
-    job.sh("seq 9999 | gzip | head -c 999 >in/b/2.gz");
-    let exit = job.run(&format!("{list} --host-index 1"));
-    assert!(!exit.status.success(), "a named input has made up for it");
-}
-
-#[test]
 #[should_panic(expected = "a new file has kept the dispute alive")]
 fn a_dispute_ends_once_all_its_hosts_agree_though_a_file_has_come() {
     assert!(

@@ -6,8 +6,8 @@
 
 **Cause.** Each rerun empties the scratch folder, in which excuses lie.
 
-**Fix.** A rerun leaves them. They go as the output is published, and as a finished job is overwritten.
+**Fix.** A rerun leaves them. They [go just before an output is published](new-state-excuse-hides-later-edits.md).
 
-**Test.** `publishing::an_excuse_for_a_finished_job_outlives_the_first_host_and_not_the_job`.
+**Test.** `publishing::an_excuse_for_a_finished_job_holds_until_the_next_output_is_published`.
 
-**Cost.** An excuse for a finished job holds for all its reruns, so those miss a later edit that keeps size, date and excerpts.
+**Cost.** None.

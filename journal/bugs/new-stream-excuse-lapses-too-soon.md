@@ -6,9 +6,8 @@
 
 **Cause.** A late host compares its plan with the launch's at the end. The excuse lies in the scratch folder, which is deleted as the output is published.
 
-**Open.** To keep the excuse would hide later edits from a rerun. To leave such settings out of a member's check would pass a host that was never excused, and has done no task.
-The launch should record which excuses were in force at its end. That has not been tried.
+**Fix.** A note of each excuse that [is spent](new-state-excuse-hides-later-edits.md) stays beside the launch's plan. It counts for the hosts that were there before the output, and for no rerun.
 
-**Test.** Expected to fail: `known_issues::stream::a_late_host_whose_start_up_file_is_excused_exits_with_the_others`.
+**Test.** `streaming::a_late_host_whose_start_up_file_is_excused_exits_with_the_others_and_no_rerun_is_excused`.
 
-**Cost.** None.
+**Cost.** An empty file for each excuse.

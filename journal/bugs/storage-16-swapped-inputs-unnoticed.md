@@ -49,5 +49,5 @@ Tasks that cannot be checked after a `chmod` or a copy take `--overwrite`, and a
 A `--whole-files` task reads all of its file, even if the mapper wants only a header.
 
 A `chmod` as the job runs stops it, if it hits a lane of several slices, a shared file that is being loaded, or an input of `stream` of over 1 MiB, other than a whole file. A mapper that makes a hard link to such an input
-needs the excuse, which `--serial` cannot take, and so does a host with a copy of its own. So does the resume of a campaign whose lanes have been touched, and a rerun once it has finished, even under `--overwrite` when its output has been deleted.
+needs the excuse, which `--serial` cannot take, and so does a host with a copy of its own. So does the resume of a campaign whose lanes have been touched, and a rerun once it has finished.
 A listing has nine more bytes for each file, and `stream`'s plan 16.

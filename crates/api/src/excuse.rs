@@ -5,10 +5,13 @@ use std::{fmt, path::Path};
 use anyhow::{Context as _, Result};
 use logstep_io::fs;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The user's word that some difference does not matter. It is a folder that the user makes in the
-/// scratch folder, so it holds on all hosts at once, and until the job is complete. One that is given
-/// after that holds until the job is overwritten.
+/// scratch folder, so it holds on all hosts at once.
+///
+/// Its name says what it is for: every difference in some subject, or [just one](Self::only_for). Either
+/// kind is spent when the job next publishes an output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Excuse(pub(crate) u64);
 
@@ -16,13 +19,19 @@ impl Excuse {
     /// Says that inputs whose change time alone is new have not been edited.
     pub const TOUCHED_INPUTS: Self = Self(0);
 
-    /// That for a difference in the `subject`, which is named alike in every launch.
-    pub fn of(subject: &str) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(subject.as_bytes()))
-    }
-
     /// How the name of each one's folder starts.
     pub const FOLDER_START: &str = "allow-";
+
+    /// That for any difference in the `subject`, which is named alike in every launch.
+    pub fn of(subject: &str) -> Self {
+        Self(xxh3_64(subject.as_bytes()))
+    }
+
+    /// That for one `difference` in the same subject, and so for no later one.
+    #[must_use]
+    pub fn only_for(self, difference: &str) -> Self {
+        Self(xxh3_64_with_seed(difference.as_bytes(), self.0))
+    }
 
     /// Whether the job with this `scratch` folder has it.
     pub fn is_given(self, scratch: &Path) -> Result<bool> {
@@ -30,7 +39,8 @@ impl Excuse {
         fs::try_exists(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
-    fn folder(self) -> String {
+    /// The name of its folder.
+    pub fn folder(self) -> String {
         match self {
             Self::TOUCHED_INPUTS => format!("{}touched-inputs", Self::FOLDER_START),
             Self(number) => format!("{}{number:016x}", Self::FOLDER_START),

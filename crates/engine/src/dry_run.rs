@@ -34,7 +34,7 @@ use crate::{
     },
     listing::checks::{self, Size},
     panics, report,
-    state::{commit_log::CommitLog, ownership},
+    state::{commit_log::CommitLog, excuses::Excuses, ownership},
 };
 
 /// For a job that gives no estimates of its own.
@@ -53,10 +53,13 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let plan = panics::catch("plan", || spec.job.plan())?;
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
     let mut planned = launch::complete(spec, plan)?;
-    let ledger = saved_work(spec, &mut planned)?;
+    let (ledger, is_finished) = saved_work(spec, &mut planned)?;
     let Planned { plan, dependencies, shared, .. } = planned;
     let Size { tasks, bytes: input } = match &plan.sources[..] {
         [] => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
+        sources if is_finished => {
+            checks::all_of_finished(&*spec.job, sources, ledger.as_ref(), state, Excuses::Unspent)?
+        }
         sources => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,
     };
     let saved = ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks);
@@ -116,8 +119,8 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{table}\n{caveat}")?)
 }
 
-/// Makes the checks that a launch would, and gives the saved work.
-fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
+/// Makes the checks that a launch would, and gives the saved work, and whether that stays finished.
+fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, bool)> {
     let commit_log = CommitLog::open(&spec.state, "dry-run");
     let history = History::read(&commit_log, commit_log.count()?)?;
     let discard = spec.options.overwrite.then(|| overwrite::assess(spec, &history, planned));
@@ -127,14 +130,14 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
             tasks
         }
         (None, Some((launch, _))) => {
-            resume::check_finished(&spec.state, *launch, &planned.dependencies)?;
-            return commit_log.ledger(history.records);
+            resume::check_finished(&spec.state, *launch, &planned.dependencies, Excuses::Unspent)?;
+            return Ok((commit_log.ledger(history.records)?, true));
         }
         (None, None) => RangeSet::default(),
     };
     overwrite::check_output(spec, history.old_output)?;
     safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
-    planned.resume(spec, &history, &discards)
+    Ok((planned.resume(spec, &history, &discards)?, false))
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {

@@ -57,6 +57,7 @@ use crate::{
     state::{
         cleanup,
         commit_log::CommitLog,
+        excuses::Excuses,
         files::{self, Folders, out_beside},
         plans::{self, Dependencies, NodePlan},
         refusal::{Unfit, listed, refuse, with_inputs},
@@ -192,9 +193,6 @@ pub fn prepare(
     let Planned { plan, dependencies, mut shared, distrusts_cursors, keeps_work } = planned;
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
-    }
-    if sealed.is_some() {
-        cleanup::remove_excuses(&spec.state);
     }
     if !keeps_work {
         cleanup::remove_marks(&spec.state);
@@ -518,8 +516,10 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     {
         return Ok(());
     }
-    let check = || check_is_unchanged(spec, launch, &CommitLog::open(&spec.state, "checker"));
-    share_check(spec, launch, Errand::CheckInputs, check)
+    let (commit_log, excuses) =
+        (CommitLog::open(&spec.state, "checker"), Excuses::OfLaunch(launch.id));
+    let check = || check_is_unchanged(spec, launch, &commit_log, excuses);
+    share_check(spec, launch, Errand::CheckInputs, excuses, check)
 }
 
 /// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
@@ -537,6 +537,7 @@ fn share_check(
     spec: &JobSpec,
     launch: &Launch,
     errand: Errand,
+    excuses: Excuses,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
@@ -544,9 +545,12 @@ fn share_check(
         (Some(pass), Errand::CheckInputs) => {
             let (spec, launch) = (spec.clone(), launch.clone());
             pass.look_again(move |look, tick| match look {
-                Look::Full => {
-                    check_is_unchanged(&spec, &launch, &CommitLog::open(&spec.state, "checker"))
-                }
+                Look::Full => check_is_unchanged(
+                    &spec,
+                    &launch,
+                    &CommitLog::open(&spec.state, "checker"),
+                    excuses,
+                ),
                 Look::Visible => check_has_nothing_new(&spec, &launch, tick),
             })
         }
@@ -696,7 +700,7 @@ pub fn finish(
     let mut fate = None;
     let check_and_publish = || {
         if !has_taken_part {
-            check_is_unchanged(spec, launch, &commit_log)?;
+            check_is_unchanged(spec, launch, &commit_log, Excuses::Unspent)?;
         }
         output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.
@@ -711,7 +715,7 @@ pub fn finish(
     check_settings(spec, launch)?;
     // Hosts take turns even if they only publish, since the last check may read the whole output.
     let errand = if has_taken_part { Errand::Publish(launch.id) } else { Errand::CheckInputs };
-    share_check(spec, launch, errand, check_and_publish)?;
+    share_check(spec, launch, errand, Excuses::Unspent, check_and_publish)?;
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.
     let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {
@@ -776,12 +780,17 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
 }
 
 /// As [`check_finished`], with a new plan. If the inputs are gone, the job may go by its output.
-fn check_is_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
+fn check_is_unchanged(
+    spec: &JobSpec,
+    launch: &Launch,
+    commit_log: &CommitLog,
+    excuses: Excuses,
+) -> Result<()> {
     match plan(spec) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
-            check_sources(spec, commit_log, &planned.plan)
+            check_sources(spec, commit_log, &planned.plan, excuses)
         }
-        Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
+        Ok(planned) => check_finished(spec, launch.id, commit_log, &planned, excuses),
         Err(error) => {
             let by_output = panics::catch("plan", || spec.job.plan_by_output(&spec.output))?;
             let planned = complete(spec, by_output.ok_or(error)?)?;
@@ -796,23 +805,29 @@ fn check_finished(
     launch: u64,
     commit_log: &CommitLog,
     planned: &Planned,
+    excuses: Excuses,
 ) -> Result<()> {
-    resume::check_finished(&spec.state, launch, &planned.dependencies)?;
+    resume::check_finished(&spec.state, launch, &planned.dependencies, excuses)?;
     if !planned.dependencies.identities.is_empty() {
         let work =
             Work { commit_log, records: commit_log.count()?, launch, tasks: (0..u64::MAX).into() };
         refuse(&spec.state, edits::find(spec, &work, planned)?.differences)?;
     }
-    check_sources(spec, commit_log, &planned.plan)
+    check_sources(spec, commit_log, &planned.plan, excuses)
 }
 
 /// Refuses any change to the files of a finished job's sources.
-fn check_sources(spec: &JobSpec, commit_log: &CommitLog, plan: &Plan) -> Result<()> {
+fn check_sources(
+    spec: &JobSpec,
+    commit_log: &CommitLog,
+    plan: &Plan,
+    excuses: Excuses,
+) -> Result<()> {
     if !plan.sources.is_empty() {
         // A finished job has listed its sources, so a log that says otherwise is not the job's.
         let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
         let ledger = commit_log.ledger(commit_log.count()?)?.ok_or_else(hidden)?;
-        checks::all(&*spec.job, &plan.sources, Some(&ledger), &spec.state)?;
+        checks::all_of_finished(&*spec.job, &plan.sources, Some(&ledger), &spec.state, excuses)?;
     }
     Ok(())
 }

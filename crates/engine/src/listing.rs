@@ -12,7 +12,7 @@ mod excerpts;
 pub mod pages;
 pub mod repairs;
 mod table;
-mod touched;
+pub mod touched;
 
 use std::ops::Range;
 

@@ -276,7 +276,11 @@ fn a_chmod_of_lanes_costs_no_work_even_under_overwrite_and_needs_an_excuse_unles
     job.run("--overwrite").assert_refused(&["run1/", "may have been edited"]);
     take_the_way_out(&job);
     job.finish([job.start("--overwrite")]);
-    job.sh("test started -nt out");
+    job.sh("test started -nt out; chmod -R g-w data/run1");
+    job.run("--overwrite").assert_refused(&["run1/", "may have been edited"]);
+    // Now no work is at stake.
+    job.sh("rm -r out");
+    job.finish([job.start("--overwrite")]);
 }
 
 #[test]

@@ -4,7 +4,11 @@ use std::fs;
 
 use crate::{
     edits::take_the_way_out,
-    harness::{Job, machine, wait_until},
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
 };
 
 /// One patient, whose reads `pack` turns into the files `R1` and `R2`, in about 50 tasks.
@@ -190,6 +194,27 @@ fn the_slices_of_a_lane_never_mix_two_versions_of_it() {
     job.sh("mv R1.sound R1");
     take_the_way_out(&job);
     job.finish([job.start("--nodes 2 --threads 1")]);
+}
+
+#[test]
+fn the_way_out_for_a_touched_lane_covers_no_edit_after_the_resume() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("cat");
+    job.write("hold", "");
+    let held = ["env", &job.preload("held_reads")];
+    let start = || job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
+    let host = start();
+    job.await_saved_over(10);
+    host.kill();
+    job.sh("chmod g+w R1");
+    start().wait().assert_refused(&["R1 may have been edited"]);
+    take_the_way_out(&job);
+    job.sh("rm hold");
+    let options = "--nodes 1 --threads 1 --save-every 1ms";
+    let _ = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, options).wait();
+    job.assert_no_output();
+    job.sh("touch -r R1 date; printf N | dd of=R1 bs=1 seek=5000 conv=notrunc; touch -r date R1");
+    job.run(options).assert_refused(&["R1 may have been edited"]);
 }
 
 #[test]

@@ -363,7 +363,7 @@ fn a_sealed_output_is_not_published_if_a_file_of_its_command_has_changed_meanwhi
 }
 
 #[test]
-fn an_excuse_for_a_finished_job_outlives_the_first_host_and_not_the_job() {
+fn an_excuse_for_a_finished_job_holds_until_the_next_output_is_published() {
     let job = job("old");
     job.finish([job.start(ONE)]);
     job.sh("mkdir -p out.state/scratch/allow-touched-inputs out.state/scratch/other");
@@ -373,7 +373,21 @@ fn an_excuse_for_a_finished_job_outlives_the_first_host_and_not_the_job() {
     job.sh("rm ran");
     let again = job.start(AGAIN);
     wait_until("it maps", || job.path("ran").exists());
-    assert!(!job.path("out.state/scratch/allow-touched-inputs").exists());
+    assert!(job.path("out.state/scratch/allow-touched-inputs").exists());
     job.sh("rm hold-old");
     job.finish([again]);
+    assert!(!job.path("out.state/scratch").exists());
+}
+
+#[test]
+fn an_excuse_is_spent_before_there_is_an_output() {
+    let job = job("old");
+    job.write("hold-old", "");
+    let host = job.start_faulty(Calls::first("open64", "*.leaving"), Fault::Hold, ONE);
+    wait_until("it maps", || job.path("ran").exists());
+    job.sh("mkdir -p out.state/scratch/allow-touched-inputs; touch hold; rm hold-old");
+    wait_until("it is about to publish", || job.matching_calls() > 0);
+    assert!(!job.path("out.state/scratch/allow-touched-inputs").exists());
+    job.sh("rm hold");
+    job.finish([host]);
 }

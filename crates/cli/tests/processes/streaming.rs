@@ -683,11 +683,36 @@ fn a_start_up_file_counts_if_only_one_launch_has_the_variable_and_once_the_job_h
     start().wait().assert_refused(&["the script $BASH_ENV"]);
     take_the_way_out(&job);
     job.finish([start()]);
+    job.finish([start()]);
+    job.write("start", "K=3\n");
+    start().wait().assert_refused(&["the script $BASH_ENV"]);
+}
+
+#[test]
+fn the_way_out_of_a_resume_covers_no_later_edit_unless_the_user_asks_for_that() {
+    let job = partly_saved("cat word >&2 && cat", ": >word", &[]);
+    job.sh("touch fail-3; echo one >word");
+    job.run("--threads 1").assert_refused(&["the file word"]);
+    take_the_way_out(&job);
+    job.run("--threads 1").assert_refused(&["task 3"]);
+    job.sh("rm fail-3; echo two >word");
+    job.run("--threads 1").assert_refused(&["the file word"]);
+    job.sh("mkdir out.state/$(grep -oh 'or make [^ ]*' host-*.log | cut -c9- | sort -u)");
+    job.write("word", "three\n");
+    job.finish([job.start("--threads 1")]);
+}
+
+#[test]
+fn a_late_host_whose_start_up_file_is_excused_exits_with_the_others_and_no_rerun_is_excused() {
+    let (job, other) = with_an_excused_host("BASH_ENV=start", "$BASH_ENV differs");
+    other.wait().assert_success();
+    let rerun = job.start_under(&["env", "BASH_ENV=start"], "--threads 1");
+    rerun.wait().assert_refused(&["the script $BASH_ENV"]);
 }
 
 /// Runs a job whose second host comes late and `differs`, is refused with an `error`, is excused, and is
 /// a member at the end. Gives that host once the answer is there.
-pub fn with_an_excused_host(differs: &str, error: &str) -> (Job, Host) {
+fn with_an_excused_host(differs: &str, error: &str) -> (Job, Host) {
     let job = Job::numbered(400, "sh m.sh; [ -e go ] || sleep 0.5", "");
     job.sh("echo WORD=1 >start; echo ': $WORD; touch at-$SLURM_NODEID' >m.sh");
     let hosts = Job::loopback_hosts(2);
@@ -709,11 +734,9 @@ pub fn with_an_excused_host(differs: &str, error: &str) -> (Job, Host) {
 }
 
 #[test]
-fn a_host_with_another_start_up_file_or_variable_of_a_script_does_no_task_until_it_is_excused() {
+fn a_host_with_another_variable_of_a_script_does_no_task_until_it_is_excused() {
     let (_job, other) = with_an_excused_host("WORD=1", "$WORD that --map reads differs");
     other.wait().assert_success();
-    // How this one ends is a known issue.
-    let _ = with_an_excused_host("BASH_ENV=start", "$BASH_ENV differs");
 }
 
 #[test]

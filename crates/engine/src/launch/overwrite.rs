@@ -19,10 +19,11 @@ use super::{
 };
 use crate::{
     JobSpec,
-    listing::{checks, repairs},
+    listing::{checks, repairs, touched::Doubt},
     output,
     state::{
         commit_log::CommitLog,
+        excuses::Excuses,
         plans,
         refusal::{differences_in, listed},
     },
@@ -93,13 +94,19 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
             None => Ok(None),
         };
     };
-    let mut reasons = differences_in(check_finished(spec, *launch, commit_log, planned))?;
+    let (mut reasons, doubt) =
+        match check_finished(spec, *launch, commit_log, planned, Excuses::Unspent) {
+            Err(doubt) if doubt.is::<Doubt>() => (Vec::new(), Some(doubt)),
+            checked => (differences_in(checked)?, None),
+        };
     if reasons.is_empty() {
         reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
     }
     if reasons.is_empty() {
         reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
     }
+    // A doubt is no reason to discard, and no obstacle if there is another.
+    doubt.filter(|_| reasons.is_empty()).map_or(Ok(()), Err)?;
     // A finished job has no saved work left but its output, so all tasks are done again.
     let account = format!(
         "the finished job in {}, since {}",

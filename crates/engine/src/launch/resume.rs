@@ -9,12 +9,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Binding, Input, Setting, Stage};
+use logstep_api::{Binding, Excuse, Input, Setting, Stage};
 use logstep_io::fs;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
 use crate::state::{
+    excuses::{Excuses, way_out},
     files::SCRATCH,
     plans::{self, Dependencies},
     refusal::{refusal, refuse},
@@ -40,12 +41,17 @@ pub fn check_against(
     old: &Dependencies,
     new: &Dependencies,
 ) -> Result<Ledger> {
-    let overlooked = overlooked(state, &old.settings, &new.settings)?;
+    let overlooked = overlooked(state, Excuses::Unspent, &old.settings, &new.settings)?;
     compare(ledger, old, new, &overlooked).map_err(|differences| refusal(state, differences))
 }
 
 /// The settings that have changed, and that the user has excused, or that changed also while the job ran.
-fn overlooked(state: &Path, old: &[Setting], new: &[Setting]) -> Result<Vec<Binding>> {
+fn overlooked(
+    state: &Path,
+    excuses: Excuses,
+    old: &[Setting],
+    new: &[Setting],
+) -> Result<Vec<Binding>> {
     let (mut overlooked, scratch) = (Vec::new(), state.join(SCRATCH));
     let is_marked = |mark| {
         let path = scratch.join(mark);
@@ -54,13 +60,22 @@ fn overlooked(state: &Path, old: &[Setting], new: &[Setting]) -> Result<Vec<Bind
     for setting in old.iter().chain(new) {
         if let Some(excuse) = setting.binding.excuse()
             && !(old.contains(setting) && new.contains(setting))
-            && (excuse.is_given(&scratch)?
+            && (excuses.cover(state, excuse, &change_in(excuse, old, new))?
                 || setting.binding.mark().map_or(Ok(false), is_marked)?)
         {
             overlooked.push(setting.binding);
         }
     }
     Ok(overlooked)
+}
+
+/// The old and the new values of the settings that are the `subject` of an excuse.
+fn change_in(subject: Excuse, old: &[Setting], new: &[Setting]) -> String {
+    let values = [old, new].map(|all| {
+        let own = all.iter().filter(|it| it.binding.excuse() == Some(subject));
+        BTreeSet::from_iter(own.map(|it| &it.value))
+    });
+    format!("{values:?}")
 }
 
 /// The tasks of every input that is not in both plans alike.
@@ -76,9 +91,14 @@ pub fn tasks_of_changed_inputs(old: &Dependencies, new: &Dependencies) -> RangeS
 }
 
 /// Refuses any change to a job that `launch` has finished.
-pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
+pub fn check_finished(
+    state: &Path,
+    launch: u64,
+    new: &Dependencies,
+    excuses: Excuses,
+) -> Result<()> {
     let old = plans::read_dependencies(state, launch)?;
-    let overlooked = overlooked(state, &old.settings, &new.settings)?;
+    let overlooked = overlooked(state, excuses, &old.settings, &new.settings)?;
     // What varied as it ran is no longer known.
     let is_sure = |it: &Setting| it.binding.mark().is_none() && !overlooked.contains(&it.binding);
     let mut differences = changed_settings(&old.settings, &new.settings, is_sure);
@@ -92,7 +112,7 @@ pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<(
 /// Describes the changes that [`check_finished`] leaves out, for a job that is sealed but not published.
 pub fn changed_while_stopped(state: &Path, launch: u64, new: &Dependencies) -> Result<Vec<String>> {
     let old = plans::read_dependencies(state, launch)?;
-    let overlooked = overlooked(state, &old.settings, &new.settings)?;
+    let overlooked = overlooked(state, Excuses::OfLaunch(launch), &old.settings, &new.settings)?;
     let counts = |it: &Setting| it.binding.mark().is_some() && !overlooked.contains(&it.binding);
     Ok(changed_settings(&old.settings, &new.settings, counts))
 }
@@ -156,7 +176,9 @@ pub fn changed_settings(
         .map(|name| {
             let excuse =
                 old.iter().chain(new).find(|it| it.name == name).and_then(|it| it.binding.excuse());
-            let way_out = excuse.map(|it| format!(" (if it may differ, {it})")).unwrap_or_default();
+            let way_out = excuse.map(|it| way_out(it, &change_in(it, old, new)));
+            let way_out =
+                way_out.map(|it| format!(" (if it may differ, {it})")).unwrap_or_default();
             format!(
                 "{name}{way_out} was {}, and is now {}",
                 show(was.get(name)),

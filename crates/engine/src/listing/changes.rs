@@ -94,12 +94,9 @@ pub fn list_checked(
         return Err(with_inputs(refusal(state, vec![change]), &growth));
     }
     let totals = totals?;
-    touched.check(job, state)?;
-    // An old listing that cannot be read is not needed, if the new one has the same digest.
-    if totals == listing.totals {
-        return Ok(totals);
-    }
     match (damage, passed_over) {
+        // An old listing that cannot be read is not needed, if the new one has the same digest.
+        _ if totals == listing.totals => Ok(()),
         (Some(error), _) if !is_lost(&error) => Err(error),
         // That alone changes the digest.
         (Some(_), Some(unread)) => Err(unread),
@@ -112,9 +109,10 @@ pub fn list_checked(
             )],
         )),
         // Files may have been taken off the source on purpose.
-        (None, _) if digest_of(source.1)? != listing.source_digest => Ok(totals),
-        (None, _) => refuse(state, vanished(listing, &files, state)?).map(|()| totals),
-    }
+        (None, _) if digest_of(source.1)? != listing.source_digest => Ok(()),
+        (None, _) => refuse(state, vanished(listing, &files, state)?),
+    }?;
+    touched.check(job, listing.launch, state).map(|()| totals)
 }
 
 /// Names the files that this host finds in a source, and that are not in its `old` listing as they are

@@ -4,9 +4,10 @@ use std::{
     ops::Range,
     path::Path,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    vec,
 };
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use logstep_api::{Item, Job, Source, parallel};
 use logstep_protocol::{
     saved::{ledger::Ledger, listing::Listing},
@@ -14,8 +15,11 @@ use logstep_protocol::{
 };
 use logstep_store::ranges::RangeSet;
 
-use super::changes::{self, Unreadable::FailsItsTask, list_checked};
-use crate::state::refusal::differences_in;
+use super::{
+    changes::{self, Unreadable::FailsItsTask, list_checked},
+    touched,
+};
+use crate::state::{excuses::Excuses, refusal::differences_in};
 
 /// The most files that the planning host looks at before a launch.
 const PREVIEW_FILES: u64 = 1 << 15;
@@ -64,7 +68,21 @@ pub fn all(
     state: &Path,
 ) -> Result<Size> {
     let check = Check::new(job, saved, state, u64::MAX);
-    check.list(&(0..).zip(sources).collect::<Vec<_>>(), THREADS)?;
+    check.list(&Vec::from_iter((0..).zip(sources)), THREADS).collect::<Result<()>>()?;
+    Ok(check.size())
+}
+
+/// The same for a finished job. Any change that is sure comes before a doubt.
+pub fn all_of_finished(
+    job: &dyn Job,
+    sources: &[Source],
+    saved: Option<&Ledger>,
+    state: &Path,
+    excuses: Excuses,
+) -> Result<Size> {
+    let check = Check::new(job, saved, state, u64::MAX);
+    let errors = check.list(&Vec::from_iter((0..).zip(sources)), THREADS).filter_map(Result::err);
+    touched::check_finished(errors.map(Error::downcast).collect::<Result<_>>()?, excuses)?;
     Ok(check.size())
 }
 
@@ -114,7 +132,7 @@ pub fn preview(
     let (sources, mut done, mut count) = (Vec::from_iter((0..).zip(sources)), 0, 1);
     while done < sources.len() {
         let next = &sources[done..sources.len().min(done + count)];
-        match check.list(next, PREVIEW_THREADS) {
+        match check.list(next, PREVIEW_THREADS).collect::<Result<()>>() {
             Err(error) if error.is::<TooMany>() => return Ok(Preview::Some(check.size())),
             listed => listed?,
         }
@@ -133,7 +151,7 @@ impl<'a> Check<'a> {
         Self { job, saved, settled, state, most_files, files, tasks, bytes }
     }
 
-    fn list(&self, sources: &[(u32, &Source)], threads: usize) -> Result<()> {
+    fn list(&self, sources: &[(u32, &Source)], threads: usize) -> vec::IntoIter<Result<()>> {
         let list = |&(place, source): &(u32, &Source)| {
             let expected = self.saved.and_then(|ledger| ledger.expected_of(place, &self.settled));
             let count = |_, item| Ok(self.count(&item)?);
@@ -150,7 +168,7 @@ impl<'a> Check<'a> {
             };
             listed.map(drop)
         };
-        parallel::map_on(threads, sources, list).into_iter().collect()
+        parallel::map_on(threads, sources, list).into_iter()
     }
 
     fn count(&self, item: &Item) -> Result<(), TooMany> {

@@ -222,23 +222,9 @@ fn is_made_by(name: &str, last: Epoch) -> bool {
     epoch_of(name).is_some_and(|epoch| epoch <= last)
 }
 
-/// Deletes the scratch folder, once the output is in place.
+/// Deletes the scratch folder, once the output is in place. Any excuse in it has been given since, and stays.
 pub fn remove_scratch(pinned: &Pinned) {
-    remove_from_scratch(pinned, |_| true);
-}
-
-/// The same for a job that was finished already. Its excuses have been given since, for all its hosts.
-pub fn remove_scratch_but_excuses(pinned: &Pinned) {
-    remove_from_scratch(pinned, |name| !name.starts_with(Excuse::FOLDER_START));
-}
-
-/// For a launch that overwrites a finished job.
-pub fn remove_excuses(state: &Path) {
-    delete_all(&leftovers(&state.join(SCRATCH), |name| name.starts_with(Excuse::FOLDER_START)));
-}
-
-fn remove_from_scratch(pinned: &Pinned, is_wanted: impl Fn(&str) -> bool) {
-    let entries = leftovers(&pinned.scratch, is_wanted);
+    let entries = leftovers(&pinned.scratch, |name| !name.starts_with(Excuse::FOLDER_START));
     entries.iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
     delete_all(&entries);
     let _ = pinned.remove_root(&pinned.scratch);

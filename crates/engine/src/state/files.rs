@@ -320,6 +320,11 @@ pub fn staging_name(epoch: Epoch, write_id: WriteId, launch: u64) -> String {
     format!("{epoch}-{write_id}-{launch:016x}.staging")
 }
 
+/// The launch in such a name.
+pub(crate) fn launch_of_staging(staging: &Path) -> Option<u64> {
+    u64::from_str_radix(staging.file_stem()?.to_str()?.rsplit_once('-')?.1, 16).ok()
+}
+
 /// The second name of a file that has been joined in `staging`. The key stands for its parts.
 pub(crate) fn joined_path(staging: &Path, key: u128, crc: u64) -> PathBuf {
     let epoch = staging.file_name().and_then(|name| epoch_of(name.to_str()?)).unwrap_or_default();

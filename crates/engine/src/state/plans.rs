@@ -164,7 +164,7 @@ impl AsRef<[u8]> for Section {
     }
 }
 
-fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
+pub(super) fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
     state.join(format!("plans/{launch:016x}.{extension}"))
 }
 

@@ -1,8 +1,6 @@
 use crate::{
     harness::Job,
-    streaming::{
-        interrupted_once, partly_saved, with_a_program_that_is_killed_once, with_an_excused_host,
-    },
+    streaming::{interrupted_once, partly_saved, with_a_program_that_is_killed_once},
 };
 
 #[test]
@@ -110,15 +108,6 @@ fn a_resume_never_mixes_tasks_that_have_had_a_data_file_with_those_that_have_not
         let words = job.sh("cat out/part-* | uniq");
         assert!(words == "new\n", "the output mixes two versions of a data file");
     }
-}
-
-#[test]
-#[should_panic(expected = "the excuse has lapsed too soon")]
-fn a_late_host_whose_start_up_file_is_excused_exits_with_the_others() {
-    let (_job, other) = with_an_excused_host("BASH_ENV=start", "$BASH_ENV differs");
-    let exit = other.wait();
-    assert!(!exit.stderr.contains("the job has changed"), "the excuse has lapsed too soon");
-    exit.assert_success();
 }
 
 #[test]

@@ -1,15 +1,19 @@
-# A mapper that a scheduler's SIGINT had cut short was saved
+# A mapper that a scheduler's signal had cut short was saved
 
 **Showed.** SIGINT went to every process, as from `scancel --signal=INT`. The mapper caught it and exited with 0. The resume gave 1,095 lines of 1,200, with status 0.
+After a first fix, `--map 'exec python m.py'` still did that, with any signal.
 
-**Found by.** A tester of the clients.
+**Found by.** A tester of the clients, and then one of that fix.
 
-**Cause.** Bash dies of the other signals, but outlives a SIGINT that the program it waits for has caught.
+**Cause.** Only the death of the command's shell told of the signal. But bash outlives a SIGINT that its program has caught, and a command may set a trap, or replace the shell.
 
-**Fix.** While it waits, `reaper.c` has it die of that too, so the attempt fails.
+**Fix.** While it waits, `reaper.c` has the shell die of SIGINT too. And the node is a witness that no command can remove: once it has had a signal to stop, no command of its counts.
+Slurm signals one process after another, so the node waits a little for its own signal after each command, as [Python's workers do](new-python-time-limit-saves-cut-tasks.md).
 
-**Open.** A program that is signalled alone, or so long before its shell that this has ended, and that then exits with 0. Its status says that it has succeeded, and only its tracer could see the signal.
+**Open.** A program that is signalled alone, or longer before its node than that wait, and that then exits with 0. No fix is possible. Whatever the wait, a signal can come later, and the job must end.
+Until then, the attempt is the same in its status and its output as one of a program that has done all its work. Even a tracer would not know better: a program may well finish its work in spite of a signal.
 
-**Test.** `streaming::a_task_does_not_count_if_its_shell_is_interrupted_and_a_program_takes_that_calmly`. Expected to fail: `known_issues::stream::a_task_does_not_count_if_only_its_program_is_interrupted`.
+**Test.** In `streaming`: `a_task_does_not_count_if_its_shell_is_interrupted_and_a_program_takes_that_calmly` and `a_command_that_ends_calmly_does_not_count_if_its_node_gets_the_signal_too`.
+Expected to fail: `known_issues::stream::a_task_does_not_count_if_only_its_program_is_interrupted`.
 
-**Cost.** Three system calls for each wait. A command's own trap for `INT` does not run while it waits for a program.
+**Cost.** Each command takes 5% longer: at least 10 ms, and at most 0.2 s. Three system calls for each of its waits. A command's own trap for `INT` does not run while it waits for a program.

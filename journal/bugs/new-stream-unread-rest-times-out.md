@@ -1,4 +1,4 @@
-# A `--whole-files` task times out while logstep reads what its mapper has left
+# A `--whole-files` task timed out while logstep read what its mapper had left
 
 **Showed.** A mapper read only a header of a huge file, and exited with 0. With `--task-timeout`, it was run four times, and the job failed.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The rest of the file is read for its checksum, within the timed attempt.
 
-**Open.** No fix has been tried. The clock should stop once the command has ended, but a read that hangs must still end the attempt.
+**Fix.** Once the command has ended well, each piece that is read starts the clock anew (`Context::restart_timeout`). So a read that hangs still ends the attempt.
 
-**Test.** Expected to fail: `known_issues::stream::the_rest_of_a_whole_file_that_its_mapper_has_left_unread_does_not_time_out`.
+**Test.** In `streaming`: `the_rest_of_a_whole_file_that_its_mapper_has_left_unread_does_not_time_out` and `a_read_of_that_rest_times_out_if_it_hangs`.
 
-**Cost.** None.
+**Cost.** After a mapper that leaves input unread, a combiner has the whole timeout to itself.

@@ -76,6 +76,7 @@ struct Call {
     cancelled: Arc<AtomicBool>,
     counters: Mutex<Counters>,
     has_progressed: AtomicBool,
+    has_restarted_timeout: AtomicBool,
     idle_time: Mutex<Duration>,
     /// See [`Context::await_storage`].
     waiting_since: Mutex<Option<Instant>>,
@@ -229,6 +230,17 @@ impl Context {
     pub fn note_progress(&self) {
         self.call.has_progressed.store(true, Ordering::Relaxed);
         *self.call.idle_time.lock() = Duration::ZERO;
+    }
+
+    /// Has `--task-timeout` count from now. It is for work that the job adds to the user's own.
+    pub fn restart_timeout(&self) {
+        self.call.has_restarted_timeout.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether it has asked for that since this was last asked.
+    #[doc(hidden)]
+    pub fn take_restart_of_timeout(&self) -> bool {
+        self.call.has_restarted_timeout.swap(false, Ordering::Relaxed)
     }
 
     pub(crate) fn note_idleness(&self, time: Duration) {

@@ -12,6 +12,7 @@ mod processes;
 pub mod procfs;
 pub mod starter;
 mod stderr_relay;
+pub mod stop_signals;
 mod tcp_info;
 mod threads;
 mod transport;

@@ -6,6 +6,7 @@ pub use crate::{
     linux::{
         procfs::{kill_tree, leaving_none},
         starter::spawn,
+        stop_signals::has_had_stop_signal,
     },
     traits::{Channel, ChannelWriter, Children, Exit, Signal, Vitals},
 };

@@ -775,3 +775,46 @@ fn a_task_does_not_count_if_its_shell_is_interrupted_and_a_program_takes_that_ca
     let job = interrupted_once("$1 $$");
     job.finish([job.start("--nodes 1 --threads 1")]);
 }
+
+#[test]
+fn a_command_that_ends_calmly_does_not_count_if_its_node_gets_the_signal_too() {
+    // No shell is left to die of it. The output stays open until the node has had it.
+    let program_first = "(while kill -0 $$ 2>/dev/null; do :; done; kill -$1 $PPID) & kill -$1 $$";
+    for (option, signal, send) in [
+        ("--map", "INT", "kill -$1 $PPID $$"),
+        ("--map", "TERM", program_first),
+        ("--combine", "USR1", "kill -$1 $PPID $$"),
+        ("--reduce", "TERM", "kill -$1 $PPID $$"),
+    ] {
+        let job = Job::grouping(b"a\nb\n").args(["--task-lines", "1"]);
+        let job = job.args([option, &format!("exec sh tool {signal}")]);
+        let is_due = r#"[ "$LOGSTEP_TASK" != 0 ] && mkdir once"#;
+        job.write("tool", format!("trap 'exit 0' $1; if {is_due}; then {send}; fi; cat"));
+        job.run("--nodes 1 --threads 1").assert_code(75);
+        assert!(option != "--map" || job.count("saved_tasks") == 1);
+        job.finish([job.start("--nodes 1 --threads 1")]);
+    }
+}
+
+/// Its mapper reads only the start of the file `R1`, after it has run `first`.
+fn reading_a_header(first: &str) -> Job {
+    let map = format!(r#"{first}; head -c 100 "$LOGSTEP_INPUT" | wc -c"#);
+    let job = Job::new().args(["logstep", "stream", "--input", "R1", "--whole-files"]);
+    job.sh("truncate -s 50M R1; echo 100 >expected");
+    job.args(["--map", &map])
+}
+
+#[test]
+fn the_rest_of_a_whole_file_that_its_mapper_has_left_unread_does_not_time_out() {
+    let job = reading_a_header(":");
+    let slow = job.preload("slow_reads");
+    job.finish([job.start_under(&["env", &slow], "--nodes 1 --threads 1 --task-timeout 5s")]);
+}
+
+#[test]
+fn a_read_of_that_rest_times_out_if_it_hangs() {
+    let job = reading_a_header("touch hold");
+    let held = job.preload("held_reads");
+    let host = job.start_under(&["env", &held], "--nodes 1 --threads 1 --task-timeout 1s");
+    host.wait().assert_refused(&["timed out"]);
+}

@@ -78,8 +78,8 @@ struct Entry {
     /// The context, if this is a call into the job.
     cx: Option<Context>,
     has_timed_out: bool,
-    /// For how long the node has been suspended since. That does not count towards the timeout.
-    suspended: Duration,
+    /// How much of the time since does not count towards the timeout, as while the node was suspended.
+    untimed: Duration,
     longest_silence: Duration,
 }
 
@@ -219,13 +219,15 @@ impl Monitor {
             let mut failed = Vec::new();
             for entry in state.running.values_mut() {
                 let Some(cx) = &entry.cx else { continue };
-                if overslept > HICCUP {
-                    entry.suspended += overslept.min(entry.since.elapsed());
+                // One that is cancelled has only a short while to return.
+                if cx.take_restart_of_timeout() && !cx.is_cancelled() {
+                    entry.untimed = entry.since.elapsed();
+                } else if overslept > HICCUP {
+                    entry.untimed += overslept.min(entry.since.elapsed());
                 }
                 let is_batch = entry.attempt.work.is_map() && entry.attempt.work.task().is_none();
                 let limit = timeout + if is_batch { 2 * BATCH_TIME } else { Duration::ZERO };
-                let Some(overrun) = entry.since.elapsed().checked_sub(limit + entry.suspended)
-                else {
+                let Some(overrun) = entry.since.elapsed().checked_sub(limit + entry.untimed) else {
                     continue;
                 };
                 if !cx.is_cancelled() {
@@ -266,8 +268,8 @@ impl Monitor {
             self.host.tell(ToHost::CallStarted(attempt.clone()));
         }
         state.next_serial += 1;
-        let (since, (has_timed_out, suspended, longest_silence)) = (Instant::now(), <_>::default());
-        let entry = Entry { attempt, since, cx, has_timed_out, suspended, longest_silence };
+        let (since, (has_timed_out, untimed, longest_silence)) = (Instant::now(), <_>::default());
+        let entry = Entry { attempt, since, cx, has_timed_out, untimed, longest_silence };
         state.running.insert(serial, entry);
         Watched { monitor: self.clone(), serial, is_known_to_host, has_mapped: false }
     }

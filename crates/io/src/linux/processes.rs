@@ -16,7 +16,7 @@ use super::{
     Linux,
     children::{self, Family},
     orphans::OrphanKiller,
-    procfs,
+    procfs, stop_signals,
 };
 use crate::traits::{Channel, Children, Processes, Signal, Signals, Vitals};
 
@@ -49,12 +49,17 @@ impl Processes for Linux {
     }
 
     fn catch(&self, signal: Signal) -> io::Result<Box<dyn Signals>> {
-        Ok(Box::new(unix::signal(match signal {
+        let kind = match signal {
             Signal::Interrupt => SignalKind::interrupt(),
             Signal::Terminate => SignalKind::terminate(),
             Signal::Warning => SignalKind::user_defined1(),
             Signal::ChildExited => SignalKind::child(),
-        })?))
+        };
+        let signals = unix::signal(kind)?;
+        if kind != SignalKind::child() {
+            stop_signals::listen_for(kind.as_raw_value())?;
+        }
+        Ok(Box::new(signals))
     }
 
     fn vitals(&self, pid: u32) -> Option<Vitals> {

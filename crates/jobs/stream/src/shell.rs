@@ -10,12 +10,13 @@ use std::{
     path::Path,
     process::Command,
     sync::Arc,
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, CpuWatch, TaskId};
-use logstep_io::process::spawn;
+use logstep_io::process::{has_had_stop_signal, spawn};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -39,6 +40,13 @@ const STDERR_SHOWN_BYTES: usize = 2 << 10;
 const STDERR_KEPT_BYTES: usize = 16 << 10;
 /// How late a cancellation or an exit may be noticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
+
+/// A scheduler signals one process after another, so a command may get its signal before the node does.
+/// The node waits for its own for a twentieth of the command's time, within these limits.
+const LEAST_SIGNAL_LAG: Duration = Duration::from_millis(10);
+const MOST_SIGNAL_LAG: Duration = Duration::from_millis(200);
+/// How long a node that is stopping may take to cancel its calls.
+const STOPPING: Duration = Duration::from_secs(10);
 
 /// Has bash wait for an empty line before its input. Starting it may hang on storage for minutes, and
 /// another host may have done the task by then. The long limit overrides `$TMOUT`, which may be read-only.
@@ -70,7 +78,8 @@ impl<'a> Shell<'a> {
 
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it
     /// has exited with 0, no stage of a pipeline has failed, and its output has ended, whether or not
-    /// it has read its input. The source goes on to its end in any case.
+    /// it has read its input, unless the node has had a signal to stop. The source goes on to its end in
+    /// any case.
     pub fn filter(self, source: impl FnOnce(Sink) -> Result<()>, sink: Sink) -> Result<()> {
         let option = self.option;
         let mut running =
@@ -108,6 +117,7 @@ impl<'a> Shell<'a> {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
             child: Ward::new(child, self.cx)?,
+            started: Instant::now(),
             exited: false,
             stdin: Some(stdin),
             stdout: Some(stdout),
@@ -146,6 +156,7 @@ struct Running<'a> {
     child: Arc<Ward>,
     memory: Sampler,
     cpu: CpuWatch,
+    started: Instant,
     exited: bool,
     stdin: Option<PipeWriter>,
     stdout: Option<PipeReader>,
@@ -176,18 +187,38 @@ impl Running<'_> {
                 Err(error) => return Err(error).context("cannot write to a command"),
             }
         }
+        // The command has ended well, and is not to time out while the rest of its input is read.
+        if self.stdin.is_none() {
+            self.shell.cx.restart_timeout();
+        }
         Ok(())
     }
 
     fn finish(&mut self) -> Result<()> {
         // At the end of its input, a command may write a file that another attempt has made by now.
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
-        self.stdin = None;
+        let was_running = self.stdin.take().is_some();
         while !self.is_done() {
             self.turn()?;
         }
         self.drain_stderr()?;
-        self.check_stages()
+        self.check_stages()?;
+        if was_running { self.check_not_cut_short() } else { Ok(()) }
+    }
+
+    /// A scheduler signals every process. A command may catch that, and exit with 0 before it has done its
+    /// work. It may also replace its shell, or set traps there, so only the node is a sure witness.
+    fn check_not_cut_short(&self) -> Result<()> {
+        thread::sleep((self.started.elapsed() / 20).clamp(LEAST_SIGNAL_LAG, MOST_SIGNAL_LAG));
+        if !has_had_stop_signal() {
+            return Ok(());
+        }
+        // A call that fails only once it is cancelled is not held against its task or its host.
+        let deadline = Instant::now() + STOPPING;
+        while !self.shell.cx.is_cancelled() && Instant::now() < deadline {
+            thread::sleep(LONGEST_WAIT);
+        }
+        bail!("a signal to stop may have cut the {} command short", self.shell.option)
     }
 
     fn is_done(&self) -> bool {

@@ -117,14 +117,3 @@ fn a_task_does_not_count_if_only_its_program_is_interrupted() {
     job.run("--nodes 1 --threads 1").assert_success();
     assert!(job.sh("cat out/part-*") == "a\nb\n", "a task that was cut short has counted");
 }
-
-#[test]
-#[should_panic(expected = "a mapper that had ended well has timed out")]
-fn the_rest_of_a_whole_file_that_its_mapper_has_left_unread_does_not_time_out() {
-    let map = r#"head -c 100 "$LOGSTEP_INPUT" | wc -c"#;
-    let job =
-        Job::new().args(["logstep", "stream", "--input", "in", "--whole-files", "--map", map]);
-    job.sh("truncate -s 100G in");
-    let exit = job.run("--nodes 1 --threads 1 --task-timeout 500ms");
-    assert!(exit.status.success(), "a mapper that had ended well has timed out");
-}

@@ -8,7 +8,7 @@ the resume, and the output had lines of both versions. An installed program that
 **Cause.** Only inputs, shared files, scripts and named variables were compared, since no text tells a table from a log.
 
 **Fix.** A table stands still while the job runs. So the plan has a version of each file that a command or its scripts name, and of each program that they find
-on the `PATH` (`Setting::while_still`). Each attempt looks at those of all commands as it ends, and marks in the scratch folder those whose size or date has changed.
+on the `PATH` (`Setting::while_still`). Each attempt looks at those of all commands as it ends, and marks in the scratch folder those that have changed. A new date alone is no change, up to 256 MiB.
 A resume compares the rest. The marks go with the saved work. A program among the system's is known only as that, so a forgotten `module load` is a change.
 Left out are what a loop that only sleeps waits for, and what is new or gone. [Any word counts as a name](new-stream-named-file-not-compared.md).
 
@@ -30,9 +30,9 @@ To compare every file near the job would refuse an unchanged one for its schedul
 
 **Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_data_file_or_a_program`, `a_changed_data_file_costs_the_saved_work_only_if_the_user_says_so` and
 `a_log_that_a_program_writes_by_itself_does_not_keep_a_job_from_resuming`. For what the first fix missed: `a_log_that_only_the_reducer_writes_does_not_keep_a_job_from_resuming`,
-`a_resume_never_mixes_an_installed_program_with_the_systems`, `a_large_file_that_is_copied_anew_does_not_keep_a_job_from_resuming` and `a_table_that_changed_under_discarded_work_is_compared_again`.
+`a_resume_never_mixes_an_installed_program_with_the_systems`, `a_large_file_that_is_copied_anew_does_not_keep_a_job_from_resuming`, `a_data_file_that_was_only_touched_as_the_job_ran_is_still_compared` and `a_table_that_changed_under_discarded_work_is_compared_again`.
 Expected to fail: `known_issues::stream::a_resume_never_mixes_two_versions_of_a_data_file_that_nothing_names`, `a_job_never_mixes_two_versions_of_a_data_file_that_is_edited_as_it_runs`
 and `a_resume_never_mixes_tasks_that_have_had_a_data_file_with_those_that_have_not`.
 
-**Cost.** One `stat` of each such file for each attempt, and planning reads those of up to 256 MiB. A larger one that is copied anew for each launch is taken for changed. Settings have a new field in the saved state. A resume is refused for a named file
+**Cost.** One `stat` of each such file for each attempt, and planning reads those of up to 256 MiB, as each node does after a `touch`. A larger one that is copied anew for each launch is taken for changed. Settings have a new field in the saved state. A resume is refused for a named file
 that does not matter, if it changed between the launches, or only in attempts whose nodes were killed. The refusal gives a `mkdir` that keeps all saved work.

@@ -818,3 +818,45 @@ fn a_read_of_that_rest_times_out_if_it_hangs() {
     let host = job.start_under(&["env", &held], "--nodes 1 --threads 1 --task-timeout 1s");
     host.wait().assert_refused(&["timed out"]);
 }
+
+#[test]
+fn a_resume_never_mixes_two_time_zones_or_locales() {
+    let first = ["env", "-u", "LC_ALL", "TZ=A-1", "LANG=C.UTF-8", "LC_TIME=C.UTF-8"];
+    let job = partly_saved("date -d @0 +%H >&2 && cat", ":", &first);
+    let start = |other| job.start_under(&[&first[..], &[other]].concat(), "--threads 1");
+    start("TZ=A-2").wait().assert_refused(&["$TZ", "was `A-1`, and is now `A-2`"]);
+    for other in ["LC_ALL=C", "LC_COLLATE=C", "LANG="] {
+        start(other).wait().assert_refused(&["the locale"]);
+    }
+    job.finish([start("LC_ALL=C.utf8")]);
+    assert_eq!(job.attempts(), [3]);
+    job.finish([start("TZ=A-2")]);
+}
+
+#[test]
+fn a_host_with_another_locale_does_no_task_until_it_is_excused() {
+    let (_job, other) = with_an_excused_host("LC_ALL=C.UTF-8", "for --map differs by host");
+    other.wait().assert_success();
+}
+
+#[test]
+fn a_data_file_that_was_only_touched_as_the_job_ran_is_still_compared() {
+    let job = partly_saved("touch word && cat word -", "touch -d yesterday word", &[]);
+    job.write("word", "new\n");
+    job.run("--threads 1").assert_refused(&["the file word"]);
+    job.write("word", "");
+    job.finish([job.start("--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_resume_never_mixes_two_versions_of_a_module_whose_name_is_put_together() {
+    let wrapper = ["env", "PYTHONPATH=lib"];
+    let set_up = r#"mkdir lib; : >lib/own.py; echo '__import__("ow" + "n")' >m.py"#;
+    let job = partly_saved("python3 -B m.py && cat", set_up, &wrapper);
+    job.write("lib/own.py", "print(1)\n");
+    job.start_under(&wrapper, "--threads 1").wait().assert_refused(&["$PYTHONPATH/own.py"]);
+    job.write("lib/own.py", "");
+    job.finish([job.start_under(&wrapper, "--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}

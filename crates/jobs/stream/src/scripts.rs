@@ -5,6 +5,7 @@
 //! they name is in [`bystanders`].
 
 mod bystanders;
+mod conventions;
 mod environment;
 pub mod mentions;
 mod modules;
@@ -81,6 +82,7 @@ impl Scripts {
             let name = format!("{VARIABLE}{variable} that {option} reads");
             all.bystanders.push(Bystander::variable(&name, variable.clone()));
         }
+        all.bystanders.extend(Bystander::conventions(option));
         Ok(all)
     }
 

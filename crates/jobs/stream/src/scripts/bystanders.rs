@@ -5,16 +5,18 @@
 //! A variable cannot change as a job runs, but may differ by host, and then that host does no work.
 
 use std::{
+    collections::BTreeMap,
     env,
     fs::File,
     path::{Path, PathBuf},
+    sync::{Mutex, PoisonError},
 };
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Checksum, Context, FileStamp, Setting};
 use serde::{Deserialize, Serialize};
 
-use super::{value_of, version_of};
+use super::{conventions, value_of, version_of};
 use crate::{look, survey::unreadable};
 
 /// A larger file is known as an input is, by its size, its date and some excerpts. Hardly any
@@ -32,6 +34,8 @@ pub struct Bystander {
 enum Kind {
     File(PathBuf, FileStamp),
     Variable(String),
+    /// One of the [`conventions`], by its name.
+    Convention(String),
     SystemProgram,
 }
 
@@ -62,23 +66,65 @@ impl Bystander {
         }
     }
 
-    /// Fails if it is a variable, and this host has another value than the one that planned.
+    /// The [`conventions`] of the command that was given to `option`. All commands share their excuses.
+    pub fn conventions(option: &str) -> impl Iterator<Item = Self> {
+        conventions::all().map(move |(name, value)| Self {
+            setting: Setting {
+                name: format!("{name} for {option}"),
+                ..Setting::while_still(&name, value)
+            },
+            kind: Kind::Convention(name),
+        })
+    }
+
+    /// Fails if it is of the environment, and this host has another value than the one that planned.
     pub fn check(&self) -> Result<()> {
         let Setting { name, value, .. } = &self.setting;
-        let differs = matches!(&self.kind, Kind::Variable(it) if state_of(it) != *value);
-        ensure!(!differs, "{name} differs by host");
+        let here = match &self.kind {
+            Kind::Variable(variable) => state_of(variable),
+            Kind::Convention(own) => {
+                conventions::all().find(|(it, _)| it == own).unwrap_or_default().1
+            }
+            Kind::File(..) | Kind::SystemProgram => return Ok(()),
+        };
+        ensure!(
+            here == *value,
+            "{name} differs by host: it is `{here}`, and was planned as `{value}`"
+        );
         Ok(())
     }
 
     /// Tells the engine if it is a file that is not as it was planned. A look that fails tells nothing.
     pub fn look(&self, cx: &Context) {
-        if let Kind::File(path, stamp) = &self.kind
+        if let Kind::File(path, planned) = &self.kind
             && let Ok(Some(found)) = look::metadata(path)
-            && FileStamp::from(&found) != *stamp
+            && let found = FileStamp::from(&found)
+            && found != *planned
+            && (found.bytes != planned.bytes
+                || found.bytes > READ_BYTES
+                || has_been_edited(path, found, &self.setting.value))
         {
             cx.note_varying(&self.setting);
         }
     }
+}
+
+/// Whether a file with a new date has had another version than the `planned` one. It may only have been
+/// touched, or be this host's own copy. It is read once for each date, until it has.
+fn has_been_edited(path: &Path, stamp: FileStamp, planned: &str) -> bool {
+    static READ: Mutex<BTreeMap<PathBuf, (FileStamp, String)>> = Mutex::new(BTreeMap::new());
+    let read = || READ.lock().unwrap_or_else(PoisonError::into_inner);
+    let known = read().get(path).cloned();
+    let version = match known {
+        Some((then, version)) if then == stamp || version != planned => version,
+        _ => match File::open(path).and_then(version_of) {
+            Ok(version) => version,
+            Err(_) => return false,
+        },
+    };
+    let is_edited = version != planned;
+    read().insert(path.to_owned(), (stamp, version));
+    is_edited
 }
 
 fn state_of(variable: &str) -> String {

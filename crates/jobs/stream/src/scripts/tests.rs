@@ -48,6 +48,8 @@ fn files_and_variables_that_may_be_read_are_bystanders() {
         // Which programs are the system's depends on the machine.
         let found = found.iter().map(|it| &it.setting);
         let found = found.filter(|it| !it.name.starts_with("the program"));
+        // Every command has the conventions.
+        let found = found.filter(|it| !it.name.ends_with(" for --map"));
         let names = found.flat_map(|it| it.name.split(' ').nth(2)?.rsplit('/').next());
         assert_eq!(Vec::from_iter(names).join(","), expected, "{command}");
     }

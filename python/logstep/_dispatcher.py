@@ -46,7 +46,8 @@ def workers(
 ) -> Iterator[str]:
     """Yields the abstract socket at which nodes find them. `prepare` runs once, outside the script."""
     address = f"logstep-workers-{secrets.token_hex(16)}"
-    limiters = _inherited.thread_limiters(len(sys.modules))
+    limiters = _inherited.thread_limiters()
+    _inherited.end_idle_threads()
     ours, theirs = socket.socketpair()
 
     def dispatch() -> None:

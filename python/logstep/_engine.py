@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import hashlib
 import json
 import os
@@ -10,9 +11,10 @@ import signal
 import subprocess
 import sysconfig
 import time
+from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, Iterable, NamedTuple
+from typing import Any, Iterable, Iterator, NamedTuple
 
 from . import _stops
 from ._errors import JobFailed, say
@@ -21,6 +23,8 @@ from ._errors import JobFailed, say
 _QUIET_SECONDS = 2
 # Hosts leave a step together. One that has not reached the next by then is dead, or can join late.
 _LATER_START_WAIT = "2s"
+# More than `struct sigaction` has.
+_SIGACTION_BYTES = 256
 
 
 def _module_digest() -> str:
@@ -104,6 +108,24 @@ def remove(folder: Path, names: Iterable[str]) -> None:
     _ask("python-folder", "remove", folder, lines=names)
 
 
+@contextmanager
+def _keeping_statuses() -> Iterator[None]:
+    """If SIGCHLD is ignored, or its handler reaps children, `subprocess` says that all exit with 0."""
+    if signal.getsignal(signal.SIGCHLD) == signal.SIG_DFL:
+        yield
+        return
+    # Python would do this only in the main thread. All zeros are the default action.
+    default, before = (ctypes.create_string_buffer(_SIGACTION_BYTES) for _ in range(2))
+    ctypes.CDLL(None).sigaction(signal.SIGCHLD, default, before)
+    try:
+        yield
+    finally:
+        ctypes.CDLL(None).sigaction(signal.SIGCHLD, before, None)
+        # For the script's own children that have ended meanwhile.
+        os.kill(os.getpid(), signal.SIGCHLD)
+
+
+@_keeping_statuses()
 def _ask(*arguments: str | Path, lines: Iterable[str] = ()) -> bytes:
     command, text = [_program(), *arguments], "\n".join(lines).encode()
     answer = subprocess.run(command, input=text, capture_output=True, check=False)
@@ -128,6 +150,7 @@ def flags(options: dict[str, Any]) -> list[str]:
     return words
 
 
+@_keeping_statuses()
 def _run_engine(arguments: list[str]) -> None:
     digests = f"--module={_MODULE_DIGEST}", f"--program={_program_digest()}"
     command = [_program(), "python-step", *digests, *arguments]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +46,7 @@ class Identity:
         classes: The user's own classes that the step can reach.
         packages: The installed packages that it can reach.
         locks: The locks that it can reach, by their variables' names.
+        is_superseded: Tells whether another version of it has since begun to write over its files.
     """
 
     def __init__(
@@ -85,8 +87,10 @@ class Identity:
             notes / f"opened-{mapping}", self.inputs, lives, first_hosts, rewritten
         )
         self.settings.update(self.opened.changes(paths, options))
-        if times := lives.times_superseded(version_of(self.settings, self.inputs.digest())):
+        count = partial(lives.times_superseded, version_of(self.settings, self.inputs.digest()))
+        if times := count():
             self.settings[_SUPERSEDED] = str(times)
+        self.is_superseded = lambda: count() > times
 
         if hints := self._hints(paths):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)

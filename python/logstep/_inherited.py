@@ -29,6 +29,8 @@ _THREAD_LIMITS = [
 # Packages that would wait for ever in a fork, once they have started threads of these names.
 _POOLS = {"polars": r"polars-\d|rayon|async-executor", "tensorflow": "tf_", "jax": "tf_"}
 _LOCK_SECONDS = 10
+_OMP_PAUSE_SOFT = 1
+_IMPORTER = os.getpid()
 
 
 def refuse_lost_pools(packages: set[str]) -> None:
@@ -44,17 +46,33 @@ def refuse_lost_pools(packages: set[str]) -> None:
 
 
 @lru_cache(maxsize=1)
-def thread_limiters(module_count: int) -> list[Any]:
-    """The functions that size the loaded libraries' pools. Only an import loads a library."""
-    libraries = set(re.findall(r"/.*\.so\S*", Path("/proc/self/maps").read_text(errors="replace")))
+def _libraries(module_count: int) -> set[str]:
+    """Only an import loads one."""
+    return set(re.findall(r"/.*\.so\S*", Path("/proc/self/maps").read_text(errors="replace")))
+
+
+def _functions(pattern: str, names: list[str]) -> list[Any]:
+    """Of the loaded libraries whose files' names have that pattern."""
     found = []
-    for variable, pattern, functions in _THREAD_LIMITS:
-        for path in libraries:
-            if re.search(pattern, os.path.basename(path)):
-                with suppress(OSError):
-                    library = ctypes.CDLL(path, os.RTLD_NOLOAD)
-                    found += [(variable, library[it]) for it in functions if hasattr(library, it)]
+    for path in _libraries(len(sys.modules)):
+        if re.search(pattern, os.path.basename(path)):
+            with suppress(OSError):
+                library = ctypes.CDLL(path, os.RTLD_NOLOAD)
+                found += [library[it] for it in names if hasattr(library, it)]
     return found
+
+
+def thread_limiters() -> list[Any]:
+    """The functions that size the loaded libraries' pools."""
+    return [(variable, it) for variable, *where in _THREAD_LIMITS for it in _functions(*where)]
+
+
+def end_idle_threads() -> None:
+    """In the script. A fork would wait for GNU OpenMP's, if a library asks for threads by number."""
+    # A script that is itself a fork would wait for them here.
+    if os.getpid() == _IMPORTER and len(os.listdir("/proc/self/task")) > 1:
+        for pause in _functions("libgomp", ["omp_pause_resource_all"]):
+            pause(_OMP_PAUSE_SOFT)
 
 
 def limit_threads(limiters: list[Any]) -> None:
@@ -67,6 +85,10 @@ def limit_threads(limiters: list[Any]) -> None:
     # joblib would hand its work to the script's pool, whose threads are not here.
     if pool := sys.modules.get("joblib.externals.loky.reusable_executor"):
         pool._executor = None
+    # So would dask.
+    if pool := sys.modules.get("dask.threaded"):
+        pool.default_pool = None
+        getattr(pool, "pools", {}).clear()
 
 
 def holding(locks: list[tuple[str, Any]]) -> ExitStack:

@@ -22,10 +22,11 @@ from ._life import Lives
 from ._made import Made
 from ._outline import Outline
 from ._output import Output
+from ._presence import Presence
 from ._result import LIST, REPAIR, Result
 from ._rewritten import Rewritten
 from ._runs import Runs
-from ._storage import digest, exists, patiently, wait_for
+from ._storage import digest, exists, patiently, refresh_name, wait_for
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -59,6 +60,7 @@ class Job:
         self._results: list[Result] = []
         # For each of those.
         self._made: list[Made] = []
+        self._is_superseded: list[Callable[[], bool]] = []
         self._is_open = False
         self._outline = Outline()
         self._first_host = FirstHost(self._state)
@@ -89,6 +91,7 @@ class Job:
         self._first_host.prepare(self._place)
         patiently(self._begin)
         patiently(lambda: self._first_host.open(self._place, self._run))
+        self._presence = Presence(self._state, self._run)
         self._is_open, self._script = True, os.getpid()
         self._series = _engine.Series(self._options)
         return self
@@ -110,6 +113,7 @@ class Job:
             return
         self._is_open = False
         self._series.close()
+        self._presence.close()
         self._first_host.tell(phase=Phase.PUBLISHING)
         try:
             self._end(error)
@@ -152,6 +156,12 @@ class Job:
 
     def _publish(self) -> None:
         self._runs.check_folder()
+        for number, is_superseded in enumerate(self._is_superseded, 1):
+            if is_superseded():
+                raise JobFailed(
+                    f"another script has done step {number} again in another way, and has written "
+                    "over its files while this one ran: run only one at a time"
+                )
         for number, made in enumerate(self._made, 1):
             made.look_after_step()
             if made.is_outdated():
@@ -236,6 +246,8 @@ class Job:
         self._first_host.tell(changed=identity.opened.changed_files(), phase=Phase.COMPARED)
 
         patiently(lambda: self._look_at_saved(folder, identity, lives))
+        if lives.replaces and not self._has_worked:
+            patiently(lambda: self._refuse_if_in_use(number, folder, identity))
         if self._overwrites:
             is_saved = patiently(lambda: self._holds(folder, identity, explains=True))
         else:
@@ -271,6 +283,9 @@ class Job:
             say(f"logstep: step {number} is reused from {folder}\n")
         self._results.append(result)
         self._made.append(identity.opened.made)
+        self._is_superseded.append(identity.is_superseded)
+        if self._place.is_first:
+            self._presence.show(number)
         self._lives = lives
         self._note_missing_files()
         lives.mark_between_steps(True)
@@ -307,6 +322,20 @@ class Job:
             )
         if self._overwrites and identity.changes_from(saved):
             lives.replaces = version_of(saved._settings, saved._inputs), digest(saved._list)
+
+    def _refuse_if_in_use(self, number: int, folder: str, identity: Identity) -> None:
+        """Before a saved step is discarded. Quicker hosts may have done it again meanwhile."""
+
+        def holds() -> bool:
+            refresh_name(folder)
+            return self._holds(folder, identity)
+
+        if self._presence.is_shown_after(number) and not wait_for(holds, _CACHE_SECONDS):
+            raise JobFailed(
+                f"step {number} has changed, but the job in {self._state} is still running, so "
+                "overwrite=True leaves it alone: stop it first. If you know that it is dead, as "
+                f"after a machine has crashed, delete {self._presence.lock}"
+            )
 
     def _holds(self, folder: str, identity: Identity, *, explains: bool = False) -> bool:
         """If not, the engine decides what to discard, together with the other hosts."""

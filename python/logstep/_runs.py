@@ -6,6 +6,7 @@ a setting of every step, and so the engine does each again.
 
     runs/id             Tells this state folder from a later one of the same name.
     runs/began          The date of that file, which a copy may not keep.
+    runs/lock           See `_presence`.
     runs/N.begun        A script has set out to run the job again.
     runs/N.output-LIST  An output that run N is about to publish, by the digest of its checksums.
     runs/N.finished     The launch that has published it.
@@ -45,17 +46,23 @@ class Runs:
         self._whole_output = os.path.realpath(output)
         self._output = os.path.relpath(self._whole_output, os.path.realpath(state))
         names = names_in(state)
-        is_empty = all(name.startswith(".logstep-draft-") for name in names)
-        if not is_empty and not exists(self._folder):
-            raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
-        if "step-1.state" in names or "step-1" in names:
+        if "runs" in names and ("step-1.state" in names or "step-1" in names):
             # No record is older than the id, so a purge by age takes that first.
             require(self._folder / "id")
             require(Path(state, "inputs"))
+        elif not self._is_unused(names) and self.is_removed():
+            raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
         self.id: str = remember(self._folder / "id", secrets.token_hex(8))
         remember(self._folder / "began", (self._folder / "id").stat().st_mtime_ns)
         self.check_folder()
         _clock.compare_with_server(self._folder)
+
+    def _is_unused(self, names: list[str]) -> bool:
+        """Of the state folder, with these names. Another host may be making the id."""
+        others = [it for it in names if not it.startswith(".logstep-draft-")]
+        if others != ["runs"] or not self._folder.is_dir():
+            return not others
+        return all(it.startswith("draft-") for it in names_in(self._folder))
 
     def check_folder(self) -> None:
         self.state.check()

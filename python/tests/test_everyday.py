@@ -141,6 +141,24 @@ ORDINARY = {
         def f(n):
             with multiprocessing.Pool(2) as pool: return pool.map(square, range(n))
     """,
+    "OpenMP with a number of threads, in the script too": """
+        import ctypes
+        def f(n):
+            threads = []
+            body = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(threads.append)
+            ctypes.CDLL("libgomp.so.1").GOMP_parallel(body, None, 2, 0)
+            return len(threads)
+        f(0)
+    """,
+    "dask's pool, in the script too": """
+        import concurrent.futures, types
+        sys.modules["dask.threaded"] = types.SimpleNamespace(default_pool=None, pools={})
+        def f(n):
+            dask = sys.modules["dask.threaded"]
+            dask.default_pool = dask.default_pool or concurrent.futures.ThreadPoolExecutor(1)
+            return dask.default_pool.submit(abs, n).result()
+        f(0)
+    """,
     "joblib, in the script too": """
         from joblib import Parallel, delayed
         f = lambda n: Parallel(2)(delayed(abs)(-it) for it in range(n))

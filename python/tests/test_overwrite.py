@@ -134,9 +134,62 @@ def test_a_script_that_was_paused_does_not_undo_a_later_one(start, run, monkeypa
     paused = start(SCRIPT.replace("n + 3", "n + 4").replace("n * 10", "n * 5"))
     await_true(lambda: "T" in Path(f"/proc/{paused.pid}/stat").read_text().split()[2])
     monkeypatch.delenv("PAUSE")
+    assert "is still running" in run(EDITED, status=1)
+    os.remove("out.state/runs/lock")
     run(EDITED)
     paused.send_signal(signal.SIGCONT)
     assert (paused.wait(60), output()) == (1, 43)
+
+
+# The second step reads what the first has written. The script that has "a" waits for `go`.
+TWO_AT_ONCE = """
+    if sys.argv[2] != "locks": logstep._presence.Presence.show = lambda *_: None
+    def wait(place):
+        if sys.argv[1] == "a" and place == sys.argv[3]:
+            open("ran", "a").write("waits")
+            while not os.path.exists("go"): time.sleep(0.01)
+    def make(n):
+        with open(f"part{n}", "w") as part: part.write(sys.argv[1])
+        yield n, n
+    def use(n):
+        n and wait("in a step")
+        yield n, open(f"part{n}").read()
+    with logstep.Job("out", threads=1, overwrite=True) as job:
+        job.run([0, 1], map=make)
+        if sys.argv[1] == "b": sys.exit(3)
+        wait("between steps")
+        job.run([0, 1], map=use)
+"""
+
+
+class Discarded(Exception):
+    """A script that is still running has lost its work."""
+
+
+@pytest.mark.parametrize(
+    "mount, place",
+    [
+        ("locks", "in a step"),
+        ("locks", "between steps"),
+        ("no locks", "in a step"),
+        pytest.param(
+            "no locks",
+            "between steps",
+            marks=pytest.mark.xfail(strict=True, raises=Discarded, reason="it shows no life there"),
+        ),
+    ],
+)
+def test_the_earlier_steps_of_a_script_that_is_running_are_left_alone(start, mount, place):
+    # On a crowded machine, a heartbeat may be late.
+    script = "\n    logstep._presence._WATCH_SECONDS = 10" + TWO_AT_ONCE
+    first = start(script, "a", mount, place)
+    await_true(ran)
+    refusal = start(script, "b", mount, place).communicate(timeout=120)[1]
+    Path("go").touch()
+    said = first.communicate(timeout=120)[1]
+    if "has written over its files" in said and not os.path.exists("out"):
+        raise Discarded
+    assert "is still running" in refusal and list(logstep.read("out")) == [(0, "a"), (1, "a")]
 
 
 def test_hosts_overwrite_together_and_never_alone(start):

@@ -235,6 +235,35 @@ def test_the_output_and_the_saved_step_cannot_be_changed_through_each_other(run,
     assert mode_of("out/part-00000") == 0o666 & ~int(umask, 8)
 
 
+@pytest.mark.parametrize("files", [["runs/events"], ["runs/events", "published"], ["runs"]])
+def test_a_folder_is_not_taken_for_a_state_folder_because_it_has_runs(run, files):
+    for name in files:
+        Path("mine", name).parent.mkdir(parents=True, exist_ok=True)
+        Path("mine", name).touch()
+    before = sorted(Path("mine").rglob("*"))
+    script = "with logstep.Job('out', state='mine') as job: job.run([(0, 0)])"
+    assert "neither empty nor" in run(script, status=1)
+    assert sorted(Path("mine").rglob("*")) == before
+
+
+@pytest.mark.parametrize("action", ["signal.SIG_IGN", "reap"])
+def test_a_failure_is_noticed_whatever_the_script_does_with_sigchld(run, action):
+    script = f"""
+        import contextlib, signal
+        def reap(*_):
+            with contextlib.suppress(ChildProcessError):
+                while os.waitpid(-1, os.WNOHANG)[0]: pass
+        signal.signal(signal.SIGCHLD, {action})
+        before = [it for it in open("/proc/self/status") if it.startswith("SigIgn")]
+        with logstep.Job("out", state=sys.argv[1]) as job:
+            job.run([int(sys.argv[2])], map=lambda n: [(n, 1 / n)])
+        assert before == [it for it in open("/proc/self/status") if it.startswith("SigIgn")]
+    """
+    assert "JobFailed" in run(script, "out/state", "1", status=1) and not os.path.exists("out")
+    assert "ZeroDivisionError" in run(script, "one", "0", status=1)
+    run(script, "two", "1")
+
+
 def test_a_disk_with_no_room_for_that_copy_is_named_and_costs_no_step(run):
     script = """
         def fill(event, _):

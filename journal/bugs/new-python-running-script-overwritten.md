@@ -1,0 +1,17 @@
+# `overwrite=True` discarded the earlier steps of a script that was running
+
+**Showed.** A script was in step 2 when it was started again with another argument. The second did step 1 again. The first read those files, and published a mix with status 0.
+
+**Found by.** A tester of the operator's chores.
+
+**Cause.** Each step is a job of its own, and the engine asked only whether that one was running.
+
+**Fix.** The first host's script holds a lock for each step that it has passed (`_presence`). A step is not discarded while that is held, or while a later step's heartbeat moves.
+And a script does not publish if another has begun to write over the files of one of its steps.
+
+**Open.** On a mount without locks between machines, or once the first host is lost, a script that is between steps shows no life. Its steps are then discarded, and it fails.
+As [with a paused job](new-state-paused-job-overwritten.md), one that is paused there and one that is dead leave the same bytes. One that is at work could be given a beat, which was not tried: every lone script would need one more process.
+
+**Test.** `test_the_earlier_steps_of_a_script_that_is_running_are_left_alone` in `python/tests/test_overwrite.py`, whose last case is expected to fail.
+
+**Cost.** One lock for each step. An edit within a minute of a later step's last heartbeat waits 2 s. A paused script now has to be ended first, or its lock deleted.

@@ -8,7 +8,7 @@
 every other.
 
 **Fix.** Before a launch discards work, or changes the settings of one that has not ended, `safeguards::await_stillness` watches
-the heartbeat and the log. If either moves, the command is refused. A plain resume still goes by the connections.
+the heartbeat and the log. If either moves, the command is refused. A resume by the same command still goes by the connections.
 
 **Test.** `publishing::a_job_that_runs_on_another_machine_is_not_overwritten`.
 

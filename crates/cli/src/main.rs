@@ -71,6 +71,7 @@ fn version() -> String {
 }
 
 fn main() -> ExitCode {
+    logstep_io::process::keep_exit_statuses();
     let outcome = match Cli::parse().command {
         Command::Demo(args) => args.run(),
         Command::Call(args) => args.run(),

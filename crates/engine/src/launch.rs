@@ -78,6 +78,8 @@ pub(crate) struct Planned {
     distrusts_cursors: bool,
     /// It goes on from some saved work.
     keeps_work: bool,
+    /// It gives up parts of the output that are saved.
+    drops_parts: bool,
 }
 
 impl Planned {
@@ -120,7 +122,9 @@ impl Planned {
         (self.dependencies.repaired, self.distrusts_cursors) =
             (repairs.tasks, repairs.distrusts_cursors);
         let Some(ledger) = ledger else { return Ok(None) };
+        let parts = ledger.parts().len();
         let ledger = resume::check(state, ledger, &self.dependencies)?;
+        self.drops_parts = ledger.parts().len() < parts;
         let (launch, tasks) = (ledger.launch(), ledger.settled_tasks());
         let edits = edits::find(spec, &Work { commit_log, records, launch, tasks }, self)?;
         refuse(state, edits.differences)?;
@@ -190,7 +194,7 @@ pub fn prepare(
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
     }
 
-    let Planned { plan, dependencies, mut shared, distrusts_cursors, keeps_work } = planned;
+    let Planned { plan, dependencies, mut shared, distrusts_cursors, keeps_work, .. } = planned;
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
     }
@@ -465,14 +469,12 @@ fn survey(
         );
     }
     safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
-    if may_overwrite {
-        safeguards::await_stillness(spec, &history, discard.is_some())?;
-    }
     let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let out = out_folder(output, anchor)?;
     let inputs = planned.coverage();
     let count_inputs = |refusal| with_inputs(refusal, &inputs);
     let saved = planned.resume(spec, &history, &discards).map_err(count_inputs)?;
+    safeguards::await_stillness(spec, &history, discard.is_some() || planned.drops_parts)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     match vanished::find(spec, &history, &planned)? {
         gone if may_overwrite && !gone.is_empty() => {
@@ -776,7 +778,14 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
     let dependencies = Dependencies { shape, settings, inputs, identities, repaired };
-    Ok(Planned { plan, dependencies, shared, distrusts_cursors: false, keeps_work: false })
+    Ok(Planned {
+        plan,
+        dependencies,
+        shared,
+        distrusts_cursors: false,
+        keeps_work: false,
+        drops_parts: false,
+    })
 }
 
 /// As [`check_finished`], with a new plan. If the inputs are gone, the job may go by its output.

@@ -8,7 +8,7 @@ mod huge_pages;
 mod local_dir;
 mod mounts;
 mod orphans;
-mod processes;
+pub mod processes;
 pub mod procfs;
 pub mod starter;
 mod stderr_relay;

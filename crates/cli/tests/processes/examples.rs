@@ -91,7 +91,7 @@ fn ten_million_tasks_each_count_once_across_a_kill() {
 }
 
 /// `campaign.sbatch` with stand-ins for Slurm. While there is a file `killed`, tasks die at once.
-fn batch_job() -> Job {
+pub fn batch_job() -> Job {
     let call = format!(
         r#"PATH=$PWD:$PATH SLURM_JOB_ID=1 exec bash '{EXAMPLES}/slurm/campaign.sbatch' "$@""#
     );

@@ -231,17 +231,31 @@ fn a_grave_of_an_earlier_job_is_in_nobodys_way() {
 
 #[test]
 fn a_job_that_runs_on_another_machine_is_not_overwritten() {
+    a_running_job_outlasts_a_command_with_another("--map", "--overwrite");
+}
+
+#[test]
+fn nor_is_it_taken_over_by_a_changed_command_that_could_resume_it() {
+    a_running_job_outlasts_a_command_with_another("--reduce", "");
+    a_running_job_outlasts_a_command_with_another("--map", "");
+}
+
+fn a_running_job_outlasts_a_command_with_another(option: &str, overwrite: &str) {
     if !crate::harness::machine::have_root() {
         return;
     }
-    let mut job = job("old");
+    let mut job = job("old").args(["--reduce", "cat"]);
     job.write("hold-old", "");
     let running = job.start(ONE);
     wait_until("it maps", || job.path("ran").exists());
-    job.set("--map", "sed s/^/new/");
-    let mut second = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 2m");
+    job.set(option, "sed s/^/new/");
+    let mut second =
+        job.start_under(&ON_ANOTHER_MACHINE, &format!("{overwrite} --suspect-after 2m"));
     // If it sees the heartbeat move before it plans, it waits for the job instead.
-    wait_until("it gives way", || second.has_exited() || second.stderr().contains("hold this job"));
+    wait_until("it gives way", || {
+        assert_eq!(job.count("epoch"), 1, "it has taken over");
+        second.has_exited() || second.stderr().contains("hold this job")
+    });
     second.signal_all(Signal::KILL);
     job.sh("rm hold-old");
     job.finish([running]);

@@ -860,3 +860,12 @@ fn a_resume_never_mixes_two_versions_of_a_module_whose_name_is_put_together() {
     job.finish([job.start_under(&wrapper, "--threads 1")]);
     assert_eq!(job.attempts(), [3]);
 }
+
+#[test]
+fn a_parent_that_ignores_its_childrens_exits_fails_nothing() {
+    const IGNORING: [&str; 2] = ["env", "--ignore-signal=CHLD"];
+    let job = crate::publishing::job("mapped");
+    job.start_under(&IGNORING, "--dry-run").wait().assert_success();
+    job.finish([job.start_under(&IGNORING, "")]);
+    job.start_under(&IGNORING, "").wait().assert_success();
+}

@@ -1,4 +1,4 @@
-//! What `--overwrite` must never destroy: the job's own inputs, and the work of a job that is running.
+//! What a launch must never destroy: the job's own inputs, and the work of a job that is running.
 
 use std::{
     io::ErrorKind::{InvalidFilename, NotADirectory},
@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Input, Item, Job, Plan, Source, parallel};
+use logstep_api::{Input, Item, Job, Plan, Setting, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{OldOutput, Record};
 use logstep_store::{
@@ -75,9 +75,9 @@ pub fn check_none_lies_in(
 
 /// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it
 /// takes to replace a leader, and none of its hosts holds its lock. This command undoes it if it `discards`
-/// work, or has other settings.
+/// work, or has other settings. A resume has already judged those that the user can excuse.
 ///
-/// That its hosts refuse connections is enough for a resume, but proves nothing: a firewall may reject
+/// That its hosts refuse connections is enough for the same command, but proves nothing: a firewall may reject
 /// this machine, and a job of one host listens only on its own.
 pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Result<()> {
     let History { commit_log, records, finished, .. } = history;
@@ -93,7 +93,8 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
         }
     }
     let Some(opening) = opening else { return Ok(()) };
-    let changed = resume::changed_settings(&opening.launch.settings, &settings(spec), |_| true);
+    let counts = |it: &Setting| spec.options.overwrite || it.binding.excuse().is_none();
+    let changed = resume::changed_settings(&opening.launch.settings, &settings(spec), counts);
     if !discards && changed.is_empty() {
         return Ok(());
     }
@@ -113,7 +114,7 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
     let patience = FALTERING.max(2 * spec.options.suspect_after.max(theirs.unwrap_or_default()));
     if patience > NOTABLE_WAIT {
         report::warn(&[format!(
-            "the last run in {} did not end, so --overwrite first watches it for {patience:.0?}",
+            "the last run in {} did not end, so this changed command first watches it for {patience:.0?}",
             state.display()
         )]);
     }
@@ -123,7 +124,7 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
         thread::sleep(LOOK_OFTEN);
         if look()? != first || commit_log.count()? > *records {
             bail!(
-                "the job in {} is still running, so --overwrite leaves it alone: stop it first",
+                "the job in {} is still running, so this changed command leaves it alone: stop it first",
                 state.display()
             );
         }
@@ -156,8 +157,8 @@ fn check_is_absent(
         None => "may only be paused, and the file system's server of locks does not answer",
     };
     bail!(
-        "the job in {} {finding}. So --overwrite leaves it alone: stop it first. If you know that it is \
-         dead, as after a machine has crashed, delete {lock}",
+        "the job in {} {finding}. So this changed command leaves it alone: stop it first. If you know \
+         that it is dead, as after a machine has crashed, delete {lock}",
         state.home().display()
     )
 }

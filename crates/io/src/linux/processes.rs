@@ -9,6 +9,7 @@ use std::{
     task::{Context, Poll},
 };
 
+use nix::sys::signal;
 use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::signal::unix::{self, SignalKind};
 
@@ -97,6 +98,13 @@ impl Processes for Linux {
         getrandom(buffer, GetRandomFlags::empty())?;
         Ok(())
     }
+}
+
+/// Has the kernel keep the status of each child for us. It keeps none if our parent ignored `SIGCHLD`.
+#[allow(unsafe_code)]
+pub fn keep_exit_statuses() {
+    // SAFETY: the default action runs no code of ours, and the old one is not looked at.
+    let _ = unsafe { signal::signal(signal::SIGCHLD, signal::SigHandler::SigDfl) };
 }
 
 impl Signals for unix::Signal {

@@ -833,9 +833,11 @@ fn check_sources(
     excuses: Excuses,
 ) -> Result<()> {
     if !plan.sources.is_empty() {
+        let records = commit_log.count()?;
+        commit_log.check_has_no_gap(records)?;
         // A finished job has listed its sources, so a log that says otherwise is not the job's.
         let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
-        let ledger = commit_log.ledger(commit_log.count()?)?.ok_or_else(hidden)?;
+        let ledger = commit_log.ledger(records)?.ok_or_else(hidden)?;
         checks::all_of_finished(&*spec.job, &plan.sources, Some(&ledger), &spec.state, excuses)?;
     }
     Ok(())

@@ -334,14 +334,14 @@ fn hosts_of_one_machine_go_by_slurm_s_names() {
 }
 
 /// What srun tells its tasks, so that a test can start them one by one.
-struct Step {
+pub struct Step {
     id: u32,
     hosts: u32,
     tasks_each: u32,
 }
 
 impl Step {
-    fn new(hosts: u32, tasks_each: u32) -> Self {
+    pub fn new(hosts: u32, tasks_each: u32) -> Self {
         Self { id: fastrand::u32(..), hosts, tasks_each }
     }
 
@@ -355,7 +355,7 @@ impl Step {
         )
     }
 
-    fn start(&self, job: &Job, rank: u32, options: &str) -> Host {
+    pub fn start(&self, job: &Job, rank: u32, options: &str) -> Host {
         let command = format!("env {}", self.variables(rank));
         job.start_under(&command.split(' ').collect::<Vec<_>>(), options)
     }

@@ -487,6 +487,19 @@ fn so_it_is_on_several_hosts_whose_first_look_reads_back_into_it() {
     }
 }
 
+#[test]
+fn so_it_is_if_the_job_is_finished_and_its_listings_are_needed() {
+    let home = Job::new();
+    let job = Job::call(&home.path("cohort"), "--patients 2 --genome-size 30k --depth 10");
+    job.finish([job.start(ONE)]);
+    job.run("--gvcf --overwrite").assert_success();
+    job.sh("rm out.state/log/000000000[01]");
+    job.run("--gvcf").assert_refused(&["log/0000000000", "missing"]);
+    for host in job.start_hosts(&[1, 1, 1], "--gvcf") {
+        host.wait().assert_refused(&["log/0000000000", "missing"]);
+    }
+}
+
 /// A host's search for the log's end begins where the heartbeat says, and so meets other records than a
 /// search from the start.
 #[test]

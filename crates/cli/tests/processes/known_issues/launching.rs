@@ -2,7 +2,8 @@
 
 use crate::{
     examples::batch_job,
-    harness::{Job, machine, wait_until},
+    harness::{Job, machine, ms, wait_until},
+    launchers::Step,
     views::{
         ON_THE_COPY, await_verdict, copied, start_with_most_unmounted, start_without, two_folders,
     },
@@ -78,4 +79,13 @@ fn the_batch_job_succeeds_if_the_others_finish_without_a_host_that_has_failed() 
     let exit = job.run("");
     job.assert_answer();
     assert!(exit.status.success(), "the batch job has failed");
+}
+
+#[test]
+#[should_panic(expected = "it still waits")]
+fn a_host_starts_without_one_of_its_tasks_that_never_comes() {
+    let job = Job::grouping(b"line\n");
+    let _first = Step::new(1, 2).start(&job, 0, "--start-wait 100ms");
+    std::thread::sleep(ms(10_000));
+    assert!(job.state().join("log").exists(), "it still waits");
 }

@@ -6,8 +6,8 @@ also among the README's [known issues](../../README.md#known-issues).
 
 ## What the fixes cost
 
-- **Speed,** on 32 quiet cores, in three alternating runs against bc4a6a6. `bench/genome` took 46.0 s (42.9 to 50.1) at db548c39, against 45.1 s (43.8 to 47.7).
-  Its SNPs scored the same, and its indels' recall fell from 0.9342 to 0.9333. Several fixes to `call` came later, and their CPU time was not measured.
+- **Speed,** on 32 quiet cores, in three alternating runs against bc4a6a6. `bench/genome` took 52.7 s (51.4 to 53.5) at b45064b1, against 47.7 s (45.8 to 48.9), and 7% more CPU time.
+  Those runs waited longer for the machine's own cores, so some of that may be noise: with 500 Mb it was 7.7 s against 7.9 s. SNPs scored the same, and indels' recall fell from 0.9347 to 0.9345.
 - **Storage.** `bench/gzip-cohort --patients 8 --seconds 40` moved 1.08x the input and output at cc93bea0, as at bc4a6a6. With a host killed it was 1.15x to 1.23x, against 1.13x to 1.30x.
   The script has changed between the two, so its times do not compare.
 - **The real counts.** At cc93bea0, `bench/rehearsal --only runs` finished ten million lanes in 370 s on a crowded machine, with 42 million requests where it had made 0.8 million. With 10,000 patients, its slowest tick missed the goal of 50 ms, at 80.

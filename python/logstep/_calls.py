@@ -74,7 +74,14 @@ class Step:
             trail.at_item(number, index)
             try:
                 pairs = (task,) if self._map is None else self._map(task, *self._shared)
-                for key, value in pairs:
+                if isinstance(pairs, dict):
+                    raise TypeError("`map` must give pairs, and gave a dict: return its `.items()`")
+                for pair in pairs:
+                    if type(pair) is str:
+                        raise TypeError(
+                            f"`map` must give (key, value) pairs, and gave {pair!r:.50}"
+                        )
+                    key, value = pair
                     if type(value) in _SCALARS:
                         room -= _PAIR_BYTES
                     else:

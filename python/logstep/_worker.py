@@ -32,6 +32,7 @@ from ._common import Watch
 from ._dispatcher import Death
 from ._errors import JobFailed
 from ._inputs import Inputs
+from ._left_open import LeftOpen
 from ._opened import Opened
 from ._trail import Trail
 
@@ -96,7 +97,7 @@ def serve(
     # A child of a function's `os.fork()` must not speak for the worker.
     os.register_at_fork(after_in_child=lambda: os.getppid() == worker and _cut_off(node))
     requests, out = node.makefile("rb", _BUFFER_BYTES), node.makefile("wb", _BUFFER_BYTES)
-    problem, leaks = b"", _Leaks()
+    problem, leaks, left_open = b"", _Leaks(), LeftOpen()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
         raised, began = None, time.monotonic()
@@ -114,6 +115,7 @@ def serve(
                 )
                 for key, value in frames:
                     out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
+                left_open.flush()
                 watch.check()
                 inputs.check_call(number if is_map else None)
                 opened.note()

@@ -292,3 +292,57 @@ def test_what_a_function_starts_ends_with_the_step(run):
     while Path(f"/proc/{child}/cwd").exists():
         assert time.monotonic() < deadline
         time.sleep(0.01)
+
+
+KEEPS_ITS_FILE = """
+    import functools, glob, gzip
+    @functools.cache
+    def own():
+        return {open}(f"rows-{{os.getpid()}}", "wt")
+    def write(n):
+        own().write(f"{{n}}\\n")
+        return []
+    with logstep.Job("out", threads=2) as job:
+        job.run(range(40), map=write)
+    print(sorted(int(row) for name in glob.glob("rows-*") for row in {open}(name)) == [*range(40)])
+"""
+
+
+def test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote(run):
+    assert "True" in run(KEEPS_ITS_FILE.format(open="open")).split()
+
+
+class Unfinished(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Unfinished, reason="a later call may yet write to it")
+def test_so_has_one_that_takes_closing(start):
+    said = "".join(start(KEEPS_ITS_FILE.format(open="gzip.open")).communicate(timeout=120))
+    if "EOFError" in said:
+        raise Unfinished
+    assert "True" in said.split()
+
+
+@pytest.mark.parametrize("given", ["{'AC': 3}", "{(1, 2): 3}", "('AC', 'GT')"])
+def test_what_only_unpacks_like_pairs_is_refused(run, given):
+    script = f"with logstep.Job('out') as job: job.run([0], map=lambda _: {given})"
+    assert "`map` must give" in run(script, status=1)
+
+
+class ReadOnly(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ReadOnly, reason="a write would reach only some later tasks")
+def test_compiled_code_may_ask_for_a_global_array_as_if_to_write_it(start):
+    script = """
+        import ctypes, numpy
+        table = numpy.ones(1)
+        read = lambda _: [(0, ctypes.c_double.from_buffer(table).value)]
+        with logstep.Job("out") as job: print(list(job.run([0], map=read)))
+    """
+    said = "".join(start(script).communicate(timeout=120))
+    if "not writable" in said:
+        raise ReadOnly
+    assert "[(0, 1.0)]" in said

@@ -1,4 +1,4 @@
-# A last member failed at its first error in a save
+# A last member failed at its first error in a save or a commit
 
 **Showed.** One `fsync` of a pack failed on a job's only host, and the job exited 1.
 
@@ -8,9 +8,9 @@
 
 **Fix.** So is any other step or save of the nodes, unless the disk is full or the mount is wrong. The errors of one epoch count as one, since all nodes of a host share a pack.
 
-**Open.** One error in the leader's own commit, as in writing a manifest, still ends a job of one host. It ends the epoch's committer, and is not counted across epochs as the nodes' failures are. No fix has been tried. The same command resumes the job.
+An error in the leader's own commit, as in writing a manifest or renaming the output, still ended the job. If it is one that may pass, the only member now opens
+a new epoch, as after a crash of its leader. It does that once for each phase that it saves. The log's own calls are left out, since those have been retried for ten seconds.
 
-**Test.** `saved_work::a_lone_host_saves_again_after_one_error`, `health::tests::a_lone_member_saves_again_after_an_error_that_may_have_passed`.
-Expected to fail: `known_issues::storage::a_lone_host_commits_again_after_one_error`.
+**Test.** `saved_work::a_lone_host_saves_again_after_one_error`, `a_lone_host_commits_again_after_one_error` and the two after it, and `health::tests::a_lone_member_saves_again_after_an_error_that_may_have_passed`.
 
 **Cost.** One more epoch before a lasting error fails a job of one host.

@@ -168,6 +168,48 @@ fn a_lone_host_saves_again_after_one_error() {
     assert!(job.matching_calls() > 1);
 }
 
+/// Calls of the leader's: in a phase's commit, before the seal, and after it.
+const COMMIT_CALLS: [(&str, &str); 3] =
+    [("fsync", "*.manifest"), ("mkdir", "*.staging"), ("rename", "*.staging")];
+
+#[test]
+fn a_lone_host_commits_again_after_one_error() {
+    for (name, path) in COMMIT_CALLS {
+        for fault in [Fault::Error(Errno::IO), Fault::ErrorAfterwards(Errno::STALE)] {
+            let job = Job::grouping(b"b\na\n");
+            job.finish([job.start_faulty(Calls::first(name, path), fault, "--nodes 1")]);
+            assert!(job.matching_calls() > 0);
+        }
+    }
+}
+
+#[test]
+fn so_it_does_in_each_phase() {
+    let job = Job::paced(&data::skewed(MIB), 8).unbatched();
+    job.allow(4);
+    // The calls are counted by the size of a file, so each cut of that file brings one more error.
+    let (sync, fault) = (Calls::first("fsync", "*.manifest"), Fault::Error(Errno::IO));
+    let mut host = job.start_faulty(sync, fault, "--nodes 1 --threads 1 --save-every 100ms");
+    wait_until("it has saved or failed", || job.count("saved_tasks") > 3 || host.has_exited());
+    job.write("faults.log", "");
+    job.allow_all();
+    let exit = host.wait();
+    exit.assert_success();
+    job.assert_answer();
+    assert_eq!(exit.stderr.matches("a commit has failed").count(), 2);
+}
+
+#[test]
+fn but_an_error_that_lasts_fails_its_job() {
+    for (name, path) in COMMIT_CALLS {
+        let job = Job::grouping(b"b\na\n");
+        let host = job.start_faulty(Calls::all(name, path), Fault::Error(Errno::IO), "--nodes 1");
+        host.wait().assert_refused(&["os error 5"]);
+        assert!(job.count("epoch") <= 2);
+        job.finish([job.start("--nodes 1")]);
+    }
+}
+
 #[test]
 fn a_running_job_makes_good_a_purge_of_its_packs_and_markers() {
     let job = Job::paced(&data::skewed(MIB), 8).unbatched();

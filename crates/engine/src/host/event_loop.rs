@@ -598,6 +598,10 @@ impl EventLoop {
                 self.unrecorded = self.entered_epoch().map(|epoch| (epoch, halt.clone()));
                 self.check_mount(Some(Stake::Ending(Ending::Halted(halt))), None);
             }
+            ToHost::CannotCommit(cause) if self.is_the_only_member() => {
+                self.console.warn(format!("warning: a commit has failed: {cause}; trying again"));
+                self.tell(Local::Renew);
+            }
             ToHost::CannotCommit(cause) => {
                 self.console.warn(format!("warning: a commit has failed: {cause}"));
                 let halt = Halt::Failed(cause);
@@ -642,6 +646,11 @@ impl EventLoop {
             self.visit_log(LogRequest::FailIfLatest { epoch, fault });
             self.tell(Local::Fenced);
         }
+    }
+
+    fn is_the_only_member(&self) -> bool {
+        self.membership.is_member()
+            && self.latest_epoch().is_some_and(|it| it.view.hosts.len() == 1)
     }
 
     fn entered_epoch(&self) -> Option<Epoch> {

@@ -124,7 +124,7 @@ pub enum ToHost {
     Tried(Option<Duration>),
     /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
     CannotRecord(Halt),
-    /// Storage has failed the leader, and might not fail another.
+    /// Storage has failed the leader, and might not fail the next epoch's.
     CannotCommit(String),
     /// A commit has long made no progress, and might not hang on another host.
     CommitIsSilent,

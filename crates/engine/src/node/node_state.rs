@@ -1,6 +1,9 @@
 //! The parts of a node, put together.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use logstep_api::NodeContext;
 use logstep_collective::view::View;
@@ -35,6 +38,8 @@ pub struct NodeState {
     pub meter: Meter,
     /// What it needs to know of earlier epochs if it leads.
     pub memory: Mutex<Memory>,
+    /// Whether a commit has failed here, on the only member, since this node last saved a phase.
+    pub has_failed_a_commit: AtomicBool,
     pub items: Arc<ItemTable>,
 }
 
@@ -66,6 +71,7 @@ impl NodeState {
             map_output: MapOutputStore::new(budget.map_output),
             meter: Meter::default(),
             memory: Mutex::default(),
+            has_failed_a_commit: AtomicBool::new(false),
             items: Arc::new(ItemTable::new(listings(&files.anchor))),
             uplink,
             files,

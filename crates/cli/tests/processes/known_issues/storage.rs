@@ -27,16 +27,6 @@ fn a_host_that_can_read_nothing_in_the_state_folder_exits_with_the_others() {
     assert!(sick.wait().status.success(), "it did not end as the job did");
 }
 
-#[test]
-#[should_panic(expected = "one error has failed the job")]
-fn a_lone_host_commits_again_after_one_error() {
-    let job = Job::grouping(b"b\na\n");
-    let (sync, fault) = (Calls::first("fsync", "*.manifest"), Fault::Error(Errno::IO));
-    let exit = job.start_faulty(sync, fault, "--nodes 1").wait();
-    job.finish([job.start("--nodes 1")]);
-    assert!(exit.status.success(), "one error has failed the job");
-}
-
 /// A thread that waits for a FUSE server cannot be ended. Nor can one whose tracer never collects it.
 #[test]
 #[should_panic(expected = "a thread holds up the exit")]

@@ -1,6 +1,10 @@
 //! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
 
-use std::{mem, path::PathBuf, sync::Arc};
+use std::{
+    mem,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use anyhow::{Error, Result};
 use logstep_protocol::{
@@ -18,7 +22,7 @@ use logstep_protocol::{
     },
     snapshot::PhaseWriter,
 };
-use logstep_store::anchor::WrongMount;
+use logstep_store::{anchor::WrongMount, log::LogError};
 
 use super::{
     epoch_writer::{EpochWriter, Stop},
@@ -26,7 +30,7 @@ use super::{
 };
 use crate::{
     date::unix_ms,
-    errors::{may_come_of_a_mount, wrong_mount_in},
+    errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     host::messages::{Ending, ToHost},
     launch::resume,
     node::{blocking::blocking, runtime::JobRuntime, steps::damage_in},
@@ -130,6 +134,7 @@ impl Committer {
                 cleanup::remove_manifest(&manifest, &folders, &self.writer.log());
             }
         })?;
+        self.runtime.node_state.has_failed_a_commit.store(false, Relaxed);
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
         let stale_links = mem::take(&mut self.stale_links);
@@ -275,9 +280,8 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Error(_) | Stop::Sealed(Err(_))
             if node_state.files.epoch() > writer.opening.view.epoch => {}
         Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(runtime, Some(error)) => {}
-        // Such an error may be this host's alone, which it finds out before it ends the launch.
         Stop::Error(error) | Stop::Sealed(Err(error))
-            if may_come_of_a_mount(error) && writer.opening.view.hosts.len() > 1 =>
+            if earns_another_try(writer, runtime, error) =>
         {
             node_state.uplink.tell_host(ToHost::CannotCommit(node_state.uplink.describe(error)));
         }
@@ -291,6 +295,17 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
                 .tell_host(ToHost::Ended(failure.map_or(Ending::Complete, Ending::Halted)));
         }
     }
+}
+
+/// Whether a later epoch may get past the error. With several hosts it may be this one's alone, which its
+/// host finds out before it ends the launch. The only member gets one more try for each phase.
+fn earns_another_try(writer: &EpochWriter, runtime: &JobRuntime, error: &Error) -> bool {
+    if writer.opening.view.hosts.len() > 1 {
+        return may_come_of_a_mount(error);
+    }
+    // The log has tried again by itself, and would not take a new epoch either.
+    let may_pass = is_trouble(error) && !error.is::<LogError>();
+    may_pass && !runtime.node_state.has_failed_a_commit.swap(true, Relaxed)
 }
 
 /// Has this node's host resign if a failure comes of a wrong mount, and says whether that leaves the

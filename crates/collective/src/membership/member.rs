@@ -30,6 +30,8 @@ pub(super) struct Member {
     /// For how long a new epoch has been called for. Time in which nobody could be expected to open
     /// it is left out.
     called_for: Duration,
+    /// The place of the most senior member that has never been accused while it was first in line.
+    first_in_line: usize,
     last_step: Duration,
     /// Whether the leader, if it is here, lets hosts join.
     admission: Admission,
@@ -87,6 +89,7 @@ impl Member {
         }
         Self {
             called_for: Duration::ZERO,
+            first_in_line: 0,
             last_step: host_state.now,
             admission: Default::default(),
             between_waves: Admission::OnlyMany,
@@ -201,7 +204,8 @@ impl Member {
             host_state.links.ping(doubt.seat, keep_until);
         }
         self.speak(host_state, view);
-        if host_state.probe.handle_complaint(host_state.roll.last.stall) {
+        let has_line_moved = self.move_the_line(host_state);
+        if host_state.probe.handle_complaint(host_state.roll.last.stall) || has_line_moved {
             // The turn may pass to a member that has had none of that time.
             self.called_for = Duration::ZERO;
         }
@@ -260,6 +264,15 @@ impl Member {
     /// for. Such a member may be alive and yet unable to, as when its writes never return.
     fn turn(&self, host_state: &HostState) -> usize {
         self.called_for.div_duration_f64(host_state.timing.takeover) as usize
+    }
+
+    /// Says whether the senior that was first in line has been accused. The line never moves back, so
+    /// accusations that come and go cannot put the next turn off for ever.
+    fn move_the_line(&mut self, HostState { roll, .. }: &HostState) -> bool {
+        let before = self.first_in_line;
+        let is_accused = |index| roll.accusations().any(|(_, accused, _)| accused == index);
+        self.first_in_line = (before..self.index).find(|&it| !is_accused(it)).unwrap_or(self.index);
+        self.first_in_line > before
     }
 
     /// A pause of storage only stops the count. If it began again, a busy server would keep it from

@@ -79,11 +79,18 @@ impl Probe {
     /// Whether this host's probes show that the stall of the last complaint is its host's own.
     /// Storage must have answered for `recovery`: otherwise that host may just be the last to recover
     /// from a stall of the whole file system. A busy server does so only with pauses in between.
-    pub fn refutes_complaint(&self, now: Duration, recovery: Duration) -> bool {
+    /// A host that has been paused may have slept through such a stall, up to when it `woke_at`.
+    pub fn refutes_complaint(
+        &self,
+        now: Duration,
+        recovery: Duration,
+        woke_at: Option<Duration>,
+    ) -> bool {
         let (at, answered_for) = self.complaint;
+        let has_watched = woke_at.is_none_or(|woke| now > woke + recovery);
         // The first answer after a general stall counts for a moment, though it shows nothing.
         self.last_answered > at
-            && (self.has_been_sound(now, recovery)
+            && (has_watched && self.has_been_sound(now, recovery)
                 || answered_for >= recovery + HEARTBEAT && self.has_been_sound(now, Duration::ZERO))
     }
 

@@ -1,6 +1,9 @@
 //! One host, fed by hand. `logstep-membership-sim` tests many hosts together.
 
-use std::{collections::BTreeSet, iter::from_fn, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, iter::from_fn, mem::take, net::SocketAddr, ops::Range, sync::Arc,
+    time::Duration,
+};
 
 use super::{
     Action, Config, Ending, LinkEvent, Local, LogStatus, Membership, Message, Reply, Roster, Seat,
@@ -187,6 +190,81 @@ fn nor_for_errors_that_only_its_calls_to_the_log_have_met() {
 #[test]
 fn a_member_on_which_alone_every_call_to_storage_fails_is_named() {
     assert_eq!(excluded_for(Hindrance::LastingErrors), 1);
+}
+
+/// What four members propose in a minute, and when. None of their proposals returns. The first is
+/// `paused` for some time, and storage is `stalled` for all, though it answers the first a moment sooner.
+fn proposals(
+    renew: bool,
+    paused: Range<Duration>,
+    stalled: Range<Duration>,
+) -> Vec<(Duration, usize, View)> {
+    const TICK: Duration = Duration::from_millis(50);
+    let (seats, nodes) = ([0, 1, 2, 3].map(Seat), vec![Node { serial: 0, port: 1 }]);
+    let entries = seats.map(|seat| Host { nodes: nodes.clone(), ..config_among(4, seat).host });
+    let opening = Opening(View::new(Epoch(1), entries.to_vec()));
+    let status = |opening| LogStatus { opening, ending: None, heartbeat: 0 };
+    let mut hosts = seats.map(|seat| {
+        let mut host = Membership::<Opening, ()>::new(config_among(4, seat), NOW, status(None));
+        for other in seats.into_iter().filter(|&other| other != seat) {
+            host.handle_link(NOW, other, LinkEvent::Up);
+        }
+        host.handle_local(NOW, Local::Nodes { nodes: nodes.clone(), settling: false });
+        host.handle_reply(NOW, Reply::Looked(Some(status(Some(opening.clone())))));
+        renew.then(|| host.handle_local(NOW, Local::Renew));
+        host
+    });
+    let (mut inboxes, mut is_probing) = (seats.map(|_| Vec::new()), [false; 4]);
+    let mut proposals = Vec::new();
+    for now in (0..1200).map(|tick| TICK * tick) {
+        for (at, host) in hosts.iter_mut().enumerate().skip(paused.contains(&now).into()) {
+            inboxes[at].drain(..).for_each(|message| host.handle_message(now, message));
+            let recovery = stalled.end + if at == 0 { Duration::ZERO } else { 4 * TICK };
+            if !(stalled.start..recovery).contains(&now) && take(&mut is_probing[at]) {
+                host.handle_reply(now, Reply::Probed { answered: true });
+            }
+            host.handle_timeout(now);
+            while let Some(action) = host.poll_action() {
+                match action {
+                    Action::Send(to, message) => inboxes[to.index()].push(message),
+                    Action::Probe => is_probing[at] = true,
+                    Action::Look => host.handle_reply(now, Reply::Looked(Some(status(None)))),
+                    Action::Propose(view) => proposals.push((now, at, view)),
+                    _ => {}
+                }
+            }
+        }
+    }
+    proposals
+}
+
+#[test]
+fn a_member_that_has_slept_through_a_stall_of_all_storage_blames_no_other_for_it() {
+    for start in (20_000..21_000).step_by(50) {
+        let lasting = |millis| Duration::from_millis(start)..Duration::from_millis(start + millis);
+        let proposals = proposals(false, lasting(9400), lasting(10_200));
+        assert!(proposals.iter().all(|(.., view)| view.excluded.is_empty()), "at {start} ms");
+    }
+}
+
+#[test]
+fn the_second_member_has_its_whole_turn_though_the_first_is_lost_late_in_its_own() {
+    for lost in (0..30).map(Duration::from_secs) {
+        let proposals = proposals(true, lost..Duration::MAX, NOW..NOW);
+        let first_by = |host| proposals.iter().find(|it| it.1 == host).map(|it| it.0);
+        let second = first_by(1).expect("the second proposes");
+        let turn = first_by(2).map_or(Duration::MAX, |third| third.saturating_sub(second));
+        assert!(turn > Duration::from_secs(10), "{turn:?}, if the first is lost at {lost:?}");
+    }
+}
+
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "a sound host is excluded")]
+fn a_planner_that_has_had_to_wait_for_a_processor_is_not_blamed_for_its_link() {
+    let wait = Duration::from_secs(2);
+    let view = view_of_second(|first, now| first.handle_local(now + wait, Local::SlowToPlan));
+    assert!(view.unwrap().excluded.is_empty(), "a sound host is excluded");
 }
 
 #[test]

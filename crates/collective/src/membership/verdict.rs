@@ -71,7 +71,7 @@ impl<'a> ViewPlanner<'a> {
     /// That is the most senior member that stays. With each `turn` one more may go ahead, and then
     /// leaves out the seniors that have failed to propose.
     pub fn verdict(&self, me: usize, turn: usize, admission: Admission) -> Option<View> {
-        let HostState { roll, timing, now, probe, .. } = self.host_state;
+        let HostState { roll, timing, now, probe, woke_at, .. } = self.host_state;
         let mut seniors = (0..me).filter(|&senior| self.is_sure_to_stay(senior));
         if !roll.is_open(*now, timing) || seniors.nth(turn).is_some() {
             return None;
@@ -81,7 +81,7 @@ impl<'a> ViewPlanner<'a> {
         let mut wait = self.wait_for_absent(&stay)?;
 
         for (index, says) in roll.member_statements().filter(|&(index, _)| self.is_here(index)) {
-            let alone_in_stall = || probe.refutes_complaint(*now, timing.suspect_after);
+            let alone_in_stall = || probe.refutes_complaint(*now, timing.suspect_after, *woke_at);
             if !says.ready || (says.stalled && !alone_in_stall()) {
                 return None;
             }

@@ -7,9 +7,13 @@ and one on a badly overloaded machine was outrun in planning. It breaks P35.
 
 **Cause.** A host is judged by its real work, which others can slow.
 
-**Open.** No fix has been tried for these three. Such a host loses its unsaved work, and returns once it passes its trial: after 11 s, in the first case. No answer is wrong.
+**Open.** Such a host loses its unsaved work, and returns once it passes its trial: after 11 s, in the first case. No answer is wrong.
 
-**Test.** Expected to fail: `a_host_is_not_blamed_for_its_links_to_two_slow_ones` in the protocol's `judge`. It gives the judge the measurements that we guess were behind the second case.
-The other two have none: a host that is starved or outrun gives the same measurements as a sick one, and no test makes that happen every time by load alone.
+- For the links, a fix was built and taken out. A slow host was spared while as many busier hosts were slow as it had strained links, since reports do not say where a link leads.
+  That passed the test below. But in the judge's model, 50 bad links among 500 hosts then took six new epochs to exclude instead of one.
+- None was tried for the other two. While a host is starved or outrun, the judge gets the very measurements that a sick one gives. It could only wait longer, and so keep every sick host as much longer.
+
+**Test.** Expected to fail: `a_host_is_not_blamed_for_its_links_to_two_slow_ones` and `nor_for_a_server_that_starves_it_for_half_a_minute` in the protocol's `judge`, and
+`membership::tests::a_planner_that_has_had_to_wait_for_a_processor_is_not_blamed_for_its_link`. They give the measurements that we guess were behind each case.
 
 **Cost.** None.

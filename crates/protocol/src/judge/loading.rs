@@ -47,6 +47,15 @@ impl Loading {
         *self = Self { began: now, head_start, ..Self::default() };
     }
 
+    /// Takes each report. A party that says between two marks that it has the files, and then falls
+    /// silent, must not be held to what it said before.
+    pub fn handle_report(&mut self, evidence: &Evidence, silent: &RangeSet, members: &Members) {
+        self.percents.retain(|&party, _| {
+            let ranks = members.ranks_of_all(std::iter::once(party));
+            ranks.meets(&evidence.loading) || ranks.meets(silent)
+        });
+    }
+
     /// A bad mark for each party that is behind.
     pub fn mark(
         &mut self,

@@ -147,6 +147,7 @@ impl Speeds {
         self.charge(holdup, members, elapsed);
         self.tasks.add(&evidence.tasks, members, self.now);
         self.writes.add(&evidence.writes, members, self.now);
+        self.loading.handle_report(&evidence, holdup.silent, members);
         for party in self.silences.watch(holdup, members, self.now) {
             let mut reason = "its link keeps failing, or it keeps being paused".to_owned();
             if members.hosts().len() == 2 && Some(party) != self.leader {

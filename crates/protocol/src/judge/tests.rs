@@ -259,6 +259,21 @@ fn a_silent_host_is_slow_to_load_only_if_it_lacked_some_of_the_files() {
 }
 
 #[test]
+fn nor_is_one_that_has_got_them_within_a_round_and_then_falls_silent() {
+    let members = Campaign::new(4, |_| Ailment::None).members();
+    let (mut judge, nobody) = (Judge::new(Speeds::default(), &members), RangeSet::default());
+    let loaded_percent = vec![(Rank(3), 0)];
+    let mut evidence = Evidence { loading: 3.into(), loaded_percent, ..Evidence::default() };
+    for tick in 0..150 {
+        let silent = if tick < 2 { RangeSet::default() } else { 3.into() };
+        let holdup = Holdup { silent: &silent, ..waiting_for_the_leader(&nobody) };
+        judge.handle_evidence(std::mem::take(&mut evidence), &holdup, &members, TICK * tick);
+    }
+    let verdict = judge.verdict(&members, Milestone::default(), || 0..1);
+    assert!(verdict.iter().all(|it| !it.reason.contains("shared files")), "{verdict:?}");
+}
+
+#[test]
 fn a_host_that_is_dropped_for_each_silence_is_still_found_out() {
     let mut campaign =
         Campaign::new(8, |id| if id == 7 { Ailment::Flapping } else { Ailment::None });
@@ -293,6 +308,15 @@ fn a_host_is_not_blamed_for_its_links_to_two_slow_ones() {
     let excluded = Campaign::new(8, ailment).run(10).excluded;
     assert!(excluded.contains(&1) && excluded.contains(&2));
     assert!(!excluded.contains(&3), "a sound host is excluded");
+}
+
+#[test]
+#[should_panic(expected = "a sound host is excluded")]
+fn nor_for_a_server_that_starves_it_for_half_a_minute() {
+    let mut campaign =
+        Campaign::new(16, |id| if id == 5 { Ailment::Storage } else { Ailment::None }).run(30);
+    campaign.hosts.iter_mut().for_each(|(_, ailment)| *ailment = Ailment::None);
+    assert!(campaign.run(60).excluded.is_empty(), "a sound host is excluded");
 }
 
 #[test]

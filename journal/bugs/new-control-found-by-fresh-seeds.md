@@ -16,7 +16,10 @@ Later sweeps found more, some of them narrowed with `--faults`: [attempts that g
 [an input that is hidden for a moment](new-control-input-hidden-for-a-moment.md), [wrong mounts on all members](new-control-wrong-mounts-on-all-members.md),
 [errors that were retried](new-control-retried-errors-get-a-host-excluded.md), [a listing beside a hung host](new-control-listing-waits-for-a-hung-host.md),
 [an early listing](new-control-early-listing-withdraws-the-output.md), [a retry that outruns the verdict](new-control-retry-outruns-the-verdict.md), [a first look cut short](new-control-first-look-cut-short.md),
-[an old commit's error](new-control-old-commit-ends-a-later-epoch.md), [a state folder that was never made](new-control-state-folder-never-made.md), and [a last member's first error](new-control-last-member-fails-at-one-error.md).
+[an old commit's error](new-control-old-commit-ends-a-later-epoch.md), [a state folder that was never made](new-control-state-folder-never-made.md), [a last member's first error](new-control-last-member-fails-at-one-error.md),
+[a member that sleeps through a stall](new-control-paused-member-misses-a-stall.md), [a second member's turn](new-control-second-member-gets-no-turn.md), and [a silent host's old report](new-control-silent-host-held-to-an-old-report.md).
+An outsider was once seen to exit with a last member whose tasks had failed for its mount. Its seed was not kept. 8,500 seeds of wrong mounts did not show it again, and nor does
+`sick_hosts::an_excluded_host_that_is_mended_takes_over_from_a_last_member_whose_tasks_fail`. One whose own storage stays stalled does so by design.
 A leader was once seen to exit 1 after the seal, for a file that another host had cleared away. That may have been an old commit's error: 8,000 seeds that hold leaders up there did not show it.
 
 The simulator's own expectations were wrong in five ways. It lost track of a damaged file that was joined. It did not allow a refusal if most voters lack the inputs for over four seconds,
@@ -29,10 +32,9 @@ a lone host's stalled commit while its log is hidden, a late exclusion for reduc
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 - A task that crashes the leader's node three times during one commit gets that host excluded, as a commit that crashes would. In a busy job some task runs beside every commit, so that cannot acquit it.
-- If a stall of all storage ends just as `--suspect-after` runs out, a host whose probe has yet to return may be excluded. That has no test, but for seed 9001688 at 9ce69d8f.
-- An outsider exits with a last member whose tasks have failed for its mount. And one that cannot publish a sealed folder waits for a paused member, though it now says why. These have no test either.
+- An outsider that cannot publish a sealed folder waits for a paused member, and says why. It publishes as soon as its own error has passed. If it gave up, it would exit 1 from a job that the member may yet finish.
 
 **Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, that page's,
-and `health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`.
+`health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, and `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`.
 
 **Cost.** About one fresh seed in 7,000 fails. `make test` runs 800, so about one in ten of the commits that change their course meets a failure.

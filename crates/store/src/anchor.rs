@@ -367,6 +367,15 @@ mod tests {
     }
 
     #[test]
+    fn a_witness_that_is_hidden_is_named_and_not_the_first_file_that_is_opened() {
+        let dir = tempfile::tempdir().unwrap();
+        let (anchor, witness) = (Anchor::new(dir.path()), dir.path().join("log/record"));
+        anchor.expect(witness.clone());
+        let refused = anchor.create_new(&dir.path().join("spill")).err().unwrap();
+        assert_eq!(WrongMount::of(&refused).unwrap().0, witness);
+    }
+
+    #[test]
     fn a_file_in_a_folder_that_has_taken_the_place_of_the_shared_one_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let (home, path) = (dir.path().join("state"), dir.path().join("state/pack"));

@@ -9,7 +9,7 @@ use crate::{
     harness::{
         Host, Job,
         file_faults::{Calls, Fault},
-        machine, ms, wait_until,
+        machine, ms, procfs, wait_until,
     },
 };
 
@@ -386,6 +386,55 @@ fn an_excluded_host_that_cannot_use_a_sealed_folder_waits_for_the_others_to_publ
     job.sh("rm hold");
     job.finish([sound, sick]);
     job.assert_excluded(1, "libhts.so");
+}
+
+/// A mapper that gets host 1 excluded. Host 0 then keeps the job running until the `condition` holds,
+/// with a task that the other has never failed.
+fn fails_on_host_1(condition: &str) -> String {
+    let sick = on_host(1, &format!("touch failed-$LOGSTEP_TASK; {MISSING_LIBRARY}"));
+    format!(
+        r"{sick}; until [ $(ls | grep -c ^failed-) -ge 3 ]; do sleep 0.1; done; sleep 0.1
+        if [ ! -e failed-$LOGSTEP_TASK ] && [ $(grep -vc ' 1$' ran) -gt 30 ]; then
+            until {condition}; do sleep 0.1; done; fi"
+    )
+}
+
+/// A member that is paused as it is about to publish, and an excluded host that meets errors in the
+/// sealed folder until `sick.log` has a megabyte. That one has said `times` that it tries again.
+pub fn outsider_that_cannot_publish(times: usize) -> (Job, Host, Host) {
+    let job = Job::numbered(60, &fails_on_host_1("grep -q 'until it is mended' host-1.log"), "");
+    let list = format!("{} --nodes 1 --threads 1 --start-wait 5m", Job::loopback_hosts(2));
+    let (rename, member) = (Calls::first("rename", "*.staging"), format!("{list} --host-index 0"));
+    let member = job.start_faulty_under(&["env", "HOST=0"], rename, Fault::Stop, &member);
+    let (preload, log) = (job.preload("file_faults"), job.path("sick.log"));
+    let faults = "FAULT_CALL=open64 FAULT_PATH=*.withdrawn FAULT_FIRST=1 FAULT_LAST=999999 FAULT=5";
+    let log = format!("FAULT_LOG={}", log.display());
+    let wrapper =
+        Vec::from_iter(["env", "HOST=1", &preload, &log].into_iter().chain(faults.split(' ')));
+    let mut outsider = job.start_under(&wrapper, &format!("{list} --host-index 1"));
+    wait_until("the member is paused", || procfs::is_stopped(member.pid()));
+    wait_until("the outsider has said why it waits", || {
+        outsider.has_exited()
+            || outsider.stderr().matches("(os error 5); trying again").count() >= times
+    });
+    (job, member, outsider)
+}
+
+#[test]
+fn it_says_why_it_waits_and_needs_no_paused_member_once_it_is_mended() {
+    let (job, _member, outsider) = outsider_that_cannot_publish(1);
+    job.sh("truncate -s 1M sick.log");
+    job.finish([outsider]);
+}
+
+#[test]
+fn an_excluded_host_that_is_mended_takes_over_from_a_last_member_whose_tasks_fail() {
+    let lost_mount = "if [ $HOST = 0 ] && [ -e mended ]; then cat data/missing; exit 1; fi";
+    let job = Job::numbered(60, &format!("{}; {lost_mount}", fails_on_host_1("[ -e mended ]")), "");
+    let mut hosts = job.start_numbered(2, "--nodes 1 --threads 1");
+    wait_until("it is excluded", || hosts[1].stderr().contains("until it is mended"));
+    job.write("mended", "");
+    job.finish(hosts.pop());
 }
 
 #[test]

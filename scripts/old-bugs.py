@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Puts the bugs of crates/sim/old-bugs.toml back, one at a time, and prints what catches each.
 
-That is a seed of the simulator, or a violation that the model checker finds.
+That is a seed of the simulator, a violation that the model checker finds, or a test.
 It works on a copy of the committed tree, in target/old-bugs, where a seed can then be replayed.
 """
 
@@ -48,20 +48,16 @@ def build():
 
 def first_failure(bug, seeds):
     """The line of a seed that shows the bug's symptom and passes without the bug, if there is one."""
-    simulator = build()
-    kept = "seed" in bug and lowest_failure(simulator, bug, bug["seed"], bug["seed"] + 1)
-    return kept or lowest_failure(simulator, bug, 0, seeds)
-
-
-def lowest_failure(simulator, bug, first, end):
-    while first < end:
-        batch = [simulator, "seeds", str(end - first), "--first", str(first), "--fail-fast"]
+    simulator, first = build(), 0
+    focus = ["--faults", bug["faults"]] if "faults" in bug else []
+    while first < seeds:
+        batch = [simulator, "seeds", str(seeds - first), "--first", str(first), "--fail-fast", *focus]
         lines = subprocess.run(batch, capture_output=True, text=True).stdout.splitlines()
         failures = {int(line.split()[1].rstrip(":")): line for line in lines if line.startswith("seed ")}
         if not failures:
             return None
         seed = min(failures)
-        passes = subprocess.run([SOUND, "replay", str(seed)], capture_output=True).returncode == 0
+        passes = subprocess.run([SOUND, "replay", str(seed), *focus], capture_output=True).returncode == 0
         if passes and re.search(bug["symptom"], failures[seed]):
             return failures[seed]
         first = seed + 1
@@ -80,6 +76,21 @@ def first_violation(bug):
     return found and found[1]
 
 
+def failing_test(bug):
+    """The name of the bug's test, if that fails with its symptom. `make test` sees it pass without the bug."""
+    arguments = bug["test"].split()
+    if "processes" in arguments:
+        # Some of those run this job, which Cargo does not build for one test.
+        subprocess.run(["cargo", "build", "-q", "-p", "logstep", "--example", "appending"], cwd=COPY, capture_output=True)
+    tested = subprocess.run(["cargo", "test", "-q", *arguments], cwd=COPY, capture_output=True, text=True)
+    if "running 1 test" not in tested.stdout:
+        raise ValueError(f"it does not build, or has not just one test:\n{tested.stderr}")
+    found = re.search(r"^---- (\S+) stdout ----$(.*)", tested.stdout, re.MULTILINE | re.DOTALL)
+    if found and not re.search(bug["symptom"], found[2]):
+        raise ValueError(f"it has another symptom: {found[2]}")
+    return found and f"the test {found[1]} fails"
+
+
 def is_caught(name, bug, seeds):
     path = COPY / bug["file"]
     sound = path.read_text()
@@ -87,6 +98,8 @@ def is_caught(name, bug, seeds):
         path.write_text(planted(sound, bug))
         if "scenario" in bug:
             failure, check = first_violation(bug), "the model checker"
+        elif "test" in bug:
+            failure, check = failing_test(bug), "its test"
         else:
             failure, check = first_failure(bug, seeds), f"{seeds} seeds"
         print(f"{name}: {failure or f'NOT CAUGHT by {check}'}", flush=True)
@@ -121,7 +134,7 @@ def main():
     if options.dry_run:
         return 0 if all([fits(name, bugs[name]) for name in names]) else 1
     copy_tree()
-    if any("scenario" not in bugs[name] for name in names):
+    if any(bugs[name].keys().isdisjoint(["scenario", "test"]) for name in names):
         shutil.copy(build(), SOUND)
     caught = [is_caught(name, bugs[name], options.seeds) for name in names]
     print(f"{sum(caught)} of {len(caught)} caught")

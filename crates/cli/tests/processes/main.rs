@@ -32,6 +32,7 @@ mod loading;
 mod memory;
 mod mounts;
 mod named_outputs;
+mod old_bugs;
 mod overwrite;
 mod publishing;
 mod python;

@@ -371,7 +371,19 @@ fn first_fields(name: &str) -> (&str, &str) {
 
 #[cfg(test)]
 mod tests {
+    use logstep_io::fs::{MountId, Place};
+
     use super::*;
+
+    #[test]
+    fn a_folder_that_is_made_in_a_copy_of_the_state_folder_does_not_count() {
+        let copy = tempfile::tempdir().unwrap();
+        let Place { mount, inode } = fs::File::open(copy.path()).unwrap().place().unwrap();
+        let state = Anchor::new(copy.path());
+        state.inherit(Place { mount: MountId(mount.0 + 1), inode: inode + 1 });
+        let made = Folders::new(&state, &copy.path().join("out"), Arc::default()).create();
+        assert!(made.is_err(), "the launch goes on without its folders");
+    }
 
     #[test]
     fn a_name_leads_to_the_folder_of_its_phase_or_its_host() {

@@ -1,15 +1,16 @@
-//! Frames on a byte stream: a length, a tag and the payload.
+//! Frames on a byte stream: a length, its check, a tag and the payload.
 //!
 //! Between hosts, the payload is encrypted with AES-256-GCM, and the tag authenticates it. Each
 //! direction of each link has its own key, and counts its frames for a nonce. So a frame that is
-//! altered, replayed, reordered or moved to another link fails to open.
+//! altered, replayed, reordered or moved to another link fails to open. The length has a short tag of its
+//! own, or the receiver of a wrong one would wait for ever for bytes that nobody has sent.
 //!
 //! Between the nodes of one host, the bytes never leave the kernel, and the tag is a checksum.
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 /// The bytes that precede each payload.
-pub const HEADER_BYTES: usize = 4 + size_of::<Tag>();
+pub const HEADER_BYTES: usize = 8 + size_of::<Tag>();
 
 type Tag = [u8; 16];
 
@@ -18,6 +19,13 @@ type Tag = [u8; 16];
 pub struct Cipher {
     key: Option<LessSafeKey>,
     frames: u64,
+}
+
+/// What a nonce is for, so that none serves twice.
+#[derive(Clone, Copy)]
+enum Part {
+    Payload,
+    Length,
 }
 
 /// Why the bytes of a stream are no frame.
@@ -31,7 +39,7 @@ pub enum FrameError {
         /// The most that the link allows.
         limit: usize,
     },
-    /// The payload does not match its tag.
+    /// The length or the payload does not match its tag.
     #[error("a frame was damaged or tampered with on its way")]
     Damaged,
 }
@@ -59,16 +67,11 @@ impl Cipher {
 
     /// Encrypts a payload of under 4 GiB in place, and gives its header.
     pub fn seal(&mut self, payload: &mut [u8]) -> [u8; HEADER_BYTES] {
-        let (mut header, nonce) = ([0; HEADER_BYTES], self.next_nonce());
-        let (length, tag) = header.split_at_mut(4);
-        length.copy_from_slice(&(payload.len() as u32).to_le_bytes());
-        match &self.key {
-            Some(key) => {
-                let sealed = key.seal_in_place_separate_tag(nonce, Aad::empty(), payload);
-                tag.copy_from_slice(sealed.expect("GCM takes up to 64 GiB").as_ref());
-            }
-            None => tag.copy_from_slice(&checksum(payload)),
-        }
+        let (mut header, length) = ([0; HEADER_BYTES], (payload.len() as u32).to_le_bytes());
+        header[..4].copy_from_slice(&length);
+        header[4..8].copy_from_slice(&self.check_of(length));
+        header[8..].copy_from_slice(&self.tag(Part::Payload, payload));
+        self.frames += 1;
         header
     }
 
@@ -79,7 +82,7 @@ impl Cipher {
         stream: &'a mut [u8],
         limit: usize,
     ) -> Result<Decoded<'a>, FrameError> {
-        let Some((&mut [a, b, c, d, ref tag @ ..], rest)) =
+        let Some((&mut [a, b, c, d, e, f, g, h, ref tag @ ..], rest)) =
             stream.split_first_chunk_mut::<HEADER_BYTES>()
         else {
             return Ok(Decoded::Needs(HEADER_BYTES));
@@ -88,10 +91,14 @@ impl Cipher {
         if bytes > limit {
             return Err(FrameError::Oversized { bytes, limit });
         }
+        if self.check_of([a, b, c, d]) != [e, f, g, h] {
+            return Err(FrameError::Damaged);
+        }
         let Some(payload) = rest.get_mut(..bytes) else {
             return Ok(Decoded::Needs(HEADER_BYTES + bytes));
         };
-        let nonce = self.next_nonce();
+        let nonce = self.nonce(Part::Payload);
+        self.frames += 1;
         let is_sound = match &self.key {
             Some(key) => key
                 .open_in_place_separate_tag(nonce, Aad::empty(), (*tag).into(), payload, 0..)
@@ -101,10 +108,23 @@ impl Cipher {
         if is_sound { Ok(Decoded::Frame(payload)) } else { Err(FrameError::Damaged) }
     }
 
-    fn next_nonce(&mut self) -> Nonce {
+    /// The first wrong guess at it ends the link, so four bytes are enough.
+    fn check_of(&self, mut length: [u8; 4]) -> [u8; 4] {
+        let [a, b, c, d, ..] = self.tag(Part::Length, &mut length);
+        [a, b, c, d]
+    }
+
+    /// Encrypts a part of the current frame in place, and gives its tag.
+    fn tag(&self, part: Part, bytes: &mut [u8]) -> Tag {
+        let Some(key) = &self.key else { return checksum(bytes) };
+        let sealed = key.seal_in_place_separate_tag(self.nonce(part), Aad::empty(), bytes);
+        sealed.expect("GCM takes up to 64 GiB").as_ref().try_into().expect("its tag has 16 bytes")
+    }
+
+    fn nonce(&self, part: Part) -> Nonce {
         let mut nonce = [0; 12];
         nonce[..8].copy_from_slice(&self.frames.to_le_bytes());
-        self.frames += 1;
+        nonce[8] = part as u8;
         Nonce::assume_unique_for_key(nonce)
     }
 }
@@ -145,6 +165,20 @@ mod tests {
         assert_eq!(receiver.open(&mut first.clone(), 200), Err(FrameError::Damaged));
         assert_eq!(cipher(true).open(&mut second.clone(), 200), Err(FrameError::Damaged));
         assert_eq!(Cipher::new(&[8; 32]).open(&mut first.clone(), 200), Err(FrameError::Damaged));
+    }
+
+    #[test]
+    fn a_wrong_length_is_not_waited_for() {
+        for (is_encrypted, bit) in
+            [true, false].into_iter().flat_map(|it| (0..32).map(move |bit| (it, bit)))
+        {
+            let mut stream = frame(&mut cipher(is_encrypted), b"ACGT");
+            stream[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(
+                cipher(is_encrypted).open(&mut stream, usize::MAX),
+                Err(FrameError::Damaged)
+            );
+        }
     }
 
     proptest! {

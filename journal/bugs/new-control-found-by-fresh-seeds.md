@@ -17,7 +17,8 @@ Later sweeps found more, some of them narrowed with `--faults`: [attempts that g
 [errors that were retried](new-control-retried-errors-get-a-host-excluded.md), [a listing beside a hung host](new-control-listing-waits-for-a-hung-host.md),
 [an early listing](new-control-early-listing-withdraws-the-output.md), [a retry that outruns the verdict](new-control-retry-outruns-the-verdict.md), [a first look cut short](new-control-first-look-cut-short.md),
 [an old commit's error](new-control-old-commit-ends-a-later-epoch.md), [a state folder that was never made](new-control-state-folder-never-made.md), [a last member's first error](new-control-last-member-fails-at-one-error.md),
-[a member that sleeps through a stall](new-control-paused-member-misses-a-stall.md), [a second member's turn](new-control-second-member-gets-no-turn.md), and [a silent host's old report](new-control-silent-host-held-to-an-old-report.md).
+[a member that sleeps through a stall](new-control-paused-member-misses-a-stall.md), [a second member's turn](new-control-second-member-gets-no-turn.md),
+[a silent host's old report](new-control-silent-host-held-to-an-old-report.md), and [an old miss of a shared file](new-control-old-miss-ends-the-launch.md).
 An outsider was once seen to exit with a last member whose tasks had failed for its mount. Its seed was not kept. 8,500 seeds of wrong mounts did not show it again, and nor does
 `sick_hosts::an_excluded_host_that_is_mended_takes_over_from_a_last_member_whose_tasks_fail`. One whose own storage stays stalled does so by design.
 A leader was once seen to exit 1 after the seal, for a file that another host had cleared away. That may have been an old commit's error: 8,000 seeds that hold leaders up there did not show it.

@@ -260,6 +260,33 @@ fn and_one_that_loses_it_just_as_its_witnesses_die() {
 }
 
 #[test]
+fn a_miss_ends_nothing_once_the_file_has_been_loaded_in_a_later_epoch() {
+    let job = Job::numbered(6, "until [ -e go ]; do sleep 0.1; done; sleep 1", "");
+    let job = job.args(["--share", "data/table"]);
+    job.sh("mkdir data; truncate -s 64M data/table; touch hold");
+    let list = Job::loopback_hosts(3);
+    let options =
+        |index| format!("{list} --host-index {index} --nodes 1 --threads 1 --start-wait 5m");
+    // Only a witness opens the folder.
+    let visits = || Calls::all("open64", "*/data");
+    let [witness, lost] =
+        [1, 2].map(|index| job.start_faulty(visits(), Fault::Hold, &options(index)));
+    let fault =
+        "FAULT_LOG=opens FAULT_CALL=open64 FAULT_PATH=*table FAULT_FIRST=3 FAULT_LAST=3 FAULT=2";
+    let wrapper = format!("env HOST=0 {} {fault}", job.preload("file_faults"));
+    let mut first = job.start_under(&Vec::from_iter(wrapper.split(' ')), &options(0));
+    wait_until("the witnesses are asked", || job.matching_calls() > 1);
+    lost.kill();
+    wait_until("it has the file, or is excluded", || {
+        let has_mapped = !job.sh("grep ' 0$' ran || true").is_empty();
+        has_mapped || !job.excluded().is_empty() || first.has_exited()
+    });
+    // The witness now misses it too, so nothing shows that the first miss was that host's own.
+    job.sh("mv data away; rm hold; touch go");
+    job.finish([witness]);
+}
+
+#[test]
 fn a_host_that_cannot_see_the_input_stays_out_until_it_can() {
     if !machine::have_root() {
         return;

@@ -785,6 +785,7 @@ impl EventLoop {
         // It may have resigned for want of the shared files, and be needed all the same.
         if self.files.has_failed() {
             self.files.forget();
+            self.fitness.forget_stake();
         }
         self.follow(&opened)?;
         if self.stop.is_some() {

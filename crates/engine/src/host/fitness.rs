@@ -111,6 +111,13 @@ impl Fitness {
         }
     }
 
+    /// Takes that the work which has failed is begun again. If its error is real, it will come again.
+    pub fn forget_stake(&mut self) {
+        if let Mount::BeingChecked(stake) | Mount::Bad(stake) = &mut self.mount {
+            *stake = None;
+        }
+    }
+
     /// Takes the outcome of that check, and gives what membership has to be told.
     pub fn handle_mount_check(&mut self, diagnosis: Diagnosis) -> Option<Local<Ending>> {
         match (mem::replace(&mut self.mount, Mount::Trusted), diagnosis) {

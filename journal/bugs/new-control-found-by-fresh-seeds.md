@@ -23,8 +23,9 @@ An outsider was once seen to exit with a last member whose tasks had failed for 
 `sick_hosts::an_excluded_host_that_is_mended_takes_over_from_a_last_member_whose_tasks_fail`. One whose own storage stays stalled does so by design.
 A leader was once seen to exit 1 after the seal, for a file that another host had cleared away. That may have been an old commit's error: 8,000 seeds that hold leaders up there did not show it.
 
-The simulator's own expectations were wrong in five ways. It lost track of a damaged file that was joined. It did not allow a refusal if most voters lack the inputs for over four seconds,
-a lone host's stalled commit while its log is hidden, a late exclusion for reducers that did fail there, or a task's fourth failure if a sick machine had caused some.
+The simulator's own expectations were wrong in six ways. It lost track of a damaged file that was joined. It did not allow a refusal if most voters lack the inputs for over four seconds,
+a lone host's stalled commit while its log is hidden, a late exclusion for reducers that did fail or crash there, a task's fourth failure if a sick machine had caused some,
+or [the exit of a host that has no storage](new-launch-one-wrong-mount-ends-paused-hosts.md) with the failure of the only other that it could reach.
 
 **Open.** `make simulate` has not been seen to pass.
 

@@ -28,7 +28,8 @@ impl Fault {
         let here = |excuse: Excuse| excuse.grant(Whom::Only(vec![machine]), term);
         let everywhere = |excuse: Excuse, term| excuse.grant(Whom::Everyone, term);
         match self {
-            Self::PauseProcess | Self::PauseHost | Self::StorageCut => here(Excuse::StaleName),
+            Self::PauseProcess | Self::PauseHost => here(Excuse::StaleName),
+            Self::StorageCut => [Excuse::StaleName, Excuse::Hearsay].into_iter().for_each(here),
             Self::StorageStall | Self::StorageErrors | Self::LastingErrors => {
                 everywhere(Excuse::StaleName, term)
             }
@@ -83,9 +84,10 @@ pub fn hang_in_storage() -> ! {
 }
 
 /// Takes in that the running call into the job goes wrong by chance. One such call in a run proves
-/// nothing against its host.
-pub fn note_mishap() {
+/// nothing against its host. A reducer's `crash` counts only once it has succeeded elsewhere.
+pub fn note_mishap(crash: Option<&'static str>) {
     if MISHAPS.replace(MISHAPS.get() + 1) > 0 {
         Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), AN_INSTANT);
+        crash.into_iter().for_each(|cause| excuses::grant_until_redone(machines::current(), cause));
     }
 }

@@ -151,7 +151,8 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     note!(Events, "machine {machine}: {call:?} {mishap:?}");
     trace::count("calls into the job that went wrong", 1);
     if !is_bad_task {
-        fault::note_mishap();
+        let is_a_reducers_crash = call == Call::Reduce && mishap == Mishap::CrashesItsNode;
+        fault::note_mishap(is_a_reducers_crash.then_some("killed by signal 11"));
     }
     match mishap {
         Mishap::Fails => bail!("the call went wrong"),

@@ -13,11 +13,11 @@ mount point then cost the right output. For the same reason, a host with other m
 hosts all differ would list every lane on each. The host that passed still exits 0, as [one that is alone](new-launch-all-who-are-asked-lack-a-mount.md) must.
 
 The look is given up after 30 s and three times as long as the first host's check took, so that one that hangs ends. At first the pass then stood, so a host that was only slow, as with many new gzip files, passed the stale output.
-Now a host with other mounts than the passer's exits 1 if its look hangs or meets errors, and says that it cannot tell. If it cannot plan or list, it counts the inputs, and refuses if they have more bytes than the job has read.
+Now a host with other mounts than the passer's exits 1 if its look hangs or meets errors, and says that it cannot tell. If it cannot plan or list, it counts the inputs, and refuses [any that the job has not read](new-launch-count-stops-at-a-refusal.md).
 
 **Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the three after it, and
 `unless_it_has_other_mounts_and_so_may_be_the_only_one_with_a_new_input` and the one after it, in `crates/cli/tests/processes/views.rs`.
 `rerun::tests::a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts`.
 
 **Cost.** The rerun of a finished job on several hosts takes up to twice as long, and lists the inputs two to nine times in place of once. A host whose
-own look hangs exits after 30 s or more: with a warning if it has the passer's mounts, and otherwise with status 1. One host that lacks the mount of a new input now stops `--overwrite` for all.
+own look hangs exits after 30 s or more: with a warning if it has the passer's mounts and [is of its run](new-launch-stale-pass.md), and otherwise with status 1. One host that lacks the mount of a new input now stops `--overwrite` for all.

@@ -8,13 +8,16 @@ The other two refused.
 **Cause.** The hosts of a rerun share one check of the inputs (`launch/rerun`). A host that has not signed a round takes its verdict for `VERDICT_LIFE`, since it cannot tell
 whether it is late for that run or early for the next.
 
-**Fix.** A host still takes such a pass, but no verdict on the [second look](new-launch-rerun-passed-by-a-blind-host.md) that was there before it came. It starts another, or joins one that is under way.
-If it has the passer's mounts, that look is the whole check, so it also refuses an input that has been removed.
+**Fix.** Under `srun` and Open MPI, each launch now has rounds of its own, so a pass is always of the host's own run. Elsewhere, a pass that was there before a host came
+only spares it the publishing. Its [second look](new-launch-rerun-passed-by-a-blind-host.md) is then the whole check, and it exits 1 if that hangs or fails. It takes no earlier verdict on that look either:
+it starts another, or joins one that is under way.
 
-**Open.** On a host with other mounts, a removed input looks like a missing mount, which [should not fail a rerun](new-launch-rerun-refused-on-one-host.md). A host with the same mounts whose look hangs or fails takes the pass, with a warning,
-as a sick host must not fail a rerun either. Wait 10 s between two reruns, or run them on the same hosts.
+At first that look was the whole check only with the passer's mounts, and the pass stood if it failed. So a host with other mounts missed a removal, and a sick one any change.
+A late host that lacks a mount sees just what an early one does after a removal, so one of the two had to give way.
 
-**Test.** `views::a_change_just_after_other_hosts_have_run_the_job_again_is_refused`.
-Expected to fail: `known_issues::inputs::a_removal_just_after_a_rerun_is_refused_by_a_host_with_other_mounts` and the one after it.
+Hosts whose table of mounts is not among the first eight still take the pass, which is part of [another bug](new-launch-all-who-are-asked-lack-a-mount.md).
 
-**Cost.** For as long as the hosts of a rerun keep coming, one look follows another, for each of up to eight tables of mounts. A late host that lacks some inputs, though its table is the passer's, now exits 1.
+**Test.** `views::a_change_just_after_other_hosts_have_run_the_job_again_is_refused` and the three after it.
+
+**Cost.** For as long as the hosts of a rerun keep coming, one look follows another, for each of up to eight tables of mounts. With `--hosts` or MPICH, a host that comes after the check and lacks
+some inputs, or cannot read them, now [exits 1](new-launch-rerun-refused-on-one-host.md), as it always did if it came 10 s later. The others exit 0.

@@ -46,7 +46,7 @@ use self::{
 use crate::{
     JobSpec,
     date::unix_ms,
-    errors::system_errors,
+    errors::{outlast_trouble, system_errors},
     listing::{
         self,
         checks::{self, Preview, Size},
@@ -521,7 +521,11 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let (commit_log, excuses) =
         (CommitLog::open(&spec.state, "checker"), Excuses::OfLaunch(launch.id));
     let check = || check_is_unchanged(spec, launch, &commit_log, excuses);
-    share_check(spec, launch, Errand::CheckInputs, excuses, check)
+    share_check(spec, launch, check_of_inputs(spec), excuses, check)
+}
+
+fn check_of_inputs(spec: &JobSpec) -> Errand {
+    Errand::CheckInputs { run: logstep_launcher::unique_launch(&spec.options) }
 }
 
 /// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
@@ -544,15 +548,13 @@ fn share_check(
 ) -> Result<()> {
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
     match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
-        (Some(pass), Errand::CheckInputs) => {
+        (Some(pass), Errand::CheckInputs { .. }) => {
             let (spec, launch) = (spec.clone(), launch.clone());
             pass.look_again(move |look, tick| match look {
-                Look::Full => check_is_unchanged(
-                    &spec,
-                    &launch,
-                    &CommitLog::open(&spec.state, "checker"),
-                    excuses,
-                ),
+                Look::Full => outlast_trouble(|| {
+                    let commit_log = CommitLog::open(&spec.state, "checker");
+                    check_is_unchanged(&spec, &launch, &commit_log, excuses)
+                }),
                 Look::Visible => check_has_nothing_new(&spec, &launch, tick),
             })
         }
@@ -716,7 +718,7 @@ pub fn finish(
     };
     check_settings(spec, launch)?;
     // Hosts take turns even if they only publish, since the last check may read the whole output.
-    let errand = if has_taken_part { Errand::Publish(launch.id) } else { Errand::CheckInputs };
+    let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
     share_check(spec, launch, errand, Excuses::Unspent, check_and_publish)?;
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.

@@ -133,6 +133,11 @@ pub fn launch_and_rank(options: &ClusterOptions) -> Result<Option<(u64, usize)>>
     Ok((names.len() > 1).then(|| (xxhash_rust::xxh3::xxh3_64(names.join(",").as_bytes()), index)))
 }
 
+/// A number that only the processes which were started with this one have, if their launcher gives one.
+pub fn unique_launch(options: &ClusterOptions) -> Option<u64> {
+    launched(options).filter(LauncherRank::has_unique_job).map(|task| task.job)
+}
+
 /// The number of hosts in the Slurm allocation that this process runs in, if it does.
 pub fn allocated_hosts() -> Option<usize> {
     std::env::var("SLURM_JOB_NUM_NODES").ok()?.parse().ok()

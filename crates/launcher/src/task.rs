@@ -47,6 +47,12 @@ impl LauncherRank {
         task.filter(|task| task.slurm_host.is_none() || !is_typed_under_srun())
     }
 
+    /// Whether `job` tells this launch from the one before. MPICH names none.
+    pub fn has_unique_job(&self) -> bool {
+        let is_named = |name: &&str| *name != "SLURM_JOB_ID" && env::var_os(name).is_some();
+        self.slurm_host.is_some() || MPI_JOB.iter().any(is_named)
+    }
+
     /// The host's name, as the scheduler would want it in a hostlist.
     pub fn host_name(&self) -> String {
         self.slurm_host.clone().unwrap_or_else(super::machine_name)

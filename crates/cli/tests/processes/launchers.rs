@@ -345,7 +345,7 @@ impl Step {
         Self { id: fastrand::u32(..), hosts, tasks_each }
     }
 
-    fn variables(&self, rank: u32) -> String {
+    pub fn variables(&self, rank: u32) -> String {
         let Self { id, hosts, tasks_each } = self;
         let (host, local_rank, tasks) = (rank / tasks_each, rank % tasks_each, hosts * tasks_each);
         format!(

@@ -5,10 +5,13 @@ use std::ops::RangeInclusive;
 use rustix::io::Errno;
 use tempfile::TempDir;
 
-use crate::harness::{
-    Host, Job, Signal,
-    file_faults::{Calls, Fault},
-    machine, procfs, wait_until,
+use crate::{
+    harness::{
+        Host, Job, Signal,
+        file_faults::{Calls, Fault},
+        machine, procfs, wait_until,
+    },
+    launchers::Step,
 };
 
 /// A grouping of the folder `in`, half of which lies in `in/b`. Its output is `results/out`.
@@ -1196,16 +1199,34 @@ fn one_error_as_each_planner_writes_its_probe_does_not_end_the_job() {
     assert!(!job.sh("cat host-*.log").contains("Stale file handle"));
 }
 
+/// Runs a finished job again as the first task of a step of two, which lacks the folder `hidden` unless
+/// that is "". Gives a script that starts the other task in the same way.
+fn rerun_as_first_task(job: &Job, hidden: &str) -> impl Fn(&str) -> String + use<> {
+    let step = Step::new(2, 1);
+    let script = move |rank, hidden: &str| {
+        let mount = format!("[ -z '{hidden}' ] || mount -t tmpfs none '{hidden}'");
+        format!("{mount} && exec env {} \"$@\"", step.variables(rank))
+    };
+    job.start_under(&in_own_mounts(&script(0, hidden)), "").wait().assert_success();
+    await_verdict(job);
+    move |hidden| script(1, hidden)
+}
+
+fn in_own_mounts(script: &str) -> [&str; 6] {
+    ["unshare", "--mount", "sh", "-c", script, "sh"]
+}
+
 #[test]
 fn a_later_host_whose_inputs_hang_takes_the_first_ones_word() {
+    if !machine::have_root() {
+        return;
+    }
     let job = two_folders("cat");
     job.run("").assert_success();
-    let list = format!("{} --threads 1", Job::loopback_hosts(2));
-    job.run(&format!("{list} --host-index 0")).assert_success();
-    await_verdict(&job);
+    let second = rerun_as_first_task(&job, "")("");
     job.write("hold", "");
     let looks = Calls::all("opendir", "in/b");
-    let hung = job.start_faulty(looks, Fault::Hold, &format!("{list} --host-index 1"));
+    let hung = job.start_faulty_under(&in_own_mounts(&second), looks, Fault::Hold, "");
     wait_until("it gives up", || hung.stderr().contains("takes another host's word"));
     hung.wait().assert_success();
 }
@@ -1216,13 +1237,12 @@ fn unless_it_has_other_mounts_and_so_may_be_the_only_one_with_a_new_input() {
         return;
     }
     for fault in [Fault::Hold, Fault::Error(Errno::ACCESS)] {
-        let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
+        let job = two_folders("cat");
         start_without(&job, "in/b", "").wait().assert_success();
-        start_without(&job, "in/b", &format!("{list} --host-index 0")).wait().assert_success();
-        await_verdict(&job);
+        let second = rerun_as_first_task(&job, "in/b")("");
         job.write("hold", "");
         let looks = Calls::all("opendir", "in/b");
-        let sick = job.start_faulty(looks, fault, &format!("{list} --host-index 1"));
+        let sick = job.start_faulty_under(&in_own_mounts(&second), looks, fault, "");
         sick.wait().assert_refused(&["cannot tell whether they hold new inputs"]);
     }
 }
@@ -1246,12 +1266,10 @@ fn nor_does_it_pass_the_job_if_it_must_refuse_that_input() {
             "for run in data/run2/*; do cp $run/00001_R1.fq.gz $run/lone_R1.fq.gz; done",
         ),
     ] {
-        let list = Job::loopback_hosts(2);
         start_without(&job, hidden, "").wait().assert_success();
-        start_without(&job, hidden, &format!("{list} --host-index 0")).wait().assert_success();
-        await_verdict(&job);
+        let second = rerun_as_first_task(&job, hidden)("");
         job.sh(unfit);
-        let exit = job.run(&format!("{list} --host-index 1"));
+        let exit = job.start_under(&in_own_mounts(&second), "").wait();
         exit.assert_refused(&["has not read", hidden.trim_start_matches("data/")]);
     }
 }
@@ -1275,16 +1293,11 @@ fn but_it_does_if_the_job_has_read_all_that_it_finds() {
     }
 }
 
+/// Runs a finished job again on two hosts. The second lacks `hidden`, and comes as the first checks.
 fn rerun_together_without(job: &Job, hidden: &str) -> Host {
     let script = format!("mount -t tmpfs none {hidden} && exec \"$@\"");
-    rerun_together(job, &["unshare", "--mount", "sh", "-c", &script, "sh"])
-}
-
-/// Runs a finished job again on two hosts. The second comes as the first checks it, by way of the command
-/// `outer`.
-fn rerun_together(job: &Job, outer: &[&str]) -> Host {
     let list = format!("{} --threads 1", Job::loopback_hosts(2));
-    let [first, late] = [(0, &[][..]), (1, outer)].map(|(index, outer)| {
+    let [first, late] = [(0, &[][..]), (1, &in_own_mounts(&script)[..])].map(|(index, outer)| {
         let signing = Calls::first("open64", "*/reruns/*/host-?");
         let options = format!("{list} --host-index {index}");
         let host = job.start_faulty_under(outer, signing, Fault::Stop, &options);
@@ -1303,10 +1316,13 @@ fn a_change_just_after_other_hosts_have_run_the_job_again_is_refused() {
     if !machine::have_root() {
         return;
     }
-    // The last time, the later hosts have other mounts than the first.
-    for (change, hidden) in
-        [("echo 1 >>in/b/1", ""), ("rm in/b/1", ""), ("echo 1 >in/b/2", "empty")]
-    {
+    // The last two times, the later hosts have other mounts than the first.
+    for (change, hidden) in [
+        ("echo 1 >>in/b/1", ""),
+        ("rm in/b/1", ""),
+        ("echo 1 >in/b/2", "empty"),
+        ("rm in/b/1", "empty"),
+    ] {
         let (job, list) = (two_folders("cat"), Job::loopback_hosts(3));
         job.sh("mkdir empty");
         job.run("").assert_success();
@@ -1322,16 +1338,43 @@ fn a_change_just_after_other_hosts_have_run_the_job_again_is_refused() {
 }
 
 #[test]
+fn nor_does_a_host_that_cannot_look_take_a_pass_that_may_be_an_earlier_runs() {
+    let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
+    job.run("").assert_success();
+    job.run(&format!("{list} --host-index 0")).assert_success();
+    await_verdict(&job);
+    job.sh("echo 1 >in/b/2");
+    let (looks, denial) = (Calls::all("opendir", "in/b"), Fault::Error(Errno::ACCESS));
+    let exit = job.start_faulty(looks, denial, &format!("{list} --host-index 1")).wait();
+    exit.assert_refused(&["cannot tell whether they hold new inputs"]);
+}
+
+#[test]
+fn nor_does_a_task_take_the_pass_of_another_step() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.run("").assert_success();
+    let _never_started = rerun_as_first_task(&job, "");
+    job.sh("mkdir empty; rm in/b/1");
+    let task = Step::new(2, 1).variables(1);
+    let script = format!("mount -t tmpfs none empty && exec env {task} \"$@\"");
+    job.start_under(&in_own_mounts(&script), "").wait().assert_refused(&["in/b/1"]);
+}
+
+#[test]
 fn but_a_later_host_that_only_lacks_inputs_takes_the_first_ones_word() {
     if !machine::have_root() {
         return;
     }
     for hidden in ["in", "in/b"] {
-        let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
+        let job = two_folders("cat");
         job.run("").assert_success();
-        job.run(&format!("{list} --host-index 0")).assert_success();
-        await_verdict(&job);
-        job.finish([start_without(&job, hidden, &format!("{list} --host-index 1"))]);
+        // It knows that the pass is its own run's, since it has waited for it, or the launcher says so.
+        job.finish([rerun_together_without(&job, hidden)]);
+        let second = rerun_as_first_task(&job, "")(hidden);
+        job.finish([job.start_under(&in_own_mounts(&second), "")]);
     }
 }
 

@@ -10,8 +10,10 @@
 //! No one host's verdict stands for all. A refusal gets a second opinion. A pass may come of a missing
 //! mount, so the other hosts share a [second look](Pass::look_again) with those that have their mounts.
 //!
-//! A host cannot tell whether it is late for one run or early for the next. So it takes no verdict on a
-//! second look that was there before it came. That makes one look after another for as long as hosts come.
+//! Unless a launcher names the run, a host cannot tell whether it is late for one or early for the next. So
+//! a pass that was there before it came only spares it the publishing: its second look is the whole check,
+//! and must succeed. Nor does it take an earlier verdict on that, so one look follows another for as long as
+//! hosts come.
 
 use std::{
     io,
@@ -67,7 +69,10 @@ enum Verdict {
 #[derive(Clone, Copy)]
 pub enum Errand {
     /// It checks the inputs of this command line, and publishes.
-    CheckInputs,
+    CheckInputs {
+        /// See [`logstep_launcher::unique_launch`].
+        run: Option<u64>,
+    },
     /// It only publishes, for the hosts that have taken part in this launch.
     Publish(u64),
 }
@@ -103,7 +108,7 @@ pub struct Pass {
     took: Duration,
     /// Whether it was made with this host's mounts.
     is_alike: bool,
-    /// Whether it was over before this host came.
+    /// Whether it was over before this host came, and so may be of an earlier run.
     is_earlier: bool,
 }
 
@@ -112,15 +117,16 @@ pub struct Pass {
 pub enum Look {
     /// Only inputs that are new or edited, since this host may lack a mount.
     Visible,
-    /// Any change. The pass was made with the same mounts, and may be of an earlier run.
+    /// Any change, since the pass may be of an earlier run.
     Full,
 }
 
-/// A host with other mounts than the one that has passed a job may be alone in seeing a change.
+/// A host that has other mounts than the one that has passed a job, or has come after it, may be alone in
+/// seeing a change.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the job is finished, and another host has found it unchanged. But this host has other mounts, and \
-     cannot tell whether they hold new inputs. Check them, then run the same command again"
+    "the job is finished, and another host has found it unchanged. But this host has come later or has \
+     other mounts, and cannot tell whether they hold new inputs. Check them, then run the same command again"
 )]
 pub struct Unchecked;
 
@@ -131,12 +137,14 @@ pub fn check_once(
     host: u64,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<Option<Pass>> {
-    let folder = match errand {
-        Errand::CheckInputs => folder_of(state, command_digest()),
-        Errand::Publish(launch) => folder_of(state, launch),
+    let (name, is_of_one_run) = match errand {
+        Errand::CheckInputs { run } => (command_digest() ^ run.unwrap_or(0), run.is_some()),
+        Errand::Publish(launch) => (launch, true),
     };
+    let folder = folder_of(state, name);
     let progress = &|| last_check::progress(state);
-    take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)
+    let pass = take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)?;
+    Ok(pass.map(|pass| Pass { is_earlier: pass.is_earlier && !is_of_one_run, ..pass }))
 }
 
 /// As [`check_once`], for the excluded hosts that have this one's mounts. `check` calls its argument as
@@ -155,19 +163,20 @@ impl Pass {
     /// Gives the result of `look`, as made by one of the hosts that have taken this pass and have this
     /// one's mounts. Only the first few sets of mounts get a look, since every host may have its own.
     ///
-    /// If the look hangs, the pass stands only for a host with the same mounts. Planning does not tick, so
-    /// it gets far longer than the check took.
+    /// If the look hangs, the pass stands only for a host of the same run and with the same mounts. Planning
+    /// does not tick, so it gets far longer than the check took.
     pub fn look_again(
         self,
         look: impl FnOnce(Look, Tick) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let (patience, is_alike) = (3 * self.took + SECOND_OPINION, self.is_alike);
-        let kind = if is_alike && self.is_earlier { Look::Full } else { Look::Visible };
+        let patience = 3 * self.took + SECOND_OPINION;
+        let may_stand = self.is_alike && !self.is_earlier;
+        let kind = if self.is_earlier { Look::Full } else { Look::Visible };
         let ((sender, result), has_advanced) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
         let advances = Arc::clone(&has_advanced);
         thread::spawn("second-look", move || {
             let tick = || advances.store(true, Relaxed);
-            let mounts = with_own_mounts(kind as u64);
+            let mounts = with_own_mounts(0);
             let _ = sender.send(self.look_again_for(mounts, &tick, |tick| look(kind, tick)));
         })?;
         let trouble = loop {
@@ -178,7 +187,7 @@ impl Pass {
                 Err(_) => break anyhow!("its look does not get on"),
             }
         };
-        if !is_alike {
+        if !may_stand {
             return Err(trouble.context(Unchecked));
         }
         report::warn(&[format!("{UNCHECKED}: {trouble:#}")]);
@@ -195,14 +204,16 @@ impl Pass {
             let made = fs::File::create_new(self.round.join(format!("envoy-{place}")));
             made.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
         };
-        let folder = self.round.join(format!("{mounts:016x}"));
-        // Later rounds keep the place that the first has taken.
-        let placed = folder.join("placed");
+        let table = self.round.join(format!("{mounts:016x}"));
+        let kind = if self.is_earlier { "_full" } else { "" };
+        let folder = self.round.join(format!("{mounts:016x}{kind}"));
+        // Later rounds of either kind keep the place that the first has taken.
+        let placed = table.join("placed");
         take_ticking_turn(folder, self.host, tick, |tick| {
             if !fs::try_exists(&placed).unwrap_or(true) && (0..MOST_ENVOYS).all(is_taken) {
                 return Ok(());
             }
-            let _ = fs::File::create_new(&placed);
+            let _ = fs::create_dir_all(&table).and_then(|()| fs::File::create_new(&placed));
             look(tick)
         })
     }
@@ -417,6 +428,8 @@ mod tests {
 
     use super::*;
 
+    const CHECK: Errand = Errand::CheckInputs { run: None };
+
     /// Runs 50 hosts, and gives how many checked and how many refused.
     fn run(state: &Path, refuses: impl Fn(u32) -> bool + Sync) -> (u32, usize) {
         let checks = AtomicU32::new(0);
@@ -424,8 +437,7 @@ mod tests {
             true => Err(anyhow!("an input has changed")),
             false => Ok(()),
         };
-        let results =
-            parallel::each(0..50, |host| check_once(state, Errand::CheckInputs, host, check));
+        let results = parallel::each(0..50, |host| check_once(state, CHECK, host, check));
         (checks.into_inner(), results.iter().filter(|result| result.is_err()).count())
     }
 
@@ -433,18 +445,18 @@ mod tests {
     fn a_second_opinion_does_not_serve_the_next_run_of_the_host_that_refused() {
         let state = tempfile::tempdir().unwrap();
         let refuse = || Err(anyhow!("an input has changed"));
-        assert!(check_once(state.path(), Errand::CheckInputs, 0, refuse).is_err());
-        assert!(check_once(state.path(), Errand::CheckInputs, 1, || Ok(())).is_ok());
-        assert!(check_once(state.path(), Errand::CheckInputs, 0, refuse).is_err());
+        assert!(check_once(state.path(), CHECK, 0, refuse).is_err());
+        assert!(check_once(state.path(), CHECK, 1, || Ok(())).is_ok());
+        assert!(check_once(state.path(), CHECK, 0, refuse).is_err());
     }
 
     #[test]
     fn a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts() {
         let state = tempfile::tempdir().unwrap();
         for (sets, expected) in [(1, 1), (3, 3), (50, MOST_ENVOYS as u32), (1, 1)] {
-            let take =
-                |host| check_once(state.path(), Errand::CheckInputs, host, || Ok(())).unwrap();
-            let passes = Vec::from_iter(parallel::each(0..51, take).into_iter().flatten());
+            let take = |host| check_once(state.path(), CHECK, host, || Ok(())).unwrap();
+            let passes = parallel::each(0..51, take).into_iter().flatten();
+            let passes = Vec::from_iter(passes.map(|pass| Pass { is_earlier: false, ..pass }));
             assert_eq!(passes.len(), 50);
             let looks = AtomicU32::new(0);
             let look_again = |at: usize, company: &[&Pass]| {

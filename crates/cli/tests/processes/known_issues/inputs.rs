@@ -7,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{await_verdict, disputed, start_after, start_without, two_folders},
+    views::{disputed, start_after, start_without, two_folders},
 };
 
 #[test]
@@ -114,32 +114,6 @@ fn a_folder_is_missed_if_its_only_host_has_the_ninth_table_of_mounts() {
         job.start_under(&wrapper, &format!("{list} --host-index {index}"))
     });
     assert_has_both_folders(&job, [first, second]);
-}
-
-#[test]
-#[should_panic(expected = "it has passed a stale output")]
-fn a_removal_just_after_a_rerun_is_refused_by_a_host_with_other_mounts() {
-    assert!(machine::have_root(), "it has passed a stale output, but it takes root to show");
-    let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
-    job.run("").assert_success();
-    job.run(&format!("{list} --host-index 0")).assert_success();
-    await_verdict(&job);
-    job.sh("mkdir empty; rm in/b/1");
-    let exit = start_without(&job, "empty", &format!("{list} --host-index 1")).wait();
-    assert!(!exit.status.success(), "it has passed a stale output");
-}
-
-#[test]
-#[should_panic(expected = "it has passed a stale output")]
-fn a_change_just_after_a_rerun_is_refused_by_a_host_with_the_same_mounts_that_cannot_look() {
-    let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
-    job.run("").assert_success();
-    job.run(&format!("{list} --host-index 0")).assert_success();
-    await_verdict(&job);
-    job.sh("echo 1 >in/b/2");
-    let (looks, denial) = (Calls::all("opendir", "in/b"), Fault::Error(rustix::io::Errno::ACCESS));
-    let exit = job.start_faulty(looks, denial, &format!("{list} --host-index 1")).wait();
-    assert!(!exit.status.success(), "it has passed a stale output");
 }
 
 fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {

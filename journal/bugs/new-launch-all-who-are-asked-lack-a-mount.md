@@ -24,14 +24,15 @@ A host with new mounts that has yet to check the plan by then looks for new inpu
 **Open.** A host that is alone from start to end cannot know. In one run its folder is empty and the other hosts are dead,
 and it must finish. In another it lacks a mount and the others have yet to start. It sees the same in both.
 The same goes for several hosts, if the only sound one has yet to speak, or hangs for longer than the output waits: no wait tells it from one that hangs for good, and the job promises to go on without that.
-Only the eight commonest tables are heard, since thousands of hosts that all differ would each list ten million lanes.
-Equal tables can hide different folders, as when a mount is lost after its host has started, or an automounter fails.
-A host that finds more then looks like one with a stale copy, which must not end the job, so it is excluded and named.
+Only the eight commonest tables plan and list, since thousands of hosts that all differ would each list ten million lanes. The census now counts for the others too, eight at a time and once each,
+until they have taken four minutes between them. That hears every table of a small job. To hear 8,000 of a large one would take 80 billion looks at files. A rerun still hears only the first eight.
+Equal tables can hide different folders, as when a mount comes or goes after its host has started, or an automounter fails. In one run most hosts lack the mount, and one has it. In another, one host has
+a stale copy with more in it, and that must not end the job. Every host sees the same in both, so the odd one is excluded and named.
 
 **Test.** `most_hosts_cannot_outvote_one_with_other_mounts_that_finds_more`, the one after it,
 `nor_with_that_of_most_hosts` and the two after it, `but_the_output_waits_a_while_for_that_check` and the three after that, in `crates/cli/tests/processes/views.rs`.
 `planner::tests::a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more` and the two after it,
-and `a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while` with the two after that. Expected to fail:
+and `a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while` with the two after that. `census::it_is_heard_though_its_table_of_mounts_is_the_twentieth`. Expected to fail:
 `known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the six after it.
 
 **Cost.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest

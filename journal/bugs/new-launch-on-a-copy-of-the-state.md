@@ -16,7 +16,8 @@ A launch also records the state folder's inode number, and when the inode of its
 copy could exclude a sound third, and all exited 0.
 
 **Open.** A lone host cannot know if its folder is the one that the job last ran in, and it is the others that have moved to a copy,
-or if the copy keeps either of those, as a snapshot may. It sees just what a lone survivor does, which must finish. Hosts that
+or if the copy keeps either of those, as a snapshot may. No fix is possible. Take a run in which the others have died, so that it must finish, and one in which they have
+moved to a copy, and start only after it has ended. They cannot write where it reads, and send it nothing, so each of its calls has the same result in both, and it does the same. Hosts that
 join stop the job. Expected to fail:
 `known_issues::launching::a_host_that_is_alone_on_a_state_folder_that_the_others_have_left_announces_no_phase`.
 

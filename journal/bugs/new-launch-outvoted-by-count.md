@@ -10,14 +10,15 @@ and was excluded. So it was if it lacked another mount itself. All exited 0, and
 **Fix.** It is now more files, or more bytes, or a folder in which the others find no input (`protocol/coverage`). That holds for plans, listings and refusals alike.
 Names of files are not compared, or one host that sees a marker in the place of a mount would stop the job for all.
 
-**Open.** Only a sample of 32 folders is compared. So a host that has a mount of its own and also lacks a larger one may still be outvoted, if its own is a small part of
-many folders, or if the others find some file in each of its folders. For a source, the folder of a single task does not count, since `--reuse` lists an archive in the place of reads that it cannot find.
+That still missed a host that has a mount of its own and also lacks a larger one, if the others find a marker in its place. So the [census](new-launch-sound-host-is-not-heard.md)
+also compares the number and size of the files below each of the 4,096 shallowest folders, and the job stops if one host has more below any. A host that merely lacks things never has.
 
-Fixes are left to try, and none has been tried. Hosts with other mounts could compare all their folders, and not a sample, at a cost that grows with the inputs. That would not see past a marker file.
-For that, `Coverage` could note which mounts the inputs lie on, so that a host with inputs on a mount that the winners lack is never outvoted. Or any difference between hosts with other mounts could stop the job.
-Both would let one host with a stray mount stop the job for all, where it is now excluded. Counts, sizes and names alone cannot tell a marker from an input.
+**Open.** Such a host is still outvoted if the bare mount point holds as many files and bytes as the mount does, or lies below the first 4,096 folders and beside a larger mount that the host lacks.
+The first cannot be mended: every host then sees just what it would if the odd one had a wrong mount with a marker in it, which must not end the job.
+For the second, all folders could be compared, but that would put ten million lanes' folders on the leader. It was not tried.
 
 **Test.** `nor_one_that_finds_other_inputs_though_they_are_no_more_in_number` and the three after it, in `crates/cli/tests/processes/views.rs`.
-Expected to fail: `known_issues::inputs::a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_marker_there`.
+`census::it_is_heard_though_it_lacks_a_larger_mount_and_the_others_find_a_marker_in_its_own`.
+Expected to fail: `known_issues::inputs::a_mount_is_missed_if_the_others_find_more_in_its_bare_mount_point`.
 
-**Cost.** Up to 160 bytes for each listing and each epoch's record. One host with other mounts now stops the job if it has a larger copy of an input, or inputs in a folder that a mount hides from the others.
+**Cost.** Up to 160 bytes for each listing and each epoch's record, and 100 kB for each count that is sent. One host with other mounts now stops the job if it has more in any folder of the inputs, as with a larger copy of one.

@@ -1,6 +1,7 @@
 //! What is checked and planned once, before a launch's first epoch.
 
 pub(crate) mod again;
+mod copies;
 pub(crate) mod count;
 mod disputes;
 mod edits;
@@ -171,7 +172,7 @@ pub fn prepare(
     let (survey, votes) = panel
         .settle_patiently(&question, || survey(spec, anchor, records, overwrites.is_some()))
         .inspect_err(|_| disputes::remember(anchor, mem::take(&mut panel.demands)))?;
-    disputes::check_plan(anchor, &survey.planned.coverage(), &panel.hosts)?;
+    disputes::check_plan(anchor, &survey.planned.coverage(), panel)?;
     let Survey { planned, discard, replaces, last_mark, sealed, out, preview } = survey;
     let mounts = mem::take(&mut panel.heard);
     panel.asks_envoys = false;
@@ -184,11 +185,20 @@ pub fn prepare(
     inherit_from_outputs_folder(spec, &out);
     let state_mark = mark_of(anchor);
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));
+    let has_company = logstep_launcher::host_number(&spec.options).is_some();
+    let plans = spec.state.join("plans");
     // A copy of the state folder has the same secret and the same log.
-    let is_seconded = match is_copy && logstep_launcher::host_number(&spec.options).is_some() {
-        true => check_all_have_moved(anchor, panel).map(|()| votes > 1)?,
-        false => votes > 1 && is_shared(&spec.state.join("plans"), anchor, panel)?,
-    } && (out.starts_with(&spec.state) || is_shared(&out, anchor, panel)?);
+    let shares_state = match is_copy && has_company {
+        true => check_all_have_moved(anchor.home(), &plans, anchor, panel).map(|()| votes > 1)?,
+        false => votes > 1 && is_shared(&plans, anchor, panel)?,
+    };
+    let is_seconded = match out.starts_with(&spec.state) {
+        true => shares_state,
+        false if has_company && copies::is_copy(&out)? => {
+            check_all_have_moved(&out, &out, anchor, panel).map(|()| shares_state)?
+        }
+        false => shares_state && is_shared(&out, anchor, panel)?,
+    };
     let sight = planned.sight(spec, &out, None)?;
     if let Some(discard) = &discard {
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
@@ -206,13 +216,15 @@ pub fn prepare(
         Preview::Some(size) => (0, size),
     };
     let id = fastrand::u64(..);
+    let witness = folders.leave_witness(sealed, id)?;
+    witness.iter().for_each(|witness| copies::note(&out, witness));
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
         combine: plan.combine,
         layout: plan.layout,
         task_bytes: seen.bytes / seen.tasks.max(1),
         out,
-        witness: folders.leave_witness(sealed, id)?,
+        witness,
         data_bytes: plan.data.len(),
     };
     let data = postcard::to_extend(&plan.sources, plan.data)?;
@@ -366,14 +378,20 @@ fn mark_of(anchor: &Anchor) -> Option<FolderMark> {
     Some(FolderMark { inode: anchor.place()?.inode, secret_changed: secret.identity.1 })
 }
 
-/// For a state folder that is a copy of the one that the job last ran in. That is right only if the user
-/// has moved it, so another host must share it, and no host that is asked may have another.
-fn check_all_have_moved(anchor: &Anchor, panel: &mut Panel) -> Result<()> {
-    let (state, outvoted) = (anchor.home(), panel.dissenters.len());
-    let copy = format!("{} is a copy of the folder that the job last ran in", state.display());
+/// For a `folder` that is a copy of the one that the job last ran in. That is right only if the user has
+/// moved it, so another host must share it, and no host that is asked may have another. They look for a
+/// file in `probed`.
+fn check_all_have_moved(
+    folder: &Path,
+    probed: &Path,
+    anchor: &Anchor,
+    panel: &mut Panel,
+) -> Result<()> {
+    let outvoted = panel.dissenters.len();
+    let copy = format!("{} is a copy of the folder that the job last ran in", folder.display());
     panel.asks_envoys = true;
-    if !is_shared(&state.join("plans"), anchor, panel)? {
-        return Err(anchor.refuse(state)).context(format!(
+    if !is_shared(probed, anchor, panel)? {
+        return Err(anchor.refuse(folder)).context(format!(
             "{copy}, and no other host has been seen to share it. If you have moved it, start a \
              second host too, or run on one host only"
         ));

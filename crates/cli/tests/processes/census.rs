@@ -290,3 +290,55 @@ fn a_count_ends_though_folders_link_to_each_other_or_to_the_root() {
     finish_without(&job, hosts.into(), &[2]);
     assert!(!job.sh("cat host-*.log").contains("waits no longer"));
 }
+
+#[test]
+fn it_is_heard_though_it_lacks_a_larger_mount_and_the_others_find_a_marker_in_its_own() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.sh("mv in/b b; mkdir in/b in/c c; yes | head -n 99 >c/1; touch in/b/NOT_MOUNTED");
+    let others = "mount --bind c in/c";
+    let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/b"]);
+    assert_all_stop(&job, blind, &[DIFFERENT, "more in some folder"]);
+}
+
+#[test]
+fn a_file_that_is_gone_by_the_time_the_others_count_does_not_stop_the_job() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders(WAITS);
+    job.sh("mkdir unrelated");
+    let [common @ .., odd] = options_of::<3>();
+    let looks = Calls::all("opendir", "in/a");
+    let [first, second] = common.map(|it| job.start_faulty(looks.clone(), Fault::Hold, &it));
+    let third = start_without(&job, "unrelated", &odd);
+    // Both have planned, and at least one has counted as a control.
+    wait_until("the job runs", || job.path("mapping").exists() && job.matching_calls() >= 3);
+    let before = job.matching_calls();
+    job.sh("touch hold; echo 1 >in/a/scratch");
+    wait_until("the controls count", || job.matching_calls() > before);
+    job.sh("rm in/a/scratch hold");
+    job.write("go", "");
+    job.finish([first, second, third]);
+}
+
+#[test]
+fn it_is_heard_though_its_table_of_mounts_is_the_twentieth() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    let [blind @ .., sound] = options_of::<22>();
+    let _sound = job.start(&sound);
+    // The first three have one table, and do the voting.
+    let [first, second, _others @ ..]: [Host; 21] = std::array::from_fn(|index| {
+        let own = format!("own{}", index.max(2));
+        let script = format!(
+            "mkdir -p {own}; mount -t tmpfs none {own} && mount -t tmpfs none in/b && exec \"$@\""
+        );
+        job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], &blind[index])
+    });
+    assert_all_stop(&job, [first, second], &[DIFFERENT]);
+}

@@ -146,6 +146,35 @@ fn parts_count_only_in_the_shared_folder_on_whichever_file_system_that_is() {
 }
 
 #[test]
+fn a_host_that_starts_alone_on_a_copy_of_the_hidden_folder_does_not_launch_there() {
+    if !machine::have_root() {
+        return;
+    }
+    // Those that go on are a lone host with the original, or two that have moved to the copy.
+    for (moving, later) in [("true", &[0][..]), ("mv results old; mv copy results", &[0, 1])] {
+        let mut job = Job::numbered(2, "until [ -e go ]; do sleep 0.1; done", "");
+        job.sh("mkdir results");
+        job.store_in(&job.path("results"));
+        let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+        let state = format!("--state {} --threads 1", elsewhere.path().display());
+        let earlier = job.start(&state);
+        wait_until("the job runs", || !job.attempts().is_empty());
+        earlier.kill();
+        job.sh("cp -a results copy; touch go");
+        let list = format!("{state} {}", Job::loopback_hosts(2));
+        let alone = format!("{list} --host-index 0 --start-wait 100ms");
+        let exit = job.start_under(&crate::views::ON_THE_COPY, &alone).wait();
+        exit.assert_refused(&[".out.logstep-", "is a copy of the folder"]);
+        assert!(!job.path("copy/out").exists());
+        job.sh(moving);
+        let wait = if later.len() == 1 { "100ms" } else { "5m" };
+        let start = |index| job.start(&format!("{list} --host-index {index} --start-wait {wait}"));
+        job.finish(later.iter().map(start));
+        assert_eq!(job.sh("ls -A results"), "out\n");
+    }
+}
+
+#[test]
 fn a_host_that_joins_with_an_older_copy_of_the_hidden_folder_is_excluded() {
     if !machine::have_root() {
         return;

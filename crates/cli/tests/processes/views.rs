@@ -170,6 +170,21 @@ fn a_dispute_ends_once_the_missing_files_have_been_copied_in() {
 }
 
 #[test]
+fn or_once_a_host_with_its_finders_mounts_agrees_though_a_file_has_come() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = disputed();
+    job.sh("seq 99 >in/a/new; seq 99 >in/b/new");
+    for host in start_after(&job, ["true"; 3]) {
+        host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+    }
+    for host in start_after(&job, ["mount --bind b in/b"; 3]) {
+        host.wait().assert_success();
+    }
+}
+
+#[test]
 fn but_not_by_other_inputs_or_options_or_a_later_dispute() {
     if !machine::have_root() {
         return;

@@ -7,6 +7,7 @@
 //!
 //! An error is no answer, and the output waits for one, within the [limit](super::latecomers) of all
 //! such waits. Each table is asked again now and then, since a mount may have been away for a while.
+//! Thousands of hosts may all differ, though, so [rare](Rare) tables are asked once, within a budget.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,11 +24,10 @@ use logstep_io::{
 };
 use logstep_protocol::{
     ballot::{Electorate, MOST_ENVOYS},
-    coverage::Coverage,
     dispute::{Claim, Find},
     message::record::{EpochRecord, Halt},
 };
-use logstep_timing::{Backoff, FOR_EVER, SECOND_OPINION, TRIALS, UNSEEN};
+use logstep_timing::{Backoff, FOR_EVER, OVERDUE, SECOND_OPINION, TRIALS, UNSEEN};
 use tokio::sync::Mutex;
 
 use super::{
@@ -39,11 +39,17 @@ use crate::launch::count::Count;
 /// So many members count too, if a host finds more than they are known to.
 const CONTROLS: usize = 3;
 
+/// So often a difference must show again before the job stops, since files may come and go.
+const RECOUNTS: usize = 3;
+
 /// How long a count is awaited, by how many have been overdue. The inputs may simply be many.
 const PATIENCE: Backoff = Backoff { first: SECOND_OPINION, factor: 10, limit: FOR_EVER };
 
 /// A host that is asked again spends at most one part in so many of its time counting.
 const REST: u32 = 10;
+
+/// For how long the hosts of rare tables may count, taken together.
+const RARE_BUDGET: Duration = SECOND_OPINION.saturating_mul(MOST_ENVOYS as u32);
 
 /// The census of one launch.
 pub(super) struct Census {
@@ -51,7 +57,8 @@ pub(super) struct Census {
     me: SocketAddr,
     input_options: Vec<Setting>,
     /// The hosts of the latest epoch that may be asked, by their mounts.
-    hosts: BTreeMap<Mounts, Vec<Candidate>>,
+    hosts: ByTable,
+    rare: Rare,
     /// Its first members, in the order in which they vote.
     voters: Vec<(SocketAddr, Mounts)>,
     /// The tables whose hosts have voted on the plan.
@@ -60,10 +67,20 @@ pub(super) struct Census {
     gone: BTreeSet<SocketAddr>,
     tables: BTreeMap<Mounts, Table>,
     /// What a member has lately been seen to have. A host that finds no more needs no controls.
-    usual: Arc<Mutex<Coverage>>,
+    usual: Arc<Mutex<Count>>,
     objection: Option<Objection>,
     witness: Arc<Witness>,
     events: Events,
+}
+
+type ByTable = BTreeMap<Mounts, Vec<Candidate>>;
+
+/// The tables that are not among the commonest, and have yet to be heard.
+struct Rare {
+    waiting: ByTable,
+    /// The few whose turn it is. They are among the census's `hosts` meanwhile.
+    in_turn: BTreeSet<Mounts>,
+    spent: Duration,
 }
 
 #[derive(Clone)]
@@ -100,6 +117,15 @@ enum Outcome {
     Overdue,
 }
 
+/// What the controls make of one host's count.
+enum Comparison {
+    /// Some member has all of it, and no more lack any.
+    Covered,
+    /// These are most of those that have answered, and lack some of it.
+    Short(Vec<(SocketAddr, Count)>),
+    Unknown(Outcome),
+}
+
 struct Objection {
     halt: Halt,
     /// The members that have found less.
@@ -115,7 +141,7 @@ struct Inquiry {
     is_measure: bool,
     patience: Duration,
     input_options: Vec<Setting>,
-    usual: Arc<Mutex<Coverage>>,
+    usual: Arc<Mutex<Count>>,
     witness: Arc<Witness>,
 }
 
@@ -128,8 +154,9 @@ impl Census {
         events: Events,
     ) -> Self {
         let earlier = earlier.filter(|it| it.launch == launch.id);
-        let (tables, usual, mut objection) =
-            earlier.map(|it| (it.tables, it.usual, it.objection)).unwrap_or_default();
+        let (tables, usual, mut objection, spent) = earlier
+            .map(|it| (it.tables, it.usual, it.objection, it.rare.spent))
+            .unwrap_or_default();
         // A member that has since been outvoted on the inputs was no measure.
         let is_outvoted = |host: &SocketAddr| {
             let mut trials = view.excluded.iter().filter(|it| it.address == *host);
@@ -138,11 +165,14 @@ impl Census {
         objection.take_if(|it| it.controls.iter().any(is_outvoted));
         let electorate = Electorate::new(view.hosts.iter().map(|host| host.mounts));
         let voters = electorate.voters(0).map(|at| (view.hosts[at].address, view.hosts[at].mounts));
+        let (hosts, mut waiting) = candidates(view, &electorate);
+        waiting.retain(|mounts, _| !tables.get(mounts).is_some_and(|table| table.is_heard));
         Self {
             launch: launch.id,
             me: view.hosts[0].address,
             input_options: launch.input_options.clone(),
-            hosts: candidates(view, &electorate),
+            hosts,
+            rare: Rare { waiting, in_turn: BTreeSet::new(), spent },
             voters: voters.take(MOST_ENVOYS).collect(),
             planners: launch.mounts.clone(),
             gone: BTreeSet::new(),
@@ -156,13 +186,14 @@ impl Census {
 
     /// Takes a host that waits to join, and has other mounts than the members.
     pub fn handle_applicant(&mut self, address: SocketAddr, mounts: Mounts) {
-        if self.hosts.len() < 3 * MOST_ENVOYS && self.voters.iter().all(|it| it.1 != mounts) {
+        if self.hosts.len() < 4 * MOST_ENVOYS && self.voters.iter().all(|it| it.1 != mounts) {
             self.hosts.entry(mounts).or_insert(vec![Candidate { address, exclusion: None }]);
         }
     }
 
     /// Asks the hosts that are due. Each answer comes as an event, for [`Self::handle_answer`].
     pub fn poll(&mut self, now: Duration) {
+        self.rotate_rare_tables();
         for (&mounts, hosts) in self.hosts.iter().filter(|_| self.objection.is_none()) {
             let table = self.tables.entry(mounts).or_default();
             if table.is_being_asked || now < table.rests_until {
@@ -198,9 +229,27 @@ impl Census {
         }
     }
 
+    fn rotate_rare_tables(&mut self) {
+        let done = Vec::from_iter(self.rare.in_turn.iter().copied().filter(|it| !self.awaits(it)));
+        for mounts in done {
+            self.rare.in_turn.remove(&mounts);
+            self.hosts.remove(&mounts);
+        }
+        while self.rare.in_turn.len() < MOST_ENVOYS
+            && self.rare.spent < RARE_BUDGET
+            && let Some((mounts, hosts)) = self.rare.waiting.pop_first()
+        {
+            self.rare.in_turn.insert(mounts);
+            self.hosts.insert(mounts, hosts);
+        }
+    }
+
     pub fn handle_answer(&mut self, answer: Answer, now: Duration) {
         let table = self.tables.get_mut(&answer.mounts).filter(|_| answer.launch == self.launch);
         let Some(table) = table else { return };
+        if self.rare.in_turn.contains(&answer.mounts) {
+            self.rare.spent += answer.took;
+        }
         let mut pause = TRIALS.after(table.asked);
         match answer.outcome {
             Outcome::NothingMore => {
@@ -221,10 +270,13 @@ impl Census {
 
     /// Whether some table has yet to be heard.
     pub fn is_incomplete(&self) -> bool {
-        self.hosts.iter().any(|(mounts, hosts)| {
-            !self.tables.get(mounts).is_some_and(|table| table.is_heard)
-                && hosts.iter().any(|host| !self.gone.contains(&host.address))
-        })
+        self.hosts.keys().any(|mounts| self.awaits(mounts))
+    }
+
+    fn awaits(&self, mounts: &Mounts) -> bool {
+        let mut hosts = self.hosts.get(mounts).into_iter().flatten();
+        !self.tables.get(mounts).is_some_and(|table| table.is_heard)
+            && hosts.any(|host| !self.gone.contains(&host.address))
     }
 
     /// How the launch is to end, if some host has found more than the members.
@@ -233,9 +285,9 @@ impl Census {
     }
 }
 
-/// A few hosts for each of the members' commonest tables, and for a few that only excluded hosts have.
-/// The first table has none, unless another is as common.
-fn candidates(view: &View, electorate: &Electorate) -> BTreeMap<Mounts, Vec<Candidate>> {
+/// A few hosts for each of the members' commonest tables and the excluded hosts', and then the same for all
+/// other tables. The first table has none, unless another is as common.
+fn candidates(view: &View, electorate: &Electorate) -> (ByTable, ByTable) {
     let envoys = electorate.envoys(0, |_| true);
     let mut tables = Vec::from_iter(envoys.into_iter().map(|at| view.hosts[at].mounts));
     let members_with = |table| view.hosts.iter().filter(|it| it.mounts == table).count();
@@ -245,12 +297,15 @@ fn candidates(view: &View, electorate: &Electorate) -> BTreeMap<Mounts, Vec<Cand
     let members = view.hosts.iter().map(|it| (it.mounts, it.address, None));
     let all =
         members.chain(view.excluded.iter().map(|it| (it.mounts, it.address, Some(&it.reason))));
-    let with = |table: &Mounts| {
-        let hosts = all.clone().filter(|(mounts, ..)| mounts == table).take(MOST_ENVOYS);
-        let hosts = hosts.map(|(_, address, why)| Candidate { address, exclusion: why.cloned() });
-        (*table, hosts.collect())
-    };
-    tables.iter().filter(|table| is_tied || **table != tables[0]).map(with).collect()
+    let (mut common, mut rare) = (ByTable::new(), ByTable::new());
+    for (table, address, why) in all.filter(|(table, ..)| is_tied || *table != tables[0]) {
+        let kind = if tables.contains(&table) { &mut common } else { &mut rare };
+        let hosts = kind.entry(table).or_default();
+        if hosts.len() < MOST_ENVOYS {
+            hosts.push(Candidate { address, exclusion: why.cloned() });
+        }
+    }
+    (common, rare)
 }
 
 impl Inquiry {
@@ -263,21 +318,50 @@ impl Inquiry {
         };
         // The lock has the members count for one table at a time, which mostly does for all.
         let mut usual = self.usual.lock().await;
-        if count.inputs.exceeds(&usual) {
-            if !self.is_measure
-                && let Err(outcome) = self.hear_controls(&count).await
-            {
-                return outcome;
-            }
-            // Not what the controls find. That may be more, and one of them has yet to answer for it.
-            *usual = count.inputs;
+        let outcome = if count.error.is_none() { Outcome::NothingMore } else { Outcome::Failed };
+        if !count.exceeds(&usual) {
+            return outcome;
         }
-        if count.error.is_none() { Outcome::NothingMore } else { Outcome::Failed }
+        let comparison =
+            if self.is_measure { Comparison::Covered } else { self.hear_controls(&count).await };
+        match comparison {
+            Comparison::Covered => {
+                // Not what the controls find. That may be more, and one of them has yet to answer for it.
+                *usual = count;
+                outcome
+            }
+            // The output does not wait for ever, so a difference stands unless it soon goes away.
+            Comparison::Short(short) => match timeout(OVERDUE, self.goes_away(&short)).await {
+                Ok(true) => Outcome::Failed,
+                _ => Outcome::More(self.object(&count, &short)),
+            },
+            Comparison::Unknown(outcome) => outcome,
+        }
     }
 
-    /// Passes a `count` if a member has all of it, unless most lack some. They count after that host, so
-    /// inputs that are added meanwhile do no harm.
-    async fn hear_controls(&self, count: &Count) -> Result<(), Outcome> {
+    /// Whether the host ceases to find more than the `short` controls, as they count in turns.
+    async fn goes_away(&self, short: &[(SocketAddr, Count)]) -> bool {
+        let mut short = short.to_vec();
+        for _ in 0..RECOUNTS {
+            let count = match self.ask(self.host.address).await {
+                Counted::Found(count) if count.error.is_none() => count,
+                _ => return false,
+            };
+            if short.iter().all(|(_, theirs)| !count.exceeds(theirs)) {
+                return true;
+            }
+            short = match self.hear_controls(&count).await {
+                Comparison::Covered => return true,
+                Comparison::Short(short) => short,
+                Comparison::Unknown(_) => return false,
+            };
+        }
+        false
+    }
+
+    /// The controls count after the host that has found this `count`, so inputs that are added meanwhile
+    /// do no harm.
+    async fn hear_controls(&self, count: &Count) -> Comparison {
         let ask = |&host: &SocketAddr| {
             let counted = timeout(self.patience, self.ask(host));
             async move { (host, counted.await) }
@@ -289,7 +373,7 @@ impl Inquiry {
             && let Some(answer) = answers.join_next().await
         {
             match answer {
-                Ok((_, Ok(Counted::Found(theirs)))) if !count.inputs.exceeds(&theirs.inputs) => {
+                Ok((_, Ok(Counted::Found(theirs)))) if !count.exceeds(&theirs) => {
                     covering += 1;
                 }
                 Ok((host, Ok(Counted::Found(theirs)))) if theirs.error.is_none() => {
@@ -299,10 +383,11 @@ impl Inquiry {
                 _ => {}
             }
         }
-        if short.len() > covering {
-            return Err(Outcome::More(self.object(count, &short)));
+        match covering {
+            _ if short.len() > covering => Comparison::Short(short),
+            0 => Comparison::Unknown(no_answer),
+            _ => Comparison::Covered,
         }
-        if covering > 0 { Ok(()) } else { Err(no_answer) }
     }
 
     fn ask(&self, host: SocketAddr) -> impl Future<Output = Counted> + Send + use<> {
@@ -319,9 +404,11 @@ impl Inquiry {
     fn object(&self, count: &Count, short: &[(SocketAddr, Count)]) -> Objection {
         let Candidate { address: finder, exclusion } = self.host.clone();
         let views = short.iter().map(|(host, it)| format!("\n  on host {}: {it}", host.ip()));
+        let is_more = short.iter().any(|(_, it)| count.inputs.bytes > it.inputs.bytes);
+        let where_more = if is_more { "" } else { ", but more in some folder" };
         let cause = format!(
             "the hosts see different files in the folders or patterns of the inputs:{}\n  on host {}: \
-             {count}{}\nCheck their mounts, and that no input is being written. Then run the same \
+             {count}{where_more}{}\nCheck their mounts, and that no input is being written. Then run the same \
              command again.",
             String::from_iter(views),
             finder.ip(),

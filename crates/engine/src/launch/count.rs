@@ -4,7 +4,7 @@
 //! a host that cannot take part can show that it has a mount which the others lack.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fmt,
     io::{self, ErrorKind},
     mem,
@@ -17,7 +17,7 @@ use logstep_io::{sync::Mutex, thread};
 use logstep_protocol::{coverage::Coverage, saved::ledger::Ledger};
 use logstep_timing::UNSEEN;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     JobSpec,
@@ -26,11 +26,16 @@ use crate::{
     panics,
 };
 
+/// So many folders, the shallowest, are compared one by one. Mounts tend to lie near the root.
+const FOLDERS: usize = 4096;
+
 /// The files that [`Job::find_inputs`] has given on one host.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Count {
     /// What they come to.
     pub inputs: Coverage,
+    /// How many files lie below a folder, and their size, by its depth and a hash of its path.
+    folders: BTreeMap<(usize, u64), (u64, u64)>,
     /// What has kept the host from seeing whether there are more.
     pub error: Option<String>,
 }
@@ -38,18 +43,46 @@ pub struct Count {
 impl Count {
     /// This host's.
     pub fn take(job: &dyn Job) -> Self {
-        let (inputs, looked) = take(job);
-        Self { inputs, error: looked.err().map(|error| format!("{error:#}")) }
+        let (count, looked) = fold(job, Self::add);
+        Self { error: looked.err().map(|error| format!("{error:#}")), ..count }
+    }
+
+    /// Whether it has more than the `other`, in all or below some folder. So a mount shows though its
+    /// host lacks a larger one.
+    pub fn exceeds(&self, other: &Self) -> bool {
+        let last_kept = other.folders.keys().last().filter(|_| other.folders.len() >= FOLDERS);
+        let mut known =
+            self.folders.iter().filter(|(it, _)| last_kept.is_none_or(|last| *it <= last));
+        self.inputs.exceeds(&other.inputs)
+            || known.any(|(folder, &(files, bytes))| {
+                other.folders.get(folder).is_none_or(|theirs| files > theirs.0 || bytes > theirs.1)
+            })
+    }
+
+    fn add(&mut self, file: &Path, bytes: u64) {
+        add_to(&mut self.inputs, file, bytes);
+        let depths = (0..file.ancestors().count() - 1).rev();
+        for (depth, folder) in depths.zip(file.ancestors().skip(1)) {
+            let key = (depth, xxh3_64(folder.as_os_str().as_encoded_bytes()));
+            let sums = self.folders.entry(key).or_default();
+            *sums = (sums.0 + 1, sums.1.saturating_add(bytes));
+            // A folder that is dropped never stays again, so the sums of the others are whole.
+            if self.folders.len() > FOLDERS {
+                self.folders.pop_last();
+            }
+        }
     }
 }
 
 /// Gives what this host finds, and any error of storage that may hide more.
 pub fn take(job: &dyn Job) -> (Coverage, Result<()>) {
-    fold(job, |inputs: &mut Coverage, file, bytes| {
-        let mut one = Coverage { count: 1, bytes, ..Coverage::default() };
-        one.folders.add(file);
-        inputs.add(&one);
-    })
+    fold(job, add_to)
+}
+
+fn add_to(inputs: &mut Coverage, file: &Path, bytes: u64) {
+    let mut one = Coverage { count: 1, bytes, ..Coverage::default() };
+    one.folders.add(file);
+    inputs.add(&one);
 }
 
 /// Refuses any file that this host finds, and that a finished job has not read by that name and size. The
@@ -127,5 +160,29 @@ impl fmt::Display for Count {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} inputs of {} bytes", self.inputs.count, self.inputs.bytes)?;
         self.error.iter().try_for_each(|error| write!(f, ", and then {error}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count(files: impl Iterator<Item = (u32, u32)>) -> Count {
+        let mut count = Count::default();
+        files.for_each(|(run, sample)| count.add(Path::new(&format!("/{run}/{sample}/1.fq")), 9));
+        count
+    }
+
+    #[test]
+    fn a_part_never_exceeds_the_whole_and_a_small_run_shows_beside_a_large_one() {
+        for samples in [10, 10_000] {
+            let all = || (0..3).flat_map(move |run| (0..samples).map(move |sample| (run, sample)));
+            let whole = count(all());
+            assert!(
+                [1, 2, 7].iter().all(|&step| !count(all().rev().step_by(step)).exceeds(&whole))
+            );
+            let small = count(all().filter(|&(run, sample)| run == 0 || (run, sample) == (1, 0)));
+            assert!(small.exceeds(&count(all().filter(|&(run, _)| run != 1))));
+        }
     }
 }

@@ -86,12 +86,13 @@ pub struct Launch {
     pub replaces: Option<OldOutput>,
 }
 
-/// Two facts about a state folder that a copy cannot keep. Either alone may change without one.
+/// Two facts about a state folder, or the hidden one beside the output, that a copy cannot keep. Either
+/// alone may change without one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FolderMark {
     /// Its inode's number. Some clients make up their own, at each mount.
     pub inode: u64,
-    /// When the inode of its secret last changed, as by a `chmod`.
+    /// When the inode of its secret, or of its witness, last changed, as by a `chmod`.
     pub secret_changed: i64,
 }
 

@@ -7,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{disputed, start_after, start_without, two_folders},
+    views::{await_verdict, start, start_after, start_without, two_folders, two_runs},
 };
 
 #[test]
@@ -66,12 +66,11 @@ fn a_folder_is_missed_by_most_hosts_if_their_tables_of_mounts_do_not_show_it() {
 
 #[test]
 #[should_panic(expected = "the output lacks a folder")]
-fn a_mount_is_missed_if_its_only_host_lacks_a_larger_one_and_the_others_find_a_marker_there() {
+fn a_mount_is_missed_if_the_others_find_more_in_its_bare_mount_point() {
     assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
     let job = two_folders("cat");
-    job.sh("mv in/b b; mkdir in/b in/c c; yes | head -n 99 >c/1; touch in/b/NOT_MOUNTED");
-    let others = "mount --bind c in/c";
-    let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/b"]);
+    job.sh("mv in/b b; mkdir in/b; yes | head -n 99 >in/b/NOT_MOUNTED");
+    let [blind @ .., _third] = start_after(&job, ["true", "true", "mount --bind b in/b"]);
     assert_has_both_folders(&job, blind);
 }
 
@@ -98,22 +97,21 @@ fn assert_is_heard_in_spite_of(fault: Fault) {
 }
 
 #[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_if_its_only_host_has_the_ninth_table_of_mounts() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(11));
-    let _sound = job.start(&format!("{list} --host-index 10"));
-    // The first three have one table, and do the voting.
-    let [first, second, _others @ ..]: [Host; 10] = std::array::from_fn(|index| {
-        let own = format!("own{}", index.max(2));
-        let script = format!(
-            "mkdir -p {own}; mount -t tmpfs none {own} && mount -t tmpfs none in/b && exec \"$@\""
-        );
-        let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
-        job.start_under(&wrapper, &format!("{list} --host-index {index}"))
-    });
-    assert_has_both_folders(&job, [first, second]);
+#[should_panic(expected = "it has passed a stale output")]
+fn a_new_input_is_noticed_in_a_rerun_by_a_host_with_the_ninth_table_of_mounts() {
+    assert!(machine::have_root(), "it has passed a stale output, but it takes root to show");
+    let (job, list) = (two_folders("cat"), Job::loopback_hosts(10));
+    job.run("").assert_success();
+    let run = |index| {
+        job.sh(&format!("mkdir own{index}"));
+        start_without(&job, &format!("own{index}"), &format!("{list} --host-index {index}")).wait()
+    };
+    for index in 0..9 {
+        run(index).assert_success();
+        await_verdict(&job);
+    }
+    job.sh("echo 1 >in/b/2");
+    assert!(!run(9).status.success(), "it has passed a stale output");
 }
 
 fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {
@@ -137,19 +135,23 @@ fn reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts() {
 }
 
 #[test]
-#[should_panic(expected = "a new file has kept the dispute alive")]
-fn a_dispute_ends_once_all_its_hosts_agree_though_a_file_has_come() {
+#[should_panic(expected = "a new lane has kept the dispute alive")]
+fn a_dispute_over_lanes_ends_once_all_its_hosts_agree_though_a_lane_has_come() {
     assert!(
         machine::have_root(),
-        "a new file has kept the dispute alive, but it takes root to show"
+        "a new lane has kept the dispute alive, but it takes root to show"
     );
-    let job = disputed();
-    job.sh("echo >in/a/new");
-    for host in start_after(&job, ["mount --bind b in/b"; 3]) {
+    let (job, _data) = two_runs();
+    for host in start(&job, 3, (&[0, 1], "data/run2"), "") {
+        host.wait().assert_refused(&["the hosts see different files"]);
+    }
+    job.sh("for run in data/run2/*; do for mate in R1 R2; do
+        gzip </dev/null >$run/new_$mate.fq.gz; done; done");
+    for host in start(&job, 3, (&[], ""), "") {
         let exit = host.wait();
         assert!(
             !exit.stderr.contains("dispute-overruled"),
-            "a new file has kept the dispute alive"
+            "a new lane has kept the dispute alive"
         );
         exit.assert_success();
     }

@@ -9,7 +9,7 @@ use crate::{
     harness::{
         Host, Job,
         file_faults::{Calls, Fault},
-        machine, ms, procfs, wait_until,
+        machine, ms, wait_until,
     },
 };
 
@@ -269,18 +269,20 @@ fn a_miss_ends_nothing_once_the_file_has_been_loaded_in_a_later_epoch() {
         |index| format!("{list} --host-index {index} --nodes 1 --threads 1 --start-wait 5m");
     // Only a witness opens the folder.
     let visits = || Calls::all("open64", "*/data");
-    let [witness, lost] =
-        [1, 2].map(|index| job.start_faulty(visits(), Fault::Hold, &options(index)));
+    let [witness, lost] = [1, 2].map(|index| {
+        let name = ["env", &format!("HOST={index}")];
+        job.start_faulty_under(&name, visits(), Fault::Hold, &options(index))
+    });
     let fault =
         "FAULT_LOG=opens FAULT_CALL=open64 FAULT_PATH=*table FAULT_FIRST=3 FAULT_LAST=3 FAULT=2";
     let wrapper = format!("env HOST=0 {} {fault}", job.preload("file_faults"));
     let mut first = job.start_under(&Vec::from_iter(wrapper.split(' ')), &options(0));
-    wait_until("the witnesses are asked", || job.matching_calls() > 1);
+    // On a busy machine it may plan twice, and so meet its error sooner, or be excluded for it.
+    let has_mapped = |host| !job.sh(&format!("grep ' {host}$' ran || true")).is_empty();
+    let mut is_settled = || has_mapped("0") || !job.excluded().is_empty() || first.has_exited();
+    wait_until("the witnesses are asked", || job.matching_calls() > 1 || is_settled());
     lost.kill();
-    wait_until("it has the file, or is excluded", || {
-        let has_mapped = !job.sh("grep ' 0$' ran || true").is_empty();
-        has_mapped || !job.excluded().is_empty() || first.has_exited()
-    });
+    wait_until("the others have the file", || is_settled() && has_mapped("1"));
     // The witness now misses it too, so nothing shows that the first miss was that host's own.
     job.sh("mv data away; rm hold; touch go");
     job.finish([witness]);
@@ -432,14 +434,16 @@ pub fn outsider_that_cannot_publish(times: usize) -> (Job, Host, Host) {
     let job = Job::numbered(60, &fails_on_host_1("grep -q 'until it is mended' host-1.log"), "");
     let list = format!("{} --nodes 1 --threads 1 --start-wait 5m", Job::loopback_hosts(2));
     let (rename, member) = (Calls::first("rename", "*.staging"), format!("{list} --host-index 0"));
-    let member = job.start_faulty_under(&["env", "HOST=0"], rename, Fault::Stop, &member);
+    job.write("hold", "");
+    let member = job.start_faulty_under(&["env", "HOST=0"], rename, Fault::Hold, &member);
     let (preload, log) = (job.preload("file_faults"), job.path("sick.log"));
     let faults = "FAULT_CALL=open64 FAULT_PATH=*.withdrawn FAULT_FIRST=1 FAULT_LAST=999999 FAULT=5";
     let log = format!("FAULT_LOG={}", log.display());
     let wrapper =
         Vec::from_iter(["env", "HOST=1", &preload, &log].into_iter().chain(faults.split(' ')));
     let mut outsider = job.start_under(&wrapper, &format!("{list} --host-index 1"));
-    wait_until("the member is paused", || procfs::is_stopped(member.pid()));
+    wait_until("the member is about to publish", || job.matching_calls() > 0);
+    member.signal_all(Signal::STOP);
     wait_until("the outsider has said why it waits", || {
         outsider.has_exited()
             || outsider.stderr().matches("(os error 5); trying again").count() >= times

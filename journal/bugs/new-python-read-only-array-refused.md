@@ -6,7 +6,7 @@
 
 **Cause.** Global arrays are made read-only, since a write would reach only that worker's later tasks. Some compiled code asks for every array as if to write it.
 
-**Open.** No fix has been tried. Arrays could stay writable if a checksum of each were taken after every call, which only small ones allow. The guide now advises `.copy()`.
+**Open.** No fix has been tried. Arrays could stay writable if a checksum of each were taken after every call, which only small ones allow. The guide and the error now advise `.copy()`.
 
 **Test.** Expected to fail: `test_compiled_code_may_ask_for_a_global_array_as_if_to_write_it`, in `python/tests/test_everyday.py`.
 

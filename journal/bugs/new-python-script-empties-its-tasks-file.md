@@ -10,7 +10,9 @@ and the next step counted 15 rows of 20, with status 0.
 **Fix.** Each worker also notes the first eight files that it has written, with their dates. A step has changed if the script has since begun one anew on its way there:
 by opening, truncating or replacing it, or by a shell's `>`. A tester broke the first fix, which took a `chmod`, or another host's script, for a task's write.
 
-**Open.** A program or a library in C that the script has write the file is not seen to do so. It may as well have read it, and the file's date may be that of another host's task.
+On one host, that is also so if the file has become shorter than a task left it while the script's own code ran, whatever wrote it.
+
+**Open.** A program or a library in C that the script has write the file is not seen to do so, if the size stays or there are several hosts. No fix is possible: it may have read the file while another host's task rewrote it, or have added to it in place, and sizes and dates are the same.
 
 **Test.** `test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in`, whose last case is expected to fail, and the test after it, in `python/tests/test_resumes.py`.
 

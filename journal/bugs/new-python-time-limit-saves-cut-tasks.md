@@ -10,7 +10,7 @@
 Children may be signalled first, so a worker that has started any waits a little before it answers.
 
 **Open.** A program that is ended longer before its worker, or alone, as for want of memory, costs its lines if the function does not ask its status. So it would in plain Python.
-logstep cannot fail such a call: functions end their own programs too, and expect some to fail.
+No fix is possible. Take two runs in which a program dies of SIGKILL after some lines. In one the kernel has sent that, and the call must fail. In the other its own watchdog has, as the function intends, and the call must count. A status names no sender.
 
 **Test.** `test_a_call_does_not_count_if_a_signal_to_stop_may_have_cut_its_program_short` and the next two in `python/tests/test_faults.py`. Expected to fail: `test_nor_if_it_gets_it_long_before_the_worker`.
 

@@ -7,12 +7,11 @@ both, with status 0. Only a later launch warns of it.
 
 **Cause.** That a function reads the variable is only known once it has run, and by then the hosts have met.
 
-**Open.** [The comparison of variables](jobs-03-python-resume-misses-unseen-inputs.md) catches a host that comes late. In a
-trial, a worker failed on a value that another had noted differently. That ended the mixing, but only the host that had
-been first was left, whichever value it had. So it was in a sound job, whose variable named each host's own disk, and it
-was taken out. Under `srun` that is the usual cause of a difference, and it looks the same as a parameter. Read a
-parameter in the script, where it is compared.
+**Fix.** Workers note the value, and each script looks at those notes after the step. If they differ, it fails, and the variable counts as changed from then on. So `overwrite=True` does the step again, on hosts that agree.
+An earlier attempt had a worker fail on a value that another had noted. That left only the host that had been first, even in a sound job, and was taken out.
 
-**Test.** `test_hosts_do_not_mix_values_of_a_variable` in `python/tests/test_resumes.py`, which is expected to fail.
+**Open.** A path may still differ, with a warning in the next launch. No fix is possible there: `$DIR` may name each host's own disk, and the job must go on, or two sets of parameters for a tool, and it must not. Python sees the same.
 
-**Cost.** None.
+**Test.** `test_hosts_do_not_mix_values_of_a_variable` in `python/tests/test_resumes.py`, whose last case is expected to fail, and the test after it.
+
+**Cost.** A job whose functions read a variable that differs harmlessly, and is no path, fails once the step is saved. The error's `mkdir` keeps all work, and `os.environb` avoids it. Each host lists one more folder after a step.

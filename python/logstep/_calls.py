@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import os
 import pickle
+import re
 import sys
 import traceback
 from itertools import islice
@@ -39,6 +40,8 @@ class Failure(Exception):
         frames = traceback.extract_tb(error.__traceback__)
         own = [it for it in frames if os.path.dirname(it.filename) != os.path.dirname(__file__)]
         lines = traceback.format_list(own) + traceback.format_exception_only(type(error), error)
+        if not isinstance(error, OSError) and re.search("read-?only", lines[-1]):
+            lines.append("A global array is read-only in a worker: use its `.copy()` there")
         heading = "Traceback (most recent call last):\n"
         super().__init__(f"{call} {argument!r:.200} raised\n{heading}{''.join(lines).rstrip()}")
 

@@ -7,16 +7,19 @@ A *cursor* is a generator or a file: something that moves on as it is used.
 
 from __future__ import annotations
 
+import gc
 import mmap
 import pickle
 import random
 import sys
 from contextlib import suppress
 from functools import partial
+from types import ModuleType
 from typing import Any, Callable, Iterable
 
 from ._errors import JobFailed, warn
 from ._objects import is_a
+from ._own_code import is_installed_file
 
 _NUMPY = [
     f"numpy.random.{it}" for it in ("Generator", "RandomState", "BitGenerator", "SeedSequence")
@@ -25,7 +28,10 @@ _QUASI = "scipy.stats.qmc.QMCEngine"
 _TWISTER = "numpy.random.MT19937"
 _FEW_ITEMS = 100
 _LOOK_EVERY = 64
-_SHARED = (
+# No answer depends on its draws.
+_HARMLESS = "sympy.core.random._assumptions_rng"
+_VARIABLES = vars(ModuleType)["__dict__"].__get__
+SHARED = (
     "all tasks share the random generator in `{}`, so each worker would repeat the same draws: "
     "make one in each task, as in `default_rng([seed, task])`"
 )
@@ -43,6 +49,34 @@ def is_generator(thing: Any) -> bool:
     if isinstance(thing, random.Random):
         return not isinstance(thing, random.SystemRandom)
     return is_a(thing, *_NUMPY, "torch.Generator", _QUASI)
+
+
+def in_cache(function: Any) -> list[Any]:
+    """The generators among the results that a small `lru_cache` holds."""
+    if not is_a(function, "functools._lru_cache_wrapper"):
+        return []
+    if function.cache_info().currsize > _FEW_ITEMS:
+        return []
+    held = gc.get_referents(function)
+    return [it for part in held for it in (part, *few_items(part)) if is_generator(it)]
+
+
+def of_packages() -> dict[str, Any]:
+    """The generators among the globals of installed modules, by one of their names."""
+    kinds = {random.Random}
+    if numpy := sys.modules.get("numpy.random"):
+        kinds.update([numpy.Generator, numpy.RandomState])
+    found, seen = {}, set(map(id, _globals().values()))
+    for module_name, module in list(sys.modules.items()):
+        # Not by `getattr`, on which a lazy module would be loaded.
+        variables = _VARIABLES(module) if isinstance(module, ModuleType) else {}
+        if is_installed_file(variables.get("__file__")):
+            if not kinds.isdisjoint(map(type, list(variables.values()))):
+                for name, it in list(variables.items()):
+                    if type(it) in kinds and id(it) not in seen:
+                        seen.add(id(it))
+                        found[f"{module_name}.{name}"] = it
+    return found
 
 
 def global_name(generator: Any) -> str | None:
@@ -146,6 +180,7 @@ class Watch:
 
     `cursors` are those that the code does not put where each task needs them, with `seed` or `seek`.
     `doubtful` are those of which it does not show that, since it seeds an argument or an attribute.
+    `of_packages` are generators that only installed code names. They are treated as `random` is.
     """
 
     def __init__(
@@ -153,18 +188,20 @@ class Watch:
         variables: list[tuple[str, Callable[[], Any]]],
         cursors: list[tuple[str, Any]],
         doubtful: list[tuple[str, Any]],
+        of_packages: dict[str, Any],
         calls_seed: bool,
     ) -> None:
         self._variables = variables
         self._cursors = [(variable, it, state(it)) for variable, it in cursors]
         self._doubtful = {id(it): (name, it) for name, it in doubtful if _Seeded.is_possible(it)}
         self._seeded: list[_Seeded] = []
+        self._renewed = {**_globals(), **of_packages}
         self._calls_seed = calls_seed
         self._calls = 0
         # Each is a warning, what to look at after a call, and how that looked before the first.
         self._doubts: list[tuple[str, Callable[[], Any], Any]] = []
         # A byte for each doubt. All workers share them, so that one warning does for the host.
-        self._has_warned = mmap.mmap(-1, len(_globals()) + len(variables))
+        self._has_warned = mmap.mmap(-1, len(self._renewed) + len(variables))
 
     def protect_arrays(self) -> None:
         """Before workers are forked. Makes those in variables and in small containers read-only."""
@@ -175,53 +212,62 @@ class Watch:
                 thing.flags.writeable = False
             elif id(thing) not in seen:
                 seen.add(id(thing))
-                stack += _few_items(thing)
+                stack += few_items(thing)
 
     def start(self) -> None:
         """In a new worker. Any library may draw from the global generators, so they are renewed."""
         self._seeded = [_Seeded(*pair) for pair in self._doubtful.values()]
         looks = []
-        for name, generator in _globals().items():
-            generator.seed()
-            if not self._calls_seed:
+        for name, generator in self._renewed.items():
+            _renew(generator)
+            if not self._calls_seed and name != _HARMLESS:
                 looks.append((_UNSEEDED.format(name), partial(state, generator)))
         for name, read in self._variables:
             if isinstance(read(), (int, float, list, dict, set)):
                 looks.append((_CHANGED.format(name), lambda read=read: _glance(read())))
         self._doubts = [(warning, look, look()) for warning, look in looks]
 
-    def check(self) -> None:
+    def check(self, look_further: Callable[[], None]) -> None:
         """After each call."""
         for variable, cursor, first in self._cursors:
             if state(cursor) == first:
                 continue
             if is_generator(cursor):
-                raise JobFailed(_SHARED.format(variable))
+                raise JobFailed(SHARED.format(variable))
             raise JobFailed(
                 f"all tasks share the open file `{variable}`, so each worker would read the same "
                 "lines: open it inside the function, or `seek` first"
             )
         for generator in self._seeded:
             if generator.has_drawn_unseeded():
-                raise JobFailed(_SHARED.format(generator.variable))
+                raise JobFailed(SHARED.format(generator.variable))
         self._calls += 1
         # A look costs more than a small task. A change lasts, so a later look finds it too.
         if self._calls > _LOOK_EVERY and self._calls % _LOOK_EVERY:
             return
+        look_further()
         for number, (warning, look, first) in enumerate(self._doubts):
             if not self._has_warned[number] and look() != first:
                 self._has_warned[number] = 1
                 warn(warning)
 
 
+def _renew(generator: Any) -> None:
+    bits = getattr(generator, "_bit_generator", None)
+    if bits is None or is_a(bits, _TWISTER) and hasattr(generator, "seed"):
+        generator.seed()
+    else:
+        bits.state = type(bits)().state
+
+
 def _glance(value: Any) -> Any:
     """Shows most changes to a number or a container, and costs little."""
     if isinstance(value, (list, dict, set)):
-        return len(value), [id(item) for item in _few_items(value)]
+        return len(value), [id(item) for item in few_items(value)]
     return repr(value) if isinstance(value, float) else value if isinstance(value, int) else None
 
 
-def _few_items(thing: Any) -> Iterable[Any]:
+def few_items(thing: Any) -> Iterable[Any]:
     if isinstance(thing, (tuple, list, dict)) and len(thing) <= _FEW_ITEMS:
         return thing.values() if isinstance(thing, dict) else thing
     return ()

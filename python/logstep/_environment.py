@@ -22,6 +22,7 @@ _PASSING = re.compile(
     r"|(.*_)?(HOST|RANK|NODE|TEMP)_*(DIR|NAME|ID)"
     r"|(.*_)?(MY|LOCAL|NODE|WORLD)_(HOST|RANK|NODE|TEMP)"
 )
+_PATH = ", a path"
 # The modules of `getenv`, `get`, `expandvars` and `Template`, which read for their callers.
 _GO_BETWEENS = "os", "collections.abc", "posixpath", "string"
 
@@ -34,7 +35,21 @@ class Environment:
 
     def version(self, name: str) -> str | None:
         """None if it is not compared. A value may be a secret, so it is not kept."""
-        return None if _PASSING.fullmatch(name) else digest(self._values.get(name))
+        if _PASSING.fullmatch(name):
+            return None
+        value = self._values.get(name)
+        return digest(value) + _PATH * (value or "").startswith("/")
+
+    def of_the_script(self) -> list[tuple[str, str | None]]:
+        """The versions of those that the script reads by name, for more than a message."""
+        source = source_of(str(getattr(sys.modules["__main__"], "__file__", "")))
+        names = {name for (_, name), is_shown in literal_reads(source).items() if not is_shown}
+        return [(name, self.version(name)) for name in sorted(names)]
+
+
+def may_differ(versions: set[str]) -> bool:
+    """Whether each host may well have its own value, as it has its own disk."""
+    return all(it.endswith(_PATH) for it in versions)
 
 
 def listen(heard: Callable[[str], None]) -> None:

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 from . import _engine, _salt
-from ._common import Watch, is_generator
+from ._common import Watch, in_cache, is_generator, of_packages
+from ._draws import Draws
 from ._errors import warn
 from ._fingerprint import ADDRESSES, SALT, Fingerprint
 from ._first_host import FirstHostFiles
@@ -92,8 +94,15 @@ class Identity:
             self.settings[_SUPERSEDED] = str(times)
         self.is_superseded = lambda: count() > times
 
+        version = digest(sorted(self.settings.items()))
+        self._variables = [pair for it in prints for pair in it.variables]
+        self._variables += [("shared", lambda: self._shared[0])] if self._shared else []
+        self.draws = Draws(
+            notes / f"draws-{version}", self._variables, [it.rewinds for it in prints]
+        )
+
         if hints := self._hints(paths):
-            first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
+            first = remember(notes / f"hints-{version}", hints)
             for name in sorted(hints.keys() & first.keys()):
                 if hints[name] != first[name]:
                     warn(f"{name} is not as it was when step {number} began; saved work is kept")
@@ -137,12 +146,14 @@ class Identity:
         cursors = [pair for it in prints for pair in it.cursors if pair[0] != "tasks"]
         if self._prints["tasks"].repeats_a_generator:
             cursors += self._generators_in_several_tasks()
+        cursors += [(name, it) for name, read in self._variables for it in in_cache(read())]
+        named = {id(pair[1]) for pair in chain(cursors, *(it.cursors for it in prints))}
+        unnamed = {name: it for name, it in of_packages().items() if id(it) not in named}
         cursors = [pair for pair in cursors if not any(it.rewinds.name(pair[1]) for it in prints)]
         doubtful = [pair for pair in cursors if any(it.rewinds.cover(pair[1]) for it in prints)]
         cursors = [pair for pair in cursors if not any(it.rewinds.cover(pair[1]) for it in prints)]
-        variables = [pair for it in prints for pair in it.variables]
-        variables += [("shared", lambda: self._shared[0])] if self._shared else []
-        return Watch(variables, cursors, doubtful, any(it.rewinds.seeds_globals for it in prints))
+        calls_seed = any(it.rewinds.seeds_globals for it in prints)
+        return Watch(self._variables, cursors, doubtful, unnamed, calls_seed)
 
     def _generators_in_several_tasks(self) -> list[tuple[str, Any]]:
         """The first that it finds."""

@@ -64,7 +64,6 @@ class Job:
         self._is_open = False
         self._outline = Outline()
         self._first_host = FirstHost(self._state)
-        self._rewritten = Rewritten()
         self._has_worked = False
         # As the latest step that has been reused or launched sees them.
         self._lives: Lives | None = None
@@ -92,6 +91,11 @@ class Job:
         patiently(self._begin)
         patiently(lambda: self._first_host.open(self._place, self._run))
         self._presence = Presence(self._state, self._run)
+        self._rewritten = Rewritten(self._state, self._run, self._place.rank)
+        if self._place.launch and not self._was_finished:
+            _script_reads.before_emptying[self] = lambda path: self._rewritten.before_write(
+                path, len(self._results) + 1
+            )
         self._is_open, self._script = True, os.getpid()
         self._series = _engine.Series(self._options)
         return self
@@ -114,6 +118,7 @@ class Job:
         self._is_open = False
         self._series.close()
         self._presence.close()
+        _script_reads.before_emptying.pop(self, None)
         self._first_host.tell(phase=Phase.PUBLISHING)
         try:
             self._end(error)
@@ -229,7 +234,7 @@ class Job:
             lambda: self._first_host.meet(number, lambda: self._run <= self._runs.last_finished())
         )
         if self._place.launch:
-            patiently(self._rewritten.update)
+            patiently(lambda: self._rewritten.update(number))
         for made in self._made:
             patiently(made.look_after_step)
         lives = patiently(
@@ -277,6 +282,8 @@ class Job:
                 "back any files that it used as they were. Then remove the folders of this and all "
                 f"later steps from {self._state}, and run the script again"
             )
+        patiently(identity.draws.check)
+        patiently(identity.opened.check_variables)
         if identity.changes_from(result):
             self._step_of_other_salt = number
         if is_saved:
@@ -416,7 +423,7 @@ class Job:
         arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
         arguments += [f"--setting={REPAIR}={repair}"] if repair else []
         try:
-            work = partial(serve, step, watch, inputs, opened, self._state)
+            work = partial(serve, step, watch, identity.draws, inputs, opened, self._state)
             with workers(prepare, work, identity.locks) as at:
                 self._series.run_step(
                     [*arguments, f"--workers={at}"],

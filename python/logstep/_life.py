@@ -38,7 +38,7 @@ class Lives:
     def __init__(
         self, state: str, output: str, run: int, step: int, is_alone: Callable[[], bool]
     ) -> None:
-        self._is_alone = is_alone
+        self.is_alone = is_alone
         self.state, self.own, self._step = state, (state, output), step
         self._between_steps = Path(state, "inputs", "between-steps")
         self._rewrites = Notes(Path(state, "inputs", f"rewrites-{run}"))
@@ -115,7 +115,7 @@ class Lives:
         if saved := status_of(Path(self.state, f"step-{self._step}", "checksums.tsv")):
             return date < saved.st_mtime_ns
         # Hosts do not leave a step that fails at the very same moment.
-        spread = 0 if self._is_alone() else _SIGN_SECONDS * 10**9
+        spread = 0 if self.is_alone() else _SIGN_SECONDS * 10**9
         return date < self._of([self._step], []).date - spread
 
     def note_rewrite(self, path: str) -> None:
@@ -209,7 +209,7 @@ class Lives:
 
     def await_next_sign(self) -> None:
         """Other scripts may be at work, and have yet to show it."""
-        if self.last()[1].was_cut_short or not self._is_alone():
+        if self.last()[1].was_cut_short or not self.is_alone():
             time.sleep(_SIGN_SECONDS)
 
     def _of(self, steps: list[int], marks: list[str]) -> Life:

@@ -29,7 +29,7 @@ _LOG = re.compile(r"((?<![a-z])log|Log|(?<![A-Z])LOG)(s|file|ging|ger)?(?![a-z])
 _MADE, _REMOVED, _CLEARED = "made", "removed before the step", "removed after it"
 # By a launch that had got past the step, whoever removed it.
 _MISSED = "missed after it"
-# Such a note has the date that a call has left the file with, and its name.
+# Such a note has the date and the size that a call has left the file with, and its name.
 _WRITTEN = "written"
 
 
@@ -42,7 +42,7 @@ def _is_log(path: str) -> bool:
 class Made:
     """Of one step. Each note says how often the files had been removed before the step."""
 
-    def __init__(self, folder: Path, *, is_finished: bool) -> None:
+    def __init__(self, folder: Path, *, is_finished: bool, is_alone: bool) -> None:
         self._notes, self._room = Notes(folder), _FILES_A_WORKER
         found = self._notes.read()
         self._removals = len(found.get(_REMOVED, ()))
@@ -63,11 +63,16 @@ class Made:
                 or (was_awaited and _script_reads.would_have_removed(path))
             ) and not exists(path)
 
-        def is_emptied(date: str, name: str) -> bool:
-            return _script_reads.has_emptied(os.path.abspath(name), int(date))
+        def is_emptied(date: str, size: str, name: str) -> bool:
+            if _script_reads.has_emptied(os.path.abspath(name), int(date)):
+                return True
+            # By a program. On several hosts, it may as well be a task that is rewriting the file.
+            status = status_of(name) if is_alone else None
+            is_shorter = status and status.st_size < int(size) and status.st_mtime_ns > int(date)
+            return bool(is_shorter) and _script_reads.was_at_work(status)
 
-        written = (it.split(" ", 1) for it in found.get(f"{_WRITTEN} {self._removals}", ()))
-        lost = [name for date, name in written if is_emptied(date, name)]
+        written = (it.split(" ", 2) for it in found.get(f"{_WRITTEN} {self._removals}", ()))
+        lost = [name for date, size, name in written if is_emptied(date, size, name)]
         if lost := lost or list(filter(is_removed, self._uncleared(found))):
             warn(f"the script has removed or emptied {min(lost)}, which tasks had written")
             # The next launch will find nothing left to remove.
@@ -122,7 +127,8 @@ class Made:
             status = None if name in self._written or _is_log(name) else status_of(name)
             if status and stat.S_ISREG(status.st_mode) and status.st_size:
                 self._written.add(name)
-                notes.append((f"{_WRITTEN} {self._removals}", f"{status.st_mtime_ns} {name}"))
+                looks = f"{status.st_mtime_ns} {status.st_size} {name}"
+                notes.append((f"{_WRITTEN} {self._removals}", looks))
         self._notes.add(notes)
 
     def _uncleared(self, found: dict[str, set[str]]) -> list[str]:

@@ -1,7 +1,6 @@
 """Pairs of strings that the workers of all hosts add to, and that every script reads.
 
     note-DIGEST  Some pairs. Workers that note the same share one file.
-    had-note-…   A folder that shows it if a durable one is lost.
     merged-N     The names and pairs of many such files, so that only one host has to open those.
     merging-N-K  A host has set about that.
 
@@ -25,6 +24,7 @@ from ._storage import (
     remember,
     require,
     wait_for,
+    witnesses_of,
 )
 
 _FEW_FILES = 32
@@ -49,9 +49,9 @@ class Notes:
 
     def read(self) -> dict[str, set[str]]:
         """Everybody's, by their first string."""
-        entries = names_in(self._folder)
-        names = {it for it in entries if it.startswith("note-")}
-        witnessed = {it[len(WITNESS) :] for it in entries if it.startswith(WITNESS)}
+        witnesses = names_in(witnesses_of(self._folder)) if self._are_durable else ()
+        witnessed = {it[len(WITNESS) :] for it in witnesses}
+        names = {it for it in names_in(self._folder) if it.startswith("note-")}
         # A listing may miss a name that comes as it is made.
         for name in sorted(witnessed - names):
             require(self._folder / name)

@@ -80,8 +80,6 @@ _MISSED = "missed"
 # The note on a folder that a call has listed, and that has changed while the step ran.
 _GROWS = "grows"
 _LISTING = "a listing "
-# How the name of a variable starts. No file's name does, since it is normalised.
-_VARIABLE = "./$"
 # Audit events of our own, for a path that is handed to a library in C, and for one whose size is asked.
 _USED, _SIZED = "logstep.used", "logstep.sized"
 # These call `os.stat` for whoever wants to know more than that a file exists.
@@ -115,7 +113,9 @@ class Opened:
         # The task of the present call. None in a reducer, and in the script.
         self._task: int | None = None
         self._notes = Notes(folder)
-        self.made = Made(self._record("made"), is_finished=lives.is_run_finished())
+        self.made = Made(
+            self._record("made"), is_finished=lives.is_run_finished(), is_alone=lives.is_alone()
+        )
         self._first_hosts, self._rewritten = first_hosts, rewritten
         self._here = os.path.join(os.getcwd(), "")
         self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
@@ -123,6 +123,8 @@ class Opened:
         self._arrivals = lives.arrivals()
         self._versions = self._notes.read()
         self._environment = _environment.Environment()
+        self._variable_notes = Notes(self._record("variables"))
+        self._variables = self._variable_notes.read()
         self._variables_in_call: set[str] = set()
         # The versions of what is not as it was first seen.
         self._changed: dict[str, str] = {}
@@ -155,10 +157,10 @@ class Opened:
         """
         changed = {**self._edits(mentioned), **self._edits_for_script(options)}
         changed.update(self.made.changes())
+        for name, versions in sorted(self._variables.items()):
+            changed.update(self._change_of_variable(name, versions))
         for path, versions in sorted(self._versions.items()):
-            if path.startswith(_VARIABLE):
-                changed.update(self._change_of_variable(path[len(_VARIABLE) :], versions))
-            elif WRITTEN not in versions and (now := self._change(path, versions)):
+            if WRITTEN not in versions and (now := self._change(path, versions)):
                 changed[path] = now
         self._arrivals.save()
         self._changed = self._without_waived(changed, mentioned)
@@ -205,11 +207,23 @@ class Opened:
         return recall(record) if exists(record := self._record("in-force")) else {}
 
     def _change_of_variable(self, name: str, versions: set[str]) -> dict[str, str]:
-        if len(versions) > 1:
+        if len(versions) > 1 and _environment.may_differ(versions):
             warn(f"functions read ${name}, which differs from host to host, and so is not compared")
             return {}
         now = self._environment.version(name)
         return {f"${name}": now} if now and {now} != versions else {}
+
+    def check_variables(self) -> None:
+        """After the step. Hosts that begin together cannot know which of them to compare."""
+        for name, versions in sorted(self._variable_notes.read().items()):
+            if len(versions) > 1 and not _environment.may_differ(versions):
+                waiver = self._lives.waiver(f"${name}")
+                if f"${name}" not in self._changed and not exists(waiver):
+                    raise JobFailed(
+                        f"functions have read ${name}, which differs from host to host. Give all the "
+                        "same, and pass overwrite=True. If no answer depends on it, run "
+                        f"`mkdir {shlex.quote(str(waiver))}`, and then the script again"
+                    )
 
     def _change(self, path: str, versions: set[str]) -> str | None:
         """Its new version, if it has one. It may go, as long as no call misses it."""
@@ -432,7 +446,9 @@ class Opened:
                 self._in_call.setdefault(path, READ)
             self._check_script_files()
             new = [pair for use in list(self._in_call.items()) if (pair := self._new_note(*use))]
-            new += filter(None, map(self._note_on_variable, sorted(self._variables_in_call)))
+            variables = map(self._note_on_variable, sorted(self._variables_in_call))
+            for pair in filter(None, variables):
+                self._variable_notes.add([pair])
             self._room -= len(new)
             self._notes.add(new)
             self._arrivals.save()
@@ -488,11 +504,11 @@ class Opened:
                         yield os.readlink(f"/proc/self/fd/{descriptor}")
 
     def _note_on_variable(self, variable: str) -> tuple[str, str] | None:
-        name, version = _VARIABLE + variable, self._environment.version(variable)
-        if version is None or name in self._versions:
+        version = self._environment.version(variable)
+        if version is None or variable in self._variables:
             return None
-        self._versions[name] = {version}
-        return name, version
+        self._variables[variable] = {version}
+        return variable, version
 
     def _new_note(self, path: str, how: str) -> tuple[str, str] | None:
         if how == _GIVEN and (before := self._before.get(path)) != glance(path):
@@ -584,7 +600,12 @@ class Opened:
         is_elsewhere = status.st_dev not in self._devices
         version += "" if is_elsewhere else f"{_DATED}{status.st_mtime_ns}"
         if _script_reads.was_at_work(status):
-            version += f"{_MADE}{digest(sys.argv[1:])} as {_checksum(path, glance(path))}"
+            # Each of several hosts may have variables of its own.
+            given = (
+                sys.argv[1:],
+                self._environment.of_the_script() if self._lives.is_alone() else [],
+            )
+            version += f"{_MADE}{digest(given)} as {_checksum(path, glance(path))}"
         return version
 
     def _is_local(self, path: str, status: os.stat_result) -> bool:
@@ -658,7 +679,7 @@ def _variables_in(command: str) -> list[str]:
 
 def _is_made_alike(first: str, now: str) -> bool:
     """A large file may hold the time at which it was written. So its checksum counts only if the
-    script has had other arguments."""
+    script has had other arguments or variables."""
     (first, _, first_made), (now, _, now_made) = first.partition(_MADE), now.partition(_MADE)
     is_alike = not (first_made and now_made) or any(
         map(str.__eq__, first_made.split(" as "), now_made.split(" as "))

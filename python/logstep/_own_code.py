@@ -138,8 +138,12 @@ def would_be_own(module: str) -> bool:
     return any(map(is_own_file, places))
 
 
+def is_installed_file(path: Any) -> bool:
+    return isinstance(path, str) and ("/site-packages/" in path or "/dist-packages/" in path)
+
+
 @lru_cache(maxsize=None)
 def is_own_file(path: str | None) -> bool:
-    if path is None or not {"site-packages", "dist-packages"}.isdisjoint(path.split("/")):
+    if path is None or is_installed_file(f"/{path}/"):
         return False
     return not path.startswith(f"{sysconfig.get_path('stdlib')}/")

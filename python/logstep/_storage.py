@@ -197,16 +197,24 @@ def remember(path: Path, value: Any) -> Any:
 
 
 def keep(path: Path, value: Any) -> Any:
-    """As `remember`, for a record whose loss would hide a change. A folder beside it shows the loss."""
-    witness = path.with_name(WITNESS + path.name)
+    """As `remember`, for a record whose loss would hide a change. An empty folder shows the loss."""
+    witness = witnesses_of(path.parent) / (WITNESS + path.name)
     if exists(witness):
         require(path)
         return recall(path)
     first = remember(path, value)
     # The record is safe without it.
     with suppress(OSError):
+        make_folder(witness.parent.parent)
+        make_folder(witness.parent)
         witness.mkdir()
     return first
+
+
+def witnesses_of(folder: Path) -> Path:
+    """For a folder within `inputs`. They are apart from that, so as not to be lost with it."""
+    inputs = next(it for it in folder.parents if it.name == "inputs")
+    return inputs.with_name("witnesses") / digest(str(folder.relative_to(inputs)))
 
 
 def require(record: Path) -> None:

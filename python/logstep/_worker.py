@@ -24,12 +24,14 @@ import struct
 import sys
 import time
 import traceback
+from functools import partial
 from typing import Any, BinaryIO, TextIO
 
 from . import _stops
 from ._calls import Failure, Frames, Step
 from ._common import Watch
 from ._dispatcher import Death
+from ._draws import Draws
 from ._errors import JobFailed
 from ._inputs import Inputs
 from ._left_open import LeftOpen
@@ -79,6 +81,7 @@ class _Leaks:
 def serve(
     step: Step,
     watch: Watch,
+    draws: Draws,
     inputs: Inputs,
     opened: Opened,
     state: str,
@@ -91,6 +94,7 @@ def serve(
     faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
+    draws.start()
     opened.start()
     _stops.watch_for_children()
     worker = os.getpid()
@@ -109,15 +113,16 @@ def serve(
                 inputs.check_step(f"{number:016x}")
             else:
                 is_map = kind == b"m"
-                opened.begin_call(number if is_map else None)
+                task = number if is_map else None
+                opened.begin_call(task)
                 frames = (
                     step.map(number, trail) if is_map else step.reduce(_frames(requests), trail)
                 )
                 for key, value in frames:
                     out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
                 left_open.flush()
-                watch.check()
-                inputs.check_call(number if is_map else None)
+                watch.check(partial(draws.look, task))
+                inputs.check_call(task)
                 opened.note()
         except (Failure, JobFailed) as error:
             problem, raised = str(error).encode(errors="replace"), getattr(error, "error", error)

@@ -229,19 +229,76 @@ class Repeated(Exception):
     """Workers have made the same draws."""
 
 
-@pytest.mark.xfail(strict=True, raises=Repeated, reason="it may be seeded afresh, or a mere cache")
-def test_nor_one_that_each_worker_makes_on_first_use(start):
-    script = """
-        import functools, random
-        logstep._worker._Leaks.are_too_large = lambda _: True  # So each task has a new worker.
-        rng = functools.lru_cache(lambda: random.Random(0))
-        def draw(n):
-            yield 0, rng().random()
-        with logstep.Job("out", threads=1) as job:
-            print(len(set(job.run(range(2), map=draw))))
-    """
-    if start(script).communicate(timeout=120)[0] == "1\n":
+# Each worker makes that many calls, and is then replaced.
+DRAWS = """
+    import functools, random, numpy
+    calls = iter(range(1, 100))
+    logstep._worker._Leaks.are_too_large = lambda _: next(calls) >= {calls}
+    it = None
+    def kept(make):
+        global it
+        it = it or make()
+        return it
+    {setup}
+    def draw(n):
+        yield 0, {draw}
+    with logstep.Job("out", threads=1) as job:
+        print(len(set(job.run(range(4), map=draw))))
+"""
+
+
+@pytest.mark.parametrize(
+    "setup, draw, calls",
+    [
+        ("rng = functools.lru_cache(lambda: random.Random(0))", "rng().random()", 1),
+        ("rng = functools.lru_cache(None)(numpy.random.default_rng); rng()", "rng().random()", 1),
+        ("", "kept(lambda: numpy.random.default_rng(0)).random()", 2),
+        ("", "kept(lambda: numpy.random.RandomState(0)).random()", 2),
+        ("rngs = {}", "rngs.setdefault(0, random.Random(0)).random()", 2),
+        pytest.param(
+            *("", "kept(lambda: random.Random(0)).random()", 1),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="no call has used it again"),
+        ),
+        pytest.param(
+            *("import ctypes", "ctypes.CDLL(None).rand()", 1),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="Python cannot see it"),
+        ),
+    ],
+)
+def test_nor_one_that_each_worker_makes_on_first_use(start, run, setup, draw, calls):
+    script = DRAWS.format(setup=setup, draw=draw, calls=calls)
+    printed, said = start(script).communicate(timeout=120)
+    if printed in ("1\n", "2\n"):
         raise Repeated
+    assert "share the random generator in `" in said
+    assert "share the random generator in `" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "setup, draw",
+    [
+        ("", "kept(numpy.random.default_rng).random()"),
+        ("", "kept(lambda: random.Random(os.getpid())).random()"),
+        ("", "kept(lambda: random.Random(0)).seed(n) or it.random()"),
+        ("", "kept(lambda: random.Random(0)) and n"),
+        ("rng = functools.lru_cache(lambda n: random.Random(n))", "rng(n).random()"),
+        ("rng = functools.lru_cache(lambda: random.Random())", "rng().random()"),
+        ("def anew(): global it; it = random.Random(0)", "anew() or it.random() + n"),
+    ],
+)
+def test_but_a_worker_may_keep_one_whose_draws_are_sound(run, setup, draw):
+    assert run(DRAWS.format(setup=setup, draw=draw, calls=2)).startswith("4\n")
+
+
+@pytest.mark.parametrize("kind", ["random.Random", "numpy.random.default_rng", "numpy.random.RandomState"])
+def test_the_generator_of_an_installed_package_is_renewed_in_each_worker(run, kind):
+    Path("site-packages").mkdir()
+    Path("site-packages/lab.py").write_text(
+        f"import random, numpy\n_rng = {kind}()\ndef draw(): return _rng.random()"
+    )
+    setup = "sys.path.append(os.path.abspath('site-packages')); import lab"
+    said = run(DRAWS.format(setup=setup, draw="lab.draw()", calls=1))
+    assert said.startswith("4\n") and "draws from `lab._rng`" in said
 
 
 @pytest.mark.parametrize("module", ["random", "numpy.random"])
@@ -264,7 +321,7 @@ def test_a_variable_that_tasks_change_gets_a_warning(run, first, change):
 
 def test_an_array_that_all_tasks_share_is_read_only(run):
     script = f"import numpy\nit = numpy.zeros(8)\ndef f(n): it[n] += 1\n{HARNESS}"
-    assert "read-only" in run(script, status=1)
+    assert "read-only in a worker" in run(script, status=1)
 
 
 def test_a_second_attempt_gets_its_task_as_the_script_has_it(run):

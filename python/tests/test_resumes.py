@@ -249,8 +249,11 @@ def test_that_is_so_however_the_files_were_made(start, run, make):
     [
         "shutil.rmtree('work')",
         "os.system('rm -f work/*')",
+        "[*map(os.remove, glob.glob('work/*'))]",
+        "for it in os.listdir('work'): os.remove('work/' + it)\n    pass",
+        "for it in __import__('pathlib').Path('work').glob('[0-9]'): it.unlink()\n    pass",
         pytest.param(
-            "[*map(os.remove, glob.glob('work/*'))]",
+            "found = glob.glob('work/*')\n    [*map(os.remove, found)]",
             marks=pytest.mark.xfail(strict=True, raises=Stale, reason="no launch has left a sign"),
         ),
     ],
@@ -314,10 +317,11 @@ APPEND = "open('table', 'a').write('row')"
             "numpy.lib.format.open_memmap('table', 'w+', float, (2,)).flush()",
             "numpy.load('table', mmap_mode='r+').fill(1)",
         ),
+        ("os.system('cp job.py table')", APPEND),
         pytest.param(
             "os.system('cp job.py table')",
-            APPEND,
-            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="cp may only have read it"),
+            "open('table', 'r+').write('row')",
+            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="its size shows nothing"),
         ),
     ],
 )
@@ -672,8 +676,11 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, comma
         "rm -r out.state/inputs",
         # As a purge by age does.
         "rm -r out.state/runs/* out.state/inputs/*",
+        "rm -r out.state/inputs/*/opened-*",
+        "rm -r out.state/inputs/step-1-*",
         pytest.param(
-            "rm -r out.state/inputs/*/opened-*",
+            # As in a copy that was made while the job ran.
+            "rm -r out.state/inputs/*/opened-* out.state/witnesses/*",
             marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="no trace of them is left"),
         ),
     ],
@@ -914,31 +921,54 @@ def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument(
     assert run(script, "1", "unused").startswith("[(0, 1), (1, 1)]")
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may differ only in the time it was made")
 def test_a_resume_does_not_mix_versions_of_a_large_file_that_is_made_of_a_variable(
     run, monkeypatch
 ):
     script = "open('table', 'w').write(os.environ['K'] + 'a' * 2**21)\n"
     script += "f = lambda n: open('table').read(1)"
     monkeypatch.setenv("K", "1")
-    said = stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "2"), 0)
-    if "[(0, '1'), (1, '2')]" in said:
-        raise Mixed
+    assert "map: table" in stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "2"))
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be a folder of each host's own")
-def test_hosts_do_not_mix_values_of_a_variable(start):
-    script = """
-        os.environ["K"] = sys.argv[2]
+TWO_VALUES = """
+        os.environ["K"] = {}
         def work(n):
             open("began" + os.environ["HOST"], "w").close()
             while not all(os.path.exists("began" + it) for it in "01"): time.sleep(0.01)
             yield os.environ["K"], 0
         with job: job.run(range(100), map=work)
-    """
-    statuses, _ = on_two_hosts(start, script)
-    if statuses == [0, 0] and {key for key, _ in logstep.read("out")} == {"0", "1"}:
+"""
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "sys.argv[2]",
+        pytest.param(
+            "'/' + sys.argv[2]",
+            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be the host's own disk"),
+        ),
+    ],
+)
+def test_hosts_do_not_mix_values_of_a_variable(start, value):
+    script = TWO_VALUES.format(value)
+    statuses, said = on_two_hosts(start, script)
+    if statuses == [0, 0] and len({key for key, _ in logstep.read("out")}) == 2:
         raise Mixed
+    assert statuses == [1, 1] and "$K, which differs from host to host" in said
+    assert on_two_hosts(start, script)[0] == [1, 1] and not os.path.exists("out")
+    os.system(re.search("`(mkdir .*?)`", said)[1])
+    statuses, said = on_two_hosts(start, script)
+    assert statuses == [0, 0] and "step 1 is reused" in said
+
+
+def test_and_the_step_is_done_again_once_they_have_the_same(start):
+    script = TWO_VALUES.format("'1' if os.path.exists('same') else sys.argv[2]")
+    script = script.replace("with job:", "job = logstep.Job('out', overwrite=True, **job._options)\n        with job:")
+    assert on_two_hosts(start, script)[0] == [1, 1]
+    Path("same").touch()
+    statuses, said = on_two_hosts(start, script)
+    assert statuses == [0, 0] and {key for key, _ in logstep.read("out")} == {"1"}, said
 
 
 def test_a_large_file_that_each_launch_writes_may_hold_the_time(run):

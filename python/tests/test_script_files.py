@@ -374,11 +374,31 @@ def test_and_fails_if_that_host_never_catches_up(launch, monkeypatch, write, tex
     assert statuses == [1] and "is still writing" in said and not answer()
 
 
-@pytest.mark.xfail(strict=True, raises=Wrong, reason="each host's version may be its own")
-def test_nor_does_it_use_an_old_one_that_differs_from_its_own_scripts(launch):
-    read_while_the_other_host_writes(launch, "replace", "0, written by host 1")
+@pytest.mark.parametrize(
+    "put",
+    [
+        "replace({})",
+        "write({})",
+        pytest.param(
+            "os.system('(echo round; printf \"%s\") | tee table' % {})",
+            marks=pytest.mark.xfail(strict=True, raises=Wrong, reason="tee may only have read it"),
+        ),
+    ],
+)
+def test_nor_does_it_use_an_old_one_that_differs_from_its_own_scripts(launch, put):
+    """The other host is slow to write the first round's, once a step has met it."""
+    Path("hold").touch()
+    between = "logstep._rewritten._WAIT_SECONDS = 0\n            "
+    between += "job.run([(0, 0)]), host and until('using1', 600)\n            "
+    between += put.format("f'{turn}, written by host {host}'")
+    between += "\n            if host and not turn: until('never', 600)"
+    first, _ = launch(between, hosts=2)
+    await_true(lambda: os.path.exists("using1") and "host 1" in Path("table").read_text())
+    Path("hold").rename("seen")
+    statuses, said = ends_of([first])
     if answer() == "round\n0, written by host 1":
         raise Wrong
+    assert statuses == [1] and "is still writing" in said and not answer(), said
 
 
 def test_the_first_host_may_remove_the_state_folder_before_the_others_have_left(

@@ -405,3 +405,16 @@ fn an_excuse_is_spent_before_there_is_an_output() {
     job.sh("rm hold");
     job.finish([host]);
 }
+
+#[test]
+fn one_failed_look_at_a_folder_that_another_host_has_made_does_not_end_an_overwrite() {
+    let job = job("same");
+    job.finish([job.start(ONE)]);
+    let list = Job::loopback_hosts(2);
+    let options = [0, 1].map(|it| format!("--overwrite --start-wait 5m {list} --host-index {it}"));
+    let first = job.start(&options[0]);
+    wait_until("it is made", || !job.sh("ls -d out.state/reruns/again-* || true").is_empty());
+    let look = Calls::first("statx", "*/reruns/again-+([0-9a-f])");
+    job.finish([job.start_faulty(look, Fault::Error(Errno::STALE), &options[1]), first]);
+    assert!(job.matching_calls() > 0);
+}

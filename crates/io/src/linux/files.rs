@@ -168,7 +168,13 @@ impl FileSystem for Linux {
     }
 
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir_all(path)
+        match fs::create_dir_all(path) {
+            // That is also the error if the look at a folder that is there has failed.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                if fs::metadata(path)?.is_dir() { Ok(()) } else { Err(error) }
+            }
+            made => made,
+        }
     }
 
     fn remove_dir_all(&self, path: &Path) -> io::Result<()> {

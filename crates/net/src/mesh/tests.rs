@@ -150,5 +150,6 @@ async fn a_link_that_breaks_after_the_last_frame_has_been_sent_is_noticed() {
     );
     assert!(tokio::time::timeout(Duration::from_millis(150), first.watch()).await.is_err());
     drop(second);
-    assert_eq!(first.watch().await.peer, Rank(1));
+    let broken = tokio::time::timeout(Duration::from_secs(60), first.watch()).await;
+    assert_eq!(broken.expect("it is never noticed").peer, Rank(1));
 }

@@ -236,8 +236,8 @@ counts from the last phase too, and a stall needs a cause.
 
 ## Old bugs, put back
 `scripts/old-bugs.py` plants each bug of `crates/sim/old-bugs.toml` in a copy of the production code, and prints the lowest seed
-that shows its symptom and passes without it. A rare bug keeps its seed in that file. Any change to the engine changes what a seed does:
-these seeds were found between bfaa1ed and b0cfe54, with up to 6,000 for each bug, and more for those that keep one.
+that shows its symptom and passes without it. Any change to the engine changes what a seed does, so the seeds that rare bugs kept in that file went stale.
+Eleven of those now name a test that must fail instead, and `spill-unwatched` narrows the seeds with `--faults`. The seeds below were found between bfaa1ed and b0cfe54.
 
 | Name | The bug | Seed | What the checker says |
 | --- | --- | --- | --- |

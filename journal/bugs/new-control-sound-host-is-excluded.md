@@ -1,7 +1,8 @@
 # A sound host is now and then excluded as slow
 
 **Showed.** [A crawling file server](../scale.md) served some writers and starved two others. [In the independent check](../independent-check.md), a host beside two with bad links, of five, was given the rate of the slower one,
-and one on a badly overloaded machine was outrun in planning. It breaks P35.
+and one on a badly overloaded machine was outrun in planning. In the simulator, so is a planner whose retries of errors outside the state folder
+[no probe has met](new-control-planner-excluded-for-errors-of-all.md). It breaks P35.
 
 **Found by.** Those runs.
 
@@ -15,5 +16,7 @@ and one on a badly overloaded machine was outrun in planning. It breaks P35.
 
 **Test.** Expected to fail: `a_host_is_not_blamed_for_its_links_to_two_slow_ones` and `nor_for_a_server_that_starves_it_for_half_a_minute` in the protocol's `judge`, and
 `membership::tests::a_planner_that_has_had_to_wait_for_a_processor_is_not_blamed_for_its_link`. They give the measurements that we guess were behind each case.
+
+Three calm campaigns of 16 hosts on MooseFS, on 7 cores of a machine with a load of 130 to 160, each took one epoch and excluded nobody.
 
 **Cost.** None.

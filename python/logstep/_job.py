@@ -230,6 +230,8 @@ class Job:
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
         patiently(self._runs.check_folder)
+        if isinstance(tasks, Result) and (spare := patiently(self._destination.spare_from_step)):
+            patiently(lambda: spare(os.path.join(tasks._folder, LIST)))
         first_hosts = patiently(
             lambda: self._first_host.meet(number, lambda: self._run <= self._runs.last_finished())
         )
@@ -408,10 +410,12 @@ class Job:
         if read := set(_script_reads.paths()):
             lives.note_single_inputs(list(read & inputs.of_single_tasks()))
 
+        spare = patiently(self._destination.spare_from_step)
+
         def prepare() -> None:
             watch.protect_arrays()
             inputs.listen()
-            opened.listen()
+            opened.listen(spare)
 
         self._lives = lives
         lives.mark_between_steps(False)
@@ -430,7 +434,13 @@ class Job:
                     [inputs.digest() or "", table],
                     overwrites=is_damaged,
                 )
-        except JobFailed:
+        except JobFailed as error:
+            if f"{folder} exists and is not this job's output" in str(error):
+                raise JobFailed(
+                    f"{folder} has no log to show that it may be replaced, as after serial=True: "
+                    f"remove the folders of this and all later steps from {self._state}, and run "
+                    "the script again"
+                ) from None
             # This host's engine may have woken from a pause to find that the others have finished.
             if is_damaged or not (self._place.launch and self._holds(folder, identity)):
                 raise

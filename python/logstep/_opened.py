@@ -128,6 +128,8 @@ class Opened:
         self._variables_in_call: set[str] = set()
         # The versions of what is not as it was first seen.
         self._changed: dict[str, str] = {}
+        self._check_input: Callable[[str], None] | None = None
+        self._unchecked: set[str] = set()
         self._logs = own_logs()
         # Files that earlier launches have used, and that this one has not found.
         self._gone: set[str] = set()
@@ -336,12 +338,19 @@ class Opened:
                     edits[name] = now[name]
         return edits
 
-    def listen(self) -> None:
-        """Outside the script, since a hook cannot be removed."""
+    def listen(self, check_input: Callable[[str], None] | None) -> None:
+        """Outside the script, since a hook cannot be removed. Each path that a call may have read is
+        given to `check_input` after it, where the function cannot catch the refusal."""
+        self._check_input = check_input
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
             if event not in _EVENTS or self._is_noting:
                 return
+            if check_input and event != _SIZED:
+                uses = _uses(event, arguments)
+                self._unchecked.update(path for path, how in uses if how in (READ, _GIVEN))
+                if self._is_in_child:
+                    self._check_inputs()
             written = [path for path, how in accesses(event, arguments) if how != READ]
             written = [it for it in written if not it.startswith(_NO_FILES)]
             for path in filter(self._is_older_data, written):
@@ -445,6 +454,7 @@ class Opened:
             for path in () if self._is_in_child else self._kept_open():
                 self._in_call.setdefault(path, READ)
             self._check_script_files()
+            self._check_inputs()
             new = [pair for use in list(self._in_call.items()) if (pair := self._new_note(*use))]
             variables = map(self._note_on_variable, sorted(self._variables_in_call))
             for pair in filter(None, variables):
@@ -468,6 +478,12 @@ class Opened:
             self._variables_in_call.clear()
         finally:
             self._is_noting = False
+
+    def _check_inputs(self) -> None:
+        paths, self._unchecked = self._unchecked, set()
+        for path in sorted(paths):
+            if self._check_input and not path.startswith(_NO_FILES):
+                self._check_input(path)
 
     def _check_script_files(self) -> None:
         used = {path for path, how in self._in_call.items() if how != WRITTEN}

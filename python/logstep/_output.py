@@ -9,15 +9,16 @@ import secrets
 import shutil
 import stat
 from contextlib import contextmanager, suppress
+from functools import lru_cache
 from itertools import count
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
 
 from . import _engine
 from ._errors import JobFailed, warn
 from ._result import LIST, Result, read_list
 from ._runs import Runs
-from ._storage import exists, make_folder, names_in, refresh_name, sync, wait_for
+from ._storage import exists, make_folder, names_in, refresh_name, status_of, sync, wait_for
 from ._views import View
 
 # As long as the engine waits for hosts to start.
@@ -25,6 +26,7 @@ _VOTE_SECONDS = 30
 # Another host's turn at publishing is overdue after this, and the time to copy and check it at this rate.
 _TURN_SECONDS = 5
 _TURN_BYTES_A_SECOND = 20e6
+_PATHS_KEPT = 1000
 # Snakemake leaves this in a folder that is a rule's output.
 _TIMESTAMP = ".snakemake_timestamp"
 
@@ -116,6 +118,26 @@ class Output:
             if self._link.is_symlink() and os.readlink(self._link) != str(self._path):
                 self._link.unlink()  # The project has been moved or copied.
             self._link.symlink_to(self._path)
+
+    def spare_from_step(self) -> Callable[[str], None] | None:
+        """If the output is to be replaced, gives what refuses a path in it, by whatever links and mounts."""
+        folder = status_of(self._path) if self._overwrites and self._found else None
+        if not folder:
+            return None
+
+        @lru_cache(maxsize=_PATHS_KEPT)
+        def check(path: str) -> None:
+            if not status_of(path):
+                return
+            # Not by the file itself: a hard link elsewhere outlives the output.
+            holder = os.stat(os.path.dirname(os.path.realpath(path)))
+            if (holder.st_ino, holder.st_ctime_ns) == (folder.st_ino, folder.st_ctime_ns):
+                raise JobFailed(
+                    f"overwrite=True would delete the input {path} with the old output "
+                    f"{self._path}: copy it elsewhere first, or choose another output"
+                )
+
+        return check
 
     def is_result(self, last: Result) -> bool:
         return self._list() == last._list

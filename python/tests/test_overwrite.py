@@ -281,3 +281,35 @@ def test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch
     run(script)
     if list(Path("out.state").rglob("*.pack")):
         raise Left
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "logstep.read('out')",
+        "[0], map=lambda _: logstep.read('link')",
+        "[0], map=lambda _: old, reduce=lambda key, values: 1",
+        "['out/part-00000'], map=lambda path: [(0, open(path, 'rb').read())]",
+        "[0], map=lambda _: [(0, os.system('cat out/part-* >/dev/null'))]",
+    ],
+)
+def test_an_input_in_the_old_output_is_refused(run, step):
+    run(SCRIPT)
+    os.symlink("out", "link")
+    script = f"""
+        old = logstep.read("out")
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            job.run({step})
+    """
+    assert "would delete the input" in run(script, status=1)
+    assert output() == 23
+    os.system("cp -al out copy; ln -sfn copy link")
+    run(script.replace("'out", "'copy").replace('read("out', 'read("copy').replace(" out/", " copy/"))
+
+
+def test_the_remedy_for_steps_that_a_serial_run_has_left_works(run):
+    run(SCRIPT.replace("threads=1", "serial=True"))
+    assert "remove the folders of this and all later steps" in run(EDITED, status=1)
+    os.system("rm -r out.state/step-*")
+    run(EDITED)
+    assert output() == 43

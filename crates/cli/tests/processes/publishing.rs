@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use crate::harness::{
     Host, Job, Signal,
     file_faults::{Calls, Fault},
-    wait_until,
+    machine, wait_until,
 };
 
 const ONE: &str = "--threads 1";
@@ -136,6 +136,41 @@ fn an_input_in_the_old_output_is_refused() {
         job.run(options).assert_refused(&[input, "copy it"]);
     }
     job.sh("grep -v new out/part-00000");
+}
+
+#[test]
+fn so_is_one_that_is_reached_by_another_mount_but_not_a_hard_link() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = edited_job();
+    job.sh("mkdir alias; ln out/part-00000 hard; sed 's/$/ new/' hard >expected");
+    job.set("--input", "alias/part-00000");
+    let bound = ["unshare", "--mount", "sh", "-c", r#"mount --bind out alias && exec "$@""#, "sh"];
+    for options in [AGAIN, SERIAL] {
+        job.start_under(&bound, options).wait().assert_refused(&["alias/part-00000", "copy it"]);
+    }
+    job.set("--input", "hard");
+    job.finish([job.start(AGAIN)]);
+}
+
+#[test]
+fn so_are_targets_in_it() {
+    let data = TempDir::new().unwrap();
+    let job = job_with_subfolders(&data);
+    let contig = format!("$(cut -f1 {}/ref.fa.fai | head -n 1)", data.path().display());
+    job.sh(&format!("printf '%s\\t100\\t2000\\n' {contig} >>out/unreliable.bed"));
+    job.run("--overwrite --targets out/unreliable.bed").assert_refused(&["unreliable", "copy it"]);
+}
+
+#[test]
+fn the_remedy_for_an_output_without_its_list_works() {
+    let job = job("old");
+    job.finish([job.start(ONE)]);
+    job.sh("rm out/checksums.tsv");
+    job.run(ONE).assert_refused(&["move the folder away, and run the job again with --overwrite"]);
+    job.sh("mv out away");
+    job.finish([job.start(AGAIN)]);
 }
 
 #[test]

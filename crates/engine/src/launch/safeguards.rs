@@ -1,8 +1,12 @@
 //! What a launch must never destroy: the job's own inputs, and the work of a job that is running.
 
 use std::{
-    io::ErrorKind::{InvalidFilename, NotADirectory},
-    path::Path,
+    collections::HashSet,
+    io::{
+        self,
+        ErrorKind::{InvalidFilename, NotADirectory},
+    },
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -20,7 +24,7 @@ use logstep_timing::{FALTERING, LOOK_OFTEN, NOTABLE_WAIT};
 use super::{Planned, overwrite::History, resume, settings};
 use crate::{
     JobSpec, listing, output, report,
-    state::{heartbeat::Heartbeat, presence::Presence},
+    state::{files, heartbeat::Heartbeat, presence::Presence},
 };
 
 /// Sources that are listed at once. Each may take some megabytes.
@@ -38,17 +42,18 @@ pub fn check_inputs_outlive(
     check_none_lies_in(&spec.output, &*spec.job, &dependencies.inputs, plan)
 }
 
-/// Refuses any of the `inputs`, `scripts` and files in `sources` that lies in `output` by whatever links.
+/// Refuses any of the `inputs`, `scripts` and files in `sources` that lies in `output`, by whatever links
+/// and mounts.
 pub fn check_none_lies_in(
     output: &Path,
     job: &dyn Job,
     inputs: &[Input],
     Plan { scripts, sources, .. }: &Plan,
 ) -> Result<()> {
-    let doomed =
-        fs::resolve(output).with_context(|| format!("cannot read {}", output.display()))?;
+    let doomed = patiently(|| Doomed::of(output))
+        .with_context(|| format!("cannot read {}", output.display()))?;
     let check = |file: &Path| {
-        let look = || Ok(fs::resolve(file)?.starts_with(&doomed) && fs::try_exists(file)?);
+        let look = || doomed.holds(file);
         let is_doomed = match patiently(look) {
             // Not every input is a file.
             Err(error) if matches!(error.kind(), InvalidFilename | NotADirectory) => false,
@@ -71,6 +76,37 @@ pub fn check_none_lies_in(
     parallel::map_on(THREADS, &Vec::from_iter((0..).zip(sources)), check_source)
         .into_iter()
         .collect()
+}
+
+/// The folders of an old output.
+struct Doomed {
+    path: PathBuf,
+    /// Another mount of a folder has another path, and may have another device.
+    identities: HashSet<(u64, i64)>,
+}
+
+impl Doomed {
+    fn of(output: &Path) -> io::Result<Self> {
+        let path = fs::resolve(output)?;
+        let (mut identities, mut unseen) = (HashSet::new(), vec![path.clone()]);
+        while let Some(entry) = unseen.pop() {
+            if let Some(folder) = files::describe(&entry)?.filter(|it| it.is_dir()) {
+                // A file system without inodes gives every folder the number 0.
+                identities.extend(Some(folder.identity).filter(|&(inode, _)| inode != 0));
+                unseen.extend(files::list(&entry, |_| true)?);
+            }
+        }
+        Ok(Self { path, identities })
+    }
+
+    /// It goes by the file's folder, since a hard link elsewhere outlives the output.
+    fn holds(&self, file: &Path) -> io::Result<bool> {
+        let real = fs::resolve(file)?;
+        let is_within = real.starts_with(&self.path)
+            || files::describe(real.parent().unwrap_or(&real))?
+                .is_some_and(|folder| self.identities.contains(&folder.identity));
+        Ok(is_within && fs::try_exists(file)?)
+    }
 }
 
 /// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it

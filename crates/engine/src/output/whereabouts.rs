@@ -97,9 +97,14 @@ pub fn is_withdrawn(state: &Anchor, sealed: &Sealed) -> Result<bool> {
 /// Refuses an output that was put in place, and now has a file missing or of the wrong size.
 pub fn check_is_whole(state: &Anchor, sealed: &Sealed) -> Result<()> {
     let Some(damage) = find_damage(state, sealed)? else { return Ok(()) };
+    // Without the sealed list, `--overwrite` cannot tell the folder from another job's.
+    let first = match locate(state, sealed)? {
+        Whereabouts::Altered => "move the folder away, and ",
+        _ => "",
+    };
     bail!(
         "{0} is not this job's output as it was committed: {damage}. `logstep verify {0}` names \
-         every such file. Restore them, or run the job again with --overwrite or another --output",
+         every such file. Restore them, or {first}run the job again with --overwrite or another --output",
         sealed.output.display()
     )
 }

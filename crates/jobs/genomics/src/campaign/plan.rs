@@ -85,6 +85,7 @@ fn without_sources(
     options: &Options,
 ) -> Result<(Plan, Sheet, Study)> {
     let manifest = index::check(reference)?;
+    let named = [reference, sheet].map(Path::to_owned);
     let sheet = Sheet::read(sheet)?;
     let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
     warnings
@@ -111,6 +112,11 @@ fn without_sources(
         shared: index::files(reference, manifest.kind()),
         checksums: manifest.checksums(reference),
         settings: study.settings()?,
+        scripts: named
+            .into_iter()
+            .chain(options.targets.clone())
+            .chain(options.par.clone())
+            .collect(),
         layout: Layout::Joined(Campaign::VCF.into()),
         data: postcard::to_stdvec(&study)?,
         ..Plan::new(0)

@@ -1,0 +1,15 @@
+# `--overwrite` deleted inputs that lay in the old output
+
+**Showed.** It exited 0, and the patients' only CRAM files were gone, if the sheet named them by way of a second mount. So was a `--targets` file in the output, and anything there that a Python step read.
+
+**Found by.** A tester of operations.
+
+**Cause.** The check compared resolved paths, which a bind mount does not show in. `call` did not name its BED files and its sheet to it, and Python had no such check.
+
+**Fix.** An input is refused if its folder has the inode and the change time of one of the output's. `call` names all its files. A Python step fails if its tasks are the old output, or a call has opened or named a file in it.
+
+**Limits.** What a script has read into memory before a step is not known to be an input: it may only have printed it. Nor is a file that a program finds by itself, or that is itself a mount.
+
+**Test.** In `publishing`, the two after `an_input_in_the_old_output_is_refused`, and the test of that name in `test_overwrite.py`.
+
+**Cost.** A launch that replaces an output looks at each file of that, and once more at each input. A snapshot of the output has its inodes, and is refused too. So is a function that only compares with the old output.

@@ -1,4 +1,4 @@
-# A client's cache can hide a moved output or an edited lane
+# A client's cache could hide a moved output or an edited lane
 
 **Showed.** A rerun just after `mv` on another machine exited 0 with no output. That is [mended](mounts-11-sealed-folder-deleted.md) where the parent's listing is fresh, but NFS may keep a listing for a minute.
 A sheet of over 1,000 files is checked against such listings too, so a rerun may pass a lane that has just been edited. Neither has been tried on NFS.
@@ -7,14 +7,14 @@ A sheet of over 1,000 files is checked against such listings too, so a rerun may
 
 **Cause.** The client answers from its cache.
 
-**Open.** Each case has a fix left to try, and neither has been tried. Meanwhile, wait a minute between such a change and the rerun.
+**Fix.** *The lane.* Every file of a sheet is opened for its stamp, as those of a small one were. That also serves resumes and `--reuse`. Stamping from listings is deleted.
 
-- *The lane.* `stamps::of_all` opens each file of a small sheet, which gets past NFS's cache, and takes those of a large one from listings. A source of over 64 lanes that hold reads then has none read again whose listed inode and change time are the same. The rerun could open them all, at five requests for each of up to ten million files.
-- *The output.* `whereabouts::occupant` opens the parent first, which has an NFS client ask its server, and believes the name only if the listing agrees. So it takes a client that keeps both in spite of that, as with `nocto` or some FUSE mounts.
-  The rerun could make and delete a file in the output by its path. That reaches the server, but needs the right to write there, and a client may follow the moved folder's handle.
+*The output.* Linux's clients of NFS and FUSE ask their server about a name that is about to be made, whatever they have cached. So `whereabouts::occupant` first tries to link `/` to the output's name, and to that of each
+folder above it. That always fails, and needs no right to write. On libfuse's passthrough file system, with names and listings kept for a day, a rerun exited 0 before this and exits 1 now. It has not been tried on NFS.
 
-For both, a rerun on a network file system could look again once `CACHE_LIFE` has passed since it began. That is sure for any cache that lasts no longer, but a finished job would take a minute to exit.
+**Limits.** A client that keeps a file's attributes even when it is opened, as with `nocto`, shows no program the edit. The guide lists that among what it assumes of storage.
 
-**Test.** Expected to fail: both tests in `known_issues::caches`. A preloaded library stands for the client.
+**Test.** Both tests in `caches`. A preloaded library stands for the client.
 
-**Cost.** None.
+**Cost.** Each listing of a lane takes a look, an open and a look at the open file, where a folder's listing did. For ten million pairs that is up to 80 million requests, with the closes. The nodes share them, beside the work.
+In a finished job's rerun, one host makes them all, on up to 64 threads: ten minutes at half a millisecond each. A look at the output takes a request for each step of its path.

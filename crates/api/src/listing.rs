@@ -76,7 +76,7 @@ impl Source {
 impl Item {
     /// One task that reads one file.
     pub fn file(path: PathBuf) -> Result<Self> {
-        let stamp = FileStamp::at_a_glance(&path)?;
+        let stamp = FileStamp::of(&path)?;
         Ok(Self {
             files: vec![(path, stamp)],
             excerpts: Vec::new(),

@@ -13,8 +13,7 @@ use logstep_io::{
     fs::{self, Metadata},
     thread, time,
 };
-use logstep_timing::{CACHE_LIFE, DATE_LAG};
-use rustix::process::{getegid, geteuid, getgroups};
+use logstep_timing::DATE_LAG;
 use serde::{Deserialize, Serialize};
 
 use super::{Checksum, Excuse, Layout, Source, Width};
@@ -261,22 +260,6 @@ impl FileStamp {
         }
     }
 
-    /// Like [`of`](Self::of), for one of thousands of files: one that has
-    /// [settled](Self::if_settled) costs one request instead of five, since it is not opened.
-    pub fn at_a_glance(path: &Path) -> Result<Self> {
-        let settled = fs::metadata(path).ok().and_then(Self::if_settled);
-        settled.map_or_else(|| Self::of(path), Ok)
-    }
-
-    /// The stamp of a file that need not be opened: a regular one that has not been written for a
-    /// minute, and whose mode lets this user read it.
-    pub fn if_settled(metadata: impl Into<Metadata>) -> Option<Self> {
-        let metadata = metadata.into();
-        let stamp = Self::from(metadata);
-        let is_old = time::age(stamp.modified()) > CACHE_LIFE;
-        (metadata.is_file() && stamp.bytes > 0 && is_old && is_readable(metadata)).then_some(stamp)
-    }
-
     /// When the file was last written.
     pub fn modified(self) -> SystemTime {
         UNIX_EPOCH + Duration::from_nanos(self.modified_ns.max(0) as u64)
@@ -350,19 +333,4 @@ impl fmt::Display for FileStamp {
         let modified = humantime::format_rfc3339_nanos(self.modified());
         write!(f, "{} bytes, modified {modified}", self.bytes)
     }
-}
-
-/// Whether this user may read a file, going by its mode alone. Input files often belong to another
-/// user, and are shared through a group.
-fn is_readable(Metadata { mode, owner: (uid, gid), .. }: Metadata) -> bool {
-    let is_in_group = || {
-        let mut groups = getgroups().into_iter().flatten().chain([getegid()]);
-        groups.any(|group| group.as_raw() == gid)
-    };
-    let bit = match uid == geteuid().as_raw() {
-        true => 0o400,
-        false if is_in_group() => 0o040,
-        false => 0o004,
-    };
-    mode & bit != 0
 }

@@ -134,6 +134,11 @@ pub fn copy_inheritance(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Res
     machine::current().files.copy_inheritance(from.as_ref(), to.as_ref())
 }
 
+/// See [`FileSystem::look_up_afresh`](crate::traits::FileSystem::look_up_afresh).
+pub fn look_up_afresh(path: impl AsRef<Path>) {
+    machine::current().files.look_up_afresh(path.as_ref());
+}
+
 /// See [`FileSystem::remove_below`](crate::traits::FileSystem::remove_below).
 pub fn remove_below(root: &Path, name: impl AsRef<Path>, kind: FileKind) -> io::Result<()> {
     machine::current().files.remove_below(root, name.as_ref(), kind)

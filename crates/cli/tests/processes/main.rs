@@ -14,6 +14,7 @@ mod bad_tasks;
 mod bam_input;
 mod bench;
 mod builds;
+mod caches;
 mod call;
 mod census;
 mod cram;

@@ -91,9 +91,10 @@ fn compare(apart: Duration) {
     assert!(many.largest_message < few.largest_message + PATIENTS * (8400 + 290) / 8);
     assert!(many.largest_record < few.largest_record + 1024);
     assert!(many.files < 10 + 4 * NODES + 3 * many.phases);
-    // A page of a listing serves dozens of lanes, and each lane takes two requests for its excerpts.
+    // A page of a listing serves dozens of lanes, and each lane takes two requests for its stamp and
+    // two for its excerpts.
     // A slice's cursor takes a few.
-    assert!(many.requests < few.requests + PATIENTS * (84 * 225 + 290 * 3 * 5));
+    assert!(many.requests < few.requests + PATIENTS * (84 * 425 + 290 * 3 * 5));
 }
 
 #[test]

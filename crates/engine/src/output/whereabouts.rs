@@ -190,6 +190,8 @@ fn find_damage(state: &Anchor, sealed: &Sealed) -> Result<Option<Error>> {
 
 /// A client caches names and listings apart, so either may be the one that is behind.
 fn occupant(output: &Path, list: Sum) -> io::Result<Occupant> {
+    // Any folder on the way may have been moved.
+    output.ancestors().for_each(fs::look_up_afresh);
     refresh(parent(output));
     let found = match has_list(output, list) {
         Ok(true) => Ok(Occupant::Listed),

@@ -167,6 +167,13 @@ impl FileSystem for Linux {
         folders::copy_inheritance(from, to)
     }
 
+    /// NFS and FUSE do not go by their caches for a name that is about to be made. None is: a folder
+    /// cannot be linked, which Linux finds only after the lookup.
+    fn look_up_afresh(&self, path: &Path) {
+        count_request();
+        let _ = fs::hard_link("/", path);
+    }
+
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         match fs::create_dir_all(path) {
             // That is also the error if the look at a folder that is there has failed.

@@ -114,6 +114,9 @@ pub trait FileSystem: Sync {
         Ok(())
     }
 
+    /// Has the client ask its server whether it still has a name, however long it would have cached that.
+    fn look_up_afresh(&self, _path: &Path) {}
+
     /// Makes a folder and its parents, unless they exist.
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         let created = match (self.create_dir(path), path.parent()) {

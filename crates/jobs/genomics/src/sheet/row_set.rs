@@ -24,8 +24,6 @@ pub struct RowSet {
     rows: Vec<Row>,
     /// The cells of other rows that might name one of its files too.
     rivals: Vec<Cell>,
-    /// With no more files than this, it opens each. See [`stamps::FEW_FILES`].
-    few_files: usize,
     source: Source,
 }
 
@@ -54,17 +52,15 @@ impl RowSet {
         };
         // The leader keeps a record for each source, so a row for each lane must not make one each.
         let go_together = |a: &Row, b: &Row| a.sample == b.sample && a.is_plain() && b.is_plain();
-        let sets: Vec<_> = rows.chunk_by(go_together).collect();
-        let few_files = stamps::FEW_FILES / sets.len().max(1);
         let samples = rows.chunk_by(|a, b| a.sample == b.sample);
         let shared: HashMap<_, _> =
             samples.map(|it| (it[0].sample, shared_steps(it, root))).collect();
         let set = |rows: &[Row]| {
             let own_steps = rows[0].own_steps(shared[&rows[0].sample], root);
             let source = Source { own_steps, pattern: rows[0].pattern() };
-            Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files, source }
+            Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), source }
         };
-        sets.into_iter().map(set).collect()
+        rows.chunk_by(go_together).map(set).collect()
     }
 
     /// Its place in [`Sheet::samples`](super::Sheet::samples).
@@ -87,7 +83,7 @@ impl RowSet {
         }
         let files = found.iter().flat_map(|(row, paths)| paths.iter().zip(&row.files));
         let files: Vec<_> = files.map(|(path, cell)| (path.as_path(), &cell.place)).collect();
-        let stamps = stamps::of_all(&files, folders.root(), self.few_files)?;
+        let stamps = stamps::of_all(&files, folders.root())?;
         warn_of_aliases(&files, &stamps, folders.root())?;
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {

@@ -189,10 +189,10 @@ fn each_mistake_is_refused_with_its_line_and_column() {
     assert!(error.to_string().starts_with("line 1 has no column `fastq_2`"));
 }
 
-/// Enough old files for their folders to be listed, no two alike. Gives the sheet.
+/// Many old files, no two alike. Gives the sheet.
 fn many_files(folder: &Path) -> String {
     let mut sheet = HEADER.to_owned();
-    for number in 0..stamps::FEW_FILES + 1 {
+    for number in 0..1001 {
         let name = format!("{}/{number}", number % 7);
         fs::create_dir_all(folder.join(&name).parent().unwrap()).unwrap();
         let file = fs::File::create(folder.join(&name)).unwrap();
@@ -213,7 +213,7 @@ fn a_long_sheet_has_the_stamps_that_opening_each_file_gives() {
     fs::write(at("lone"), "").unwrap();
     let sheet = list(&text, folder.path()).unwrap();
     let files: Vec<_> = sheet.lanes.iter().flat_map(|lane| &lane.files).collect();
-    assert_eq!(files.len(), stamps::FEW_FILES + 4);
+    assert_eq!(files.len(), 1004);
     for (path, stamp) in files {
         assert_eq!(*stamp, FileStamp::of(&folder.path().join(path)).unwrap(), "{path:?}");
     }

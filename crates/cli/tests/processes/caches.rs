@@ -1,11 +1,10 @@
-//! Changes that a client's cache hides from a rerun.
+//! Changes that a client's cache would hide from a rerun.
 
 use tempfile::TempDir;
 
 use crate::{harness::Job, publishing::job};
 
 #[test]
-#[should_panic(expected = "it has exited 0 with no output")]
 fn a_rerun_notices_a_moved_output_though_its_client_keeps_both_the_name_and_the_listing() {
     let mut job = job("old");
     job.sh("mkdir results");
@@ -17,7 +16,6 @@ fn a_rerun_notices_a_moved_output_though_its_client_keeps_both_the_name_and_the_
 }
 
 #[test]
-#[should_panic(expected = "an edited lane has passed")]
 fn a_rerun_notices_an_edited_lane_of_a_large_sheet_though_its_client_keeps_the_attributes() {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 5");

@@ -18,5 +18,5 @@ would after the user had moved or restored the results, or removed the hidden fo
 **Test.** `mounts::a_host_that_starts_alone_on_a_copy_of_the_hidden_folder_does_not_launch_there` and the one after it.
 Expected to fail: `known_issues::launching::a_host_that_is_alone_on_an_old_copy_of_the_outputs_file_system_publishes_nothing`.
 
-**Cost.** Two small files and three syncs for each such launch, and a field in the plan. [A purge of the first](new-state-purged-marker-blocks-the-output.md) can fail the launch.
+**Cost.** Two small files and three syncs for each such launch, and a field in the plan. [A purge of the first](new-state-purged-marker-blocks-the-output.md) is made good.
 After the results have been moved to another file system, the first launch takes two hosts, or a command for one.

@@ -10,10 +10,9 @@ So did a running job as soon as a node or a host started, or if saved files had 
 **Fix.** A host that finds the folder on the shared mount, and not its marker, makes that again. A client that is only blind to the marker cannot, and still resigns.
 A sealed folder needs no marker, since its name has the launch's id.
 
-**Open.** Before the seal, a node knows the hidden folder by [a file that its launch has made](new-state-old-copy-of-the-hidden-folder.md) in the marker. If a purge takes even that, a host on which a node starts afterwards is excluded, and the launch may fail.
-The same command resumes it. Going by the folder's name alone was tried, and let a host publish on an old copy, which looks just the same.
+Before the seal, a node knows the hidden folder by [a file that its launch has made](new-state-old-copy-of-the-hidden-folder.md) in the marker. The first 16 hosts keep open the mount on which they have seen that,
+and make it again within a second if it goes (`host/hidden_folder`). A node looks for it for four. Going by the folder's name alone was tried, and let a host publish on an old copy, which looks just the same.
 
-**Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder` and `saved_work::a_running_job_makes_good_a_purge_of_its_packs_and_markers`.
-Expected to fail: `known_issues::state::a_node_may_start_after_a_purge_has_taken_its_launchs_witness`.
+**Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder`, the two after it, and `saved_work::a_running_job_makes_good_a_purge_of_its_packs_and_markers`.
 
-**Cost.** None while the markers are there.
+**Cost.** A thread on each host, and 16 reads of the plan's head an epoch. With `--state` on another file system, 16 opens a second. A file that is deleted in the moment before any host has looked at it is not made again.

@@ -14,6 +14,7 @@ mod event;
 mod event_loop;
 mod files;
 mod fitness;
+mod hidden_folder;
 mod host_names;
 mod latecomers;
 pub mod messages;

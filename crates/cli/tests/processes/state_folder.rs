@@ -5,7 +5,7 @@ use tempfile::TempDir;
 
 use crate::{
     harness::{
-        Job, MIB, Signal, data,
+        Host, Job, MIB, Signal, data,
         file_faults::{Calls, Fault},
         machine, procfs, wait_until,
     },
@@ -350,6 +350,44 @@ fn a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_fol
     job.sh("rm -r .out.logstep-*/.logstep");
     job.finish([job.start(&options)]);
     assert_eq!(job.attempts().len(), 1);
+}
+
+/// Deletes the marker of the hidden folder. No purge takes a file before the host has had one look at it.
+fn purge_the_marker(job: &Job, host: &Host) {
+    wait_until("it maps", || job.path("ran").exists());
+    let home = job.output().parent().unwrap().canonicalize().unwrap();
+    wait_until("the host knows the folder", || {
+        let open = std::fs::read_dir(format!("/proc/{}/fd", host.pid())).unwrap();
+        open.flatten().any(|it| it.path().read_link().is_ok_and(|path| path == home))
+    });
+    job.sh("rm -r .out.logstep-*/.logstep");
+}
+
+#[test]
+fn so_is_a_running_one_whose_node_starts_after_that() {
+    let (job, elsewhere) = (job("old"), TempDir::new_in("/dev/shm").unwrap());
+    job.write("hold-old", "");
+    let host = job.start(&format!("{ONE} --state {}", path_of(&elsewhere)));
+    purge_the_marker(&job, &host);
+    host.nodes()[0].signal(Signal::KILL);
+    job.sh("rm hold-old");
+    job.finish([host]);
+}
+
+#[test]
+fn so_is_one_that_a_second_host_joins_after_that() {
+    let (job, elsewhere) = (job("old"), TempDir::new_in("/dev/shm").unwrap());
+    job.write("hold-old", "");
+    let (list, state) = (Job::loopback_hosts(2), path_of(&elsewhere));
+    let start = |index| {
+        job.start(&format!("{ONE} --state {state} {list} --host-index {index} --start-wait 100ms"))
+    };
+    let first = start(0);
+    purge_the_marker(&job, &first);
+    let mut second = start(1);
+    wait_until("it has joined", || second.has_exited() || first.stderr().contains("joined by"));
+    job.sh("rm hold-old");
+    job.finish([first, second]);
 }
 
 #[test]

@@ -722,6 +722,7 @@ impl EventLoop {
             Action::Leave => {
                 self.progress_reporter.step_down();
                 self.storage_threads.hold(None);
+                self.storage_threads.keep_hidden_folder(None);
                 self.seconded = None;
                 if self.nodes.inability().is_some() {
                     // The links to the shared files may have gone with a wrong mount.
@@ -780,7 +781,9 @@ impl EventLoop {
                 (self.status(), ToNode::Epoch { opening: Arc::clone(&opening), position });
             self.nodes.enter(&host.nodes, opening.view.hosts.len(), status, &epoch);
             let presence = || Presence::of(self.workload.state(), &opening);
-            self.storage_threads.hold((index < presence::HOLDERS).then(presence));
+            let is_senior = index < presence::HOLDERS;
+            self.storage_threads.hold(is_senior.then(presence));
+            self.storage_threads.keep_hidden_folder(is_senior.then_some(opening.launch.id));
         }
         // It may have resigned for want of the shared files, and be needed all the same.
         if self.files.has_failed() {

@@ -77,6 +77,7 @@ pub(super) struct StorageThreads {
     probes: mpsc::Sender<()>,
     signs: mpsc::SyncSender<Sign>,
     presences: mpsc::Sender<Option<Presence>>,
+    launches: mpsc::Sender<Option<u64>>,
     planning_since: Arc<Mutex<Option<Instant>>>,
     /// The latest epoch that this host has entered.
     entered: Arc<Mutex<Epoch>>,
@@ -157,6 +158,7 @@ impl StorageThreads {
                 it.show().inspect_err(|error| tracing::debug!(%error, "cannot take a lock")).ok()
             });
         })?;
+        let launches = super::hidden_folder::keep(log_client.workload.state())?;
         let planning_since = Arc::clone(&log_client.planning_since);
         let entered = Arc::clone(&log_client.entered);
         serve("log", request_queue, move |request| {
@@ -183,7 +185,7 @@ impl StorageThreads {
                 Err(error) => Event::Fatal(error),
             });
         })?;
-        Ok(Self { log_requests, probes, signs, presences, planning_since, entered })
+        Ok(Self { log_requests, probes, signs, presences, launches, planning_since, entered })
     }
 
     pub fn ask(&self, request: LogRequest) {
@@ -208,6 +210,11 @@ impl StorageThreads {
     /// Holds this lock, if any, in the place of the last. Nothing waits for that.
     pub fn hold(&self, presence: Option<Presence>) {
         let _ = self.presences.send(presence);
+    }
+
+    /// Looks after the hidden folder of this launch, if any, in the place of the last.
+    pub fn keep_hidden_folder(&self, launch: Option<u64>) {
+        let _ = self.launches.send(launch);
     }
 
     /// Skips the sign if storage is behind.

@@ -163,6 +163,14 @@ impl Folders {
         Ok(Some(marker.join(name)))
     }
 
+    /// Makes that file again, if the hidden folder is still there, and is the user's own.
+    pub fn renew_witness(&self, witness: &Path) -> io::Result<()> {
+        match ownership::open_closed(self.out.path())? {
+            Some(_) => self.out.make(&witness.file_name().unwrap_or_default().to_string_lossy()),
+            None => Ok(()),
+        }
+    }
+
     /// Finds out which mounts are the shared ones now, before any can change.
     pub fn settle(&self) {
         [&self.runs, &self.out].into_iter().for_each(|folder| folder.anchor().settle());

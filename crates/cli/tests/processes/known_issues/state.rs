@@ -50,19 +50,3 @@ fn a_job_whose_lock_has_outlived_it_is_overwritten() {
     assert!(!exit.stderr.contains("still holds a lock"), "a dead job could not be overwritten");
     exit.assert_success();
 }
-
-#[test]
-#[should_panic(expected = "the purge has failed the launch")]
-fn a_node_may_start_after_a_purge_has_taken_its_launchs_witness() {
-    let (job, elsewhere) = (job("old"), tempfile::tempdir_in("/dev/shm").unwrap());
-    let options = format!("--threads 1 --state {}", elsewhere.path().display());
-    job.write("hold-old", "");
-    let host = job.start(&options);
-    wait_until("it maps", || job.path("ran").exists());
-    job.sh("rm -r .out.logstep-*/.logstep");
-    host.nodes()[0].signal(Signal::KILL);
-    job.sh("rm hold-old");
-    let exit = host.wait();
-    job.finish([job.start(&options)]);
-    assert!(exit.status.success(), "the purge has failed the launch");
-}

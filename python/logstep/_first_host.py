@@ -34,7 +34,7 @@ from ._errors import JobFailed, warn
 from ._guards import Guard
 from ._inputs import READ, accesses
 from ._notes import Notes
-from ._storage import exists, make_folder, refresh_name, wait_for
+from ._storage import exists, is_file, make_folder, refresh_name, wait_for
 
 _SILENT_SECONDS = 10
 # Its script's own code may take any time. In ours it has this long, once another host waits for it.
@@ -88,7 +88,7 @@ class FirstHostFiles(NamedTuple):
 
     def check(self, used: set[str]) -> None:
         """After a call, with the files that it has used."""
-        suspect = {it for it in used if _matches(it, self.suspect) and os.path.isfile(it)}
+        suspect = {it for it in used if _matches(it, self.suspect) and is_file(it)}
         if unready := self.unready & used or suspect and _only_its_own([suspect]):
             raise JobFailed(
                 f"the first host was lost before this step, and only its script writes "

@@ -255,7 +255,7 @@ class Arrivals:
         # The state folder of a finished job may be read-only.
         with suppress(OSError):
             self._notes.add(sorted(self._unsaved))
-        self._unsaved.clear()
+            self._unsaved.clear()
 
     def _moved(self, folder: str) -> int:
         """Each note has an inode, and when that came, since the next look cannot tell."""

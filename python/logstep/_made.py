@@ -18,7 +18,7 @@ from typing import Iterable
 from . import _script_reads
 from ._errors import warn
 from ._notes import Notes
-from ._storage import exists, status_of
+from ._storage import exists, is_file, status_of
 
 # Whoever clears a folder is likely to remove these too.
 _FILES_A_WORKER = 3
@@ -117,7 +117,7 @@ class Made:
         gone = {it for it in self._found if not exists(it)}
         notes = [(f"{_CLEARED} {self._removals}", it) for it in sorted(gone)]
         data = (it for it in dict.fromkeys(new + found) if not _is_log(it))
-        left = list(islice(filter(os.path.isfile, data), self._room + len(gone)))
+        left = list(islice(filter(is_file, data), self._room + len(gone)))
         self._room += len(gone) - len(left)
         self._found = self._found - gone | set(left) - set(new)
         notes += [(f"{_MADE} {self._removals}", it) for it in left]

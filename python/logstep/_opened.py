@@ -39,6 +39,7 @@ from ._storage import (
     digest,
     exists,
     glance,
+    is_file,
     keep,
     names_in,
     recall,
@@ -355,7 +356,7 @@ class Opened:
             written = [it for it in written if not it.startswith(_NO_FILES)]
             for path in filter(self._is_older_data, written):
                 self._lives.note_rewrite(path)
-            self._written.update(dict.fromkeys(filter(os.path.isfile, written)))
+            self._written.update(dict.fromkeys(filter(is_file, written)))
             self._new += [it for it in written if self.made.has_room() and not os.path.exists(it)]
             may_write = event in (*_HANDED_ON, _USED) or not all(map(self._is_the_jobs, written))
             if may_write and not self._has_written:

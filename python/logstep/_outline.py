@@ -15,7 +15,6 @@ from __future__ import annotations
 
 import ast
 import hashlib
-import os
 import re
 import sys
 import warnings
@@ -25,7 +24,7 @@ from types import ModuleType
 from typing import Any, Iterator, NamedTuple
 
 from ._own_code import is_own_file, would_be_own
-from ._storage import digest
+from ._storage import digest, is_file
 
 _FUNCTIONS = "map", "combine", "reduce"
 
@@ -54,7 +53,7 @@ def read_sources() -> dict[str, str]:
         # Not by `getattr`, on which a lazy module would be loaded.
         path = isinstance(module, ModuleType) and _VARIABLES(module).get("__file__")
         if isinstance(path, str) and name.partition(".")[0] != "logstep" and is_own_file(path):
-            if path not in _SOURCES and os.path.isfile(path):
+            if path not in _SOURCES and is_file(path):
                 _SOURCES[path] = Path(path).read_bytes()
             if path in _SOURCES:
                 paths[name] = path

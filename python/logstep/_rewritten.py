@@ -17,7 +17,17 @@ from typing import Any, Callable, NamedTuple
 from . import _script_reads
 from ._clock import server_time
 from ._errors import JobFailed
-from ._storage import digest, exists, glance, likeness, make_folder, names_in, status_of, wait_for
+from ._storage import (
+    digest,
+    exists,
+    glance,
+    is_file,
+    likeness,
+    make_folder,
+    names_in,
+    status_of,
+    wait_for,
+)
 
 _FILES = 100
 _HEAD_BYTES = 1 << 16
@@ -50,7 +60,7 @@ class Rewritten:
 
     def before_write(self, path: str, step: int) -> None:
         """By the script, on its way to a step."""
-        if len(self._behind) < _FILES and os.path.isfile(path) and self._is_saved(step):
+        if len(self._behind) < _FILES and is_file(path) and self._is_saved(step):
             self._behind.add((path, step))
             make_folder(self._signs)
             self._sign(path, step).mkdir(exist_ok=True)
@@ -60,7 +70,7 @@ class Rewritten:
         """Before each step."""
         for path, beginning in list(_script_reads.written().items())[-_FILES:]:
             was, looks = self._files.get(path), glance(path)
-            if os.path.isfile(path) and looks and beginning != self._seen.get(path):
+            if is_file(path) and looks and beginning != self._seen.get(path):
                 earlier = was.earlier | {was.version} if was else frozenset()
                 in_place = None if beginning.version else (looks[0], _head(path))
                 version = beginning.version or likeness(path)

@@ -115,6 +115,12 @@ def status_of(path: str | Path) -> os.stat_result | None:
         raise
 
 
+def is_file(path: str) -> bool:
+    """Unlike `os.path.isfile`, it takes no error of storage for a no."""
+    status = status_of(path)
+    return status is not None and stat.S_ISREG(status.st_mode)
+
+
 def glance(path: str) -> tuple[int, int, int, int] | None:
     """Changes whenever the file does, and costs little."""
     status = status_of(path)

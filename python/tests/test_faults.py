@@ -733,3 +733,19 @@ def test_a_script_outlasts_a_client_that_loses_its_server_for_a_moment(run, name
         with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
         assert not errors
     """)
+
+
+def test_a_module_that_cannot_be_looked_at_is_not_left_out_of_the_comparison(run):
+    Path("own.py").write_text("K = 1")
+    script = """
+        import errno, own
+        real = os.stat
+        def failing(path, **options):
+            if str(path).endswith("own.py"):
+                raise OSError(errno.EIO, "Input/output error", path)
+            return real(path, **options)
+        os.stat = failing
+        with logstep.Job("out", threads=1) as job:
+            job.run([(0, own.K)])
+    """
+    assert "Input/output error" in run(script, status=1)

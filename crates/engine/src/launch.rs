@@ -183,7 +183,7 @@ pub fn prepare(
     let folders = Folders::new(anchor, &out, Arc::default());
     folders.create_after(sealed)?;
     inherit_from_outputs_folder(spec, &out);
-    let state_mark = mark_of(anchor);
+    let state_mark = mark_of(anchor)?;
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));
     let has_company = logstep_launcher::host_number(&spec.options).is_some();
     let plans = spec.state.join("plans");
@@ -209,7 +209,9 @@ pub fn prepare(
         cleanup::remove_cursors(&spec.state);
     }
     if !keeps_work {
-        cleanup::remove_marks(&spec.state);
+        cleanup::remove_marks(&spec.state).with_context(|| {
+            format!("cannot clear the scratch folder in {}", spec.state.display())
+        })?;
     }
     let (tasks, seen) = match preview {
         Preview::All(size) => (size.tasks, size),
@@ -229,7 +231,7 @@ pub fn prepare(
     };
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
-    disputes::forget(anchor);
+    disputes::forget(anchor)?;
     Ok(Launch {
         id,
         log: <_>::default(),
@@ -373,9 +375,15 @@ pub fn list_source(spec: &JobSpec, place: u32) -> Result<Totals> {
     listing::list(&*spec.job, (place, source), |_, _| Ok(()))
 }
 
-fn mark_of(anchor: &Anchor) -> Option<FolderMark> {
-    let secret = patiently(|| fs::metadata(anchor.home().join("secret"))).ok()?;
-    Some(FolderMark { inode: anchor.place()?.inode, secret_changed: secret.identity.1 })
+fn mark_of(anchor: &Anchor) -> Result<Option<FolderMark>> {
+    let path = anchor.home().join("secret");
+    let secret =
+        files::describe(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let both = anchor.place().zip(secret);
+    Ok(both.map(|(place, secret)| FolderMark {
+        inode: place.inode,
+        secret_changed: secret.identity.1,
+    }))
 }
 
 /// For a `folder` that is a copy of the one that the job last ran in. That is right only if the user has

@@ -2,9 +2,14 @@
 
 use std::{fs, path::Path};
 
+use rustix::io::Errno;
 use tempfile::TempDir;
 
-use crate::harness::{Job, machine};
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
+    machine,
+};
 
 /// Three patients in about 30 tasks, with a hot region.
 const COHORT: &str = "--patients 3 --genome-size 300k --depth 12 --skew 50 --task-pairs 2000";
@@ -253,6 +258,23 @@ fn real_reads_give_all_14_true_snps_and_only_bcftools_two_deletions_besides() {
         ));
         assert_eq!(calls, truth, "{caller}");
     }
+}
+
+#[test]
+fn the_demo_deletes_no_calls_but_its_own() {
+    let job = Job::new();
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 1
+            mkdir calls; echo >calls/mine; logstep demo --output . 2>&1 | grep 'calls is in the way'");
+    assert!(job.path("calls/mine").exists());
+}
+
+#[test]
+fn simulate_overwrites_nothing_that_it_cannot_see() {
+    let job = Job::new().args(["logstep", "simulate", "--patients", "1", "--genome-size", "20k"]);
+    job.sh("mkdir out; echo mine >out/ref.fa");
+    let (calls, fault) = (Calls::all("stat*", "*/ref.fa"), Fault::Error(Errno::IO));
+    job.start_faulty(calls, fault, "--depth 1").wait().assert_refused(&["ref.fa"]);
+    assert_eq!(job.sh("cat out/ref.fa"), "mine\n");
 }
 
 #[test]

@@ -1,8 +1,14 @@
 //! `stream` with the things that users really give it: pipelines, compressed files and scripts.
 
+use rustix::io::Errno;
+
 use crate::{
     edits::take_the_way_out,
-    harness::{Host, Job, MIB, Pipeline, data, wait_until},
+    harness::{
+        Host, Job, MIB, Pipeline, data,
+        file_faults::{Calls, Fault},
+        wait_until,
+    },
 };
 
 #[test]
@@ -636,6 +642,15 @@ fn a_table_that_changed_under_discarded_work_is_compared_again() {
     job.run("--threads 1 --keep-going --overwrite").assert_refused(&["task 3"]);
     job.sh("rm fail-3; echo new >word");
     job.run("--threads 1").assert_refused(&["the file word"]);
+}
+
+#[test]
+fn no_launch_begins_while_it_cannot_forget_what_changed_under_discarded_work() {
+    let mut job = partly_saved("{ cp in wor?; head -1 word; }", "touch word", &[]);
+    job.set("--map", "head -1 word");
+    let (calls, fault) = (Calls::all("[ru][mn]*", "*/varies-*"), Fault::Error(Errno::ACCESS));
+    let exit = job.start_faulty(calls, fault, "--threads 1 --overwrite").wait();
+    exit.assert_refused(&["cannot clear the scratch folder"]);
 }
 
 #[test]

@@ -212,9 +212,15 @@ pub fn check_claims(
     unsatisfied(&outcomes).map_or(Ok(()), |finder| bail!(refusal(anchor, finder)))
 }
 
-/// For a launch that has passed both checks. A file that stays does no more than refuse a later one.
-pub fn forget(anchor: &Anchor) {
-    let _ = [DISPUTE, OVERRULED].map(|name| fs::remove_file(anchor.home().join(name)));
+/// For a launch that has passed both checks. A dispute that stays does no more than refuse a later one,
+/// but the user's word would settle the next.
+pub fn forget(anchor: &Anchor) -> Result<()> {
+    let _ = fs::remove_file(anchor.home().join(DISPUTE));
+    let path = anchor.home().join(OVERRULED);
+    match patiently(|| fs::remove_file(&path)) {
+        Err(error) if error.kind() == NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot delete {}", path.display())),
+    }
 }
 
 fn is_overruled(anchor: &Anchor) -> Result<bool> {

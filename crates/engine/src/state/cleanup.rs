@@ -17,13 +17,16 @@ use logstep_protocol::{
     message::record::Sealed,
     saved::{ledger::Ledger, manifest::Manifest},
 };
-use logstep_store::run::{Folder, MARKER};
+use logstep_store::{
+    run::{Folder, MARKER},
+    storage::patiently,
+};
 
 use super::{
     commit_log::CommitLog,
     files::{
         CURSORS, Folders, JOINED, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of,
-        is_host, leftovers,
+        is_host, leftovers, list_unless_link,
     },
     manifests::loose_files,
     ownership::DRAFT,
@@ -236,8 +239,16 @@ pub fn remove_cursors(state: &Path) {
 }
 
 /// Forgets which settings have varied under work that is gone. Those that do so again are marked again.
-pub fn remove_marks(state: &Path) {
-    delete_all(&leftovers(&state.join(SCRATCH), |name| name.starts_with(Binding::MARK_START)));
+///
+/// A mark that stayed would hide an edit from a resume, so this one failure is an error.
+pub fn remove_marks(state: &Path) -> io::Result<()> {
+    let marks =
+        list_unless_link(&state.join(SCRATCH), |name| name.starts_with(Binding::MARK_START))?;
+    let remove = |mark: &PathBuf| match patiently(|| fs::remove_dir(mark)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    };
+    marks.iter().try_for_each(remove)
 }
 
 /// Gives nothing if they are too many, or if a manifest cannot be read.

@@ -62,13 +62,8 @@ pub fn way_out(subject: Excuse, difference: &str) -> String {
 /// Those that lie in the scratch folder.
 pub fn given(state: &Path) -> Result<Vec<PathBuf>> {
     let scratch = state.join(SCRATCH);
-    let list = || match files::describe(&scratch)? {
-        Some(found) if found.is_dir() => {
-            files::list(&scratch, |name| name.starts_with(Excuse::FOLDER_START))
-        }
-        _ => Ok(Vec::new()),
-    };
-    list().with_context(|| format!("cannot read {}", scratch.display()))
+    files::list_unless_link(&scratch, |name| name.starts_with(Excuse::FOLDER_START))
+        .with_context(|| format!("cannot read {}", scratch.display()))
 }
 
 /// Takes some that were [`given`] away, and leaves a note of each for the hosts of this `launch`.

@@ -284,6 +284,17 @@ pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<V
     }
 }
 
+/// As [`list`], but it is nothing too if the name is a symbolic link's.
+pub(crate) fn list_unless_link(
+    folder: &Path,
+    wanted: impl Fn(&str) -> bool,
+) -> io::Result<Vec<PathBuf>> {
+    match describe(folder)? {
+        Some(found) if found.is_dir() => list(folder, wanted),
+        _ => Ok(Vec::new()),
+    }
+}
+
 /// As [`list`], for a clean-up, where a miss costs only space. It gives nothing if the folder cannot
 /// be read, or is a symbolic link.
 pub(crate) fn leftovers(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {

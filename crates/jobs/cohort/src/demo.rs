@@ -22,6 +22,9 @@ pub struct Options {
     pub nodes: u32,
 }
 
+/// Says that the calls in a folder are a demo's, and so may be deleted.
+const MARK: &str = ".demo";
+
 /// Runs each step as a child of this program, since nodes repeat their host's command line.
 pub fn run(options: &Options) -> Result<()> {
     let folder = &options.output;
@@ -29,12 +32,17 @@ pub fn run(options: &Options) -> Result<()> {
         ["ref.fa", "samples.csv", "truth.vcf.gz", "calls", "calls.state"].map(|n| folder.join(n));
     let vcf = calls.join("cohort.vcf.gz");
 
-    if folder.join(simulate::MARK).exists() {
-        for old in [&calls, &state].into_iter().filter(|path| path.exists()) {
+    let mark = folder.join(MARK);
+    if !simulate::is_taken(&mark)? {
+        simulate::refuse_taken([calls.clone(), state.clone()])?;
+    }
+    for old in [&calls, &state] {
+        if simulate::is_taken(old)? {
             fs::remove_dir_all(old).with_context(|| format!("removing {}", old.display()))?;
         }
     }
     step("simulate --patients 8 --genome-size 300k --skew 20 --output {}", &[folder])?;
+    fs::write(&mark, "").with_context(|| format!("writing {}", mark.display()))?;
     step("index {}", &[&reference])?;
     let call =
         format!("call --nodes {} --reference {{}} --samples {{}} --output {{}}", options.nodes);

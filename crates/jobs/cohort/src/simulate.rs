@@ -14,7 +14,7 @@ mod truth;
 use std::fmt;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use fastrand::Rng;
@@ -95,7 +95,7 @@ const REFERENCE: &str = "ref.fa";
 const TRUTH: &str = "truth.vcf.gz";
 
 /// Records the options, and marks the folder as one whose files may be replaced.
-pub(crate) const MARK: &str = "simulated.txt";
+const MARK: &str = "simulated.txt";
 
 const BASES: [u8; 4] = *b"ACGT";
 
@@ -105,20 +105,36 @@ struct Task {
     chunk: Chunk,
 }
 
+/// Whether anything has this name, even a link that leads nowhere.
+pub(crate) fn is_taken(path: &Path) -> Result<bool> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+pub(crate) fn refuse_taken(paths: impl IntoIterator<Item = PathBuf>) -> Result<()> {
+    for path in paths {
+        if is_taken(&path)? {
+            bail!("{} is in the way: choose another --output", path.display());
+        }
+    }
+    Ok(())
+}
+
 /// Readies the output folder, unless that would overwrite files that we did not make.
 fn claim(options: &Options) -> Result<()> {
     let folder = &options.output;
     let reference = options.reference.is_none().then_some(REFERENCE);
     let outputs = [chunks::SHEET, chunks::READS, TRUTH].into_iter().chain(reference);
-    let existing = outputs.map(|name| folder.join(name)).find(|path| path.exists());
-    if let Some(path) = existing.filter(|_| !folder.join(MARK).exists()) {
-        bail!("{} is in the way: choose another --output", path.display());
+    if !is_taken(&folder.join(MARK))? {
+        refuse_taken(outputs.map(|name| folder.join(name)))?;
     }
     // An old sheet must never list files that are half rewritten.
     let sheet = folder.join(chunks::SHEET);
     fs::create_dir_all(folder)
         .and_then(|()| fs::write(folder.join(MARK), format!("{options:#?}\n")))
-        .and_then(|()| if sheet.exists() { fs::remove_file(sheet) } else { Ok(()) })
+        .and_then(|()| if sheet.try_exists()? { fs::remove_file(sheet) } else { Ok(()) })
         .with_context(|| format!("writing in {}", folder.display()))
 }
 

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::rot;
 use crate::{
     anchor::{Anchor, Sight, WrongMount},
-    storage::{is_listed, is_local, refresh, sync},
+    storage::{is_listed, is_local, patiently, refresh, sync},
     sum::{Sum, Summer},
 };
 
@@ -439,9 +439,10 @@ impl Folder {
         let own = self.marker.as_deref().and_then(Path::parent);
         let mut roots = Vec::from_iter(own.map(Path::to_owned));
         if !self.anchor.is_confined() {
-            let beside = fs::read_dir(self.anchor.home()).into_iter().flatten().flatten();
+            let list = || fs::read_dir(self.anchor.home())?.collect::<io::Result<Vec<_>>>();
+            let Ok(beside) = patiently(list) else { return true };
             let is_marked = |path: &PathBuf| Some(&**path) != own && fs::exists(path.join(MARKER));
-            roots.extend(beside.map(|entry| entry.path()).filter(is_marked));
+            roots.extend(beside.iter().map(|entry| entry.path()).filter(is_marked));
         }
         rot::is_one_of_many(&self.path_of(name), &roots)
     }

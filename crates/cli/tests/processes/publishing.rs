@@ -334,6 +334,24 @@ fn a_wrong_mount_during_the_wait_of_overwrite_hides_no_lock() {
 }
 
 #[test]
+fn the_last_of_many_paused_hosts_keeps_its_job_from_being_overwritten() {
+    if !machine::have_root() {
+        return;
+    }
+    let (_turn, mut job) = (machine::take_turn(8), job("old"));
+    let mut paused = start_locking(&job, 17);
+    paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+    let has_second_file =
+        |host: &Host| job.sh(&format!("ls -l /proc/{}/fd", host.pid())).contains("plans/lock-1");
+    let _last = paused.remove(paused.iter().position(has_second_file).unwrap());
+    paused.into_iter().for_each(Host::kill);
+    job.sh("rm -f out.state/heartbeat");
+    job.set("--map", "sed s/^/new/");
+    let exit = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
+    exit.assert_refused(&["still holds a lock", "plans/lock*"]);
+}
+
+#[test]
 fn a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_gone() {
     if !crate::harness::machine::have_root() {
         return;

@@ -66,11 +66,14 @@ use super::{
 use crate::{
     errors::{is_not_found, is_trouble, may_come_of_a_mount, outlast_trouble, wrong_mount_in},
     launch::panel::Objection,
-    state::presence::{self, Presence},
+    state::presence::Presence,
 };
 
 /// So many of the most senior members check a launch that one host has planned alone.
 const SECONDERS: usize = 3;
+
+/// So many of them [look after the hidden folder](super::hidden_folder).
+const KEEPERS: usize = 16;
 
 const UNHEARD: &str = "warning: the output waits no longer for a host that has yet to check the \
     inputs. If only that host has some of them mounted, they are left out";
@@ -780,10 +783,8 @@ impl EventLoop {
             let (status, epoch) =
                 (self.status(), ToNode::Epoch { opening: Arc::clone(&opening), position });
             self.nodes.enter(&host.nodes, opening.view.hosts.len(), status, &epoch);
-            let presence = || Presence::of(self.workload.state(), &opening);
-            let is_senior = index < presence::HOLDERS;
-            self.storage_threads.hold(is_senior.then(presence));
-            self.storage_threads.keep_hidden_folder(is_senior.then_some(opening.launch.id));
+            self.storage_threads.hold(Some(Presence::of(self.workload.state(), &opening, index)));
+            self.storage_threads.keep_hidden_folder((index < KEEPERS).then_some(opening.launch.id));
         }
         // It may have resigned for want of the shared files, and be needed all the same.
         if self.files.has_failed() {

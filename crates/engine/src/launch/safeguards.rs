@@ -167,12 +167,16 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
         // While storage does not answer, the heartbeat cannot move.
         still_for += began.elapsed().min(2 * LOOK_OFTEN);
     }
-    check_is_absent(&Presence::of(state, &opening), anchor, || look().map(drop))
+    let all = Presence::all(state, &opening);
+    let files = format!("{}{}", all[0].path.display(), if all.len() > 1 { "*" } else { "" });
+    all.iter().try_for_each(|it| check_is_absent(it, &files, anchor, || look().map(drop)))
 }
 
-/// Refuses if a lock is held, or if the file system will not tell though it answers a `look`.
+/// Refuses if a lock is held, or if the file system will not tell though it answers a `look`. The user
+/// may delete these `files`.
 fn check_is_absent(
     presence: &Presence,
+    files: &str,
     state: &Anchor,
     look: impl Fn() -> Result<()>,
 ) -> Result<()> {
@@ -194,7 +198,7 @@ fn check_is_absent(
     };
     bail!(
         "the job in {} {finding}. So this changed command leaves it alone: stop it first. If you know \
-         that it is dead, as after a machine has crashed, delete {lock}",
+         that it is dead, as after a machine has crashed, delete {files}",
         state.home().display()
     )
 }

@@ -29,14 +29,17 @@ To compare the sums before the seal would spare that stop, but have the leader r
 petabyte tells them apart. Up to 512 MiB of a source are read, and pass if each is one sound gzip stream, whose CRC is among its excerpts. `--overwrite` discards no lane's work on such a doubt.
 An earlier rule, which let a new mode or inode explain a new change time, missed two of three hidden edits.
 
-**Open.** `--reuse` goes by size, date and excerpts. Its lanes may have been moved or copied, so their change times say nothing, and checksums would have it read all the lanes that it is there to spare.
+*For `--reuse`,* the evidence has a hash of every 4 MiB of each lane, and of its change time (`archive/contents`). The task that takes a sample from evidence reads those of its files whose change time is new, and fails
+if one differs. It cannot have the sample aligned instead, since the listing has decided that, and to read them there would fall to the planning host.
+
+**Open.** Once that task is saved, the job's only input for the sample is its evidence. So its rerun or resume goes by the lanes' size, date and excerpts. The next `--reuse` notices.
 The excerpts are also all there is on a mount that makes up change times, once the user has given the excuse, and for lanes whose old listing is damaged.
 
 The reading is part of planning, and gives no signs of progress. So the first host is excluded, until it passes a trial, if another with the input in its cache plans far sooner. In the rerun of a finished job, hosts that wait
 for a long check begin their own. The answer is right in both.
 
 **Test.** `edits.rs` among the process tests, and `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` with the tests after it in
-`views.rs`, and `large_files::the_slices_of_a_lane_never_mix_two_versions_of_it`. Expected to fail, in `known_issues::inputs`: `reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts`
+`views.rs`, and `large_files::the_slices_of_a_lane_never_mix_two_versions_of_it`. The last two in `reuse.rs`. Expected to fail, in `known_issues::inputs`: `the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts`
 and `a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded`.
 
 **Cost.** An open and three small reads of each file, on each host that lists it first. For ten million pairs of files that is 80 million requests and 250 GB
@@ -51,3 +54,6 @@ A `--whole-files` task reads all of its file, even if the mapper wants only a he
 A `chmod` as the job runs stops it, if it hits a lane of several slices, a shared file that is being loaded, or an input of `stream` of over 1 MiB, other than a whole file. A mapper that makes a hard link to such an input
 needs the excuse, which `--serial` cannot take, and so does a host with a copy of its own. So does the resume of a campaign whose lanes have been touched, and a rerun once it has finished.
 A listing has nine more bytes for each file, and `stream`'s plan 16.
+
+Each task of `call` reads its share of its lane a second time, for the hashes. That is meant to come from the client's cache, and doubles the reading where there is none. The evidence has format 4, and 2 MB more for each terabyte.
+After a `chmod` or a copy of all lanes, one `--reuse` reads them all, in one task for each sample, on eight threads. `--task-timeout` must allow for that.

@@ -1,6 +1,10 @@
 //! `--reuse`: the answer of a run from scratch, without the old reads.
 
-use crate::harness::{Job, machine};
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
+    machine,
+};
 
 const CALL: &str = "logstep call --reference sim/ref.fa --quiet";
 
@@ -166,7 +170,9 @@ fn no_file_that_is_there_is_ignored_whatever_else_is_gone() {
     }
     job.sh("rm -r s; sh deliver 0 1; rm s/00000_R1* s/00001_R2*");
     job.run("--serial --reuse old").assert_success();
-    job.sh("diff -r old out");
+    // The manifest has the checksums of all the evidence. Only the files' new change times are added to that.
+    job.sh("diff -r -x evidence -x checksums.tsv old out &&
+            diff -I '\"contents_' old/evidence/manifest.json out/evidence/manifest.json");
 }
 
 #[test]
@@ -393,4 +399,56 @@ fn no_spelling_of_its_folder_hides_that_a_pattern_has_lost_files() {
     // With no old file left, only the path tells that it is the same pattern.
     job.sh("rm a/*; cp sim/reads/P0001/00001_R2* a");
     assert_all_refused(&spellings[..2]);
+}
+
+/// A job that reuses the output `old`, which was made from `L1.fq`, of about 9 MB. Both have these `options`.
+pub fn with_one_plain_lane(options: &str) -> Job {
+    let call = format!("{CALL} --samples sheet.csv {options}");
+    let job = Job::new().args(call.split_whitespace()).args(["--reuse", "old"]);
+    job.write("sheet.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,L1.fq,\n");
+    job.sh(&format!(
+        "logstep simulate --output sim --patients 1 --genome-size 400k --depth 20
+         logstep index sim/ref.fa; gzip -dc sim/reads/*/*_R1.fq.gz >L1.fq && {call} --threads 2 --output old"
+    ));
+    job
+}
+
+/// Changes the bases on one `line` of that file, and neither its size nor its date.
+pub fn hidden_edit(line: &str) -> String {
+    format!(
+        "sed {line}y/ACGT/CGTA/ L1.fq >new && ! cmp new L1.fq && touch -r L1.fq new && mv new L1.fq"
+    )
+}
+
+#[test]
+fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_noticed_and_a_copy_is_not() {
+    let _turn = machine::take_turn(2);
+    for (options, line) in [("", "202"), ("--task-size 1MiB", "$(($(wc -l <L1.fq) - 202))")] {
+        let job = with_one_plain_lane(options);
+        job.sh("cp -p L1.fq new; mv new L1.fq");
+        job.run("--threads 2").assert_success();
+        assert_eq!(job.reported("total_tasks"), 1.0);
+        job.sh("rm -r old out.state; mv out old");
+
+        job.sh(&hidden_edit(line));
+        job.run("--threads 2").assert_refused(&["L1.fq has other content", "`touch` it"]);
+        job.sh("touch L1.fq");
+        job.run("--threads 2 --overwrite").assert_success();
+        job.sh(&format!("{CALL} --samples sheet.csv {options} --serial --output scratch"));
+        job.sh("diff -r -x evidence -x checksums.tsv scratch out");
+    }
+}
+
+#[test]
+fn only_a_lane_that_has_been_touched_is_read_again() {
+    let (_turn, job) = (machine::take_turn(2), with_one_plain_lane(""));
+    let count_opens = || {
+        let host = job.start_faulty(Calls::all("open64", "*L1.fq"), Fault::Hold, "--threads 1");
+        host.wait().assert_success();
+        job.reset();
+        job.matching_calls()
+    };
+    let untouched = count_opens();
+    job.sh("chmod g+w L1.fq");
+    assert!(count_opens() > untouched);
 }

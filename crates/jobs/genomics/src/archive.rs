@@ -6,6 +6,7 @@
 mod catalogue;
 mod choice;
 mod chunk;
+mod contents;
 mod manifest;
 mod pack;
 #[cfg(test)]
@@ -15,6 +16,7 @@ pub use self::{
     catalogue::{Archived, Candidate, Catalogue},
     choice::{Choice, choose},
     chunk::Chunk,
+    contents::Contents,
     manifest::Manifest,
     pack::{Packer, Receipt, Section, read},
 };

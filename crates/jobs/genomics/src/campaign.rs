@@ -132,7 +132,7 @@ impl Campaign {
         if let Some(study) = self.study.get() {
             return Ok(study);
         }
-        let study: Study = postcard::from_bytes(cx.plan_data())?;
+        let study = plan::study_in(cx.plan_data())?;
         if let Some(planned) = study.provenance.get(bcftools::NAME) {
             bcftools::check_version(planned)?;
         }
@@ -226,8 +226,19 @@ impl Job for Campaign {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, self.options.task_size, cx)? {
-            Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),
-            Work::Archived { sample, archived } => relay::reload(sample, &archived, out, cx),
+            Work::Lane(lane, slice) => {
+                self.align(&lane, slice, out, cx)?;
+                relay::note_contents(&lane, slice, self.folders.root(), out)
+            }
+            Work::Archived { sample, archived } => {
+                let sets = plan::rows_to_reuse(cx.plan_data(), sample)?;
+                relay::emit_contents(
+                    sample,
+                    &archived.checked_contents(&sets, &self.folders)?,
+                    out,
+                )?;
+                relay::reload(sample, &archived, out, cx)
+            }
         }
     }
 

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::{file_columns::FileColumns, headings::Headings, pattern::Glob, phenotype::Phenotypes};
 pub use self::{
     lane::{Format, Lane},
-    origin::{Digest, Inventory, Paths},
+    origin::{Digest, Inventory, Paths, Version},
     pattern::Folders,
     phenotype::Sex,
     row_set::RowSet,

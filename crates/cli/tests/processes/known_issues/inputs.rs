@@ -122,16 +122,11 @@ fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {
 
 #[test]
 #[should_panic(expected = "the edit went unnoticed")]
-fn reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts() {
-    let (job, call) = (Job::new(), "logstep call --reference ref.fa --samples sheet.csv --serial");
-    job.write("sheet.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,L1.fq,\n");
-    let said = job.sh(&format!(
-        "logstep simulate --output . --patients 1 --genome-size 20k --depth 10 && logstep index ref.fa &&
-         gzip -dc reads/*/*_R1.fq.gz >L1.fq && {call} --output old &&
-         sed '202y/ACGT/CGTA/' L1.fq >new && touch -r L1.fq new && mv new L1.fq &&
-         {call} --reuse old --output changed 2>&1"
-    ));
-    assert!(said.contains("have changed"), "the edit went unnoticed");
+fn the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts() {
+    let job = crate::reuse::with_one_plain_lane("");
+    job.run("--threads 1").assert_success();
+    job.sh(&crate::reuse::hidden_edit("202"));
+    assert!(!job.run("--threads 1").status.success(), "the edit went unnoticed");
 }
 
 #[test]

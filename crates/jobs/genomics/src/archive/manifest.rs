@@ -41,7 +41,7 @@ const NAME: &str = "manifest.json";
 
 /// The version of the folder's layout: of this file, and of the frames in the others. What the
 /// frames hold is covered by the evidence's digest.
-pub(super) const FORMAT: u32 = 3;
+pub(super) const FORMAT: u32 = 4;
 
 impl Manifest {
     /// The name and the bytes of the manifest of a campaign whose samples' files have these receipts.

@@ -2,8 +2,8 @@
 //!
 //! A file is a magic line, and then a section for each of its samples. A section is frames, each a
 //! 32-bit length and that many bytes: the chunks in the genome's order, an empty frame, and the
-//! sample's tally. After it comes the inventory of the sample's files, which can be read alone. The
-//! manifest has the place and the checksum of both.
+//! sample's tally. After it come the inventory of the sample's files, and their [`Contents`]. Each can
+//! be read alone, and the manifest has its place and its checksum.
 
 use std::{
     fs::File,
@@ -17,7 +17,7 @@ use logstep_api::{Context, OutputFile};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::FOLDER;
+use super::{Contents, FOLDER};
 use crate::{
     qc::Tally,
     sheet::{Digest, Inventory},
@@ -35,6 +35,8 @@ pub struct Receipt {
     pub reads: Digest,
     inventory_bytes: u64,
     inventory_xxh64: u64,
+    contents_bytes: u64,
+    contents_xxh64: u64,
 }
 
 /// Writes the samples of one reducer.
@@ -93,7 +95,12 @@ impl Section<'_> {
         Ok(())
     }
 
-    pub fn finish(mut self, tally: &Tally, files: &Inventory) -> Result<Receipt> {
+    pub fn finish(
+        mut self,
+        tally: &Tally,
+        files: &Inventory,
+        contents: &Contents,
+    ) -> Result<Receipt> {
         self.push(&[])?;
         self.push(&tally.encode()?)?;
         let Self { pack, offset, checksum } = self;
@@ -106,9 +113,12 @@ impl Section<'_> {
             reads: tally.files,
             inventory_bytes: files.bytes().len() as u64,
             inventory_xxh64: xxh3_64(files.bytes()),
+            contents_bytes: contents.bytes().len() as u64,
+            contents_xxh64: xxh3_64(contents.bytes()),
         };
-        pack.bytes += receipt.inventory_bytes;
+        pack.bytes += receipt.inventory_bytes + receipt.contents_bytes;
         pack.out.write_all(files.bytes())?;
+        pack.out.write_all(contents.bytes())?;
         Ok(receipt)
     }
 }
@@ -157,18 +167,28 @@ pub fn read(
 
 /// The files that a section of the file at `path` was made from.
 pub fn read_inventory(path: &Path, receipt: &Receipt) -> Result<Inventory> {
+    let start = receipt.offset.saturating_add(receipt.bytes);
+    let bytes = read_checked(path, start, receipt.inventory_bytes, receipt.inventory_xxh64)?;
+    Ok(Inventory::from_bytes(&bytes))
+}
+
+/// What those files held.
+pub fn read_contents(path: &Path, receipt: &Receipt) -> Result<Contents> {
+    let start =
+        receipt.offset.saturating_add(receipt.bytes).saturating_add(receipt.inventory_bytes);
+    let bytes = read_checked(path, start, receipt.contents_bytes, receipt.contents_xxh64)?;
+    Ok(Contents::from_bytes(&bytes))
+}
+
+fn read_checked(path: &Path, start: u64, length: u64, xxh64: u64) -> Result<Vec<u8>> {
     let unreadable = || format!("cannot read {}", path.display());
     let file = File::open(path).with_context(unreadable)?;
     let size = file.metadata().with_context(unreadable)?.len();
-    let start = receipt.offset.saturating_add(receipt.bytes);
-    ensure!(
-        size.saturating_sub(start) >= receipt.inventory_bytes,
-        damaged(path, "it is truncated")
-    );
-    let mut bytes = vec![0; receipt.inventory_bytes as usize];
+    ensure!(size.saturating_sub(start) >= length, damaged(path, "it is truncated"));
+    let mut bytes = vec![0; length as usize];
     file.read_exact_at(&mut bytes, start).with_context(unreadable)?;
-    ensure!(xxh3_64(&bytes) == receipt.inventory_xxh64, damaged(path, "a checksum is wrong"));
-    Ok(Inventory::from_bytes(&bytes))
+    ensure!(xxh3_64(&bytes) == xxh64, damaged(path, "a checksum is wrong"));
+    Ok(bytes)
 }
 
 fn damaged(path: &Path, how: &str) -> String {

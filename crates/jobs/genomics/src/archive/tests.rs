@@ -9,10 +9,11 @@ use anyhow::Result;
 use logstep_api::{Context, FileSink, NamedOutputs, NodeContext};
 use serde_json::{Value, json};
 
-use super::{Chunk, Manifest, Packer, manifest::FORMAT};
+use super::{Chunk, Contents, Manifest, Packer, manifest::FORMAT};
 use crate::{qc::Tally, sheet::Inventory};
 
 const INVENTORY: &[u8] = b"version place   pattern path    ";
+const CONTENTS: &[u8] = b"a piece ";
 
 const ADVICE: &str = "the encoding of evidence has changed: raise the format's version, FORMAT in \
                       archive/manifest.rs, and then bring this test up to date";
@@ -37,9 +38,9 @@ impl FileSink for Sink {
 
 #[test]
 fn the_layout_changes_only_with_the_formats_version() {
-    assert_eq!(FORMAT, 3, "the format has a new version, so bring this test up to date");
+    assert_eq!(FORMAT, 4, "the format has a new version, so bring this test up to date");
     let pinned = json!({
-        "format": 3,
+        "format": 4,
         "made_with": { "name": "value" },
         "samples": [{
             "sample": "a",
@@ -55,6 +56,8 @@ fn the_layout_changes_only_with_the_formats_version() {
             "reads": { "files": 7, "read_groups": 8 },
             "inventory_bytes": 9,
             "inventory_xxh64": 10,
+            "contents_bytes": 11,
+            "contents_xxh64": 12,
         }],
     });
     let manifest: Manifest = serde_json::from_value(pinned.clone()).expect(ADVICE);
@@ -69,6 +72,7 @@ fn the_layout_changes_only_with_the_formats_version() {
         &(tally.len() as u32).to_le_bytes(),
         &tally,
         INVENTORY,
+        CONTENTS,
     ];
     assert_eq!(file_of_one_window(300, b"data").unwrap(), pinned.concat(), "{ADVICE}");
 }
@@ -82,7 +86,11 @@ fn file_of_one_window(window: u32, evidence: &[u8]) -> Result<Vec<u8>> {
     chunk.push(window, evidence)?;
     let mut section = packer.start(0, &cx)?;
     section.push(chunk.bytes())?;
-    section.finish(&Tally::default(), &Inventory::from_bytes(INVENTORY))?;
+    section.finish(
+        &Tally::default(),
+        &Inventory::from_bytes(INVENTORY),
+        &Contents::from_bytes(CONTENTS),
+    )?;
     packer.finish()?;
     Ok(fs::read(file.path())?)
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use logstep_align::{AltContigs, Genome};
 use logstep_api::{Input, Layout, Plan, Setting, Source, parallel};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,10 +19,25 @@ use crate::{
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let (mut plan, sheet, study) = without_sources(reference, sheet, options)?;
     plan.sources = sources(&sheet, &study, options)?;
+    let reused = if options.reuse.is_empty() { Vec::new() } else { sheet.row_sets() };
+    let rows = reused.chunk_by(|a, b| a.sample() == b.sample()).map(postcard::to_stdvec);
+    plan.data = postcard::to_stdvec(&(rows.collect::<Result<Vec<_>, _>>()?, &study))?;
     if options.cram {
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
     Ok(plan)
+}
+
+/// The study in a plan's `data`.
+pub fn study_in(data: &[u8]) -> Result<Study> {
+    Ok(postcard::from_bytes::<(Vec<&[u8]>, _)>(data)?.1)
+}
+
+/// The rows of a `sample` that may be reused. Its item does without them, since an edit of the sheet may
+/// move them and change nothing.
+pub fn rows_to_reuse(data: &[u8], sample: u32) -> Result<Vec<RowSet>> {
+    let all: Vec<&[u8]> = postcard::from_bytes(data)?;
+    Ok(postcard::from_bytes(all.get(sample as usize).context("the plan lacks a sample's rows")?)?)
 }
 
 /// See [`Job::find_inputs`](logstep_api::Job::find_inputs). Only `--reuse` makes it need the reference.
@@ -118,7 +133,6 @@ fn without_sources(
             .chain(options.par.clone())
             .collect(),
         layout: Layout::Joined(Campaign::VCF.into()),
-        data: postcard::to_stdvec(&study)?,
         ..Plan::new(0)
     };
     Ok((plan, sheet, study))

@@ -13,7 +13,7 @@ use logstep_api::{Context, Emit, Result, Values};
 use super::twins::{Lanes, Note};
 use crate::{
     align::Hashes,
-    archive::{self, Archived, Chunk, Receipt, Section},
+    archive::{self, Archived, Chunk, Contents, Receipt, Section},
     baseline::{self, REGION_WINDOWS},
     cram::{ArchivedCram, Checksums},
     evidence::Evidence,
@@ -52,6 +52,9 @@ const SEAMS: u64 = INVENTORY + 1;
 /// The order of a [`Note`] among its sample's tallies.
 const NOTE: u64 = SEAMS + 1;
 
+/// The order of a piece of the [`Contents`] of a sample's files, among its tallies and among its chunks.
+const CONTENTS: u64 = NOTE + 1;
+
 /// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths.
 pub fn note_reads(lane: &Lane, slice: Slice, hashes: Hashes, out: &mut dyn Emit) -> Result<()> {
     let note = Note {
@@ -76,6 +79,20 @@ pub fn name_files(lane: &Lane, root: &Path, out: &mut dyn Emit) -> Result<()> {
     let versions = lane.versions(root)?;
     let tally = Tally { files: Digest::of(lane, &versions), ..Tally::default() };
     emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, &versions, lane.source), out)
+}
+
+/// Says what a slice's share of its lane's files holds.
+pub fn note_contents(lane: &Lane, slice: Slice, root: &Path, out: &mut dyn Emit) -> Result<()> {
+    for (file, version) in lane.known_files().iter().zip(lane.versions(root)?) {
+        emit_contents(lane.sample, &Contents::of(file, version, slice, root)?, out)?;
+    }
+    Ok(())
+}
+
+/// Adds to what the sample's files are known to hold.
+pub fn emit_contents(sample: u32, contents: &Contents, out: &mut dyn Emit) -> Result<()> {
+    let key = ReadKey::Tally { sample }.encode();
+    contents.pieces().try_for_each(|piece| out.emit_ordered(&key, CONTENTS, piece))
 }
 
 fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit) -> Result<()> {
@@ -154,7 +171,7 @@ impl<'a> Sender<'a> {
         let mut lanes = Lanes::default();
         while let Some(pair) = values.next_pair()? {
             match pair.order {
-                INVENTORY => out.emit_ordered(&self.file_key, INVENTORY, pair.value)?,
+                INVENTORY | CONTENTS => out.emit_ordered(&self.file_key, pair.order, pair.value)?,
                 SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
                 NOTE => lanes.add(postcard::from_bytes(pair.value)?),
                 _ => sum += postcard::from_bytes(pair.value)?,
@@ -204,8 +221,10 @@ pub fn receive(
     cx: &Context,
 ) -> Result<(Profile, Receipt, Option<Checksums>)> {
     let (mut profile, mut copied, mut inventory) = (Profile::default(), None, Vec::new());
+    let mut contents = Vec::new();
     while let Some(pair) = values.next_pair()? {
         match pair.order {
+            CONTENTS => contents.extend_from_slice(pair.value),
             PROFILE => profile.merge(postcard::from_bytes(pair.value)?),
             INVENTORY => inventory.extend_from_slice(pair.value),
             CRAM => {
@@ -224,6 +243,10 @@ pub fn receive(
         }
     }
     gvcf.map_or(Ok(()), Gvcf::finish)?;
-    let receipt = section.finish(&profile.tally, &Inventory::from_bytes(&inventory))?;
+    let receipt = section.finish(
+        &profile.tally,
+        &Inventory::from_bytes(&inventory),
+        &Contents::from_bytes(&contents),
+    )?;
     Ok((profile, receipt, copied))
 }

@@ -170,6 +170,11 @@ impl Inventory {
         self.0.len()
     }
 
+    /// Whether it has a file of this version.
+    pub fn has(&self, version: Version) -> bool {
+        self.0.binary_search_by_key(&version.0, |mark| mark[0]).is_ok()
+    }
+
     /// Whether it has each file of `other`, unchanged.
     pub fn includes(&self, other: &Self) -> bool {
         let mut ours = self.0.iter();
@@ -225,6 +230,11 @@ impl FromIterator<Self> for Inventory {
 }
 
 impl Version {
+    /// As it is stored.
+    pub fn bytes(self) -> [u8; 8] {
+        self.0
+    }
+
     pub(super) fn new((path, stamp): &(PathBuf, FileStamp), excerpts: u32) -> Self {
         let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
         let content = xxh3_64_with_seed(&excerpts.to_le_bytes(), stamp);

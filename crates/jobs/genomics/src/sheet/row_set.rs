@@ -105,10 +105,16 @@ impl RowSet {
 
     /// Those of its files that are there, with or without their mates.
     pub fn files_left(&self, folders: &Folders) -> Result<Inventory> {
+        let (left, versions): (Vec<_>, Vec<_>) = self.versions_left(folders)?.into_iter().unzip();
+        Ok(Inventory::of(&left, &versions, self.source))
+    }
+
+    /// The same files, each with its version.
+    pub fn versions_left(&self, folders: &Folders) -> Result<Vec<((PathBuf, FileStamp), Version)>> {
         let matches = self.matches(folders, DeadLinks::Skip)?;
         let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
         let versions = stamps::in_parallel(&left, |file| Version::read(file, folders.root()))?;
-        Ok(Inventory::of(&left, &versions, self.source))
+        Ok(left.into_iter().zip(versions).collect())
     }
 
     /// The ways to spell each pattern of `sets`.

@@ -25,7 +25,7 @@ A host with new mounts that has yet to check the plan by then looks for new inpu
 and it must finish. In another it lacks a mount and the others have yet to start. It sees the same in both.
 The same goes for several hosts, if the only sound one has yet to speak, or hangs for longer than the output waits: no wait tells it from one that hangs for good, and the job promises to go on without that.
 Only the eight commonest tables plan and list, since thousands of hosts that all differ would each list ten million lanes. The census now counts for the others too, eight at a time and once each,
-until they have taken four minutes between them. That hears every table of a small job. To hear 8,000 of a large one would take 80 billion looks at files. A rerun still hears only the first eight.
+until they have taken four minutes between them. That hears every table of a small job. To hear 8,000 of a large one would take 80 billion looks at files. A rerun still hears only the first eight, and the same budget has not been tried there.
 Equal tables can hide different folders, as when a mount comes or goes after its host has started, or an automounter fails. In one run most hosts lack the mount, and one has it. In another, one host has
 a stale copy with more in it, and that must not end the job. Every host sees the same in both, so the odd one is excluded and named.
 

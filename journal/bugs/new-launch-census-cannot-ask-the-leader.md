@@ -8,6 +8,6 @@
 
 **Fix.** It counts directly.
 
-**Test.** `census::or_it_is_the_leaders_host` and the test after it.
+**Test.** `census::or_it_is_the_leaders_host` and the test after it. Both fail if that host dials itself.
 
 **Cost.** None.

@@ -57,8 +57,8 @@ status=$?
 # srun gives the worst status of its tasks, which for a lost host says nothing of the job. So ask.
 ((status == 75 || status > 128)) || finish $status
 after=$(logstep status --json "$state")
-# An ending counts only if it is new. Until a launch has begun, the status is the earlier job's.
-if $knows_before && ! { is_same epoch && is_same state; }; then
+# An ending counts only in a new epoch. Until a launch has begun, the status is the earlier job's.
+if $knows_before && ! is_same epoch; then
   case $after in
   *'"state":"complete"'*) finish 0 ;;
   *'"state":"failed"'*) finish 1 ;;

@@ -470,6 +470,7 @@ fn survey(
     if let Some((_, sealed)) = &history.finished
         && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
     {
+        output::check_is_no_copy(&commit_log, sealed, output)?;
         output::finish_for_leader(&commit_log, sealed, Arc::default())?;
         history = History::read(&commit_log, records)?;
     }

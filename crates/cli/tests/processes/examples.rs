@@ -113,6 +113,16 @@ fn the_batch_script_does_not_take_an_earlier_ending_for_its_own() {
 }
 
 #[test]
+fn nor_an_earlier_output_that_its_command_has_only_published() {
+    let job = batch_job();
+    let _ = job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, "").wait();
+    job.assert_no_output();
+    // The first thing that `--overwrite` does is to publish the sealed folder.
+    job.write("srun", "logstep stream --input in --output out; exit 75");
+    job.run("--overwrite").assert_code(75);
+}
+
+#[test]
 fn the_batch_script_does_not_requeue_for_ever() {
     let job = batch_job();
     job.run("--dry-run").assert_success();

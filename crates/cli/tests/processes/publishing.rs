@@ -471,3 +471,14 @@ fn one_failed_look_at_a_folder_that_another_host_has_made_does_not_end_an_overwr
     job.finish([job.start_faulty(look, Fault::Error(Errno::STALE), &options[1]), first]);
     assert!(job.matching_calls() > 0);
 }
+
+#[test]
+fn an_overwrite_in_a_copy_of_a_sealed_project_publishes_nothing_in_the_original() {
+    let job = job("old");
+    kill_before_the_rename(&job, ONE);
+    let said = job.sh("mkdir copy; cp -a in out.state copy; cd copy
+         ! logstep stream --input in --map cat --output out --overwrite 2>&1");
+    job.assert_no_output();
+    assert!(said.contains("is a copy"), "{said}");
+    job.finish([job.start(ONE)]);
+}

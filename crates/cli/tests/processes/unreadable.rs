@@ -52,6 +52,15 @@ fn a_sealed_folder_with_an_unreadable_file_is_withdrawn() {
 }
 
 #[test]
+fn a_leader_that_alone_cannot_read_what_it_seals_leaves_that_to_another() {
+    let (job, hosts) = (Job::grouping(b"b\na\n"), Job::loopback_hosts(3));
+    let options = |index| format!("{hosts} --host-index {index} --nodes 1 --start-wait 5m");
+    let reads = Calls::all("pread64", "*.staging/checksums.tsv");
+    let _sick = job.start_faulty(reads, Fault::Error(Errno::IO), &options(0));
+    job.finish([1, 2].map(|index| job.start(&options(index))));
+}
+
+#[test]
 fn a_short_outage_while_the_links_to_the_shared_files_are_made_fails_nothing() {
     let job = Job::grouping(b"b\na\n");
     // Up to three local folders fail, and then the one in the state folder, more than twice.

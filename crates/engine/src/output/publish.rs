@@ -44,9 +44,13 @@ use crate::{
 pub enum Fate {
     /// It is the output.
     Published,
-    /// It was found damaged, for this reason, and will never be the output. Its seal is void, and
-    /// the job goes on.
-    Withdrawn(String),
+    /// It was found damaged, and will never be the output. Its seal is void, and the job goes on.
+    Withdrawn {
+        /// What was found.
+        problem: String,
+        /// This host could not read a file, which another might.
+        was_unreadable: bool,
+    },
 }
 
 /// What a publisher finds, once caches have had their time.
@@ -76,7 +80,12 @@ pub fn publish(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -
                     true => Ok(()),
                     false => Err(error),
                 })?;
-                return Ok(Fate::Withdrawn(error.map(|it| it.to_string()).unwrap_or_default()));
+                let was_unreadable = matches!(
+                    error.as_ref().and_then(anyhow::Error::downcast_ref),
+                    Some(Error::Damaged { flaw, .. }) if flaw.may_pass()
+                );
+                let problem = error.map(|it| it.to_string()).unwrap_or_default();
+                return Ok(Fate::Withdrawn { problem, was_unreadable });
             }
             (Finding::Deleted, _) if !has_restaged => restage(commit_log, sealed, &folders)?,
             (_, Some(error)) => return Err(error),
@@ -280,6 +289,19 @@ fn has_gone_on(commit_log: &CommitLog, sealed: &Sealed) -> Result<bool> {
 fn pin<'a>(commit_log: &'a CommitLog, sealed: &Sealed) -> Option<Pinned<'a>> {
     let out = own_out_folder(commit_log, sealed);
     Pinned::new(&Folders::new(commit_log.anchor(), &out, Arc::default()), commit_log)
+}
+
+/// Refuses a command for another `output` that has a copy of the sealed job's state folder. To settle that
+/// seal would publish the original's output.
+pub fn check_is_no_copy(commit_log: &CommitLog, sealed: &Sealed, output: &Path) -> Result<()> {
+    ensure!(
+        sealed.output == output || parent(&sealed.staging) == own_out_folder(commit_log, sealed),
+        "{} has been moved or is a copy, and its job has yet to publish {}. If it was moved, move it \
+         back. A copy's state folder can be removed, to start over",
+        commit_log.anchor().home().display(),
+        sealed.output.display()
+    );
+    Ok(())
 }
 
 /// The folder that the seal names, unless the state folder has been moved or copied since. That one

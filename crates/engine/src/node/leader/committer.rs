@@ -1,7 +1,7 @@
 //! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
 
 use std::{
-    mem,
+    io, mem,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -23,6 +23,7 @@ use logstep_protocol::{
     snapshot::PhaseWriter,
 };
 use logstep_store::{anchor::WrongMount, log::LogError};
+use rustix::io::Errno;
 
 use super::{
     epoch_writer::{EpochWriter, Stop},
@@ -49,6 +50,8 @@ pub struct Committer {
     stale_links: Vec<PathBuf>,
     /// The resources used since the last record.
     usage: Usage,
+    /// The last folder that it sealed was withdrawn for a file that this host could not read.
+    has_failed_to_read_a_seal: bool,
 }
 
 /// How far the output has come.
@@ -76,7 +79,11 @@ impl Committer {
             recovered.map_err(|error| stop(&writer, &runtime, error.into())).ok()?;
         let (phases, output, usage) =
             (PhaseWriter::new(ledger.clone()), Output::Unstaged, Usage::default());
-        Some((Self { writer, runtime, phases, output, stale_links, usage }, ledger))
+        let has_failed_to_read_a_seal = false;
+        Some((
+            Self { writer, runtime, phases, output, stale_links, usage, has_failed_to_read_a_seal },
+            ledger,
+        ))
     }
 
     pub fn log_len(&self) -> u64 {
@@ -228,7 +235,15 @@ impl Committer {
                 self.output = Output::Sealed(publication);
                 OutputOutcome::Delegated(ops)
             }
-            Next::Done(Fate::Withdrawn(problem)) => {
+            Next::Done(Fate::Withdrawn { problem, was_unreadable }) => {
+                // The last check has no witness, and new files are seldom bad twice running.
+                if mem::replace(&mut self.has_failed_to_read_a_seal, was_unreadable)
+                    && was_unreadable
+                    && self.writer.opening.view.hosts.len() > 1
+                {
+                    let cause = Error::new(io::Error::from(Errno::IO));
+                    return Err(Stop::Sealed(Err(cause.context(problem))));
+                }
                 OutputOutcome::Withdrawn(publication.name, problem)
             }
             Next::Done(Fate::Published) => return Err(Stop::Sealed(Ok(()))),

@@ -14,14 +14,14 @@ and counts for only 30 s while the script is in logstep's own code. The first ho
 Nor does a host's own pause count as the first's silence now, and all fail if the first host's own code has. A second tester found that process killed by a scheduler's signal, and waited for by `os.wait()`. It now ignores those, and is no child.
 
 The sign ended with the `with` block, so the others began a second job too soon. To fail if the script had asked outside a block missed work at the end of the block, and stopped a script that only prints there.
-Now the sign lasts until that host's next job or its exit, and the others watch those of earlier jobs too. Only if there is none, as before the first job, do they fail after `start_wait`.
+Now the sign lasts until that host's next job or its exit, and the others watch those of earlier jobs too. They fail if there is none, as before the first job, or if that host is lost and the script has asked between the jobs, unless it only prints there.
+A file that all hosts had once written, and that only the first updates, passed for everybody's. Now it does only if this script has written it after the same line.
 
-A lost first host's file was not known if a program writes it, or if no launch had reached that line. The others now take the names in the code under the `if`, in its variables and in the functions that it calls, apart from what is only printed or read (`_guards`).
+**Open.** A lost first host's file is not known if a program or a library in C writes it, or if no launch has seen it written at that line. An older version is then used. So it is if that host's own code raises an `OSError` in the block, which passes for its loss.
+An attempt took the names in the code under the `if`, in its variables and in the functions that it calls. It missed `args.model` and names that are put together, took a report's words for 400,000 patterns, failed a job for a message, and kept the script's local variables alive. It was taken out.
+To stop whenever that host is lost would stop every script that only writes a summary there.
 
-**Open.** An older version is still used if that code does not name the file, or if the answer was kept in a variable. No fix is possible in general. Take two scripts that run a tool there, and lose that host before it does.
-In one the tool writes a file that the step reads, and the job must stop. In the other it draws a plot, and the job must go on. The other hosts see the same, and may not run the tool to find out: it is to run once.
-
-**Test.** `python/tests/test_script_files.py`. Expected to fail: the last case of `test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached`. The same wait keeps the other ranks of one host from giving up on a first rank that is busy for five minutes.
+**Test.** `python/tests/test_script_files.py`. Expected to fail: `test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached`, and the test after it. The same wait keeps the other ranks of one host from giving up on a first rank that is busy for five minutes.
 
 **Cost.** The first host has one more process, which writes a small file twice a second. A script that asks `is_first_host` waits for it, and for 10 s more if it is lost, or for `start_wait` if it never starts.
-A job whose steps read what a lost first host writes has to be resumed. So has one in which that host would only have handed the file to other code, at a line that it has never passed or that starts a program.
+A job whose steps read what a lost first host writes has to be resumed. So has a second job, if that host would have done more than print before it. A first host that exits with an error in the block, even from a signal's handler, fails the others.

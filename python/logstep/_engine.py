@@ -11,7 +11,7 @@ import signal
 import subprocess
 import sysconfig
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import Any, Iterable, Iterator, NamedTuple
@@ -122,7 +122,9 @@ def _keeping_statuses() -> Iterator[None]:
     finally:
         ctypes.CDLL(None).sigaction(signal.SIGCHLD, before, None)
         # For the script's own children that have ended meanwhile.
-        os.kill(os.getpid(), signal.SIGCHLD)
+        with suppress(ChildProcessError):
+            if os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                os.kill(os.getpid(), signal.SIGCHLD)
 
 
 @_keeping_statuses()

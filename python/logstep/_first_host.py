@@ -7,13 +7,13 @@ functions may not use a file that it would have written meanwhile.
 When steps are reused, it may be far ahead, and have written the same files again. So the others take
 its word on whether those have changed.
 
-    runs/first-N              Its sign of life in run N, which `_beat` keeps up until its next job or its end.
-    inputs/first-host/        Notes of the files that it writes, each by the line at which it had asked.
-    inputs/first-host-lines/  Notes of the lines after which it has started no program, so that those are all.
+    runs/first-N        Its sign of life in run N, which `_beat` keeps up until its next job or its end.
+    inputs/first-host/  Notes of the files that it writes, each by the line at which it had asked.
 """
 
 from __future__ import annotations
 
+import ast
 import atexit
 import json
 import os
@@ -24,17 +24,17 @@ import sys
 import time
 from contextlib import suppress
 from enum import Enum
-from fnmatch import fnmatchcase
 from pathlib import Path
 from types import FrameType
 from typing import AbstractSet, Any, Callable, Iterable, NamedTuple
 
 from . import _beat, _engine, _script_reads
 from ._errors import JobFailed, warn
-from ._guards import Guard
 from ._inputs import READ, accesses
 from ._notes import Notes
-from ._storage import exists, is_file, make_folder, refresh_name, wait_for
+from ._outline import source_of
+from ._stops import STOPPED
+from ._storage import exists, make_folder, refresh_name, wait_for
 
 _SILENT_SECONDS = 10
 # Its script's own code may take any time. In ours it has this long, once another host waits for it.
@@ -45,7 +45,7 @@ _FILES_NOTED = 100
 _ANYWHERE = "anywhere"
 # A longer time between two looks is this host's own pause, and says nothing of the first.
 _LOOK_SECONDS = 3
-_WATCHED = "watched"
+_HARMLESS = "print", "len", "sum", "min", "max", "round", "sorted", "list", "dict", "str"
 
 
 class Phase(str, Enum):
@@ -80,16 +80,13 @@ class FirstHostFiles(NamedTuple):
 
     # If the step begins without it.
     unready: AbstractSet[str] = frozenset()
-    # And patterns for the names of those that it has not been seen to write.
-    suspect: AbstractSet[str] = frozenset()
     # If it has got this far, with the changes that it has found. None if it has got further.
     vouched: AbstractSet[str] = frozenset()
     changed: dict[str, str] | None = None
 
     def check(self, used: set[str]) -> None:
         """After a call, with the files that it has used."""
-        suspect = {it for it in used if _matches(it, self.suspect) and is_file(it)}
-        if unready := self.unready & used or suspect and _only_its_own([suspect]):
+        if unready := self.unready & used:
             raise JobFailed(
                 f"the first host was lost before this step, and only its script writes "
                 f"{min(unready)}: run the script again. The steps before are saved"
@@ -101,13 +98,14 @@ class _Script:
 
     def __init__(self) -> None:
         self.has_asked = False
-        # Where it has asked since its last step, by line.
-        self.guards: dict[str, Guard] = {}
+        # The files and lines at which it has since its last step, outside any job. There nobody sees
+        # what the first host writes.
+        self.unseen: set[tuple[str, int]] = set()
         # On the first host: the jobs that it has left, and in which it still shows life.
         self.left: list[_Leading] = []
         # On the others: the jobs in which it may, with the newest last, and what it has failed to write.
         self.followed: list[_Following] = []
-        self.missed = FirstHostFiles()
+        self.missed: set[str] = set()
 
 
 _SCRIPT = _Script()
@@ -132,8 +130,9 @@ class FirstHost:
         if place.launch and place.is_first:
             self._role = _Leading(sign, self._state, self._latest_line)
         elif place.launch:
-            self._role = _Following(sign, self._state, place.start_wait)
-            _SCRIPT.followed.append(self._role)
+            self._role = role = _Following(sign, self._state, place.start_wait)
+            _SCRIPT.followed.append(role)
+            _script_reads.before_emptying[role] = lambda path: role.note_own(path, self._lines)
 
     def close(self, error: BaseException | None) -> None:
         if isinstance(self._role, _Leading):
@@ -141,27 +140,24 @@ class FirstHost:
             _SCRIPT.left.append(self._role)
         elif self._role:
             self._role.is_open = False
+            del _script_reads.before_emptying[self._role]
         self._role = None
 
     def asked_in(self, frame: FrameType) -> None:
         line = f"{frame.f_code.co_name}:{frame.f_lineno}"
         _SCRIPT.has_asked, self._lines = True, [*(it for it in self._lines if it != line), line]
-        if isinstance(self._role, _Leading):
-            self._role.watched.add(line)
-        elif line not in _SCRIPT.guards:
-            _SCRIPT.guards[line] = Guard(frame)
+        if not self._role:
+            _SCRIPT.unseen.add((frame.f_code.co_filename, frame.f_lineno))
 
     def meet(self, step: int, is_finished: Callable[[], bool]) -> FirstHostFiles:
         """Before a step."""
         files = FirstHostFiles()
         self.tell(step=step, changed=None, phase=Phase.ARRIVED)
-        if isinstance(self._role, _Leading):
-            self._role.note_watched()
-        elif self._role and _SCRIPT.has_asked:
+        if isinstance(self._role, _Following) and _SCRIPT.has_asked:
             files = self._role.await_first(step, self._lines, is_finished)
         self._lines = []
         if self._role:
-            _SCRIPT.guards.clear()
+            _SCRIPT.unseen.clear()
         return files
 
     def tell(self, **news: Any) -> None:
@@ -176,11 +172,8 @@ class FirstHost:
 class _Leading:
     def __init__(self, sign: Path, state: str, line: Callable[[], str | None]) -> None:
         self._sign, self._state, self._line = sign, state, line
-        self._notes, self._line_notes = _notes_in(state)
+        self._notes = Notes(Path(state, "inputs", "first-host"))
         self._noted: set[tuple[str, str]] = set()
-        # Since the last step: the lines at which it has asked, and whether a write may have gone unseen.
-        self.watched: set[str] = set()
-        self._is_blind = False
         self._now = _State(secrets.token_hex(8), 0, None, Phase.PASSED)
         self._file = os.memfd_create("logstep-first-host")
         self.tell()
@@ -218,35 +211,26 @@ class _Leading:
                     state = json.dumps(self._now._replace(phase=Phase.FAILED))
                     _beat.publish(str(self._sign), sign.beat + 1, state.encode())
 
-    def note_watched(self) -> None:
-        lines = () if self._is_blind else sorted(self.watched)
-        self.watched, self._is_blind = set(), False
-        # Without it, more files are suspect.
-        with suppress(OSError):
-            for line in lines:
-                make_folder(Path(self._state, "inputs"))
-                self._line_notes.add([(_WATCHED, line)])
-
     def _note_writes(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_heeded = event in _script_reads.WRITES and _script_reads.is_listening()
-        if not (is_heeded and self._now.phase == Phase.PASSED and (line := self._line())):
-            return
-        has_room = len(self._noted) < _FILES_NOTED
-        self._is_blind |= not has_room or event in ("os.system", "subprocess.Popen")
-        with suppress(OSError, TypeError, ValueError):
-            written = (path for path, how in accesses(event, arguments) if how != READ)
-            pairs = {(line, it) for it in written if not it.startswith(f"{self._state}/")}
-            if has_room and (new := pairs - self._noted):
-                self._noted |= new
-                make_folder(Path(self._state, "inputs"))
-                self._notes.add(sorted(new))
+        has_room = self._now.phase == Phase.PASSED and len(self._noted) < _FILES_NOTED
+        if is_heeded and has_room and (line := self._line()):
+            with suppress(OSError, TypeError, ValueError):
+                written = (path for path, how in accesses(event, arguments) if how != READ)
+                pairs = {(line, it) for it in written if not it.startswith(f"{self._state}/")}
+                if new := pairs - self._noted:
+                    self._noted |= new
+                    make_folder(Path(self._state, "inputs"))
+                    self._notes.add(sorted(new))
 
 
 class _Following:
     def __init__(self, sign: Path, state: str, start_wait: float) -> None:
         self.is_open = True
         self._sign = sign
-        self._notes, self._line_notes = _notes_in(state)
+        self._notes = Notes(Path(state, "inputs", "first-host"))
+        # What this script has written after each line.
+        self._own: dict[str, set[str]] = {}
         # The first host may be at work under an earlier answer, and can only show that in an earlier job.
         self._may_be_preparing = _SCRIPT.has_asked
         # A sign that never changes may be that of an earlier launch.
@@ -275,7 +259,7 @@ class _Following:
         if not first or first.step < step:
             return self._go_on_without(step, lines, written)
         self._unmatched.clear()
-        _SCRIPT.missed = FirstHostFiles()
+        _SCRIPT.missed.clear()
         vouched = _only_its_own(written.values() if has_compared() else ())
         return FirstHostFiles(
             vouched=vouched, changed=first.changed if first.step == step else None
@@ -288,28 +272,26 @@ class _Following:
         phases = [it._live.phase for it in (*earlier, self) if it._live]
         if phases[-1:] == [Phase.FAILED]:
             raise JobFailed(f"the first host's script has failed before step {step}")
-        could_show_life = self._live or earlier and not earlier[-1]._is_removed()
-        if self._may_be_preparing and not could_show_life:
-            raise JobFailed(
-                "the first host has not begun this job, and may still be making its inputs: do "
-                "that inside this job's `with` block, or give a longer start_wait"
-            )
+        if not self._live and self._may_be_preparing:
+            is_lost = earlier and not earlier[-1]._is_removed()
+            if not (is_lost and all(_only_prints(*it) for it in _SCRIPT.unseen)):
+                raise JobFailed(
+                    "the first host has not begun this job, and may not have made its inputs: run "
+                    "the script again. If that host is only slow, give a longer start_wait"
+                )
         if not self._unmatched:
             warn(f"step {step} begins without the first host, and what only it does is not done")
         self._unmatched.update(lines, [_ANYWHERE])
-        watched = self._line_notes.read().get(_WATCHED, set()).intersection(lines)
-        suspect = set(_SCRIPT.missed.suspect)
-        for line, guard in _SCRIPT.guards.items():
-            # Such a name may stand for another file in each round.
-            suspect.update(
-                name
-                for name in guard.patterns()
-                if line not in watched or any(_matches(it, {name}) for it in written.get(line, ()))
-            )
-        missed = set(_SCRIPT.missed.unready).union(*(written.get(line, ()) for line in lines))
-        _SCRIPT.missed = FirstHostFiles(missed, suspect)
-        unready = _only_its_own([missed, *(written.get(it, set()) for it in self._unmatched)])
-        return FirstHostFiles(unready, suspect)
+        # Some of those every script writes there. Before any line, that is all that it has written.
+        self._own[_ANYWHERE] = set(_script_reads.written())
+        missed = {it: written.get(it, set()) - self._own.get(it, set()) for it in self._unmatched}
+        _SCRIPT.missed.update(*(missed[line] for line in lines))
+        return FirstHostFiles(unready=_only_its_own([_SCRIPT.missed]).union(*missed.values()))
+
+    def note_own(self, path: str, lines: list[str]) -> None:
+        """This script writes a file, and has asked at those lines since its last step."""
+        for line in (*lines, *self._unmatched):
+            self._own.setdefault(line, set()).add(path)
 
     def _look(self) -> bool:
         """Whether it is lost."""
@@ -346,11 +328,6 @@ class _Following:
         return not exists(self._sign if self._last else self._sign.parent)
 
 
-def _notes_in(state: str) -> tuple[Notes, Notes]:
-    inputs = Path(state, "inputs")
-    return Notes(inputs / "first-host"), Notes(inputs / "first-host-lines", are_durable=False)
-
-
 def _read(sign: Path) -> _Sign | None:
     refresh_name(sign)
     # A crash of storage may have left it empty.
@@ -361,12 +338,29 @@ def _read(sign: Path) -> _Sign | None:
 
 
 def _ending(error: BaseException | None) -> Phase:
+    if isinstance(error, SystemExit):
+        return Phase.LEFT if error.code in (None, 0, STOPPED) else Phase.FAILED
     is_the_hosts = isinstance(error, (OSError, MemoryError, JobFailed))
     return Phase.FAILED if isinstance(error, Exception) and not is_the_hosts else Phase.LEFT
 
 
-def _matches(path: str, patterns: AbstractSet[str]) -> bool:
-    return any(fnmatchcase(os.path.basename(path), it) for it in patterns)
+def _only_prints(file: str, line: int) -> bool:
+    """Whether an `if` asks at that line, and plainly writes no file."""
+    with suppress(SyntaxError, ValueError):
+        for node in ast.walk(ast.parse(source_of(file))):
+            if isinstance(node, ast.If) and node.lineno <= line <= node.test.end_lineno:
+                parts = [it for part in (node.test, *node.body) for it in ast.walk(part)]
+                return all(map(_is_harmless, parts))
+    return False
+
+
+def _is_harmless(node: ast.AST) -> bool:
+    if isinstance(node, ast.Call):
+        files = [
+            getattr(it.value, "attr", None) for it in node.keywords if it.arg in ("file", None)
+        ]
+        return getattr(node.func, "id", None) in _HARMLESS and files in ([], ["stderr"])
+    return isinstance(node, ast.Expr) or not isinstance(node, (ast.stmt, ast.NamedExpr))
 
 
 def _only_its_own(written: Iterable[set[str]]) -> set[str]:

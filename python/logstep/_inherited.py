@@ -30,7 +30,7 @@ _THREAD_LIMITS = [
 _POOLS = {"polars": r"polars-\d|rayon|async-executor", "tensorflow": "tf_", "jax": "tf_"}
 _LOCK_SECONDS = 10
 _OMP_PAUSE_SOFT = 1
-_IMPORTER = os.getpid()
+_PF_FORKNOEXEC = 0x40
 
 
 def refuse_lost_pools(packages: set[str]) -> None:
@@ -70,7 +70,8 @@ def thread_limiters() -> list[Any]:
 def end_idle_threads() -> None:
     """In the script. A fork would wait for GNU OpenMP's, if a library asks for threads by number."""
     # A script that is itself a fork would wait for them here.
-    if os.getpid() == _IMPORTER and len(os.listdir("/proc/self/task")) > 1:
+    flags = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[6])
+    if not flags & _PF_FORKNOEXEC:
         for pause in _functions("libgomp", ["omp_pause_resource_all"]):
             pause(_OMP_PAUSE_SOFT)
 
@@ -89,6 +90,7 @@ def limit_threads(limiters: list[Any]) -> None:
     if pool := sys.modules.get("dask.threaded"):
         pool.default_pool = None
         getattr(pool, "pools", {}).clear()
+    getattr(sys.modules.get("dask.config"), "config", {}).pop("pool", None)
 
 
 def holding(locks: list[tuple[str, Any]]) -> ExitStack:

@@ -90,7 +90,7 @@ class Job:
         self._first_host.prepare(self._place)
         patiently(self._begin)
         patiently(lambda: self._first_host.open(self._place, self._run))
-        self._presence = Presence(self._state, self._run)
+        self._presence = Presence(self._state)
         self._rewritten = Rewritten(self._state, self._run, self._place.rank)
         if self._place.launch and not self._was_finished:
             _script_reads.before_emptying[self] = lambda path: self._rewritten.before_write(
@@ -161,11 +161,13 @@ class Job:
 
     def _publish(self) -> None:
         self._runs.check_folder()
+        # A script that has added a step to a finished job.
+        extends = self._was_finished and self._has_worked
         for number, is_superseded in enumerate(self._is_superseded, 1):
-            if is_superseded():
+            if is_superseded() or extends and self._lives.has_next_run_written(number):
                 raise JobFailed(
                     f"another script has done step {number} again in another way, and has written "
-                    "over its files while this one ran: run only one at a time"
+                    "over its files while this one ran: run one at a time, with overwrite=True"
                 )
         for number, made in enumerate(self._made, 1):
             made.look_after_step()
@@ -252,8 +254,8 @@ class Job:
         )
         self._first_host.tell(changed=identity.opened.changed_files(), phase=Phase.COMPARED)
 
-        patiently(lambda: self._look_at_saved(folder, identity, lives))
-        if lives.replaces and not self._has_worked:
+        discards = patiently(lambda: self._look_at_saved(folder, identity, lives))
+        if discards and not self._has_worked:
             patiently(lambda: self._refuse_if_in_use(number, folder, identity))
         if self._overwrites:
             is_saved = patiently(lambda: self._holds(folder, identity, explains=True))
@@ -313,14 +315,14 @@ class Job:
             context["tasks: chunksize"] = str(chunksize)
         return context
 
-    def _look_at_saved(self, folder: str, identity: Identity, lives: Lives) -> None:
-        """Refuses another build's work on this run, and tells `lives` of a result that is to go."""
+    def _look_at_saved(self, folder: str, identity: Identity, lives: Lives) -> bool:
+        """Whether it is to go. Refuses another build's work on this run, and informs `lives`."""
         try:
             saved = Result(folder)
         except (FileNotFoundError, ValueError):
-            return
+            return False
         if saved._settings.get(RUN) != str(self._run):
-            return
+            return self._overwrites and not self._was_finished
         if not _engine.builds().items() <= saved._settings.items():
             remedy = f"remove {self._state}"
             if self._was_finished:
@@ -331,6 +333,7 @@ class Job:
             )
         if self._overwrites and identity.changes_from(saved):
             lives.replaces = version_of(saved._settings, saved._inputs), digest(saved._list)
+        return bool(lives.replaces)
 
     def _refuse_if_in_use(self, number: int, folder: str, identity: Identity) -> None:
         """Before a saved step is discarded. Quicker hosts may have done it again meanwhile."""

@@ -131,6 +131,9 @@ class Lives:
         """How often another version of the step has begun to write over this one's files."""
         return len(self._superseded.read().get(version, ()))
 
+    def has_next_run_written(self, step: int) -> bool:
+        return exists(Path(self.state, "inputs", f"writes-{self._run + 1}-{step}"))
+
     def may_earlier_step_write(self) -> bool:
         """The one just before."""
         refresh_name(sign := self._writing(self._step - 1))

@@ -23,31 +23,27 @@ from ._storage import exists
 _LOCK_SECONDS = 2
 # A heartbeat is written every second. One that has stood still for long is not watched.
 _WATCH_SECONDS, _DEAD_SECONDS = 2, 60
-# Where each run has its bytes.
-_STEPS_A_RUN = 1 << 20
 
 
 class Presence:
-    """Of one run."""
+    """In a state folder, whatever the run."""
 
-    def __init__(self, state: str, run: int) -> None:
+    def __init__(self, state: str) -> None:
         self.lock = Path(state, "runs", "lock")
-        self._state, self._first_byte = state, run * _STEPS_A_RUN
+        self._state = state
         self._file: int | None = None
         self._is_hung = False
 
     def show(self, step: int) -> None:
         """That this script has passed a step."""
-        self._try(
-            lambda: fcntl.lockf(self._open(), fcntl.LOCK_SH | fcntl.LOCK_NB, 1, self._at(step))
-        )
+        self._try(lambda: fcntl.lockf(self._open(), fcntl.LOCK_SH | fcntl.LOCK_NB, 1, step))
 
     def is_shown_after(self, step: int) -> bool:
         """By another script."""
 
         def probe() -> int:
             # As `struct flock`. Hosts that ask at once must not meet each other's locks.
-            query = struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, self._at(step), 1, 0)
+            query = struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, step, 1, 0)
             return struct.unpack_from("h", fcntl.fcntl(self._open(), fcntl.F_GETLK, query))[0]
 
         return self._try(probe) == fcntl.F_RDLCK or self._beats_after(step)
@@ -56,9 +52,6 @@ class Presence:
         if self._file is not None and not self._is_hung:
             with suppress(OSError):
                 os.close(self._file)
-
-    def _at(self, step: int) -> int:
-        return self._first_byte + step
 
     def _open(self) -> int:
         if self._file is None:

@@ -319,6 +319,20 @@ def test_a_variable_that_tasks_change_gets_a_warning(run, first, change):
     assert "warning: a function changes `it`" in run(script)
 
 
+def test_a_job_may_run_in_a_fork_of_a_program_that_has_used_openmp(run):
+    run("""
+        import ctypes, threading
+        body = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(lambda _: None)
+        ctypes.CDLL("libgomp.so.1").GOMP_parallel(body, None, 2, 0)
+        if os.fork(): sys.exit(bool(os.wait()[1]))
+        for name in [it for it in sys.modules if it.startswith("logstep")]: del sys.modules[name]
+        os.environ["PYTHONHASHSEED"] = "0"
+        import logstep
+        threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+        with logstep.Job("out") as job: job.run([(0, 0)])
+    """)
+
+
 def test_an_array_that_all_tasks_share_is_read_only(run):
     script = f"import numpy\nit = numpy.zeros(8)\ndef f(n): it[n] += 1\n{HARNESS}"
     assert "read-only in a worker" in run(script, status=1)

@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -190,6 +191,20 @@ def test_the_earlier_steps_of_a_script_that_is_running_are_left_alone(start, mou
     if "has written over its files" in said and not os.path.exists("out"):
         raise Discarded
     assert "is still running" in refusal and list(logstep.read("out")) == [(0, "a"), (1, "a")]
+
+
+@pytest.mark.parametrize("mount, status", [("locks", 0), ("no locks", 1)])
+def test_nor_does_a_new_run_spoil_a_script_that_adds_a_step_to_a_finished_job(
+    start, run, mount, status
+):
+    script = TWO_AT_ONCE.replace("overwrite=True", "overwrite=sys.argv[1] == 'b'")
+    run(script.replace("job.run([0, 1], map=use)", "pass"), "a", mount, "nowhere")
+    shutil.rmtree("out")
+    first = start(script, "a", mount, "between steps")
+    await_true(ran)
+    start(script, "b", mount, "nowhere").communicate(timeout=120)
+    Path("go").touch()
+    assert first.wait(120) == status and output() == (None if status else "a")
 
 
 def test_hosts_overwrite_together_and_never_alone(start):

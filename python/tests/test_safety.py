@@ -264,6 +264,15 @@ def test_a_failure_is_noticed_whatever_the_script_does_with_sigchld(run, action)
     run(script, "two", "1")
 
 
+def test_and_its_handler_is_not_called_for_nothing(run):
+    run("""
+        import signal
+        def reap(*_): os.wait()
+        signal.signal(signal.SIGCHLD, reap)
+        logstep.Job("out").is_first_host
+    """)
+
+
 def test_a_disk_with_no_room_for_that_copy_is_named_and_costs_no_step(run):
     script = """
         def fill(event, _):

@@ -179,7 +179,9 @@ def test_but_not_for_one_that_was_lost_in_that_job_and_would_only_have_printed(t
 @pytest.mark.parametrize(
     "between, error",
     [
-        ("die()\n    if job.is_first_host: open('table', 'w')", "only its script writes"),
+        ("die()\n    if job.is_first_host: fit()", "has not begun this job"),
+        ("pass\n    if job.is_first_host: sys.exit('no fit')", "has not begun this job"),
+        ("if job.is_first_host: sys.exit('no fit')", "script has failed"),
         ("pass\n    if job.is_first_host: 1 / 0", "script has failed"),
         ("if job.is_first_host: 1 / 0", "script has failed"),
         (
@@ -294,29 +296,37 @@ def test_but_the_job_goes_on_if_it_would_only_have_printed(launch):
     assert (statuses, answer()) == ([-9, 0, 0], "round\n0"), said
 
 
-@pytest.mark.parametrize(
-    "work",
-    [
-        "write('1')",
-        "os.system(f'echo {turn} | tee ./table')",
-        pytest.param(
-            "os.system('echo 1 | tee $(echo elbat | rev)')",
-            marks=pytest.mark.xfail(strict=True, raises=Wrong, reason="nothing names the file"),
-        ),
-    ],
-)
-def test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached(launch, work):
+@pytest.mark.xfail(strict=True, raises=Wrong, reason="nobody has seen which file it writes there")
+def test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached(launch):
     between = "if not turn and job.is_first_host: write('0')\n            "
-    statuses, said = ends_of(launch(between + DIES + f"if turn and job.is_first_host: {work}"))
+    ends_of(launch(between + DIES + "if turn and job.is_first_host: write('1')"))
     if answer() == "round\n0":
         raise Wrong
-    assert statuses == [-9, 1, 1] and "only its script writes" in said
 
 
+@pytest.mark.xfail(strict=True, raises=Wrong, reason="tee may only have read it")
 def test_nor_what_its_program_writes_in_each_round(launch):
-    work = "if job.is_first_host: os.system(f'echo {turn} | tee table')"
-    statuses, said = ends_of(launch(DIES + work))
-    assert statuses == [-9, 1, 1] and "only its script writes" in said and not answer()
+    ends_of(launch(DIES + "if job.is_first_host: os.system(f'echo {turn} | tee table')"))
+    if answer() == "0\n":
+        raise Wrong
+
+
+@pytest.mark.parametrize("is_shared, statuses", [(False, [-9, 1, 1]), (True, [-9, 0, 0])])
+def test_a_file_is_the_first_hosts_unless_all_write_it_after_that_line(launch, is_shared, statuses):
+    between = DIES + "turn or replace('0')\n            if job.is_first_host: replace('0')"
+    between += "\n            turn or replace('0')" * is_shared
+    assert ends_of(launch(between))[0] == statuses
+
+
+def test_asking_keeps_no_local_variable_alive(run):
+    run("""
+        def main():
+            file = open("table", "w")
+            if logstep.Job("out").is_first_host: file.write("row")
+            del file
+            assert open("table").read() == "row"
+        main()
+    """)
 
 
 @pytest.mark.parametrize(

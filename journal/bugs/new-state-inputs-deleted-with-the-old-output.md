@@ -9,6 +9,7 @@
 **Fix.** An input is refused if its folder has the inode and the change time of one of the output's. `call` names all its files. A Python step fails if its tasks are the old output, or a call has opened or named a file in it.
 
 **Limits.** What a script has read into memory before a step is not known to be an input: it may only have printed it. Nor is a file that a program finds by itself, or that is itself a mount.
+The check that the state folder and the output lie apart still goes by their paths.
 
 **Test.** In `publishing`, the two after `an_input_in_the_old_output_is_refused`, and the test of that name in `test_overwrite.py`.
 

@@ -319,7 +319,9 @@ def test_an_input_in_the_old_output_is_refused(run, step):
     assert "would delete the input" in run(script, status=1)
     assert output() == 23
     os.system("cp -al out copy; ln -sfn copy link")
-    run(script.replace("'out", "'copy").replace('read("out', 'read("copy').replace(" out/", " copy/"))
+    for before in "'", 'read("', " ":
+        script = script.replace(f"{before}out", f"{before}copy")
+    run(script)
 
 
 def test_the_remedy_for_steps_that_a_serial_run_has_left_works(run):

@@ -53,14 +53,18 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let plan = panics::catch("plan", || spec.job.plan())?;
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
     let mut planned = launch::complete(spec, plan)?;
-    let (ledger, is_finished) = saved_work(spec, &mut planned)?;
+    let (ledger, finished) = saved_work(spec, &mut planned)?;
     let Planned { plan, dependencies, shared, .. } = planned;
-    let Size { tasks, bytes: input } = match &plan.sources[..] {
-        [] => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
-        sources if is_finished => {
-            checks::all_of_finished(&*spec.job, sources, ledger.as_ref(), state, Excuses::Unspent)?
-        }
-        sources => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,
+    let Size { tasks, bytes: input } = match (&plan.sources[..], finished) {
+        ([], _) => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
+        (sources, Some(launch)) => checks::all_of_finished(
+            &*spec.job,
+            sources,
+            ledger.as_ref(),
+            state,
+            Excuses::AfterLaunch(launch),
+        )?,
+        (sources, None) => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,
     };
     let saved = ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks);
     let place = state.ancestors().find(|dir| fs::is_dir(dir)).unwrap_or(state);
@@ -119,8 +123,8 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{table}\n{caveat}")?)
 }
 
-/// Makes the checks that a launch would, and gives the saved work, and whether that stays finished.
-fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, bool)> {
+/// Makes the checks that a launch would, and gives the saved work, and the launch that has finished it, if that stands.
+fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, Option<u64>)> {
     let commit_log = CommitLog::open(&spec.state, "dry-run");
     let history = History::read(&commit_log, commit_log.count()?)?;
     let discard = spec.options.overwrite.then(|| overwrite::assess(spec, &history, planned));
@@ -130,14 +134,19 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, 
             tasks
         }
         (None, Some((launch, _))) => {
-            resume::check_finished(&spec.state, *launch, &planned.dependencies, Excuses::Unspent)?;
-            return Ok((commit_log.ledger(history.records)?, true));
+            resume::check_finished(
+                &spec.state,
+                *launch,
+                &planned.dependencies,
+                Excuses::AfterLaunch(*launch),
+            )?;
+            return Ok((commit_log.ledger(history.records)?, Some(*launch)));
         }
         (None, None) => RangeSet::default(),
     };
     overwrite::check_output(spec, history.old_output)?;
     safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
-    Ok((planned.resume(spec, &history, &discards)?, false))
+    Ok((planned.resume(spec, &history, &discards)?, None))
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {

@@ -731,7 +731,7 @@ pub fn finish(
     let mut fate = None;
     let check_and_publish = || {
         if !has_taken_part {
-            check_is_unchanged(spec, launch, &commit_log, Excuses::Unspent)?;
+            check_is_unchanged(spec, launch, &commit_log, Excuses::AfterLaunch(launch.id))?;
         }
         output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.
@@ -746,7 +746,7 @@ pub fn finish(
     check_settings(spec, launch)?;
     // Hosts take turns even if they only publish, since the last check may read the whole output.
     let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
-    share_check(spec, launch, errand, Excuses::Unspent, check_and_publish)?;
+    share_check(spec, launch, errand, Excuses::AfterLaunch(launch.id), check_and_publish)?;
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.
     let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {

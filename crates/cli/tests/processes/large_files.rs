@@ -209,7 +209,12 @@ fn the_way_out_for_a_touched_lane_covers_no_edit_after_the_resume() {
     job.sh("chmod g+w R1");
     start().wait().assert_refused(&["R1 may have been edited"]);
     take_the_way_out(&job);
-    job.sh("rm hold");
+    // Nor does it cover what happens before the resume.
+    job.sh(
+        "rm hold; until chmod g-w R1; [ -n \"$(find R1 -cnewer out.state/scratch)\" ]; do :; done",
+    );
+    start().wait().assert_refused(&["R1 may have been edited"]);
+    take_the_way_out(&job);
     let options = "--nodes 1 --threads 1 --save-every 1ms";
     let _ = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, options).wait();
     job.assert_no_output();

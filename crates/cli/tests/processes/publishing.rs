@@ -447,6 +447,20 @@ fn an_excuse_for_a_finished_job_holds_until_the_next_output_is_published() {
 }
 
 #[test]
+fn the_excuse_under_which_a_sealed_job_is_published_serves_a_host_that_comes_after_that() {
+    let job = job("old");
+    kill_before_the_rename(&job, ONE);
+    job.write("start", "K=1\n");
+    let start = || job.start_under(&["env", "BASH_ENV=start"], ONE);
+    start().wait().assert_refused(&["the script $BASH_ENV"]);
+    crate::edits::take_the_way_out(&job);
+    job.finish([start()]);
+    job.finish([start()]);
+    job.write("start", "K=2\n");
+    start().wait().assert_refused(&["the script $BASH_ENV"]);
+}
+
+#[test]
 fn an_excuse_is_spent_before_there_is_an_output() {
     let job = job("old");
     job.write("hold-old", "");

@@ -95,7 +95,7 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
         };
     };
     let (mut reasons, doubt) =
-        match check_finished(spec, *launch, commit_log, planned, Excuses::Unspent) {
+        match check_finished(spec, *launch, commit_log, planned, Excuses::AfterLaunch(*launch)) {
             Err(doubt) if doubt.is::<Doubt>() => (Vec::new(), Some(doubt)),
             checked => (differences_in(checked)?, None),
         };

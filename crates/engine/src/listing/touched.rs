@@ -5,7 +5,8 @@
 //! would discard saved work.
 //!
 //! The user's word is for all sources at once, and for no later edit. A resume stores the new change times,
-//! so its excuse is named by the launch that stored the old ones. A finished job stores nothing, but one
+//! so its excuse is named by the launch that stored the old ones. Until then it covers only files that were
+//! touched before it was given. A finished job stores nothing, but one
 //! host sees all its sources, so its excuse is named by the new ones.
 
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     errors::outlast_trouble,
-    state::excuses::{Excuses, way_out},
+    state::excuses::{Excuses, date_of, way_out},
 };
 
 /// So much of a source is read: some seconds' worth, or a few lanes that have been restored.
@@ -32,6 +33,8 @@ pub struct Touched {
     lacks_excerpts: bool,
     /// A digest of their items' new change times.
     times: u64,
+    /// The latest of those.
+    latest_ns: i64,
 }
 
 /// A file may have been edited, and the user has not said otherwise.
@@ -60,6 +63,7 @@ impl Touched {
             self.files.extend((self.bytes <= READ_BYTES).then(|| path.clone()));
             self.bytes = self.bytes.saturating_add(stamp.bytes);
             self.lacks_excerpts |= old.excerpts.is_empty();
+            self.latest_ns = new.changed_ns.iter().copied().fold(self.latest_ns, i64::max);
             let seen = format!("{} {:?}", path.display(), new.changed_ns);
             self.times = xxh3_64_with_seed(seen.as_bytes(), self.times);
         }
@@ -68,12 +72,20 @@ impl Touched {
     /// Fails unless they are known to hold what they did when `launch` listed them. Their excerpts have been
     /// found the same.
     pub fn check(&self, job: &dyn Job, launch: u64, state: &Path) -> Result<()> {
-        let difference = format!("since launch {launch}");
-        if self.files.is_empty()
-            || Excuses::Unspent.cover(state, Excuse::TOUCHED_INPUTS, &difference)?
-        {
+        let subject = Excuse::TOUCHED_INPUTS;
+        if self.files.is_empty() || date_of(state, subject)?.is_some() {
             return Ok(());
         }
+        // An excuse that is too old cannot be given again, so each has a number.
+        let mut number = 0;
+        let difference = loop {
+            let difference = format!("since launch {launch}, number {number}");
+            match date_of(state, subject.only_for(&difference))? {
+                Some(given_ns) if given_ns >= self.latest_ns => return Ok(()),
+                Some(_) => number += 1,
+                None => break difference,
+            }
+        };
         let is_worth_reading = self.bytes <= READ_BYTES && !self.lacks_excerpts;
         for file in &self.files {
             if !(is_worth_reading && outlast_trouble(|| job.excerpts_vouch_for(file))?) {

@@ -8,8 +8,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::Excuse;
-use logstep_io::fs;
+use logstep_api::{Excuse, FileStamp};
+use logstep_io::fs::{self, Metadata};
 use logstep_store::storage::{patiently, refresh, sync_dir};
 
 use super::{
@@ -21,33 +21,43 @@ use super::{
 /// Those that one check goes by.
 #[derive(Clone, Copy)]
 pub enum Excuses {
-    /// For a new command.
+    /// For a resume.
     Unspent,
-    /// For one that was there before the output of this launch was. Those spent on that count too.
+    /// For a command that finds the output of this launch. One for a single difference counts though it was
+    /// spent on that, perhaps by another host of the same command.
+    AfterLaunch(u64),
+    /// For one that was there before the output of this launch was. All that were spent on that count.
     OfLaunch(u64),
 }
 
 impl Excuses {
     /// Whether there is one for the `subject`, or for this `difference` in it.
     pub fn cover(self, state: &Path, subject: Excuse, difference: &str) -> Result<bool> {
-        Ok(self.have(state, subject.only_for(difference))? || self.have(state, subject)?)
+        let single = subject.only_for(difference);
+        // The looks follow an excuse's own way, so that they cannot pass it by.
+        if date_of(state, single)?.is_some() || date_of(state, subject)?.is_some() {
+            return Ok(true);
+        }
+        let is_spent = |launch, excuse: Excuse| {
+            look(&plans::path_of(state, launch, &excuse.folder())).map(|it| it.is_some())
+        };
+        match self {
+            Self::Unspent => Ok(false),
+            Self::AfterLaunch(launch) => is_spent(launch, single),
+            Self::OfLaunch(launch) => Ok(is_spent(launch, single)? || is_spent(launch, subject)?),
+        }
     }
+}
 
-    /// The looks follow the excuse's own way, so that they cannot pass it by.
-    fn have(self, state: &Path, excuse: Excuse) -> Result<bool> {
-        let mut places = vec![state.join(SCRATCH).join(excuse.folder())];
-        if let Self::OfLaunch(launch) = self {
-            places.push(plans::path_of(state, launch, &excuse.folder()));
-        }
-        for path in places {
-            path.ancestors().skip(1).take(2).for_each(refresh);
-            let found = files::describe(&path);
-            if found.with_context(|| format!("cannot read {}", path.display()))?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
+/// When an excuse was given, in nanoseconds since 1970, unless it has not been or is spent.
+pub fn date_of(state: &Path, excuse: Excuse) -> Result<Option<i64>> {
+    let found = look(&state.join(SCRATCH).join(excuse.folder()))?;
+    Ok(found.map(|it| FileStamp::from(it).modified_ns))
+}
+
+fn look(path: &Path) -> Result<Option<Metadata>> {
+    path.ancestors().skip(1).take(2).for_each(refresh);
+    files::describe(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Tells the user how to [cover](Excuses::cover) a difference.

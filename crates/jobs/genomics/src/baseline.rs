@@ -124,7 +124,7 @@ impl<'a> Counter<'a> {
             return;
         }
         // The witnesses change from region to region, so no one sample decides for the genome.
-        let stride = self.study.samples.len().div_ceil(WITNESSES) as u32;
+        let stride = self.study.places().div_ceil(WITNESSES) as u32;
         for region in self.region.saturating_sub(REACH)..=self.region + REACH {
             if (region + self.sample).is_multiple_of(stride) {
                 self.unsent.entry(region).or_default().merge(&counts);
@@ -133,7 +133,7 @@ impl<'a> Counter<'a> {
     }
 
     fn send_before(&mut self, end: u32, out: &mut dyn Emit) -> Result<()> {
-        let blocks = Blocks::new(self.study.samples.len());
+        let blocks = Blocks::new(self.study.places());
         let later = self.unsent.split_off(&end);
         for (region, histogram) in std::mem::replace(&mut self.unsent, later) {
             let bytes = postcard::to_stdvec(&histogram)?;

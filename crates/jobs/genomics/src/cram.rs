@@ -79,7 +79,7 @@ impl<'a> Cram<'a> {
         options: &'a Options,
         cx: &'a Context,
     ) -> Result<Self> {
-        let key = FileKey::new(FileKind::Cram, sample, study.samples.len(), genome.size());
+        let key = FileKey::new(FileKind::Cram, sample, study.places(), genome.size());
         let sample = study.samples.get(sample as usize).context("a key names no sample")?;
         Ok(Self { header: Header { genome, dictionary, sample }, key, options, cx })
     }

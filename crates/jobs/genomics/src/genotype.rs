@@ -83,7 +83,7 @@ impl<'a> Genotyper<'a> {
         values: &mut Values,
         sink: &mut impl Sink,
     ) -> Result<()> {
-        let blocks = Blocks::new(self.study.samples.len());
+        let blocks = Blocks::new(self.study.places());
         let span = grid::window_start(block)..grid::window_start(block + blocks.windows());
         let mut judge = Judge::new(self.genome, self.study, span);
         while let Some(pair) = values.next_pair()? {

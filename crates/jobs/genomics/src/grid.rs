@@ -51,7 +51,7 @@ pub enum ReadKey {
 #[derive(Clone, Copy, Debug)]
 pub struct Blocks {
     windows: u32,
-    samples: u64,
+    places: u64,
 }
 
 /// A key of the second shuffle. Blocks sort in the genome's order.
@@ -85,8 +85,8 @@ pub enum FileKind {
 impl FileKey {
     /// A file's key can cost more than it weighs. Neighbours would then crowd a few reducers, so the
     /// samples are spread among the windows.
-    pub fn new(kind: FileKind, sample: u32, samples: usize, genome_size: u64) -> Self {
-        let beside = genome_size / WINDOW as u64 * u64::from(sample) / samples as u64;
+    pub fn new(kind: FileKind, sample: u32, places: usize, genome_size: u64) -> Self {
+        let beside = genome_size / WINDOW as u64 * u64::from(sample) / places as u64;
         Self { beside: beside as u32, sample, kind }
     }
 }
@@ -121,9 +121,10 @@ impl Regions {
 }
 
 impl Blocks {
-    pub fn new(samples: usize) -> Self {
-        let windows = (256 / samples.next_power_of_two()).clamp(1, 64) as u32;
-        Self { windows, samples: samples as u64 }
+    /// With [places](crate::study::Study::places) for so many samples.
+    pub fn new(places: usize) -> Self {
+        let windows = (256 / places.next_power_of_two()).clamp(1, 64) as u32;
+        Self { windows, places: places as u64 }
     }
 
     /// How many are in a block.
@@ -134,7 +135,7 @@ impl Blocks {
     /// The key and the order of one sample's evidence for `window`.
     pub fn place(self, window: u32, sample: u32) -> (EvidenceKey, u64) {
         let within = window % self.windows;
-        let order = u64::from(within + 1) * self.samples + u64::from(sample);
+        let order = u64::from(within + 1) * self.places + u64::from(sample);
         (EvidenceKey::Block(window - within), order)
     }
 
@@ -145,8 +146,8 @@ impl Blocks {
 
     /// The window and the sample that have this order in `block`. A histogram has no window.
     pub fn locate(self, block: u32, order: u64) -> (Option<u32>, usize) {
-        let within = ((order / self.samples) as u32).checked_sub(1);
-        (within.map(|it| block.saturating_add(it)), (order % self.samples) as usize)
+        let within = ((order / self.places) as u32).checked_sub(1);
+        (within.map(|it| block.saturating_add(it)), (order % self.places) as usize)
     }
 }
 

@@ -71,14 +71,24 @@ impl Study {
         Ok((Self { samples, karyotype, targets, ..Self::default() }, warnings))
     }
 
+    /// The number of samples, rounded up. The first stage lays out its evidence for so many, and knows
+    /// nothing else of the other samples. So its saved work mostly outlasts one more or fewer.
+    pub fn places(&self) -> usize {
+        let samples = self.samples.len();
+        samples.next_power_of_two().max(4).min(samples.next_multiple_of(16))
+    }
+
     /// What must stay the same for saved work to count.
     pub fn settings(&self) -> Result<Vec<Setting>> {
         let people: Vec<_> = self.samples.iter().map(|it| (&it.patient, it.sex)).collect();
         let men = people.iter().filter(|(_, sex)| *sex == Sex::Male).count();
         let people = format!("{men} XY ({})", digest(&people)?);
+        let names = Vec::from_iter(self.samples.iter().map(|it| &it.name));
+        let names = format!("{} samples ({})", names.len(), digest(&names)?);
         Ok(vec![
             Setting::new("--targets", self.describe_targets()?),
             Setting::new("--par", describe(&self.karyotype.par)?),
+            Setting::new("the sheet's list of samples", names).for_last_reduce(),
             Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
         ])
     }

@@ -117,9 +117,7 @@ fn without_sources(
     (study.index_kind, study.alt_contigs) = (manifest.kind(), index::read_alt_contigs(reference)?);
     let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
     study.provenance = provenance(&inputs, &study, options)?;
-    let roster = xxh3_64(&postcard::to_stdvec(&sheet.samples)?);
-    let roster = format!("{} samples ({roster:016x})", sheet.samples.len());
-    inputs.push(Input::of_all_tasks("the sheet's list of samples", roster));
+    inputs.push(Input::of_all_tasks("the number of samples, rounded up,", study.places()));
 
     let plan = Plan {
         stages: 2,

@@ -119,10 +119,9 @@ pub fn reload(sample: u32, archived: &Archived, out: &mut dyn Emit, cx: &Context
 
 impl<'a> Sender<'a> {
     pub fn new(sample: u32, study: &'a Study, genome: &Genome) -> Self {
-        let samples = study.samples.len();
-        let file = FileKey::new(FileKind::Evidence, sample, samples, genome.size());
+        let file = FileKey::new(FileKind::Evidence, sample, study.places(), genome.size());
         let (chunk, profile) = Default::default();
-        let (blocks, file_key) = (Blocks::new(samples), EvidenceKey::File(file).encode());
+        let (blocks, file_key) = (Blocks::new(study.places()), EvidenceKey::File(file).encode());
         let depths = baseline::Counter::new(sample, study, genome.size());
         Self { study, sample, genome_size: genome.size(), blocks, file_key, chunk, profile, depths }
     }

@@ -14,7 +14,14 @@ Left out are what a loop that only sleeps waits for, and what is new or gone. [A
 
 **Open:** a file whose name is put together, or that only a program knows. And a table that is edited while the job runs looks like a log that a program appends to, and only one of those runs may be refused.
 
-We tried to see what commands really open, with a library like `reaper.c` that every program inherits, and that wraps `open`, `openat` and `fopen`. It was not kept.
+Two coarser rules were built, and taken out, since each stopped a sound job:
+
+| Rule | It caught | It broke |
+| --- | --- | --- |
+| A named file that is new or gone is a change | A table that came between two launches | The resume of any unchanged job whose program makes a file, as in `sort -o run.log` |
+| A named file may only grow as the job runs | A table that was rewritten, while a log could be appended to | Every attempt of a program that begins an old log anew |
+
+We also tried to see what commands really open, with a library like `reaper.c` that every program inherits, and that wraps `open`, `openat` and `fopen`. It was not kept.
 
 | The table is read by | Outcome |
 | --- | --- |

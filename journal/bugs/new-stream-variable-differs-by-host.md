@@ -14,8 +14,9 @@ Those that a script reads, other than to log them, are compared at a resume [as 
 The same goes, in every command, for the locale, `$TZ` and the few others that the C library and the interpreters heed by themselves (`scripts/conventions.rs`).
 
 **Open.** Any other variable that only a program reads, such as `$BLASTDB`, or whose name is put together, is not compared. `BLASTDB=$BLASTDB blastn` has it compared.
-Nor is whether a host has the locale installed, which is part of its system. The whole environment cannot be: logins and schedulers set
-dozens of variables anew each time, under names that no list has, so hardly a resume would pass.
+Nor is whether a host has the locale installed, which is part of its system.
+We tried a digest of the whole environment, less what is bound to differ. An unchanged job was then refused from another terminal, for `$TMUX`, and logins and schedulers set dozens like it, under names that no list has.
+No fix is possible short of running every task again: a program reads a variable from its own memory, so nothing outside it tells a launch that must be refused from one that must resume.
 
 **Test.** In `streaming`: `a_host_with_another_value_of_a_named_variable_is_refused_and_does_no_task`, `a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads`,
 `a_host_with_another_start_up_file_or_variable_of_a_script_does_no_task_until_it_is_excused`, `a_resume_never_mixes_two_values_of_a_variable_that_another_one_names`,

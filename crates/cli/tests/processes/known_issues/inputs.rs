@@ -1,6 +1,7 @@
 //! What a job cannot tell of its inputs.
 
 use crate::{
+    call::cost_of_editing_the_sheet,
     edits::half_done,
     harness::{
         Host, Job, Signal,
@@ -150,4 +151,21 @@ fn a_dispute_over_lanes_ends_once_all_its_hosts_agree_though_a_lane_has_come() {
         );
         exit.assert_success();
     }
+}
+
+#[test]
+#[should_panic(expected = "other samples have lost their work")]
+fn dropping_a_sample_costs_nothing_of_those_after_it() {
+    let edit = "sed -i /P0002/d sheet.csv";
+    let (cost, one_sample) = cost_of_editing_the_sheet(edit, "");
+    assert!(cost <= 2 * one_sample, "other samples have lost their work");
+}
+
+#[test]
+#[should_panic(expected = "other samples have lost their work")]
+fn adding_two_samples_to_seven_costs_nothing_of_those() {
+    let edit = "cp samples.csv sheet.csv; cp -r reads/P0008 reads/P0009
+        grep P0008 samples.csv | sed s/P0008/P0009/g >>sheet.csv";
+    let (cost, one_sample) = cost_of_editing_the_sheet(edit, "");
+    assert!(cost <= 2 * one_sample, "other samples have lost their work");
 }

@@ -12,3 +12,15 @@ fn the_links_to_the_shared_files_are_made_nowhere_else() {
         "a folder was made outside the output and the state"
     );
 }
+
+#[test]
+#[should_panic(expected = "a shared data file has no real path")]
+fn a_shared_data_file_can_be_opened_by_its_real_path() {
+    let map = r#"cat "$(realpath -m "$LOGSTEP_SHARED/in0")" || true"#;
+    let job = Job::grouping(b"line\n").args(["--share", "in0", "--map", map]);
+    job.run("").assert_success();
+    assert!(
+        job.sh("find out -name 'part-*' -exec cat {} +") == "line\n",
+        "a shared data file has no real path"
+    );
+}

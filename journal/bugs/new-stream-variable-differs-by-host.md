@@ -11,7 +11,8 @@ were refused afterwards. A script that merely logged a variable of the session c
 That includes those without a `$` in a sum: `((K))`, `let`, `declare -i`, `${a[K]}`, `${s:K}` and `[[ K -gt 1 ]]`.
 Those that a script reads, other than to log them, are compared at a resume [as data files are](new-stream-resume-mixes-unnamed-data.md). So is one that another variable names, as in `x=K; echo $((x))`.
 `tool $X` is the same run whether `$X` is a parameter or the host's own disk, so at first hosts could differ in those. Now a host with another value does no task until the user excuses that, which works while the job runs.
-The same goes, in every command, for the locale, `$TZ` and the few others that the C library and the interpreters heed by themselves (`scripts/conventions.rs`).
+The locale, `$TZ` and the few others that the C library and the interpreters heed by themselves (`scripts/conventions.rs`) are compared at every resume, and all commands get the planner's.
+At first a host with other values did no task. But one login shell then left a job of `cat` with one host.
 
 **Open.** Any other variable that only a program reads, such as `$BLASTDB`, or whose name is put together, is not compared. `BLASTDB=$BLASTDB blastn` has it compared.
 Nor is whether a host has the locale installed, which is part of its system.
@@ -20,9 +21,9 @@ No fix is possible short of running every task again: a program reads a variable
 
 **Test.** In `streaming`: `a_host_with_another_value_of_a_named_variable_is_refused_and_does_no_task`, `a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads`,
 `a_host_with_another_start_up_file_or_variable_of_a_script_does_no_task_until_it_is_excused`, `a_resume_never_mixes_two_values_of_a_variable_that_another_one_names`,
-`a_resume_never_mixes_two_time_zones_or_locales`, `a_host_with_another_locale_does_no_task_until_it_is_excused` and
+`a_resume_never_mixes_two_time_zones_or_locales`, `all_hosts_work_with_the_planners_time_zone_and_locale` and
 `a_variable_that_only_a_script_names_does_not_keep_a_job_from_resuming`. Expected to fail: `known_issues::stream::a_resume_never_mixes_two_values_of_a_variable_that_only_a_program_reads`.
 
 **Cost.** A command that means a variable to differ by host must write `$(printenv K)`, unless its name shows that, as `$GPU` or `$MY_HOST` does.
 A script that passes a label of the launch on to a program is refused at its first resume, and one that passes a label of the host fails on other hosts, until the user runs the `mkdir` that the refusal gives.
-So it is with another locale or `$TZ`, even if the command has no use for them.
+A resume is refused in that way for another locale or `$TZ`, even if the command has no use for them.

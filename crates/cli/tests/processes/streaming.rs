@@ -849,30 +849,12 @@ fn a_resume_never_mixes_two_time_zones_or_locales() {
 }
 
 #[test]
-fn a_host_with_another_locale_does_no_task_until_it_is_excused() {
-    let (_job, other) = with_an_excused_host("LC_ALL=C.UTF-8", "for --map differs by host");
-    other.wait().assert_success();
-}
-
-#[test]
 fn a_data_file_that_was_only_touched_as_the_job_ran_is_still_compared() {
     let job = partly_saved("touch word && cat word -", "touch -d yesterday word", &[]);
     job.write("word", "new\n");
     job.run("--threads 1").assert_refused(&["the file word"]);
     job.write("word", "");
     job.finish([job.start("--threads 1")]);
-    assert_eq!(job.attempts(), [3]);
-}
-
-#[test]
-fn a_resume_never_mixes_two_versions_of_a_module_whose_name_is_put_together() {
-    let wrapper = ["env", "PYTHONPATH=lib"];
-    let set_up = r#"mkdir lib; : >lib/own.py; echo '__import__("ow" + "n")' >m.py"#;
-    let job = partly_saved("python3 -B m.py && cat", set_up, &wrapper);
-    job.write("lib/own.py", "print(1)\n");
-    job.start_under(&wrapper, "--threads 1").wait().assert_refused(&["$PYTHONPATH/own.py"]);
-    job.write("lib/own.py", "");
-    job.finish([job.start_under(&wrapper, "--threads 1")]);
     assert_eq!(job.attempts(), [3]);
 }
 
@@ -906,4 +888,22 @@ fn a_shared_script_can_be_run_though_tmp_runs_no_programs() {
     job.write("tool", "#!/bin/sh\ncat\n");
     let hardened = r#"mount --bind /tmp /tmp && mount -o remount,bind,noexec /tmp && exec "$@""#;
     job.finish([job.start_under(&["unshare", "-m", "sh", "-c", hardened, "sh"], "--threads 1")]);
+}
+
+#[test]
+fn all_hosts_work_with_the_planners_time_zone_and_locale() {
+    let map = "echo $(date -d @0 +%H) $(printf é | wc -m) >at-$SLURM_NODEID
+        until [ -e go ]; do sleep 0.1; done";
+    let job = Job::numbered(8, map, "");
+    let hosts = Job::loopback_hosts(2);
+    let hosts =
+        [(0, ["TZ=A-1", "LANG=C.UTF-8"]), (1, ["TZ=A-2", "LC_ALL=C"])].map(|(index, own)| {
+            let node = format!("SLURM_NODEID={index}");
+            let options = format!("{hosts} --host-index {index} --threads 1");
+            job.start_under(&["env", "-u", "LC_ALL", &node, own[0], own[1]], &options)
+        });
+    wait_until("both are at work", || job.path("at-0").exists() && job.path("at-1").exists());
+    job.write("go", "");
+    job.finish(hosts);
+    job.sh("cmp at-0 at-1");
 }

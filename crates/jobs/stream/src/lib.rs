@@ -36,7 +36,12 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::tasks::TaskSize;
 use crate::{
-    lines::Splitter, scripts::Scripts, shell::Shell, table::Table, text::Parked, watchers::Watched,
+    lines::Splitter,
+    scripts::{Scripts, conventions::Conventions},
+    shell::Shell,
+    table::Table,
+    text::Parked,
+    watchers::Watched,
 };
 
 /// The digest of this job's code.
@@ -95,6 +100,7 @@ impl Commands {
 #[derive(Default, Serialize, Deserialize)]
 struct Command {
     text: Watched,
+    conventions: Conventions,
     scripts: Scripts,
 }
 
@@ -104,6 +110,7 @@ impl Command {
         let text = Watched::new(given).with_context(|| format!("cannot run {option}"))?;
         Ok(Self {
             scripts: Scripts::of(option, &(text.inherited.clone() + given), is_known)?,
+            conventions: Conventions::of_this_host(),
             text,
         })
     }
@@ -224,7 +231,8 @@ impl Job for Stream {
         };
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        let shell = Shell::new("--map", &commands.map.text, cx).task(task);
+        let shell =
+            Shell::new("--map", &commands.map.text, &commands.map.conventions, cx).task(task);
         match (&self.options.map, table.task(task)) {
             (None, _) => source(sink)?,
             // The command may read the file for itself.
@@ -252,7 +260,8 @@ impl Job for Stream {
         let source = |sink: Sink| lines::join(pairs, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        let shell = Shell::new("--combine", &commands.combine.text, cx);
+        let shell =
+            Shell::new("--combine", &commands.combine.text, &commands.combine.conventions, cx);
         commands.run(&commands.combine, cx, || shell.filter(source, sink))?;
         splitter.finish()
     }
@@ -264,7 +273,7 @@ impl Job for Stream {
             return source(sink);
         }
         let (commands, _) = self.planned(cx)?;
-        let shell = Shell::new("--reduce", &commands.reduce.text, cx);
+        let shell = Shell::new("--reduce", &commands.reduce.text, &commands.reduce.conventions, cx);
         commands.run(&commands.reduce, cx, || shell.filter(source, sink))
     }
 

@@ -5,7 +5,7 @@
 //! they name is in [`bystanders`].
 
 mod bystanders;
-mod conventions;
+pub mod conventions;
 mod environment;
 pub mod mentions;
 mod modules;

@@ -27,6 +27,7 @@ use crate::{
     Sink, buffer_bytes,
     memory::Sampler,
     reaper,
+    scripts::conventions::Conventions,
     stages::{self, FailedStage},
     warden::Ward,
     watchers::{Request, Watched},
@@ -56,6 +57,7 @@ const GATE: &str = "builtin read -r -t 9999999 _ || builtin exit 1; ";
 pub struct Shell<'a> {
     option: &'static str,
     script: &'a Watched,
+    conventions: &'a Conventions,
     task: Option<TaskId>,
     input: Option<&'a Path>,
     cx: &'a Context,
@@ -63,8 +65,13 @@ pub struct Shell<'a> {
 
 impl<'a> Shell<'a> {
     /// The script that was given to `option`.
-    pub fn new(option: &'static str, script: &'a Watched, cx: &'a Context) -> Self {
-        Self { option, script, task: None, input: None, cx }
+    pub fn new(
+        option: &'static str,
+        script: &'a Watched,
+        conventions: &'a Conventions,
+        cx: &'a Context,
+    ) -> Self {
+        Self { option, script, conventions, task: None, input: None, cx }
     }
 
     pub fn task(self, task: TaskId) -> Self {
@@ -102,6 +109,12 @@ impl<'a> Shell<'a> {
 
         let mut command = bash(&[GATE, &stages::PROLOGUE, &self.script.rewritten].concat());
         command.env("LOGSTEP_SHARED", self.cx.shared_dir());
+        for (name, value) in &self.conventions.0 {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
         reaper::load_into(&mut command)?;
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),

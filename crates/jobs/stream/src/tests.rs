@@ -247,7 +247,9 @@ fn a_command_that_was_called_off_before_it_had_started_never_runs() {
         wait_until(|| ran.exists());
         Ok(())
     };
-    let error = Shell::new("--map", &script, &cx).filter(source, &mut |_| Ok(())).unwrap_err();
+    let error = Shell::new("--map", &script, &Conventions::default(), &cx)
+        .filter(source, &mut |_| Ok(()))
+        .unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
     assert!(!ran.exists());
 }
@@ -264,7 +266,9 @@ fn a_command_that_was_called_off_while_storage_hung_never_sees_its_input_end() {
         cx.cancel();
         Ok(())
     };
-    let error = Shell::new("--map", &script, &cx).filter(source, &mut |_| Ok(())).unwrap_err();
+    let error = Shell::new("--map", &script, &Conventions::default(), &cx)
+        .filter(source, &mut |_| Ok(()))
+        .unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
     assert!(!dir.path().join("ended").exists());
 }
@@ -281,7 +285,9 @@ fn a_command_that_is_called_off_is_killed_while_storage_still_hangs() {
         wait_until(|| !fs::read_to_string(&stat).is_ok_and(|stat| !stat.contains(") Z")));
         Ok(())
     };
-    let error = Shell::new("--map", &script, &cx).filter(source, &mut |_| Ok(())).unwrap_err();
+    let error = Shell::new("--map", &script, &Conventions::default(), &cx)
+        .filter(source, &mut |_| Ok(()))
+        .unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
 }
 

@@ -69,11 +69,11 @@ fn a_job_never_mixes_two_versions_of_a_script_whose_path_is_joined() {
 
 #[test]
 #[should_panic(expected = "an edit to a module has gone unseen")]
-fn a_resume_never_mixes_two_versions_of_a_perl_module_whose_name_is_put_together() {
-    let wrapper = ["env", "PERL5LIB=lib"];
-    let set_up = r#"mkdir lib; echo '1;' >lib/Own.pm; echo 'require("Ow" . "n.pm")' >m.pl"#;
-    let job = partly_saved("perl m.pl && cat", set_up, &wrapper);
-    job.write("lib/Own.pm", "print 1;\n");
+fn a_resume_never_mixes_two_versions_of_a_module_whose_name_is_put_together() {
+    let wrapper = ["env", "PYTHONPATH=lib"];
+    let set_up = r#"mkdir lib; : >lib/own.py; echo '__import__("ow" + "n")' >m.py"#;
+    let job = partly_saved("python3 -B m.py && cat", set_up, &wrapper);
+    job.write("lib/own.py", "print(1)\n");
     let ended = job.start_under(&wrapper, "--threads 1").wait();
     assert!(!ended.status.success(), "an edit to a module has gone unseen");
 }

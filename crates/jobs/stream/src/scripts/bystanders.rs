@@ -34,8 +34,7 @@ pub struct Bystander {
 enum Kind {
     File(PathBuf, FileStamp),
     Variable(String),
-    /// One of the [`conventions`], by its name.
-    Convention(String),
+    Convention,
     SystemProgram,
 }
 
@@ -73,24 +72,15 @@ impl Bystander {
                 name: format!("{name} for {option}"),
                 ..Setting::while_still(&name, value)
             },
-            kind: Kind::Convention(name),
+            kind: Kind::Convention,
         })
     }
 
-    /// Fails if it is of the environment, and this host has another value than the one that planned.
+    /// Fails if it is a variable, and this host has another value than the one that planned.
     pub fn check(&self) -> Result<()> {
         let Setting { name, value, .. } = &self.setting;
-        let here = match &self.kind {
-            Kind::Variable(variable) => state_of(variable),
-            Kind::Convention(own) => {
-                conventions::all().find(|(it, _)| it == own).unwrap_or_default().1
-            }
-            Kind::File(..) | Kind::SystemProgram => return Ok(()),
-        };
-        ensure!(
-            here == *value,
-            "{name} differs by host: it is `{here}`, and was planned as `{value}`"
-        );
+        let differs = matches!(&self.kind, Kind::Variable(it) if state_of(it) != *value);
+        ensure!(!differs, "{name} differs by host");
         Ok(())
     }
 

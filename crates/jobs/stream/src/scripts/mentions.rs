@@ -108,12 +108,6 @@ pub fn imports(line: &str) -> Vec<&str> {
     names
 }
 
-/// Whether a Python text may load a module whose name it puts together.
-pub fn may_import_anything(text: &str) -> bool {
-    let loaders = ["import_module", "__import__", "runpy", "spec_from_file_location"];
-    loaders.iter().any(|loader| text.contains(loader))
-}
-
 /// The files that a line of Perl loads from the folders for modules.
 pub fn perl_modules(line: &str) -> impl Iterator<Item = String> {
     let mut files = Vec::new();

@@ -48,12 +48,10 @@ pub struct Words {
     all: BTreeSet<Vec<String>>,
     /// Those that Python imports.
     imported: BTreeSet<String>,
-    may_import_anything: bool,
 }
 
 impl Words {
     pub fn add(&mut self, text: &str) {
-        self.may_import_anything |= mentions::may_import_anything(text);
         let first_line = text.lines().next().filter(|it| it.starts_with("#!"));
         for line in without_manuals(text).flat_map(mentions::code_lines).chain(first_line) {
             let line = line.replace("::", ".");
@@ -126,10 +124,6 @@ struct Walk {
 impl Walk {
     /// Adds the modules that `words` lead to from a folder of the `library`.
     fn enter(&mut self, library: &Path, start: &Path, words: &Words) -> Result<()> {
-        if words.may_import_anything && self.is_python() {
-            let names = Vec::from_iter(self.listing(start)?.keys().cloned());
-            names.into_iter().try_for_each(|name| self.follow(library, start, &[name], words))?;
-        }
         words.all.iter().try_for_each(|steps| self.follow(library, start, steps, words))
     }
 

@@ -64,6 +64,8 @@ const SYSTEM_FOLDERS: [&str; 10] = [
     "/proc",
     "/sys",
 ];
+/// A Python text with one of these may load any module.
+const LOADERS: [&str; 4] = ["import_module", "__import__", "runpy", "spec_from_file_location"];
 const SEARCHED_BYTES: u64 = 4 << 20;
 /// So many bystanders are searched for more names. A large tree's words would lead to all of it.
 const SEARCHED_BYSTANDERS: usize = 200;
@@ -394,7 +396,7 @@ impl Search {
         for file in mentions::code_lines(text).flat_map(mentions::perl_modules) {
             self.add_named(&file, false)?;
         }
-        if mentions::may_import_anything(text) {
+        if LOADERS.iter().any(|loader| text.contains(loader)) {
             self.add_mentioned("*.py")?;
         }
         self.any_text(text)?;

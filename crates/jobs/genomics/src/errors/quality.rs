@@ -47,7 +47,9 @@ impl BaseCounts {
         let [errors, bases] =
             [self.errors, self.bases].map(|all| all[good.clone()].iter().sum::<f64>());
         let overall = phred((errors + 1.0) / (bases + 1.0 / chance(trusted(u8::MAX))));
-        let usual = observed.iter().rposition(|&it| f64::from(it) <= overall).unwrap_or(0) as u8;
+        // A higher reported quality need not be a better one.
+        let no_better = (0..).zip(observed).filter(|&(_, it)| f64::from(it) <= overall);
+        let usual = no_better.max_by_key(|&(_, it)| it).map_or(0, |(reported, _)| reported);
         Calibration { observed, usual }
     }
 }
@@ -87,5 +89,16 @@ mod tests {
         let calibration = counts.fit();
         assert!((20..=21).contains(&calibration.quality(37)));
         assert_eq!([2, 12].map(|quality| calibration.quality(quality)), [2, 12]);
+    }
+
+    #[test]
+    fn the_usual_quality_is_not_one_that_errs_far_more_often_than_all_bases_do() {
+        let mut counts = BaseCounts::default();
+        for (quality, bases, errors) in [(37, 950_000, 190), (25, 10_000, 2500)] {
+            counts.add_read(bases, quality);
+            (0..errors).for_each(|_| counts.add_mismatch(quality, 1.0));
+        }
+        let calibration = counts.fit();
+        assert!((23..=25).contains(&calibration.quality(calibration.usual)));
     }
 }

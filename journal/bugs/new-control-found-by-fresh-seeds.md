@@ -18,7 +18,7 @@ Later sweeps found more, some of them narrowed with `--faults`: [attempts that g
 [an early listing](new-control-early-listing-withdraws-the-output.md), [a retry that outruns the verdict](new-control-retry-outruns-the-verdict.md), [a first look cut short](new-control-first-look-cut-short.md),
 [an old commit's error](new-control-old-commit-ends-a-later-epoch.md), [a state folder that was never made](new-control-state-folder-never-made.md), [a last member's first error](new-control-last-member-fails-at-one-error.md),
 [a member that sleeps through a stall](new-control-paused-member-misses-a-stall.md), [a second member's turn](new-control-second-member-gets-no-turn.md),
-[a silent host's old report](new-control-silent-host-held-to-an-old-report.md), and [an old miss of a shared file](new-control-old-miss-ends-the-launch.md).
+[a silent host's old report](new-control-silent-host-held-to-an-old-report.md), [an old miss of a shared file](new-control-old-miss-ends-the-launch.md), and [a dead link](new-control-outsider-waits-on-a-dead-link.md).
 An outsider was once seen to exit with a last member whose tasks had failed for its mount. Its seed was not kept. 8,500 seeds of wrong mounts did not show it again, and nor does
 `sick_hosts::an_excluded_host_that_is_mended_takes_over_from_a_last_member_whose_tasks_fail`. One whose own storage stays stalled does so by design.
 A leader was once seen to exit 1 after the seal, for a file that another host had cleared away. That may have been an old commit's error: 8,000 seeds that hold leaders up there did not show it.
@@ -27,7 +27,9 @@ The simulator's own expectations were wrong in six ways. It lost track of a dama
 a lone host's stalled commit while its log is hidden, a late exclusion for reducers that did fail or crash there, a task's fourth failure if a sick machine had caused some,
 or [the exit of a host that has no storage](new-launch-one-wrong-mount-ends-paused-hosts.md) with the failure of the only other that it could reach.
 
-**Open.** `make simulate` has not been seen to pass.
+**Open.** `make simulate` has not been seen to pass. Of the 100,000 seeds from 20,000,000, run on four builds as those last fixes went in, nine failed. None gave a wrong answer or lost work.
+Four were of bugs that are now mended, three of the simulator's expectations above, and one [an outrun planner](new-control-sound-host-is-excluded.md).
+In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator still takes for a new one.
 
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
@@ -39,4 +41,4 @@ or [the exit of a host that has no storage](new-launch-one-wrong-mount-ends-paus
 **Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, that page's,
 `health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, and `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`.
 
-**Cost.** About one fresh seed in 7,000 fails. `make test` runs 800, so about one in ten of the commits that change their course meets a failure.
+**Cost.** About one fresh seed in 11,000 fails. `make test` runs 800, so about one in fourteen of the commits that change their course meets a failure.

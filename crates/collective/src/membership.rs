@@ -297,7 +297,13 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
                 }
                 match log_status {
                     Some(log_status) => self.handle_log_status(log_status),
-                    None => self.host_state.probe.handle_error(self.host_state.now),
+                    None => {
+                        self.host_state.probe.handle_error(self.host_state.now);
+                        if !self.is_member() {
+                            // It waits for the members' word for as long as it seems to reach one.
+                            self.host_state.links.test_open();
+                        }
+                    }
                 }
             }
         }

@@ -117,6 +117,11 @@ impl Links {
         self.want(seat, until).owed_ping = true;
     }
 
+    /// Sends a heartbeat on each open link. One whose peer is gone breaks only once it is used.
+    pub fn test_open(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.owed_beat |= peer.link == Link::Up);
+    }
+
     /// Who last spoke from a seat, and when.
     pub fn heard(&self, seat: Seat) -> Option<(HostId, Duration)> {
         self.peers.get(&seat)?.heard

@@ -366,6 +366,25 @@ fn a_host_that_cannot_launch_gives_up_only_while_storage_answers() {
     }
 }
 
+/// It waits for as long as it has a link to a member, and an idle link to a dead one never breaks.
+#[test]
+fn an_outsider_that_storage_fails_does_not_leave_its_links_idle() {
+    let member = config(Seat(1));
+    let opening = Some(Opening(View::new(Epoch(1), vec![member.host.clone()])));
+    let status = LogStatus { opening, ending: None, heartbeat: 0 };
+    let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, status);
+    host.handle_link(NOW, member.seat, LinkEvent::Up);
+    host.handle_message(NOW, Message { header: member.header(Epoch(1)), body: Body::Beat });
+    host.handle_timeout(NOW);
+    while host.poll_action().is_some() {}
+    assert!(host.reaches_a_member());
+
+    host.handle_reply(NOW, Reply::Looked(None));
+    host.handle_timeout(NOW);
+    let is_a_beat = |action| matches!(action, Action::Send(_, Message { body: Body::Beat, .. }));
+    assert!(from_fn(|| host.poll_action()).any(is_a_beat));
+}
+
 /// The other is paused, and may well be able to launch the job.
 #[test]
 fn a_host_that_cannot_launch_ends_no_other() {

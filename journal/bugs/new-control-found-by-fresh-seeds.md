@@ -30,6 +30,8 @@ or [the exit of a host that has no storage](new-launch-one-wrong-mount-ends-paus
 **Open.** `make simulate` has not been seen to pass. Of the 100,000 seeds from 20,000,000, run on four builds as those last fixes went in, nine failed. None gave a wrong answer or lost work.
 Four were of bugs that are now mended, three of the simulator's expectations above, and one [an outrun planner](new-control-sound-host-is-excluded.md).
 In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator still takes for a new one.
+Two of the next 7,000 failed too. In one, a host whose writes hung passed on the failure of the only other, as designed.
+In the other, a lone node with two threads had a hung task and one that kept crashing it, and nothing moved for 300 s. That has no test, but for seed 20106342 at 6d4e7b39.
 
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.

@@ -8,6 +8,9 @@ changed", and advised `--overwrite`. The other four exited 0. Nothing is lost, b
 **Cause.** One host checks a finished job's inputs for all (`launch/rerun.rs`). Its refusal binds the others only once a second host has made it
 too, but it exits on its own refusal at once. If the second also lacks the mount, all exit 1.
 
+**Fix.** In part. A refusal for a named file that is not found now binds the others only once eight hosts have made it, in turn. The simulator showed two such hosts ending a sound one.
+See `rerun::tests::a_few_hosts_that_miss_a_file_end_no_other`. A file that is really gone is looked for six more times.
+
 **Open.** No fix was built. The first host could wait for the second opinion, and yield if it only misses files and the other finds just what was planned.
 But two runs look the same. In one, the first host lacks a mount. In the other, the user has removed those files, and the second host still sees them, in
 a stale cache or an old copy. The first run needs status 0. In the second the output is out of date, and this refusal is the only sign of that.

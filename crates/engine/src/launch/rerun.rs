@@ -40,7 +40,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Disputed;
 use crate::{
-    errors::system_errors,
+    errors::{is_not_found, system_errors},
     report,
     state::{
         files::{self, RERUNS},
@@ -48,8 +48,12 @@ use crate::{
     },
 };
 
-/// A refusal counts once so many hosts have made it, since one may merely have a bad mount.
-const REFUSERS: u8 = 2;
+/// Refusals count once they weigh so much, since a host may merely have a bad mount.
+const CONCLUSIVE: u8 = 8;
+
+/// What a refusal weighs. One for a file that is not found weighs less, since several hosts may lack a mount.
+const REFUSAL: u8 = CONCLUSIVE / 2;
+const MISS: u8 = 1;
 
 /// How long a verdict is awaited before another round begins.
 const PATIENCE: Backoff = Backoff { first: OVERDUE, factor: 2, limit: FOR_EVER };
@@ -61,8 +65,8 @@ const UNCHECKED: &str =
 enum Verdict {
     /// By a check that `took` so long, on a host with these `mounts`.
     Passed { took: Duration, mounts: u64 },
-    /// Made `by` one host, which is the last of so many `hosts` to refuse.
-    Refused { message: String, hosts: u8, by: u64 },
+    /// Made `by` one host, which is the last of some whose refusals have this `weight`.
+    Refused { message: String, weight: u8, by: u64 },
 }
 
 /// What one host does for all. A verdict on one errand says nothing of another.
@@ -91,7 +95,7 @@ struct Rounds<'a> {
 enum Turn {
     /// Take the verdict of a round, and whether that was there before this host came.
     Accept { round: u64, verdict: Verdict, is_earlier: bool },
-    /// Make the check for this round, after so many refusals.
+    /// Make the check for this round, after refusals of this weight.
     Check { round: u64, refusals: u8 },
 }
 
@@ -283,7 +287,7 @@ fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<Opti
                 Err(error) if is_storage_failure(error) => return result,
                 Err(error) => Verdict::Refused {
                     message: format!("{error:#}"),
-                    hosts: refusals + 1,
+                    weight: refusals + if is_not_found(error) { MISS } else { REFUSAL },
                     by: rounds.host,
                 },
             };
@@ -309,8 +313,8 @@ impl Rounds<'_> {
         }
         loop {
             match self.await_verdict(&mut joined, PATIENCE.after(overdue)) {
-                Some((_, Verdict::Refused { hosts, by, .. })) if hosts < REFUSERS => {
-                    (refusals, refuser) = (hosts, Some(by));
+                Some((_, Verdict::Refused { weight, by, .. })) if weight < CONCLUSIVE => {
+                    (refusals, refuser) = (weight, Some(by));
                     // Another host is already giving the second opinion.
                     if joined.contains(&latest) {
                         continue;
@@ -442,6 +446,17 @@ mod tests {
     }
 
     #[test]
+    fn a_few_hosts_that_miss_a_file_end_no_other() {
+        for (blind, is_passed) in [(2, true), (7, true), (8, false)] {
+            let state = tempfile::tempdir().unwrap();
+            let miss = || Err(io::Error::from(io::ErrorKind::NotFound).into());
+            (0..blind)
+                .for_each(|host| assert!(check_once(state.path(), CHECK, host, miss).is_err()));
+            assert_eq!(check_once(state.path(), CHECK, blind, || Ok(())).is_ok(), is_passed);
+        }
+    }
+
+    #[test]
     fn a_second_opinion_does_not_serve_the_next_run_of_the_host_that_refused() {
         let state = tempfile::tempdir().unwrap();
         let refuse = || Err(anyhow!("an input has changed"));
@@ -527,7 +542,7 @@ mod tests {
         let progress = || {
             if looks.fetch_add(1, Relaxed) == 0 {
                 (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
-                let refusal = Verdict::Refused { message: String::new(), hosts: 1, by: 1 };
+                let refusal = Verdict::Refused { message: String::new(), weight: REFUSAL, by: 1 };
                 others
                     .announce(1, &refusal)
                     .and(others.announce(3, &Verdict::Passed { took: ROUND, mounts: 0 }))
@@ -553,7 +568,7 @@ mod tests {
             takes_earlier: true,
         };
         let (others, looks) = (rounds(&|| None), AtomicU32::new(0));
-        let refusal = Verdict::Refused { message: String::new(), hosts: 1, by: 1 };
+        let refusal = Verdict::Refused { message: String::new(), weight: REFUSAL, by: 1 };
         // While it waits, two rounds end in a refusal, and a third begins.
         let progress = || {
             if looks.fetch_add(1, Relaxed) == 0 {

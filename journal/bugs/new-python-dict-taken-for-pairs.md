@@ -6,7 +6,7 @@
 
 **Cause.** Anything of two items unpacks as a pair.
 
-**Fix.** A dict in the place of the pairs, or a string in the place of one, is refused by name.
+**Fix.** A dict in the place of the pairs, or a string in the place of one, is refused by name. A tester showed that a dict of two items still passed for one pair, which is now refused too.
 
 **Test.** `test_what_only_unpacks_like_pairs_is_refused`, in `python/tests/test_everyday.py`.
 

@@ -12,10 +12,8 @@ So are files that it had removed after the step: a tester showed that the first 
 A worker's first three commands also have the folders that they name searched for new files. One that then goes as the step runs was another task's draft, for which a tester had a job refused. A launch that clears them and ends before the step leaves no sign, so it is enough
 that the next one *would* remove a file that is gone, unless a launch has missed that after the step, when a later one may have used it up.
 
-So it is for a script that removes only what it finds, if the search is in the same statement, or at the head of the loop.
-
-**Open.** Files in a folder that no command names are not noted. Nor does a script that searches in one place and removes in another show anything, once an earlier launch has left it nothing.
-No fix is possible: the files may be gone because it has removed them, or because they were on a host's own disk, and a launch that finds none runs the same in both cases. A step that is stopped half way is refused if the script then clears its tasks' files,
+**Open.** Files in a folder that no command names are not noted. A script that removes only what it finds, as by `glob`, shows nothing once an earlier launch has left it nothing.
+An attempt took a search in a statement that removes files for their removal. It refused a sound script that sweeps up `*.tmp`, and was taken out. To refuse whenever a noted file is gone would refuse each job whose tasks leave files on their hosts' own disks. A step that is stopped half way is refused if the script then clears its tasks' files,
 though they may be mere scratch: nothing shows whether a later step needs them. So is one whose files a later step has just used up as all were killed, and one that clears logs which no name shows to be such.
 
 **Test.** `test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files` and the tests after it, in `python/tests/test_resumes.py`. Expected to fail: the last cases of

@@ -80,7 +80,7 @@ class Step:
                 if isinstance(pairs, dict):
                     raise TypeError("`map` must give pairs, and gave a dict: return its `.items()`")
                 for pair in pairs:
-                    if type(pair) is str:
+                    if type(pair) is str or isinstance(pair, dict):
                         raise TypeError(
                             f"`map` must give (key, value) pairs, and gave {pair!r:.50}"
                         )

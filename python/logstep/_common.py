@@ -28,8 +28,6 @@ _QUASI = "scipy.stats.qmc.QMCEngine"
 _TWISTER = "numpy.random.MT19937"
 _FEW_ITEMS = 100
 _LOOK_EVERY = 64
-# No answer depends on its draws.
-_HARMLESS = "sympy.core.random._assumptions_rng"
 _VARIABLES = vars(ModuleType)["__dict__"].__get__
 SHARED = (
     "all tasks share the random generator in `{}`, so each worker would repeat the same draws: "
@@ -62,21 +60,28 @@ def in_cache(function: Any) -> list[Any]:
 
 
 def of_packages() -> dict[str, Any]:
-    """The generators among the globals of installed modules, by one of their names."""
-    kinds = {random.Random}
-    if numpy := sys.modules.get("numpy.random"):
-        kinds.update([numpy.Generator, numpy.RandomState])
+    """The unseeded generators among the globals of installed modules, by one of their names."""
+    if not (numpy := sys.modules.get("numpy.random")):
+        return {}
+    kinds = {numpy.Generator, numpy.RandomState}
     found, seen = {}, set(map(id, _globals().values()))
     for module_name, module in list(sys.modules.items()):
         # Not by `getattr`, on which a lazy module would be loaded.
-        variables = _VARIABLES(module) if isinstance(module, ModuleType) else {}
+        variables = _VARIABLES(module) if issubclass(type(module), ModuleType) else {}
         if is_installed_file(variables.get("__file__")):
             if not kinds.isdisjoint(map(type, list(variables.values()))):
                 for name, it in list(variables.items()):
-                    if type(it) in kinds and id(it) not in seen:
+                    if type(it) in kinds and id(it) not in seen and _is_unseeded(it):
                         seen.add(id(it))
                         found[f"{module_name}.{name}"] = it
     return found
+
+
+def _is_unseeded(generator: Any) -> bool:
+    """NumPy then takes 128 bits from the system."""
+    seeds = getattr(generator._bit_generator, "_seed_seq", None)
+    entropy = getattr(seeds, "entropy", None)
+    return isinstance(entropy, int) and entropy.bit_length() > 100
 
 
 def global_name(generator: Any) -> str | None:
@@ -220,7 +225,7 @@ class Watch:
         looks = []
         for name, generator in self._renewed.items():
             _renew(generator)
-            if not self._calls_seed and name != _HARMLESS:
+            if not self._calls_seed:
                 looks.append((_UNSEEDED.format(name), partial(state, generator)))
         for name, read in self._variables:
             if isinstance(read(), (int, float, list, dict, set)):

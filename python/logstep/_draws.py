@@ -79,10 +79,7 @@ class Draws:
         refresh_name(self._folder / seed)
         if os.stat(self._folder / seed).st_size and recall(self._folder / seed) != maker:
             self._note(seed, "again", variable)
-        if is_cached:
-            self._note(seed, "drawn", variable)
-        else:
-            self._watched.append((generator, variable, seed, state(generator)))
+        self._watched.append((generator, variable, seed, state(generator)))
 
     def _note(self, seed: str, finding: str, variable: str) -> None:
         jot(self._folder / f"{seed}.{finding}", None)

@@ -40,12 +40,6 @@ class Environment:
         value = self._values.get(name)
         return digest(value) + _PATH * (value or "").startswith("/")
 
-    def of_the_script(self) -> list[tuple[str, str | None]]:
-        """The versions of those that the script reads by name, for more than a message."""
-        source = source_of(str(getattr(sys.modules["__main__"], "__file__", "")))
-        names = {name for (_, name), is_shown in literal_reads(source).items() if not is_shown}
-        return [(name, self.version(name)) for name in sorted(names)]
-
 
 def may_differ(versions: set[str]) -> bool:
     """Whether each host may well have its own value, as it has its own disk."""

@@ -617,12 +617,7 @@ class Opened:
         is_elsewhere = status.st_dev not in self._devices
         version += "" if is_elsewhere else f"{_DATED}{status.st_mtime_ns}"
         if _script_reads.was_at_work(status):
-            # Each of several hosts may have variables of its own.
-            given = (
-                sys.argv[1:],
-                self._environment.of_the_script() if self._lives.is_alone() else [],
-            )
-            version += f"{_MADE}{digest(given)} as {_checksum(path, glance(path))}"
+            version += f"{_MADE}{digest(sys.argv[1:])} as {_checksum(path, glance(path))}"
         return version
 
     def _is_local(self, path: str, status: os.stat_result) -> bool:
@@ -696,7 +691,7 @@ def _variables_in(command: str) -> list[str]:
 
 def _is_made_alike(first: str, now: str) -> bool:
     """A large file may hold the time at which it was written. So its checksum counts only if the
-    script has had other arguments or variables."""
+    script has had other arguments."""
     (first, _, first_made), (now, _, now_made) = first.partition(_MADE), now.partition(_MADE)
     is_alike = not (first_made and now_made) or any(
         map(str.__eq__, first_made.split(" as "), now_made.split(" as "))

@@ -51,7 +51,7 @@ def read_sources() -> dict[str, str]:
     paths = {}
     for name, module in list(sys.modules.items()):
         # Not by `getattr`, on which a lazy module would be loaded.
-        path = isinstance(module, ModuleType) and _VARIABLES(module).get("__file__")
+        path = issubclass(type(module), ModuleType) and _VARIABLES(module).get("__file__")
         if isinstance(path, str) and name.partition(".")[0] != "logstep" and is_own_file(path):
             if path not in _SOURCES and is_file(path):
                 _SOURCES[path] = Path(path).read_bytes()

@@ -6,23 +6,19 @@ or a file that it writes. So they count, as its source does.
 
 from __future__ import annotations
 
-import ast
 import glob
 import os
 import re
 import sys
 import time
-import warnings
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
-from types import FrameType
 from typing import Any, Callable, Iterator, NamedTuple
 
 from ._clock import coarse_time, is_whole_second, script_began, server_time
 from ._inputs import READ, accesses, shell_command
-from ._outline import source_of
-from ._own_code import is_own, is_own_file
+from ._own_code import is_own_file
 from ._storage import digest, glance, likeness, status_of
 
 _FILES = 1000
@@ -31,7 +27,6 @@ _OTHERS = "importlib", "_frozen_importlib", "zipimport", "logstep."
 _PATHS: dict[str, None] = {}
 _REMOVALS = "os.remove", "shutil.rmtree", "os.system", "subprocess.Popen"
 WRITES = "open", "os.truncate", "os.rename", "os.system", "subprocess.Popen"
-_SEARCHES = "glob.glob", "pathlib.Path.glob", "os.listdir"
 _REMOVED: set[str] = set()
 # What it has set out to remove, whether or not anything was there.
 _UNWANTED: set[str] = set()
@@ -76,13 +71,6 @@ def listen() -> None:
                 _UNWANTED.update(map(os.path.abspath, paths))
                 _UNWANTED_PATTERNS.update(map(os.path.abspath, patterns))
 
-    def on_search(event: str, arguments: tuple[Any, ...]) -> None:
-        """A script that removes what it finds has nothing to remove in its next launch."""
-        if event in _SEARCHES and _is_listening and len(_UNWANTED_PATTERNS) < _FILES:
-            with suppress(OSError, TypeError, ValueError):
-                if _is_for_removal(sys._getframe(1)):
-                    _UNWANTED_PATTERNS.add(os.path.abspath(_searched_by(event, arguments)))
-
     def on_writing(event: str, arguments: tuple[Any, ...]) -> None:
         if event in WRITES and _is_listening:
             with suppress(OSError, TypeError, ValueError):
@@ -99,37 +87,6 @@ def listen() -> None:
     sys.addaudithook(hook)
     sys.addaudithook(on_writing)
     sys.addaudithook(on_removal)
-    sys.addaudithook(on_search)
-
-
-def _searched_by(event: str, arguments: tuple[Any, ...]) -> str:
-    """As a shell's pattern."""
-    if event == "glob.glob":
-        return os.fsdecode(arguments[0])
-    pattern = "*" if event == "os.listdir" else str(arguments[1])
-    return os.path.join(glob.escape(os.fsdecode(arguments[0])), pattern)
-
-
-def _is_for_removal(frame: FrameType) -> bool:
-    """Whether the user's statement that has led to this frame also removes files."""
-    while frame.f_back and not is_own(frame.f_globals.get("__name__")):
-        frame = frame.f_back
-    return frame.f_lineno in _lines_of_removals(source_of(frame.f_code.co_filename))
-
-
-@lru_cache(maxsize=None)
-def _lines_of_removals(source: bytes) -> set[int]:
-    """Those of the statements and of the heads of the loops that remove files."""
-    lines: set[int] = set()
-    with suppress(SyntaxError), warnings.catch_warnings():
-        warnings.simplefilter("ignore")
-        for node in ast.walk(ast.parse(source)):
-            if isinstance(node, (ast.For, ast.Expr)):
-                names = {getattr(it, "attr", None) for it in ast.walk(node)}
-                if names & {"remove", "unlink", "rmtree"}:
-                    head = node.iter if isinstance(node, ast.For) else node
-                    lines.update(range(head.lineno, head.end_lineno + 1))
-    return lines
 
 
 def _removed_by(event: str, arguments: tuple[Any, ...]) -> tuple[list[str], list[str]]:

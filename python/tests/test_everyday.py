@@ -250,7 +250,7 @@ DRAWS = """
 @pytest.mark.parametrize(
     "setup, draw, calls",
     [
-        ("rng = functools.lru_cache(lambda: random.Random(0))", "rng().random()", 1),
+        ("rng = functools.lru_cache(lambda: random.Random(0))", "rng().random()", 2),
         ("rng = functools.lru_cache(None)(numpy.random.default_rng); rng()", "rng().random()", 1),
         ("", "kept(lambda: numpy.random.default_rng(0)).random()", 2),
         ("", "kept(lambda: numpy.random.RandomState(0)).random()", 2),
@@ -283,6 +283,7 @@ def test_nor_one_that_each_worker_makes_on_first_use(start, run, setup, draw, ca
         ("", "kept(lambda: random.Random(0)) and n"),
         ("rng = functools.lru_cache(lambda n: random.Random(n))", "rng(n).random()"),
         ("rng = functools.lru_cache(lambda: random.Random())", "rng().random()"),
+        ("bits = functools.lru_cache(lambda: numpy.random.PCG64(0))", "bits().jumped(n).random_raw()"),
         ("def anew(): global it; it = random.Random(0)", "anew() or it.random() + n"),
     ],
 )
@@ -290,7 +291,11 @@ def test_but_a_worker_may_keep_one_whose_draws_are_sound(run, setup, draw):
     assert run(DRAWS.format(setup=setup, draw=draw, calls=2)).startswith("4\n")
 
 
-@pytest.mark.parametrize("kind", ["random.Random", "numpy.random.default_rng", "numpy.random.RandomState"])
+@pytest.mark.parametrize("kind", [
+    "numpy.random.default_rng",
+    "numpy.random.RandomState",
+    pytest.param("random.Random", marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it may be seeded")),
+])
 def test_the_generator_of_an_installed_package_is_renewed_in_each_worker(run, kind):
     Path("site-packages").mkdir()
     Path("site-packages/lab.py").write_text(
@@ -298,7 +303,21 @@ def test_the_generator_of_an_installed_package_is_renewed_in_each_worker(run, ki
     )
     setup = "sys.path.append(os.path.abspath('site-packages')); import lab"
     said = run(DRAWS.format(setup=setup, draw="lab.draw()", calls=1))
+    if said.startswith("1\n"):
+        raise Repeated
     assert said.startswith("4\n") and "draws from `lab._rng`" in said
+
+
+def test_but_not_if_it_has_a_seed_and_a_module_may_only_pose_as_one(run):
+    Path("site-packages").mkdir()
+    Path("site-packages/lab.py").write_text(
+        "import numpy, sys\nrng = numpy.random.default_rng(0)\n"
+        "def draw(): return rng.bit_generator.jumped().random_raw()\n"
+        # As cffi's do.
+        "sys.modules['lab.lib'] = type('Lib', (), {'__class__': type(sys)})()"
+    )
+    setup = "sys.path.append(os.path.abspath('site-packages')); import lab"
+    assert run(DRAWS.format(setup=setup, draw="lab.draw()", calls=1)).startswith("1\n")
 
 
 @pytest.mark.parametrize("module", ["random", "numpy.random"])
@@ -395,7 +414,7 @@ def test_so_has_one_that_takes_closing(start):
     assert "True" in said.split()
 
 
-@pytest.mark.parametrize("given", ["{'AC': 3}", "{(1, 2): 3}", "('AC', 'GT')"])
+@pytest.mark.parametrize("given", ["{'AC': 3}", "{(1, 2): 3}", "('AC', 'GT')", "[{'a': 1, 'b': 2}]"])
 def test_what_only_unpacks_like_pairs_is_refused(run, given):
     script = f"with logstep.Job('out') as job: job.run([0], map=lambda _: {given})"
     assert "`map` must give" in run(script, status=1)

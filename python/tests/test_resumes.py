@@ -249,11 +249,8 @@ def test_that_is_so_however_the_files_were_made(start, run, make):
     [
         "shutil.rmtree('work')",
         "os.system('rm -f work/*')",
-        "[*map(os.remove, glob.glob('work/*'))]",
-        "for it in os.listdir('work'): os.remove('work/' + it)\n    pass",
-        "for it in __import__('pathlib').Path('work').glob('[0-9]'): it.unlink()\n    pass",
         pytest.param(
-            "found = glob.glob('work/*')\n    [*map(os.remove, found)]",
+            "[*map(os.remove, glob.glob('work/*'))]",
             marks=pytest.mark.xfail(strict=True, raises=Stale, reason="no launch has left a sign"),
         ),
     ],
@@ -921,13 +918,16 @@ def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument(
     assert run(script, "1", "unused").startswith("[(0, 1), (1, 1)]")
 
 
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may differ only in the time it was made")
 def test_a_resume_does_not_mix_versions_of_a_large_file_that_is_made_of_a_variable(
     run, monkeypatch
 ):
     script = "open('table', 'w').write(os.environ['K'] + 'a' * 2**21)\n"
     script += "f = lambda n: open('table').read(1)"
     monkeypatch.setenv("K", "1")
-    assert "map: table" in stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "2"))
+    said = stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "2"), 0)
+    if "[(0, '1'), (1, '2')]" in said:
+        raise Mixed
 
 
 TWO_VALUES = """

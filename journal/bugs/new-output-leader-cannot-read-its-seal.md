@@ -10,4 +10,4 @@
 
 **Test.** `unreadable::a_leader_that_alone_cannot_read_what_it_seals_leaves_that_to_another`.
 
-**Cost.** If storage truly spoils two sealed folders running in that way, a sound leader is excluded.
+**Cost.** If storage truly spoils two sealed folders running in that way, a sound leader is excluded. If no host of two can read the file, the job fails after 69 s, where it tried for 172 s. The same command resumes it.

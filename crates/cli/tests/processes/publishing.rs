@@ -496,3 +496,11 @@ fn an_overwrite_in_a_copy_of_a_sealed_project_publishes_nothing_in_the_original(
     assert!(said.contains("is a copy"), "{said}");
     job.finish([job.start(ONE)]);
 }
+
+#[test]
+fn but_a_link_to_the_project_is_no_copy() {
+    let job = job("old");
+    kill_before_the_rename(&job, ONE);
+    job.sh("ln -s . alias; logstep stream --input in --map cat --output $PWD/alias/out --overwrite
+            cat out/part-* | cmp - in");
+}

@@ -294,10 +294,14 @@ fn pin<'a>(commit_log: &'a CommitLog, sealed: &Sealed) -> Option<Pinned<'a>> {
 /// Refuses a command for another `output` that has a copy of the sealed job's state folder. To settle that
 /// seal would publish the original's output.
 pub fn check_is_no_copy(commit_log: &CommitLog, sealed: &Sealed, output: &Path) -> Result<()> {
+    let real = |path: &Path| {
+        patiently(|| fs::resolve(path)).with_context(|| format!("cannot read {}", path.display()))
+    };
     ensure!(
-        sealed.output == output || parent(&sealed.staging) == own_out_folder(commit_log, sealed),
+        real(&sealed.output)? == real(output)?
+            || parent(&sealed.staging) == own_out_folder(commit_log, sealed),
         "{} has been moved or is a copy, and its job has yet to publish {}. If it was moved, move it \
-         back. A copy's state folder can be removed, to start over",
+         back. Otherwise run the job with that --output first, or choose another --state",
         commit_log.anchor().home().display(),
         sealed.output.display()
     );

@@ -254,10 +254,14 @@ def test_a_failure_is_noticed_whatever_the_script_does_with_sigchld(run, action)
             with contextlib.suppress(ChildProcessError):
                 while os.waitpid(-1, os.WNOHANG)[0]: pass
         signal.signal(signal.SIGCHLD, {action})
-        before = [it for it in open("/proc/self/status") if it.startswith("SigIgn")]
+        def action():
+            # Only its bit, since the C library takes a signal of its own with the first thread.
+            masks = [it.split() for it in open("/proc/self/status") if it[:6] in ("SigIgn", "SigCgt")]
+            return [int(mask, 16) >> (signal.SIGCHLD - 1) & 1 for _, mask in masks]
+        before = action()
         with logstep.Job("out", state=sys.argv[1]) as job:
             job.run([int(sys.argv[2])], map=lambda n: [(n, 1 / n)])
-        assert before == [it for it in open("/proc/self/status") if it.startswith("SigIgn")]
+        assert before == action()
     """
     assert "JobFailed" in run(script, "out/state", "1", status=1) and not os.path.exists("out")
     assert "ZeroDivisionError" in run(script, "one", "0", status=1)

@@ -32,6 +32,8 @@ Four were of bugs that are now mended, three of the simulator's expectations abo
 In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator still takes for a new one.
 Two of the next 7,000 failed too. In one, a host whose writes hung passed on the failure of the only other, as designed.
 In the other, a lone node with two threads had a hung task and one that kept crashing it, and nothing moved for 300 s. That has no test, but for seed 20106342 at 6d4e7b39.
+So did two of 20,000 at 4324aa40. One is the last case below, beside a member without storage. In seed 20109310 the answer was right, but after three damaged parts the checker
+could not account for one group that was done again. Whether the engine or the checker is wrong there has not been found out, and it has no other test.
 
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.

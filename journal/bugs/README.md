@@ -9,7 +9,8 @@ also among the README's [known issues](../../README.md#known-issues).
 - **Speed,** on 32 quiet cores, in three alternating runs against bc4a6a6. `bench/genome` took 52.7 s (51.4 to 53.5) at b45064b1, against 47.7 s (45.8 to 48.9), and 7% more CPU time.
   Those runs waited longer for the machine's own cores, so some of that may be noise: with 500 Mb it was 7.7 s against 7.9 s. SNPs scored the same, and indels' recall fell from 0.9347 to 0.9345.
 - **Storage.** `bench/gzip-cohort --patients 8 --seconds 40` moved 1.08x the input and output at cc93bea0, as at bc4a6a6. With a host killed it was 1.15x to 1.23x, against 1.13x to 1.30x.
-  The script has changed between the two, so its times do not compare.
+  The script has changed between the two, so its times do not compare. `call` has since come to [read each lane twice](storage-16-swapped-inputs-unnoticed.md), which the client's cache hides:
+  at ab3fdbc5, one small run moved 1.07x, and one of `bench/large-files` was served 1.06x. Without a cache it would be about 2x.
 - **The real counts.** At cc93bea0, `bench/rehearsal --only runs` finished ten million lanes in 370 s on a crowded machine, with 42 million requests where it had made 0.8 million. With 10,000 patients, its slowest tick missed the goal of 50 ms, at 80.
 - **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again. Hosts of earlier versions cannot join a job.
 - **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [takes about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.
@@ -17,7 +18,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - **Resumes** of `stream` and Python compare more, and so refuse some harmless changes, with a way out.
 - **`--overwrite`** runs a finished job of the user's own code again. After a `kill -9` it first waits for twice `--suspect-after`.
 - **The state folder** must be new or empty, and is private. Each host keeps a folder of links in its own `/tmp` while it runs.
-- **`stream`** refuses a few rare constructs of bash, and says what to write instead.
+- **`stream`** refuses a few rare constructs of bash, and says what to write instead. Each command takes 5% longer, and at least 10 ms: 300 tiny tasks took 7.5 s on crowded cores, and had taken 3.9 s.
 
 ## The state folder and the output
 

@@ -11,6 +11,6 @@ did not compare the file. Now no variable counts as an empty file too, and so do
 once the job has finished, until the user excuses it (`Binding::UnlessExcused`).
 
 **Test.** In `streaming`: `a_start_up_file_that_comes_or_goes_as_the_job_runs_does_not_pass_for_unchanged`, `a_start_up_file_that_comes_or_goes_before_a_resume_does_not_pass_for_unchanged`,
-`a_start_up_file_counts_if_only_one_launch_has_the_variable_and_once_the_job_has_finished` and `a_host_with_another_start_up_file_or_variable_of_a_script_does_no_task_until_it_is_excused`.
+`a_start_up_file_counts_if_only_one_launch_has_the_variable_and_once_the_job_has_finished` and `a_late_host_whose_start_up_file_is_excused_exits_with_the_others_and_no_rerun_is_excused`.
 
 **Cost.** A host that lacks the file does no work. If the one that plans lacks it, those that have it do none. A resume from a login that lacks the site's variable takes the `mkdir` that the refusal gives.

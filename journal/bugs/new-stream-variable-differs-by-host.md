@@ -20,7 +20,7 @@ We tried a digest of the whole environment, less what is bound to differ. An unc
 No fix is possible short of running every task again: a program reads a variable from its own memory, so nothing outside it tells a launch that must be refused from one that must resume.
 
 **Test.** In `streaming`: `a_host_with_another_value_of_a_named_variable_is_refused_and_does_no_task`, `a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads`,
-`a_host_with_another_start_up_file_or_variable_of_a_script_does_no_task_until_it_is_excused`, `a_resume_never_mixes_two_values_of_a_variable_that_another_one_names`,
+`a_host_with_another_variable_of_a_script_does_no_task_until_it_is_excused`, `a_resume_never_mixes_two_values_of_a_variable_that_another_one_names`,
 `a_resume_never_mixes_two_time_zones_or_locales`, `all_hosts_work_with_the_planners_time_zone_and_locale` and
 `a_variable_that_only_a_script_names_does_not_keep_a_job_from_resuming`. Expected to fail: `known_issues::stream::a_resume_never_mixes_two_values_of_a_variable_that_only_a_program_reads`.
 

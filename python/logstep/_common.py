@@ -55,8 +55,10 @@ def in_cache(function: Any) -> list[Any]:
         return []
     if function.cache_info().currsize > _FEW_ITEMS:
         return []
-    held = gc.get_referents(function)
-    return [it for part in held for it in (part, *few_items(part)) if is_generator(it)]
+    # One without a limit keeps them in a dict. A result may be a tuple, such as `(model, rng)`.
+    results = [it for part in gc.get_referents(function) for it in (part, *few_items(part))]
+    found = {id(it): it for result in results for it in (result, *few_items(result))}
+    return list(filter(is_generator, found.values()))
 
 
 def of_packages() -> dict[str, Any]:

@@ -15,6 +15,8 @@ import weakref
 from contextlib import suppress
 from typing import Any
 
+_BUFFERED = frozenset({io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom})
+
 
 class LeftOpen:
     """Made in a new worker. The script's own files are not ours to flush."""
@@ -22,21 +24,32 @@ class LeftOpen:
     def __init__(self) -> None:
         self._inherited = _written_files(set())
         self._files: dict[int, int] = {}
-        self._objects: list[weakref.ref[Any]] = []
+        self._objects: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
+        self._with_objects: set[int] = set()
 
     def flush(self) -> None:
         """After each call."""
         files = _written_files(set(self._inherited))
-        # The search looks at every object of the worker's, so it is made only after a change.
-        if files != self._files or not all(_descriptor(it()) in files for it in self._objects):
-            everything = gc.get_objects() if files else []
-            found = [it for it in everything if _descriptor(it) in files]
-            self._files, self._objects = files, list(map(weakref.ref, found))
-        for reference in self._objects:
+        for file in list(self._objects):
+            if _descriptor(file) not in files:
+                del self._objects[file]
+        new = {it for it, inode in files.items() if self._files.get(it) != inode}
+        # The same file may have been opened again, with the same descriptor.
+        self._search(new | (self._with_objects - set(self._objects.values())) & files.keys())
+        self._files, self._with_objects = files, set(self._objects.values())
+        for file in list(self._objects):
             # Another thread may close it.
             with suppress(ValueError):
-                if (file := reference()) is not None:
-                    file.flush()
+                file.flush()
+
+    def _search(self, descriptors: set[int]) -> None:
+        """The young objects are few, and come first. A text file is younger than its buffer."""
+        for generation in range(3):
+            for it in gc.get_objects(generation) if descriptors else ():
+                if type(it) in _BUFFERED and (descriptor := _descriptor(it)) in descriptors:
+                    self._objects[it] = descriptor
+            buffers = (it for it in self._objects.items() if type(it[0]) is not io.TextIOWrapper)
+            descriptors = descriptors - {descriptor for _, descriptor in buffers}
 
 
 def _written_files(but: set[int]) -> dict[int, int]:
@@ -51,9 +64,8 @@ def _written_files(but: set[int]) -> dict[int, int]:
     return files
 
 
-def _descriptor(thing: Any) -> int | None:
-    """If it is one of Python's files with a buffer, and is open."""
-    if type(thing) in (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom):
-        with suppress(OSError, ValueError, AttributeError):
-            return thing.fileno()
+def _descriptor(file: Any) -> int | None:
+    """If it is open."""
+    with suppress(OSError, ValueError, AttributeError):
+        return file.fileno()
     return None

@@ -255,6 +255,11 @@ DRAWS = """
         ("", "kept(lambda: numpy.random.default_rng(0)).random()", 2),
         ("", "kept(lambda: numpy.random.RandomState(0)).random()", 2),
         ("rngs = {}", "rngs.setdefault(0, random.Random(0)).random()", 2),
+        ("both = functools.lru_cache(None)(lambda: (1, random.Random(0)))", "both()[1].random()", 2),
+        pytest.param(
+            *("import types", "kept(lambda: types.SimpleNamespace(r=random.Random(0))).r.random()", 2),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it lies in an object"),
+        ),
         pytest.param(
             *("", "kept(lambda: random.Random(0)).random()", 1),
             marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="no call has used it again"),
@@ -400,6 +405,24 @@ KEEPS_ITS_FILE = """
 
 def test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote(run):
     assert "True" in run(KEEPS_ITS_FILE.format(open="open")).split()
+
+
+def test_a_new_file_for_each_task_does_not_have_all_old_objects_searched(run):
+    script = """
+        import gc
+        def search(generation=2, search=gc.get_objects):
+            assert generation < 2
+            return search(generation)
+        def log(n):
+            gc.disable()
+            gc.get_objects, sys.log = search, open(f"log{n}", "w")
+            sys.log.write("begun")
+            return []
+        with logstep.Job("out", threads=1) as job:
+            job.run(range(3), map=log)
+    """
+    run(script)
+    assert [Path(f"log{n}").read_text() for n in range(3)] == 3 * ["begun"]
 
 
 class Unfinished(Exception):

@@ -422,3 +422,28 @@ def test_the_first_host_may_remove_the_state_folder_before_the_others_have_left(
     monkeypatch.setattr(sys.modules[__name__], "ROUNDS", ROUNDS + ending)
     statuses, said = ends_of(launch("write('0')", hosts=2))
     assert (statuses, answer()) == ([0, 0], "round\n0"), said
+
+
+class Refused(Exception):
+    """An unchanged job has not resumed on every host."""
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="it compares the quicker host's version")
+def test_hosts_that_all_write_a_file_resume_though_one_is_a_round_ahead(launch):
+    between = """if os.path.exists("again") and (host, turn) == (0, 1): until("wrote1-0", 60)
+            replace(str(turn))
+            if os.path.exists("again"):
+                open(f"wrote{host}-{turn}", "w")
+                if (host, turn) == (1, 0): until("wrote0-1", 60)"""
+    Path("hold").touch()
+    scripts = launch(between, hosts=2)
+    await_true(Path("using1").exists)
+    for script in scripts:
+        script.terminate()
+    ends_of(scripts)
+    Path("again").touch()
+    Path("hold").unlink()
+    statuses, said = ends_of(launch(between, hosts=2))
+    if "step 1 is saved" in said:
+        raise Refused
+    assert statuses == [0, 0], said

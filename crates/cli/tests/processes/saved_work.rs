@@ -210,6 +210,17 @@ fn but_an_error_that_lasts_fails_its_job() {
     }
 }
 
+/// Each epoch takes the manifests for damaged, and saves the same work again before it gives up.
+#[test]
+fn so_does_one_that_outlasts_the_repairs() {
+    let job = Job::grouping(b"b\na\n");
+    let (reads, fault) = (Calls::all("pread64", "*.manifest"), Fault::Error(Errno::IO));
+    let mut host = job.start_faulty(reads, fault, "--nodes 1");
+    wait_until("it has failed or gone on", || host.has_exited() || job.count("epoch") > 2);
+    assert!(host.has_exited(), "it tries for ever");
+    host.wait().assert_refused(&[".manifest"]);
+}
+
 #[test]
 fn a_running_job_makes_good_a_purge_of_its_packs_and_markers() {
     let job = Job::paced(&data::skewed(MIB), 8).unbatched();

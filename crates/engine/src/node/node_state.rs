@@ -38,8 +38,10 @@ pub struct NodeState {
     pub meter: Meter,
     /// What it needs to know of earlier epochs if it leads.
     pub memory: Mutex<Memory>,
-    /// Whether a commit has failed here, on the only member, since this node last saved a phase.
+    /// Whether a commit has failed here, on the only member, since a phase last earned it another try.
     pub has_failed_a_commit: AtomicBool,
+    /// Whether this node has ever recorded that saved work is to be done again.
+    pub has_discarded_work: AtomicBool,
     pub items: Arc<ItemTable>,
 }
 
@@ -72,6 +74,7 @@ impl NodeState {
             meter: Meter::default(),
             memory: Mutex::default(),
             has_failed_a_commit: AtomicBool::new(false),
+            has_discarded_work: AtomicBool::new(false),
             items: Arc::new(ItemTable::new(listings(&files.anchor))),
             uplink,
             files,

@@ -141,7 +141,12 @@ impl Committer {
                 cleanup::remove_manifest(&manifest, &folders, &self.writer.log());
             }
         })?;
-        self.runtime.node_state.has_failed_a_commit.store(false, Relaxed);
+        let node_state = &self.runtime.node_state;
+        if matches!(change, Change::Discarded(_)) {
+            node_state.has_discarded_work.store(true, Relaxed);
+        } else if !node_state.has_discarded_work.load(Relaxed) {
+            node_state.has_failed_a_commit.store(false, Relaxed);
+        }
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
         let stale_links = mem::take(&mut self.stale_links);
@@ -314,6 +319,7 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
 
 /// Whether a later epoch may get past the error. With several hosts it may be this one's alone, which its
 /// host finds out before it ends the launch. The only member gets one more try for each phase.
+/// Once it has discarded work, phases earn none, since it may be saving the same work over and over.
 fn earns_another_try(writer: &EpochWriter, runtime: &JobRuntime, error: &Error) -> bool {
     if writer.opening.view.hosts.len() > 1 {
         return may_come_of_a_mount(error);

@@ -41,8 +41,8 @@ pub enum Excuse {
     Failure(Vec<String>),
     /// The same, but only on the machine that the fault has struck.
     OwnFailure(String),
-    /// A command that cannot try for itself passes on such a failure of another's.
-    Hearsay,
+    /// A command that cannot try for itself passes on such a failure of another's, but not before this time.
+    Hearsay(Duration),
     /// A host votes that the inputs are missing.
     BlindVote,
     /// A command saves and stops.
@@ -250,7 +250,9 @@ pub fn allow_failure(command: Pid, cause: &str) -> bool {
         return true;
     }
     let is_cut_off = |it: &Grant| {
-        it.excuse == Excuse::Hearsay && it.is_for(machine) && it.held_within(Duration::ZERO)
+        matches!(it.excuse, Excuse::Hearsay(earliest) if executor::now() > earliest)
+            && it.is_for(machine)
+            && it.held_within(Duration::ZERO)
     };
     let is_hearsay = OWN_CAUSES.with_borrow(|causes| causes.contains(cause)) && any(is_cut_off);
     if needed("a host without storage passed on another's failure", is_hearsay) {

@@ -29,7 +29,10 @@ impl Fault {
         let everywhere = |excuse: Excuse, term| excuse.grant(Whom::Everyone, term);
         match self {
             Self::PauseProcess | Self::PauseHost => here(Excuse::StaleName),
-            Self::StorageCut => [Excuse::StaleName, Excuse::Hearsay].into_iter().for_each(here),
+            Self::StorageCut => {
+                here(Excuse::StaleName);
+                here(Excuse::Hearsay(executor::now() + 3 * site(|site| site.suspect_after)));
+            }
             Self::StorageStall | Self::StorageErrors | Self::LastingErrors => {
                 everywhere(Excuse::StaleName, term)
             }

@@ -237,7 +237,10 @@ counts from the last phase too, and a stall needs a cause.
 ## Old bugs, put back
 `scripts/old-bugs.py` plants each bug of `crates/sim/old-bugs.toml` in a copy of the production code, and prints the lowest seed
 that shows its symptom and passes without it. Any change to the engine changes what a seed does, so the seeds that rare bugs kept in that file went stale.
-Eleven of those now name a test that must fail instead, and `spill-unwatched` narrows the seeds with `--faults`. The seeds below were found between bfaa1ed and b0cfe54.
+Eleven of those now name a test that must fail instead, and `spill-unwatched` narrows the seeds with `--faults`.
+That has a cost. A test guards against its own bug, but nothing shows any longer that the simulator's checks can see those eleven, or their relatives. Nor does the script
+run such a test without the bug: `make test` does. Two of them take any panic for their symptom, and that of `output-cached-as-absent` only counts the opens of a folder.
+The seeds below were found between bfaa1ed and b0cfe54.
 
 | Name | The bug | Seed | What the checker says |
 | --- | --- | --- | --- |

@@ -26,23 +26,28 @@ A leader was once seen to exit 1 after the seal, for a file that another host ha
 The simulator's own expectations were wrong in six ways. It lost track of a damaged file that was joined. It did not allow a refusal if most voters lack the inputs for over four seconds,
 a lone host's stalled commit while its log is hidden, a late exclusion for reducers that did fail or crash there, a task's fourth failure if a sick machine had caused some,
 or [the exit of a host that has no storage](new-launch-one-wrong-mount-ends-paused-hosts.md) with the failure of the only other that it could reach.
+That exit is allowed only after three times `--suspect-after` without storage. At b45064b1, seed 20031791 needs that excuse and 20030999 the one for crashes, and both pass with them.
 
 **Open.** `make simulate` has not been seen to pass. Of the 100,000 seeds from 20,000,000, run on four builds as those last fixes went in, nine failed. None gave a wrong answer or lost work.
 Four were of bugs that are now mended, three of the simulator's expectations above, and one [an outrun planner](new-control-sound-host-is-excluded.md).
 In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator still takes for a new one.
 Two of the next 7,000 failed too. In one, a host whose writes hung passed on the failure of the only other, as designed.
-In the other, a lone node with two threads had a hung task and one that kept crashing it, and nothing moved for 300 s. That has no test, but for seed 20106342 at 6d4e7b39.
-So did two of 20,000 at 4324aa40. One is the last case below, beside a member without storage. In seed 20109310 the answer was right, but after three damaged parts the checker
-could not account for one group that was done again. Whether the engine or the checker is wrong there has not been found out, and it has no other test.
+The other, 20106342, is the last case below, and hangs at b45064b1 too.
+So did two of 20,000 at 4324aa40. Seed 20109310 is the first case below: a node's listing still showed only the earlier of two withdrawn folders, so a sound group was done again.
+Seed 20115048 is the case of the outsider, by a rule that b45064b1 has too. It found a stray file in the sealed folder, and the only member had lost its storage for good.
 
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 - A task that crashes the leader's node three times during one commit gets that host excluded, as a commit that crashes would. In a busy job some task runs beside every commit, so that cannot acquit it.
-- An outsider that cannot publish a sealed folder waits for a paused member, and says why. It publishes as soon as its own error has passed. If it gave up, it would exit 1 from a job that the member may yet finish.
+- An outsider that cannot publish a sealed folder waits for a member that is paused or has no storage, and says why. It publishes as soon as its own error has passed. If it gave up, it would exit 1 from a job that the member may yet finish.
+- A task that has crashed twice must run alone, so a lone node with a hung task gives it back at every tick. The leader counts it against the free thread, so the hung task gets no second attempt.
+  And since a thread is free, the node is not replaced. The job waits for ever, unless it has `--task-timeout`.
+  Leaving the tasks that were just returned out of that count, in `Scheduler::handle_claims`, let that seed finish. It changes when any job gets second attempts, and was tried on no other seed, so it is not in.
 
 **Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, that page's,
-`health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, and `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`.
+`health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`,
+and `health::tests::a_hung_task_is_dealt_with_though_a_retry_waits_for_its_whole_node`.
 
 **Cost.** About one fresh seed in 11,000 fails. `make test` runs 800, so about one in fourteen of the commits that change their course meets a failure.

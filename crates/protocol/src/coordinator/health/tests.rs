@@ -474,6 +474,34 @@ fn a_task_that_computes_nothing_gives_up_its_thread_if_no_other_is_free() {
     assert!(!replaces(10_000, false, &roomy, true), "another thread can run it");
 }
 
+/// A task that has crashed twice must run alone, so a node with an overdue task keeps giving it back.
+#[test]
+#[should_panic(expected = "nothing is done about the hung task")]
+fn a_hung_task_is_dealt_with_though_a_retry_waits_for_its_whole_node() {
+    let is_dealt_with = |returned: RangeSet| {
+        let mut bench = Bench::of(1);
+        bench
+            .scheduler
+            .handle_saved(&(0..1000).into(), &RangeSet::from(0..1000).minus(&(7..9).into()));
+        bench.tick(Claims { inherited: (7..9).into(), ..Claims::default() }, <_>::default());
+        for _ in 0..2 {
+            let crash = bench.failure(0, Work::Map(8.into()), Cause::Crash { alone: false });
+            bench.tick(<_>::default(), HealthReport { failures: vec![crash], ..<_>::default() });
+        }
+        let demand = Demand { now: 1, ahead: 0 };
+        let claims = Claims { overdue: 7.into(), returned, demand, ..Claims::default() };
+        (1..=100).any(|minute| {
+            let longest = Some(running(0, Work::Map(7.into()), 60 * minute));
+            let delays = Delays { longest, ..Delays::default() };
+            bench.now += Duration::from_secs(60);
+            bench.tick(claims.clone(), HealthReport { delays, ..HealthReport::default() });
+            bench.scheduler.pending().contains(7) || bench.health.standing.stuck.is_some()
+        })
+    };
+    assert!(is_dealt_with(RangeSet::default()));
+    assert!(is_dealt_with(8.into()), "nothing is done about the hung task");
+}
+
 #[test]
 fn a_task_that_fails_on_two_hosts_of_three_and_computes_nothing_on_the_last_is_named() {
     for is_computing in [false, true] {

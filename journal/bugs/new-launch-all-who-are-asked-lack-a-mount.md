@@ -33,7 +33,7 @@ a stale copy with more in it, and that must not end the job. Every host sees the
 `nor_with_that_of_most_hosts` and the two after it, `but_the_output_waits_a_while_for_that_check` and the three after that, in `crates/cli/tests/processes/views.rs`.
 `planner::tests::a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more` and the two after it,
 and `a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while` with the two after that. `census::it_is_heard_though_its_table_of_mounts_is_the_twentieth`. Expected to fail:
-`known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the six after it.
+`known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the seven after it.
 
 **Cost.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest
 tables lists every source once before its tasks are dealt, even if only one host has it. A table that comes later costs two more listings of each. One host with a mount of its own that

@@ -6,8 +6,9 @@
 
 **Cause.** Only `--overwrite` [watched for a running job](storage-03-running-job-overwritten.md). But a resume also undoes one, if it has another reducer, or if nothing is saved yet.
 
-**Fix.** Every launch goes through that watch, if it drops saved parts or has other settings.
+**Fix.** Every launch goes through that watch, if it drops saved parts or has other settings, input options, scripts or shared files. At first only settings were compared, and a tester took a job over with another `--input`.
+The same command still resumes at once, even if its inputs have changed where no saved task has read them.
 
-**Test.** `publishing::nor_is_it_taken_over_by_a_changed_command_that_could_resume_it`.
+**Test.** `publishing::nor_is_it_taken_over_by_a_changed_command_that_could_resume_it` and the one after it.
 
 **Cost.** After `kill -9`, a changed command waits for twice `--suspect-after`, and is refused while a host holds the job's lock.

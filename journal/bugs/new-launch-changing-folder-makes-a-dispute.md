@@ -8,12 +8,16 @@
 
 **Fix.** Before the census stops the job, the finder and the controls count three more times, in turns. If the difference goes away, that table is asked again later, and the output waits for that.
 An error, or a recount of over 5 s, leaves the difference standing: the output does not wait for ever, and a wrong answer would be worse.
-A dispute over the plan now keeps the finder's table of mounts. If inputs have only been added, it ends once hosts with that table agree with the new plan.
 
-**Open.** A file that comes just as the hosts plan or list still stops that launch, and so may scratch files if a count takes seconds. The next launch needs the user's word if it finds less,
-or if the dispute was over a listing or a count, whose records have no table. No work is lost.
+**Open.** A file that comes just as the hosts plan or list still stops that launch, and so may scratch files if a count takes seconds. The next launch needs the user's word unless it finds the very same. No work is lost.
 
-**Test.** `census::a_file_that_is_gone_by_the_time_the_others_count_does_not_stop_the_job` and `views::or_once_a_host_with_its_finders_mounts_agrees_though_a_file_has_come`.
-Expected to fail: `known_issues::inputs::a_dispute_over_lanes_ends_once_all_its_hosts_agree_though_a_lane_has_come`.
+We built a way out, and took it out again: a dispute kept its finder's table of mounts, and ended once hosts with that table agreed on a plan that seemed only to have grown.
+A tester mounted a wrong export at the same place, added two files elsewhere, and got an output without the disputed folder. A table does not say what is mounted, and sums do not show that nothing is missing.
 
-**Cost.** A true difference stops the job up to 5 s later. The file `dispute` ends with a few more bytes, which older builds pass over.
+Files that keep moving from one input folder to another also stop the job, far more often since [folders are compared one by one](new-launch-outvoted-by-count.md): each count has more in the first than any later one.
+No fix was built. To pass over a finder whose own counts change would let any busy folder hide a missing mount, which is a wrong answer.
+
+**Test.** `census::a_file_that_is_gone_by_the_time_the_others_count_does_not_stop_the_job` and `views::but_not_once_files_have_come_though_hosts_have_its_finders_table_of_mounts`.
+Expected to fail: `known_issues::inputs::a_dispute_ends_once_all_its_hosts_agree_though_a_file_has_come` and the two after it.
+
+**Cost.** A true difference stops the job up to 5 s later.

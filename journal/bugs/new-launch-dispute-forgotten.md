@@ -8,7 +8,7 @@
 
 **Fix.** The stopped launch keeps what each host found beyond the others: the sums of its plan, of up to four sources, or of its [count](new-launch-sound-host-is-not-heard.md) (`launch/disputes`).
 The next is refused unless it finds the very same as one of them, and no less than any, whatever its hosts and their mounts. Each host that votes lists those sources for itself.
-Inputs that are [only added](new-launch-changing-folder-makes-a-dispute.md) may end it too. Inputs or the command may have been changed on purpose, so the error names a file to make in that case. A host that has refused may not have seen everything, so the next launch must have that host.
+Inputs or the command may have been changed on purpose, so the error names a file to make in that case. A host that has refused may not have seen everything, so the next launch must have that host.
 
 At first only the hosts' tables of mounts were kept. Any unrelated mount then erased the dispute, which gave a wrong answer in CI, and files that were copied in did not end it.
 The second fix asked only for no less, under the same options. A tester got past that with new files, another `--share`, an edit of the sheet, and a second dispute. Another found that the user's word on one dispute overruled the next.

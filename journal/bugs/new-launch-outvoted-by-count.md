@@ -19,6 +19,6 @@ For the second, all folders could be compared, but that would put ten million la
 
 **Test.** `nor_one_that_finds_other_inputs_though_they_are_no_more_in_number` and the three after it, in `crates/cli/tests/processes/views.rs`.
 `census::it_is_heard_though_it_lacks_a_larger_mount_and_the_others_find_a_marker_in_its_own`.
-Expected to fail: `known_issues::inputs::a_mount_is_missed_if_the_others_find_more_in_its_bare_mount_point`.
+Expected to fail: `known_issues::inputs::a_mount_is_missed_if_the_others_find_more_in_its_bare_mount_point` and the one after it.
 
 **Cost.** Up to 160 bytes for each listing and each epoch's record, and 100 kB for each count that is sent. One host with other mounts now stops the job if it has more in any folder of the inputs, as with a larger copy of one.

@@ -16,7 +16,7 @@ The look is given up after 30 s and three times as long as the first host's chec
 Now a host with other mounts than the passer's exits 1 if its look hangs or meets errors, and says that it cannot tell. If it cannot plan or list, it counts the inputs, and refuses [any that the job has not read](new-launch-count-stops-at-a-refusal.md).
 
 **Test.** `a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_mount` and the three after it, and
-`unless_it_has_other_mounts_and_so_may_be_the_only_one_with_a_new_input` and the one after it, in `crates/cli/tests/processes/views.rs`.
+`unless_it_has_other_mounts_and_so_may_be_the_only_one_with_a_new_input` and the three after it, in `crates/cli/tests/processes/views.rs`.
 `rerun::tests::a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts`.
 
 **Cost.** The rerun of a finished job on several hosts takes up to twice as long, and lists the inputs two to nine times in place of once. A host whose

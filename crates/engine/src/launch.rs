@@ -172,7 +172,7 @@ pub fn prepare(
     let (survey, votes) = panel
         .settle_patiently(&question, || survey(spec, anchor, records, overwrites.is_some()))
         .inspect_err(|_| disputes::remember(anchor, mem::take(&mut panel.demands)))?;
-    disputes::check_plan(anchor, &survey.planned.coverage(), panel)?;
+    disputes::check_plan(anchor, &survey.planned.coverage(), &panel.hosts)?;
     let Survey { planned, discard, replaces, last_mark, sealed, out, preview } = survey;
     let mounts = mem::take(&mut panel.heard);
     panel.asks_envoys = false;
@@ -501,7 +501,8 @@ fn survey(
     let inputs = planned.coverage();
     let count_inputs = |refusal| with_inputs(refusal, &inputs);
     let saved = planned.resume(spec, &history, &discards).map_err(count_inputs)?;
-    safeguards::await_stillness(spec, &history, discard.is_some() || planned.drops_parts)?;
+    let drops_work = discard.is_some() || planned.drops_parts;
+    safeguards::await_stillness(spec, &history, &planned, drops_work)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     match vanished::find(spec, &history, &planned)? {
         gone if may_overwrite && !gone.is_empty() => {

@@ -275,15 +275,31 @@ fn nor_is_it_taken_over_by_a_changed_command_that_could_resume_it() {
     a_running_job_outlasts_a_command_with_another("--map", "");
 }
 
+#[test]
+fn nor_by_one_with_other_inputs_or_an_edited_script_or_shared_file() {
+    a_running_job_outlasts(|job| job.set("--input", "other"), "");
+    a_running_job_outlasts(|job| job.set("--share", "other"), "");
+    for file in ["reduce.sh", "table"] {
+        a_running_job_outlasts(|job| drop(job.sh(&format!("echo : >>{file}"))), "");
+    }
+}
+
 fn a_running_job_outlasts_a_command_with_another(option: &str, overwrite: &str) {
+    a_running_job_outlasts(|job| job.set(option, "sed s/^/new/"), overwrite);
+}
+
+fn a_running_job_outlasts(change: impl FnOnce(&mut Job), overwrite: &str) {
     if !crate::harness::machine::have_root() {
         return;
     }
-    let mut job = job("old").args(["--reduce", "cat"]);
+    let mut job = job("old").args(["--reduce", "bash reduce.sh", "--share", "table"]);
+    job.sh(
+        "echo cat >reduce.sh; echo 1 >table; echo 3 >other; mkdir kept; cp -p reduce.sh table kept",
+    );
     job.write("hold-old", "");
     let running = job.start(ONE);
     wait_until("it maps", || job.path("ran").exists());
-    job.set(option, "sed s/^/new/");
+    change(&mut job);
     let mut second =
         job.start_under(&ON_ANOTHER_MACHINE, &format!("{overwrite} --suspect-after 2m"));
     // If it sees the heartbeat move before it plans, it waits for the job instead.
@@ -292,7 +308,9 @@ fn a_running_job_outlasts_a_command_with_another(option: &str, overwrite: &str) 
         second.has_exited() || second.stderr().contains("hold this job")
     });
     second.signal_all(Signal::KILL);
-    job.sh("rm hold-old");
+    job.sh(
+        "for it in reduce.sh table; do cmp -s kept/$it $it || cp -p kept/$it .; done; rm hold-old",
+    );
     job.finish([running]);
     assert_eq!(job.count("epoch"), 1);
 }

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 
 use crate::{
     harness::{
-        Host, Job, Signal,
+        Exit, Host, Job, Signal,
         file_faults::{Calls, Fault},
         machine, procfs, wait_until,
     },
@@ -170,17 +170,16 @@ fn a_dispute_ends_once_the_missing_files_have_been_copied_in() {
 }
 
 #[test]
-fn or_once_a_host_with_its_finders_mounts_agrees_though_a_file_has_come() {
+fn but_not_once_files_have_come_though_hosts_have_its_finders_table_of_mounts() {
     if !machine::have_root() {
         return;
     }
     let job = disputed();
-    job.sh("seq 99 >in/a/new; seq 99 >in/b/new");
-    for host in start_after(&job, ["true"; 3]) {
-        host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
-    }
-    for host in start_after(&job, ["mount --bind b in/b"; 3]) {
-        host.wait().assert_success();
+    job.sh("seq 99 >in/a/new; seq 99 >in/b/new; mkdir wrong; touch wrong/README");
+    for mounts in ["true", "mount --bind wrong in/b"] {
+        for host in start_after(&job, [mounts; 3]) {
+            host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+        }
     }
 }
 
@@ -1214,17 +1213,24 @@ fn one_error_as_each_planner_writes_its_probe_does_not_end_the_job() {
     assert!(!job.sh("cat host-*.log").contains("Stale file handle"));
 }
 
-/// Runs a finished job again as the first task of a step of two, which lacks the folder `hidden` unless
-/// that is "". Gives a script that starts the other task in the same way.
-fn rerun_as_first_task(job: &Job, hidden: &str) -> impl Fn(&str) -> String + use<> {
-    let step = Step::new(2, 1);
-    let script = move |rank, hidden: &str| {
-        let mount = format!("[ -z '{hidden}' ] || mount -t tmpfs none '{hidden}'");
-        format!("{mount} && exec env {} \"$@\"", step.variables(rank))
+/// Runs a finished job again on two hosts, and has the second come before the verdict of the first, which
+/// lacks the folder `hidden`. `start` starts the second with the options that it is given.
+fn rerun_in_time(job: &Job, hidden: &str, start: impl FnOnce(&str) -> Host) -> Host {
+    let list = Job::loopback_hosts(2);
+    match format!("{list} --host-index 0") {
+        first if hidden.is_empty() => job.run(&first).assert_success(),
+        first => start_without(job, hidden, &first).wait().assert_success(),
     };
-    job.start_under(&in_own_mounts(&script(0, hidden)), "").wait().assert_success();
     await_verdict(job);
-    move |hidden| script(1, hidden)
+    let verdict = job.sh("find . -name verdict");
+    let round = verdict.trim().strip_suffix("/verdict").unwrap();
+    let (signatures, progress) = (format!("ls {round}/host-*"), format!("{round}/../../progress"));
+    // Its first look at the check's progress blocks, so it cannot lose patience.
+    job.sh(&format!("mv {round}/verdict .; rm -f {progress}; mkfifo {progress}"));
+    let second = start(&format!("{list} --host-index 1"));
+    wait_until("it has come", || job.sh(&signatures).lines().count() == 2);
+    job.sh(&format!("mv verdict {round}; exec 3<>{progress}; rm {progress}"));
+    second
 }
 
 fn in_own_mounts(script: &str) -> [&str; 6] {
@@ -1233,15 +1239,12 @@ fn in_own_mounts(script: &str) -> [&str; 6] {
 
 #[test]
 fn a_later_host_whose_inputs_hang_takes_the_first_ones_word() {
-    if !machine::have_root() {
-        return;
-    }
     let job = two_folders("cat");
     job.run("").assert_success();
-    let second = rerun_as_first_task(&job, "")("");
     job.write("hold", "");
-    let looks = Calls::all("opendir", "in/b");
-    let hung = job.start_faulty_under(&in_own_mounts(&second), looks, Fault::Hold, "");
+    let start =
+        |options: &str| job.start_faulty(Calls::all("opendir", "in/b"), Fault::Hold, options);
+    let hung = rerun_in_time(&job, "", start);
     wait_until("it gives up", || hung.stderr().contains("takes another host's word"));
     hung.wait().assert_success();
 }
@@ -1252,12 +1255,13 @@ fn unless_it_has_other_mounts_and_so_may_be_the_only_one_with_a_new_input() {
         return;
     }
     for fault in [Fault::Hold, Fault::Error(Errno::ACCESS)] {
-        let job = two_folders("cat");
+        let (job, list) = (two_folders("cat"), Job::loopback_hosts(2));
         start_without(&job, "in/b", "").wait().assert_success();
-        let second = rerun_as_first_task(&job, "in/b")("");
+        start_without(&job, "in/b", &format!("{list} --host-index 0")).wait().assert_success();
+        await_verdict(&job);
         job.write("hold", "");
         let looks = Calls::all("opendir", "in/b");
-        let sick = job.start_faulty_under(&in_own_mounts(&second), looks, fault, "");
+        let sick = job.start_faulty(looks, fault, &format!("{list} --host-index 1"));
         sick.wait().assert_refused(&["cannot tell whether they hold new inputs"]);
     }
 }
@@ -1281,10 +1285,53 @@ fn nor_does_it_pass_the_job_if_it_must_refuse_that_input() {
             "for run in data/run2/*; do cp $run/00001_R1.fq.gz $run/lone_R1.fq.gz; done",
         ),
     ] {
+        let list = Job::loopback_hosts(2);
         start_without(&job, hidden, "").wait().assert_success();
-        let second = rerun_as_first_task(&job, hidden)("");
+        start_without(&job, hidden, &format!("{list} --host-index 0")).wait().assert_success();
+        await_verdict(&job);
         job.sh(unfit);
-        let exit = job.start_under(&in_own_mounts(&second), "").wait();
+        let exit = job.run(&format!("{list} --host-index 1"));
+        exit.assert_refused(&[hidden.trim_start_matches("data/")]);
+    }
+}
+
+#[test]
+fn a_host_with_other_mounts_that_cannot_look_refuses_though_it_has_come_in_time() {
+    if !machine::have_root() {
+        return;
+    }
+    for fault in [Fault::Hold, Fault::Error(Errno::ACCESS)] {
+        let job = two_folders("cat");
+        start_without(&job, "in/b", "").wait().assert_success();
+        job.write("hold", "");
+        let looks = Calls::all("opendir", "in/b");
+        let sick = rerun_in_time(&job, "in/b", |options| job.start_faulty(looks, fault, options));
+        sick.wait().assert_refused(&["cannot tell whether they hold new inputs"]);
+    }
+}
+
+#[test]
+fn and_so_does_one_that_must_refuse_a_new_input() {
+    if !machine::have_root() {
+        return;
+    }
+    let (calling, _data) = two_runs();
+    let sharing = two_folders("cat").args(["--share", "table"]);
+    let naming = two_folders("cat").args(["--input", "table"]);
+    [&sharing, &naming].into_iter().for_each(|job| drop(job.sh("seq 9999 >table")));
+    for (job, hidden, unfit) in [
+        (two_folders("cat"), "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
+        (sharing, "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
+        (naming, "in/b", "seq 9999 | gzip | head -c 999 >in/b/2.gz"),
+        (
+            calling,
+            "data/run2",
+            "for run in data/run2/*; do cp $run/00001_R1.fq.gz $run/lone_R1.fq.gz; done",
+        ),
+    ] {
+        start_without(&job, hidden, "").wait().assert_success();
+        job.sh(unfit);
+        let exit = rerun_in_time(&job, hidden, |options| job.start(options)).wait();
         exit.assert_refused(&["has not read", hidden.trim_start_matches("data/")]);
     }
 }
@@ -1371,11 +1418,32 @@ fn nor_does_a_task_take_the_pass_of_another_step() {
     }
     let job = two_folders("cat");
     job.run("").assert_success();
-    let _never_started = rerun_as_first_task(&job, "");
+    run_as_task(&job, &Step::new(2, 1), 0, "").assert_success();
+    await_verdict(&job);
     job.sh("mkdir empty; rm in/b/1");
-    let task = Step::new(2, 1).variables(1);
-    let script = format!("mount -t tmpfs none empty && exec env {task} \"$@\"");
-    job.start_under(&in_own_mounts(&script), "").wait().assert_refused(&["in/b/1"]);
+    run_as_task(&job, &Step::new(2, 1), 1, "empty").assert_refused(&["in/b/1"]);
+}
+
+#[test]
+fn nor_an_earlier_one_of_its_own_step_which_may_give_the_command_twice() {
+    if !machine::have_root() {
+        return;
+    }
+    for hidden in ["", "empty"] {
+        let (job, step) = (two_folders("cat"), Step::new(2, 1));
+        job.run("").assert_success();
+        run_as_task(&job, &step, 0, "").assert_success();
+        await_verdict(&job);
+        job.sh("mkdir empty; rm in/b/1");
+        run_as_task(&job, &step, 1, hidden).assert_refused(&["in/b/1"]);
+    }
+}
+
+/// Runs a task that lacks the folder `hidden`, unless that is "".
+fn run_as_task(job: &Job, step: &Step, rank: u32, hidden: &str) -> Exit {
+    let mount = format!("[ -z '{hidden}' ] || mount -t tmpfs none '{hidden}'");
+    let script = format!("{mount} && exec env {} \"$@\"", step.variables(rank));
+    job.start_under(&in_own_mounts(&script), "").wait()
 }
 
 #[test]
@@ -1386,10 +1454,8 @@ fn but_a_later_host_that_only_lacks_inputs_takes_the_first_ones_word() {
     for hidden in ["in", "in/b"] {
         let job = two_folders("cat");
         job.run("").assert_success();
-        // It knows that the pass is its own run's, since it has waited for it, or the launcher says so.
+        // It knows that the pass is its own run's, since it has waited for it.
         job.finish([rerun_together_without(&job, hidden)]);
-        let second = rerun_as_first_task(&job, "")(hidden);
-        job.finish([job.start_under(&in_own_mounts(&second), "")]);
     }
 }
 

@@ -1,8 +1,7 @@
 //! What some host found that others did not, if that has stopped the last launch. The next one must
 //! find the very same, whichever hosts take part and whatever their mounts. Only that shows that they have
 //! been mended: new files, or another command, could make up for those that are missing. After any such
-//! change, it takes the user's word. But if inputs have only been added, it will do that a host with the
-//! finder's mounts agrees with the new plan.
+//! change, it takes the user's word.
 //!
 //! A dispute over the plan is kept in a file, since a refusal adds nothing to the log. Any
 //! later one is in the record that ends the launch.
@@ -25,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     count,
-    panel::{Finding, Objection, Panel},
+    panel::{Finding, Objection},
 };
 use crate::{
     JobSpec,
@@ -43,9 +42,6 @@ const OVERRULED: &str = "dispute-overruled";
 pub struct Demand {
     finder: SocketAddr,
     inputs: Bound,
-    /// The finder's. The file has them after all demands, unless an older build has written it.
-    #[serde(skip)]
-    mounts: Option<Mounts>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -70,18 +66,9 @@ impl Demand {
                 Finding::Sight(sight) => Bound::Found(sight.inputs),
                 _ => Bound::Unknown,
             };
-            demands.extend(short.next().map(|_| Self { finder, inputs, mounts: Some(mounts) }));
+            demands.extend(short.next().map(|_| Self { finder, inputs }));
         }
         demands
-    }
-
-    /// Whether hosts with the mounts that the finder had have had a say in the `panel`'s plan, and none of
-    /// them was outvoted.
-    fn is_heard_by(&self, panel: &Panel) -> bool {
-        self.mounts.is_some_and(|mounts| {
-            let has_them = |host| panel.hosts.contains(&(host, mounts));
-            panel.heard.contains(&mounts) && !panel.dissenters.iter().any(|it| has_them(it.0))
-        })
     }
 
     fn outcome(&self, plan: &Coverage, hosts: &[(SocketAddr, Mounts)]) -> Outcome {
@@ -133,8 +120,7 @@ pub fn remember(anchor: &Anchor, new: Vec<Demand>) {
         }
         demands.retain(|old| !new.contains(old));
         demands.extend(new);
-        let mounts = Vec::from_iter(demands.iter().map(|it| it.mounts));
-        let bytes = postcard::to_stdvec(&(demands, mounts)).expect("it is plain data");
+        let bytes = postcard::to_stdvec(&demands).expect("it is plain data");
         Ok(patiently(|| replace_within(anchor, &path, bytes.clone(), |_| Ok(())))?)
     };
     if let Err(error) = recall(anchor).and_then(write) {
@@ -146,26 +132,17 @@ fn recall(anchor: &Anchor) -> Result<Vec<Demand>> {
     let path = anchor.home().join(DISPUTE);
     refresh(anchor.home());
     match patiently(|| fs::read(&path)) {
-        Ok(bytes) => {
-            let (demands, rest): (Vec<Demand>, _) = postcard::take_from_bytes(&bytes)
-                .with_context(|| format!("{} is damaged: delete it", path.display()))?;
-            let mounts: Vec<Option<Mounts>> = postcard::from_bytes(rest).unwrap_or_default();
-            let with_mounts = |(at, it)| Demand { mounts: mounts.get(at).copied().flatten(), ..it };
-            Ok(demands.into_iter().enumerate().map(with_mounts).collect())
-        }
+        Ok(bytes) => postcard::from_bytes(&bytes)
+            .with_context(|| format!("{} is damaged: delete it", path.display())),
         Err(error) if error.kind() == NotFound => Ok(Vec::new()),
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
     }
 }
 
-/// Refuses the plan that has won the vote of this `panel`, unless it settles the dispute.
-pub fn check_plan(anchor: &Anchor, plan: &Coverage, panel: &Panel) -> Result<()> {
-    let outcome = |it: Demand| match it.outcome(plan, &panel.hosts) {
-        Outcome::Other if it.is_heard_by(panel) => None,
-        outcome => Some((it.finder, outcome)),
-    };
-    let outcomes = Vec::from_iter(recall(anchor)?.into_iter().filter_map(outcome));
-    if let Some(finder) = unsatisfied(&outcomes)
+/// Refuses the plan that has won the vote of these `hosts`, unless it settles the dispute.
+pub fn check_plan(anchor: &Anchor, plan: &Coverage, hosts: &[(SocketAddr, Mounts)]) -> Result<()> {
+    let outcome = |it: Demand| (it.finder, it.outcome(plan, hosts));
+    if let Some(finder) = unsatisfied(&Vec::from_iter(recall(anchor)?.into_iter().map(outcome)))
         && !is_overruled(anchor)?
     {
         bail!(Objection::Final(refusal(anchor, finder)));

@@ -10,10 +10,10 @@
 //! No one host's verdict stands for all. A refusal gets a second opinion. A pass may come of a missing
 //! mount, so the other hosts share a [second look](Pass::look_again) with those that have their mounts.
 //!
-//! Unless a launcher names the run, a host cannot tell whether it is late for one or early for the next. So
-//! a pass that was there before it came only spares it the publishing: its second look is the whole check,
-//! and must succeed. Nor does it take an earlier verdict on that, so one look follows another for as long as
-//! hosts come.
+//! A host cannot tell whether it is late for one run or early for the next, even under a launcher: its tasks
+//! may give the command twice. So a pass that was there before it came only spares it the publishing: its
+//! second look is the whole check, and must succeed. Nor does it take an earlier verdict on that, so one
+//! look follows another for as long as hosts come.
 
 use std::{
     io,
@@ -134,21 +134,19 @@ pub enum Look {
 )]
 pub struct Unchecked;
 
-/// Gives the result of `check`, as made by host number `host`, or else the pass of another of the same run.
+/// Gives the result of `check`, as made by host number `host`, or else the pass of another.
 pub fn check_once(
     state: &Path,
     errand: Errand,
     host: u64,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<Option<Pass>> {
-    let (name, is_of_one_run) = match errand {
-        Errand::CheckInputs { run } => (command_digest() ^ run.unwrap_or(0), run.is_some()),
-        Errand::Publish(launch) => (launch, true),
+    let name = match errand {
+        Errand::CheckInputs { run } => command_digest() ^ run.unwrap_or(0),
+        Errand::Publish(launch) => launch,
     };
-    let folder = folder_of(state, name);
-    let progress = &|| last_check::progress(state);
-    let pass = take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)?;
-    Ok(pass.map(|pass| Pass { is_earlier: pass.is_earlier && !is_of_one_run, ..pass }))
+    let (folder, progress) = (folder_of(state, name), &|| last_check::progress(state));
+    take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)
 }
 
 /// As [`check_once`], for the excluded hosts that have this one's mounts. `check` calls its argument as

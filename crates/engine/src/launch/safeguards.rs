@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Input, Item, Job, Plan, Setting, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
-use logstep_protocol::message::record::{OldOutput, Record};
+use logstep_protocol::message::record::{Launch, OldOutput, Record, SharedFile};
 use logstep_store::{
     anchor::Anchor,
     storage::{patiently, refresh},
@@ -21,10 +21,10 @@ use logstep_store::{
 };
 use logstep_timing::{FALTERING, LOOK_OFTEN, NOTABLE_WAIT};
 
-use super::{Planned, overwrite::History, resume, settings};
+use super::{Planned, overwrite::History, resume::changed_settings, settings};
 use crate::{
     JobSpec, listing, output, report,
-    state::{files, heartbeat::Heartbeat, presence::Presence},
+    state::{files, heartbeat::Heartbeat, plans, presence::Presence},
 };
 
 /// Sources that are listed at once. Each may take some megabytes.
@@ -111,11 +111,16 @@ impl Doomed {
 
 /// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it
 /// takes to replace a leader, and none of its hosts holds its lock. This command undoes it if it `discards`
-/// work, or has other settings. A resume has already judged those that the user can excuse.
+/// work, or [is another](is_another_command).
 ///
 /// That its hosts refuse connections is enough for the same command, but proves nothing: a firewall may reject
 /// this machine, and a job of one host listens only on its own.
-pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Result<()> {
+pub fn await_stillness(
+    spec: &JobSpec,
+    history: &History,
+    planned: &Planned,
+    discards: bool,
+) -> Result<()> {
     let History { commit_log, records, finished, .. } = history;
     let mut opening = None;
     for record in commit_log.backwards(*records).take_while(|_| finished.is_none()) {
@@ -129,9 +134,7 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
         }
     }
     let Some(opening) = opening else { return Ok(()) };
-    let counts = |it: &Setting| spec.options.overwrite || it.binding.excuse().is_none();
-    let changed = resume::changed_settings(&opening.launch.settings, &settings(spec), counts);
-    if !discards && changed.is_empty() {
+    if !discards && !is_another_command(spec, planned, &opening.launch)? {
         return Ok(());
     }
 
@@ -170,6 +173,29 @@ pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Res
     let all = Presence::all(state, &opening);
     let files = format!("{}{}", all[0].path.display(), if all.len() > 1 { "*" } else { "" });
     all.iter().try_for_each(|it| check_is_absent(it, &files, anchor, || look().map(drop)))
+}
+
+/// Whether its options, scripts or shared files differ from those of a `launch`. Files that have come into
+/// an input folder do not count. A resume has already judged the settings that the user can excuse.
+fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Result<bool> {
+    let is_firm = |it: &Setting| it.binding.excuse().is_none();
+    let counts = |it: &Setting| spec.options.overwrite || is_firm(it);
+    let was_shared = |new: &SharedFile| {
+        let mut namesakes = launch.shared.iter().filter(|old| old.name == new.name);
+        namesakes.any(|old| {
+            old.checksum == new.checksum && (new.checksum.is_some() || old.stamp == new.stamp)
+        })
+    };
+    // A plan that cannot be read may have had any.
+    let has_other_scripts = || {
+        plans::read_dependencies(&spec.state, launch.id).ok().is_none_or(|old| {
+            !changed_settings(&old.settings, &planned.dependencies.settings, is_firm).is_empty()
+        })
+    };
+    Ok(!changed_settings(&launch.settings, &settings(spec), counts).is_empty()
+        || launch.input_options != spec.job.input_options()
+        || !planned.shared.iter().all(was_shared)
+        || (planned.dependencies.digest()? != launch.basis && has_other_scripts()))
 }
 
 /// Refuses if a lock is held, or if the file system will not tell though it answers a `look`. The user

@@ -18,7 +18,16 @@ from . import _engine
 from ._errors import JobFailed, warn
 from ._result import LIST, Result, read_list
 from ._runs import Runs
-from ._storage import exists, make_folder, names_in, refresh_name, status_of, sync, wait_for
+from ._storage import (
+    exists,
+    look_up_afresh,
+    make_folder,
+    names_in,
+    refresh_name,
+    status_of,
+    sync,
+    wait_for,
+)
 from ._views import View
 
 # As long as the engine waits for hosts to start.
@@ -52,6 +61,7 @@ class Output:
         # Not named for the state folder: a host with a wrong mount over that may leave it too.
         self._sign = self._path.with_name(f".{self._path.name}.logstep-sign")
         self._view: View | None = None
+        look_up_afresh(self._path)
         self._found = self._list()
         if self._found and not runs.recognise(_digest(self._found)) or self._is_other_folder():
             raise JobFailed(f"{path} exists and is not this job's output: remove it")
@@ -120,21 +130,31 @@ class Output:
             self._link.symlink_to(self._path)
 
     def spare_from_step(self) -> Callable[[str], None] | None:
-        """If the output is to be replaced, gives what refuses a path in it, by whatever links and mounts."""
-        folder = status_of(self._path) if self._overwrites and self._found else None
-        if not folder:
+        """If the output is to be replaced, gives what refuses it and all in it, by any links and mounts."""
+        if not (self._overwrites and self._found):
             return None
+        output = os.path.realpath(self._path)
+
+        def is_output(path: str) -> bool:
+            """Another mount of it has another path, and may have another device."""
+            if path == output:
+                return True
+            one, other = status_of(path), status_of(output)
+            if not (one and other):
+                return False
+            return (one.st_ino, one.st_ctime_ns) == (other.st_ino, other.st_ctime_ns)
 
         @lru_cache(maxsize=_PATHS_KEPT)
         def check(path: str) -> None:
             if not status_of(path):
                 return
             # Not by the file itself: a hard link elsewhere outlives the output.
-            holder = os.stat(os.path.dirname(os.path.realpath(path)))
-            if (holder.st_ino, holder.st_ctime_ns) == (folder.st_ino, folder.st_ctime_ns):
+            real = os.path.realpath(path)
+            if is_output(real) or is_output(os.path.dirname(real)):
                 raise JobFailed(
                     f"overwrite=True would delete the input {path} with the old output "
-                    f"{self._path}: copy it elsewhere first, or choose another output"
+                    f"{self._path}: copy it elsewhere first, or choose another output. If it is "
+                    "no input, remove the old output yourself"
                 )
 
         return check

@@ -166,6 +166,15 @@ def refresh_name(path: str | Path) -> None:
         os.close(os.open(os.path.dirname(path), os.O_RDONLY))
 
 
+def look_up_afresh(path: Path) -> None:
+    """Has the client ask its server whether it still has each name on the way, however long it would
+    have cached that. NFS and FUSE do so for a name that is about to be made. None is: a folder cannot be
+    linked, which Linux finds only after the lookup."""
+    for name in (path, *path.parents):
+        with suppress(OSError):
+            os.link("/", name, follow_symlinks=False)
+
+
 def sync(path: str | Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:

@@ -306,6 +306,8 @@ def test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch
         "[0], map=lambda _: old, reduce=lambda key, values: 1",
         "['out/part-00000'], map=lambda path: [(0, open(path, 'rb').read())]",
         "[0], map=lambda _: [(0, os.system('cat out/part-* >/dev/null'))]",
+        "[0], map=lambda _: [(0, os.system('ls -l link >/dev/null'))]",
+        "[0], map=lambda _: os.chmod('link', 0o770) or [(0, open('out/part-00000', 'rb').read())]",
     ],
 )
 def test_an_input_in_the_old_output_is_refused(run, step):
@@ -330,3 +332,35 @@ def test_the_remedy_for_steps_that_a_serial_run_has_left_works(run):
     os.system("rm -r out.state/step-*")
     run(EDITED)
     assert output() == 43
+
+
+class Deleted(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Deleted, reason="the script may only have printed it")
+def test_so_is_an_old_output_that_was_read_before_the_step(run, start):
+    run(SCRIPT)
+    script = """
+        old = list(logstep.read("out"))
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            job.run(old, map=lambda pair: [(0, pair[1] + 1)])
+    """
+    start(script).communicate(timeout=120)
+    if output() != 23:
+        raise Deleted
+
+
+def test_a_rerun_notices_a_moved_output_though_its_client_keeps_the_name(run, monkeypatch):
+    client = TRIPWIRE.with_name("cached_names.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "client.so", client, "-ldl"], check=True)
+    script = """
+        with logstep.Job("results/out", threads=1) as job:
+            job.run([(1, 1)])
+    """
+    os.mkdir("results")
+    run(script)
+    os.rename("results/out", "results/old")
+    monkeypatch.setenv("LD_PRELOAD", os.path.abspath("client.so"))
+    run(script)
+    assert list(logstep.read("results/out")) == [(1, 1)]

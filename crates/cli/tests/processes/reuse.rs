@@ -3,7 +3,7 @@
 use crate::harness::{
     Job,
     file_faults::{Calls, Fault},
-    machine,
+    machine, wait_until,
 };
 
 const CALL: &str = "logstep call --reference sim/ref.fa --quiet";
@@ -171,7 +171,7 @@ fn no_file_that_is_there_is_ignored_whatever_else_is_gone() {
     job.sh("rm -r s; sh deliver 0 1; rm s/00000_R1* s/00001_R2*");
     job.run("--serial --reuse old").assert_success();
     // The manifest has the checksums of all the evidence. Only the files' new change times are added to that.
-    job.sh("diff -r -x evidence -x checksums.tsv old out &&
+    job.sh("logstep verify out && diff -r -x evidence -x checksums.tsv old out &&
             diff -I '\"contents_' old/evidence/manifest.json out/evidence/manifest.json");
 }
 
@@ -451,4 +451,32 @@ fn only_a_lane_that_has_been_touched_is_read_again() {
     let untouched = count_opens();
     job.sh("chmod g+w L1.fq");
     assert!(count_opens() > untouched);
+}
+
+#[test]
+fn the_evidence_never_vouches_for_a_version_that_came_just_after_its_task_had_read_the_lane() {
+    let (_turn, job) = (machine::take_turn(2), with_one_plain_lane(""));
+    let call = format!("{CALL} --samples sheet.csv");
+    let mut first = Job::new().args(call.split(' '));
+    first.set("--reference", &job.path("sim/ref.fa").to_string_lossy());
+    first.set("--samples", &job.path("sheet.csv").to_string_lossy());
+    let opens = Calls::all("open64", "*L1.fq");
+    first.start_faulty(opens.clone(), Fault::Hold, "--threads 1").wait().assert_success();
+    let last = first.matching_calls();
+    first.reset();
+
+    first.write("hold", "");
+    let host =
+        first.start_faulty(Calls { numbers: last..=last, ..opens }, Fault::Hold, "--threads 1");
+    wait_until("it is about to hash the lane", || first.matching_calls() == last);
+    job.sh(&hidden_edit("202~4000"));
+    first.sh("rm hold");
+    // Unless it stops, it has done the task again.
+    if host.wait().status.success() {
+        job.sh(&format!("{call} --serial --output scratch"));
+        job.sh(&format!(
+            "diff -r -x evidence -x checksums.tsv scratch {}",
+            first.output().display()
+        ));
+    }
 }

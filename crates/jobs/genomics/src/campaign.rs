@@ -227,8 +227,9 @@ impl Job for Campaign {
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, self.options.task_size, cx)? {
             Work::Lane(lane, slice) => {
-                self.align(&lane, slice, out, cx)?;
-                relay::note_contents(&lane, slice, self.folders.root(), out)
+                relay::with_contents(&lane, slice, self.folders.root(), out, cx, |out| {
+                    self.align(&lane, slice, out, cx)
+                })
             }
             Work::Archived { sample, archived } => {
                 let sets = plan::rows_to_reuse(cx.plan_data(), sample)?;

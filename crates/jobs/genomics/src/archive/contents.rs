@@ -6,15 +6,16 @@ use std::{
     fs::File,
     io::{self, Read, Seek, SeekFrom},
     ops::Range,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{KnownFile, parallel};
+use logstep_api::{Context, KnownFile, parallel};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::{Archived, pack};
 use crate::{
+    fastq::source,
     sheet::{Folders, RowSet, Version},
     slice::Slice,
 };
@@ -31,21 +32,26 @@ const THREADS: usize = 8;
 pub struct Contents(Vec<[u8; 8]>);
 
 impl Contents {
-    /// That of a slice's share of a file, whose path starts from `root`.
+    /// That of a slice's share of a file. It fails unless the file is still as `known` once that is read.
     pub fn of(
-        (path, KnownFile { stamp, changed_ns, .. }): &(PathBuf, KnownFile),
+        path: &Path,
+        known: KnownFile,
         version: Version,
         slice: Slice,
-        root: &Path,
+        cx: &Context,
     ) -> Result<Self> {
-        let pieces = u128::from(stamp.bytes.div_ceil(PIECE_BYTES));
+        let pieces = u128::from(known.stamp.bytes.div_ceil(PIECE_BYTES));
         let start = |index: u64| {
             let index = u128::from(index.min(slice.count));
             (pieces * index).div_ceil(slice.count.into()) as u64
         };
-        let mut hashes =
-            hashes(&root.join(path), version, start(slice.index)..start(slice.index + 1))?;
-        hashes.extend((slice.index == 0).then(|| as_of(version, *changed_ns)));
+        let (pieces, mut hashes) = (start(slice.index)..start(slice.index + 1), Vec::new());
+        if !pieces.is_empty() {
+            let file;
+            (hashes, file) = read_hashes(path, version, pieces)?;
+            source::check(&file, path, known, cx)?;
+        }
+        hashes.extend((slice.index == 0).then(|| as_of(version, known.changed_ns)));
         Ok(Self(hashes))
     }
 
@@ -91,7 +97,7 @@ impl Archived {
         }
         for batches in batches.chunks(THREADS) {
             let found = parallel::map(batches, |(path, version, pieces)| {
-                hashes(path, *version, pieces.clone())
+                read_hashes(path, *version, pieces.clone()).map(|(hashes, _)| hashes)
             });
             for ((path, ..), found) in batches.iter().zip(found) {
                 ensure!(
@@ -112,10 +118,8 @@ fn as_of(version: Version, changed_ns: i64) -> [u8; 8] {
     xxh3_64_with_seed(&version.bytes(), changed_ns as u64).to_le_bytes()
 }
 
-fn hashes(path: &Path, version: Version, pieces: Range<u64>) -> Result<Vec<[u8; 8]>> {
-    if pieces.is_empty() {
-        return Ok(Vec::new());
-    }
+/// Also gives the file, still open.
+fn read_hashes(path: &Path, version: Version, pieces: Range<u64>) -> Result<(Vec<[u8; 8]>, File)> {
     let read = || {
         let mut file = File::open(path)?;
         file.seek(SeekFrom::Start(pieces.start * PIECE_BYTES))?;
@@ -126,7 +130,7 @@ fn hashes(path: &Path, version: Version, pieces: Range<u64>) -> Result<Vec<[u8; 
             io::copy(&mut file.by_ref().take(PIECE_BYTES), &mut hash)?;
             Ok(hash.digest().to_le_bytes())
         };
-        pieces.map(hash).collect::<io::Result<_>>()
+        io::Result::Ok((pieces.map(hash).collect::<io::Result<_>>()?, file.into_inner()))
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }

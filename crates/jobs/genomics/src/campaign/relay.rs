@@ -17,6 +17,7 @@ use crate::{
     baseline::{self, REGION_WINDOWS},
     cram::{ArchivedCram, Checksums},
     evidence::Evidence,
+    fastq::source,
     grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey, window_start},
     qc::{Profile, Tally},
     sheet::{Digest, Inventory, Lane},
@@ -81,10 +82,27 @@ pub fn name_files(lane: &Lane, root: &Path, out: &mut dyn Emit) -> Result<()> {
     emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, &versions, lane.source), out)
 }
 
-/// Says what a slice's share of its lane's files holds.
-pub fn note_contents(lane: &Lane, slice: Slice, root: &Path, out: &mut dyn Emit) -> Result<()> {
-    for (file, version) in lane.known_files().iter().zip(lane.versions(root)?) {
-        emit_contents(lane.sample, &Contents::of(file, version, slice, root)?, out)?;
+/// Runs `align`, and then says what the slice's share of its lane's files holds. That takes a second
+/// reading, so it fails if a file has changed since before the first.
+pub fn with_contents(
+    lane: &Lane,
+    slice: Slice,
+    root: &Path,
+    out: &mut dyn Emit,
+    cx: &Context,
+    align: impl FnOnce(&mut dyn Emit) -> Result<()>,
+) -> Result<()> {
+    let mut files = lane.known_files();
+    for (path, known) in &mut files {
+        *path = root.join(&path);
+        // The slices of a larger lane must all see the version that was listed.
+        if slice.count == 1 && known.stamp.bytes > 0 {
+            *known = source::open(path, *known, slice, cx)?.1;
+        }
+    }
+    align(out)?;
+    for ((path, known), version) in files.iter().zip(lane.versions(root)?) {
+        emit_contents(lane.sample, &Contents::of(path, *known, version, slice, cx)?, out)?;
     }
     Ok(())
 }

@@ -522,3 +522,14 @@ fn but_a_link_to_the_project_is_no_copy() {
     job.sh("ln -s . alias; logstep stream --input in --map cat --output $PWD/alias/out --overwrite
             cat out/part-* | cmp - in");
 }
+
+#[test]
+fn an_output_in_another_mount_of_the_state_folder_is_refused() {
+    if !machine::have_root() {
+        return;
+    }
+    let said = job("old")
+        .sh("mkdir real alias; ! unshare --mount sh -c 'mount --bind real alias &&
+         logstep stream --input in --state real/state --output alias/state/scratch' 2>&1");
+    assert!(said.contains("lies inside the state folder"), "{said}");
+}

@@ -91,22 +91,53 @@ pub fn check_is_free(state: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a state folder and an output that lie one inside the other, by whatever links.
+/// Refuses a state folder and an output that lie one inside the other, by whatever links and mounts.
 pub fn check_are_apart(state: &Path, output: &Path) -> Result<()> {
-    let resolve = |path: &Path| patiently(|| fs::resolve(path)).with_context(|| unusable(path));
-    let (real_state, real_output) = (resolve(state)?, resolve(output)?);
+    let find = |path: &Path| patiently(|| Position::of(path)).with_context(|| unusable(path));
+    let (real_state, real_output) = (find(state)?, find(output)?);
     let (state, output) = (state.display(), output.display());
     ensure!(
-        !real_state.starts_with(&real_output),
+        !real_state.is_within(&real_output),
         "the state folder {state} lies inside the output, which must be absent or empty until the \
          job is done"
     );
     ensure!(
-        !real_output.starts_with(&real_state),
+        !real_output.is_within(&real_state),
         "the output {output} lies inside the state folder {state}, which the job clears up: put \
          them side by side"
     );
     Ok(())
+}
+
+/// Where a path leads. Its last names need not exist.
+struct Position {
+    path: PathBuf,
+    /// The identity of each folder on the way, with the rest of the path. Another mount of a folder has
+    /// another path, and may have another device.
+    below: Vec<((u64, i64), PathBuf)>,
+}
+
+impl Position {
+    fn of(path: &Path) -> io::Result<Self> {
+        let (path, mut below) = (fs::resolve(path)?, Vec::new());
+        for folder in path.ancestors() {
+            // Some file systems have no inodes, or no change times.
+            if let Some(found) = files::describe(folder)?
+                && found.identity.0 != 0
+                && found.identity.1 != 0
+            {
+                below.push((found.identity, path.iter().skip(folder.iter().count()).collect()));
+            }
+        }
+        Ok(Self { path, below })
+    }
+
+    fn is_within(&self, outer: &Self) -> bool {
+        self.path.starts_with(&outer.path)
+            || self.below.iter().any(|(ours, rest)| {
+                outer.below.iter().any(|(theirs, start)| ours == theirs && rest.starts_with(start))
+            })
+    }
 }
 
 fn create(path: &Path) -> Result<(File, Metadata)> {

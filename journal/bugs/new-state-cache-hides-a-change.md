@@ -11,10 +11,13 @@ A sheet of over 1,000 files is checked against such listings too, so a rerun may
 
 *The output.* Linux's clients of NFS and FUSE ask their server about a name that is about to be made, whatever they have cached. So `whereabouts::occupant` first tries to link `/` to the output's name, and to that of each
 folder above it. That always fails, and needs no right to write. On libfuse's passthrough file system, with names and listings kept for a day, a rerun exited 0 before this and exits 1 now. It has not been tried on NFS.
+A Python script does the same as it starts. It did not at first, and a tester showed that on MooseFS.
 
-**Limits.** A client that keeps a file's attributes even when it is opened, as with `nocto`, shows no program the edit. The guide lists that among what it assumes of storage.
+**Open.** A client that keeps a file's attributes even when it is opened, as with `nocto`, shows no program the edit. The guide lists that among what it assumes of storage.
+Nothing has been tried against it, and the guide's wait is the way out.
 
-**Test.** Both tests in `caches`. A preloaded library stands for the client.
+**Test.** Both tests in `caches`. A preloaded library stands for the client. In Python, `test_a_rerun_notices_a_moved_output_though_its_client_keeps_the_name`.
+Expected to fail: `known_issues::inputs::a_rerun_notices_an_edited_lane_on_a_mount_with_nocto`.
 
 **Cost.** Each listing of a lane takes a look, an open and a look at the open file, where a folder's listing did. For ten million pairs that is up to 80 million requests, with the closes. The nodes share them, beside the work.
 In a finished job's rerun, one host makes them all, on up to 64 threads: ten minutes at half a millisecond each. A look at the output takes a request for each step of its path.

@@ -31,16 +31,19 @@ An earlier rule, which let a new mode or inode explain a new change time, missed
 
 *For `--reuse`,* the evidence has a hash of every 4 MiB of each lane, and of its change time (`archive/contents`). The task that takes a sample from evidence reads those of its files whose change time is new, and fails
 if one differs. It cannot have the sample aligned instead, since the listing has decided that, and to read them there would fall to the planning host.
+The hashes come from a second reading, which at first was not checked, and could vouch for a later version. The task now fails if a file has changed between its start and the end of that.
 
 **Open.** Once that task is saved, the job's only input for the sample is its evidence. So its rerun or resume goes by the lanes' size, date and excerpts. The next `--reuse` notices.
+That task also passes on a host that lacks the lanes' mount, since they may have been archived, and a refusal elsewhere is retried there. Putting the number of touched files in the listing's item was tried.
+It stopped the wrong answer on three hosts. But a `chmod` of the lanes, or archiving them after one, then changed the item, and the rerun was refused as a changed job. A campaign's resume makes the same comparison, so it was taken out.
 The excerpts are also all there is on a mount that makes up change times, once the user has given the excuse, and for lanes whose old listing is damaged.
 
 The reading is part of planning, and gives no signs of progress. So the first host is excluded, until it passes a trial, if another with the input in its cache plans far sooner. In the rerun of a finished job, hosts that wait
 for a long check begin their own. The answer is right in both.
 
 **Test.** `edits.rs` among the process tests, and `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` with the tests after it in
-`views.rs`, and `large_files::the_slices_of_a_lane_never_mix_two_versions_of_it`. The last two in `reuse.rs`. Expected to fail, in `known_issues::inputs`: `the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts`
-and `a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded`.
+`views.rs`, and `large_files::the_slices_of_a_lane_never_mix_two_versions_of_it`. The last three in `reuse.rs`. Expected to fail, in `known_issues::inputs`: `the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts`,
+`reuse_notices_such_an_edit_though_the_lanes_are_hidden_from_its_task`, and `a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded`.
 
 **Cost.** An open and three small reads of each file, on each host that lists it first. For ten million pairs of files that is 80 million requests and 250 GB
 a lister, beside the work, whose petabyte takes a billion reads. `rehearsal.rs` makes 234,000 requests for 103,200 lanes, where 27,000 did. A later launch

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// One patient, whose reads `pack` turns into the files `R1` and `R2`, in about 50 tasks.
-fn campaign(pack: &str) -> Job {
+pub fn campaign(pack: &str) -> Job {
     let mut job = Job::new().answered_by("cat cohort.vcf.gz");
     job.sh(&format!(
         "logstep simulate --output . --patients 1 --genome-size 1M --depth 30 && logstep index ref.fa

@@ -1,7 +1,7 @@
 # Each host writes a folder of links in its own `/tmp`
 
 **Showed.** The guide promised that nothing is written outside the output and the state folder. A host now makes a private folder
-of links, and `kill -9` of the whole host can leave it until logstep next starts there. It holds names, and of the data only [shared scripts](new-stream-shared-file-has-no-real-path.md).
+of links, and `kill -9` of the whole host can leave it until logstep next starts there. It holds names, and no data.
 
 **Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
 

@@ -1,4 +1,4 @@
-# A shared script found nothing beside itself
+# A shared script finds nothing beside itself
 
 **Showed.** `python $LOGSTEP_SHARED/m.py` could not import a shared module. A script that looked for masks beside `Path(__file__).resolve()` found none, and the job gave a wrong answer with status 0. SQLite could not open a shared database.
 
@@ -6,14 +6,16 @@
 
 **Cause.** Each name is a link to a file in memory, whose real path is `/memfd:logstep-shared (deleted)`.
 
-**Fix.** In the host's folder, a script of up to 1 MiB is a copy and no link (`shared/memory.rs`). It is known by `#!` or by its ending. The copies have the sticky bit, by which
-[the guard](new-launch-guard-deletes-a-planted-folder.md) of a killed host tells them from files that it must leave.
+**Open.** We put real copies of scripts in the host's folder: files of up to 1 MiB, known by `#!` or by their ending. They had the sticky bit, by which
+[the guard](new-launch-guard-deletes-a-planted-folder.md) of a killed host knew that it might delete them. That mended both scripts. But a tester of the fix broke it in three ways, and it was taken out:
 
-**Open.** Any other shared file still has no real path, which SQLite needs, and `zstd` without `-f`. Name the original for those.
-The copies went no further since they cannot be sealed: as root, one task's stray write would change another's data. A host without a disk would also hold each file twice.
-Nor is there a copy if the host's `/tmp` is full, if the links are in the state folder, or of a script with `#!` if `/tmp` runs no programs. Only [a mount of our own](new-launch-links-in-tmp.md) would do for all.
+- The copies lay under `/tmp`, where every account can write. node looks for `node_modules` in all folders above a script, and many Python scripts put the folder above theirs on the path.
+  So another account's `/tmp/node_modules/helper.js` or `/tmp/json.py` ran as the job's user, and wrote its output, with status 0. A deeper folder would not stop node.
+- Where `/tmp` runs no programs, a script without `#!` could no longer be run.
+- Data was taken for a script, such as a GTF that starts with `#!`. The copy was newer than its index, and had no seal, so as root one task's stray write reached the later tasks.
 
-**Test.** In `streaming`: `a_shared_script_finds_the_other_shared_files_beside_its_real_path` and `a_shared_script_can_be_run_though_tmp_runs_no_programs`.
-Expected to fail: `known_issues::links::a_shared_data_file_can_be_opened_by_its_real_path`.
+Only [a mount of our own](new-launch-links-in-tmp.md) would give sealed files a real path. So have a script look in `$LOGSTEP_SHARED`, or name the original, as for SQLite, and for `zstd` without `-f`.
 
-**Cost.** Shared scripts are written to the host's `/tmp`, where root can edit them. They have the date of the copy. A `__pycache__` beside them stays after `kill -9`.
+**Test.** Expected to fail, in `known_issues::links`: `a_shared_script_finds_the_other_shared_files_beside_its_real_path` and `a_shared_data_file_can_be_opened_by_its_real_path`.
+
+**Cost.** None.

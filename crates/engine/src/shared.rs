@@ -1,8 +1,7 @@
 //! A host's copy of the launch's shared files.
 //!
 //! Each file is a sealed memfd of the host's command, so it is gone the moment that the command is,
-//! and no disk or `/dev/shm` need have room. A folder of symbolic links gives the files their names,
-//! and has copies of the scripts among them.
+//! and no disk or `/dev/shm` need have room. A folder of symbolic links gives the files their names.
 //! It lies on the host too, or else, if that has no file system of its own, in the state folder.
 
 mod memory;
@@ -182,8 +181,8 @@ async fn load(
     _ = slot.set(Arc::clone(&replica));
 
     let names = memory::names(&files, paths)?;
-    let (own_links, own_names) = (Arc::clone(&links), names.clone());
-    let naming = task::spawn_blocking(move || own_links.make(&own_names));
+    task::spawn(keep_fresh(Arc::clone(&links), names.clone()));
+    let naming = task::spawn_blocking(move || links.make(&names));
 
     let originals = Originals::new(files.clone(), state);
     let mut allgather = Allgather::start(peers, Arc::clone(&replica), originals)?;
@@ -197,7 +196,5 @@ async fn load(
         dir = naming => dir??,
         () = allgather.serve() => anyhow::bail!("the shared files are no longer wanted"),
     };
-    links.renew(&names);
-    task::spawn(keep_fresh(links, names));
     Ok((allgather, replica, tally, dir))
 }

@@ -80,8 +80,7 @@ fn the_first_host_is_killed() {
 
 #[test]
 fn a_killed_hosts_links_to_the_shared_files_are_gone_once_the_job_is_complete() {
-    let job = Job::paced(&data::skewed(MIB), 20).args(["--share", "expected", "script.sh"]);
-    job.write("script.sh", "cat\n");
+    let job = Job::paced(&data::skewed(MIB), 20).args(["--share", "expected"]);
     job.allow(0);
     let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1 --suspect-after 60s");
     wait_until("every host is at work", || job.attempts().len() >= 3);

@@ -7,7 +7,7 @@ use crate::{
     harness::{
         Host, Job, MIB, Pipeline, data,
         file_faults::{Calls, Fault},
-        machine, wait_until,
+        wait_until,
     },
 };
 
@@ -865,29 +865,6 @@ fn a_parent_that_ignores_its_childrens_exits_fails_nothing() {
     job.start_under(&IGNORING, "--dry-run").wait().assert_success();
     job.finish([job.start_under(&IGNORING, "")]);
     job.start_under(&IGNORING, "").wait().assert_success();
-}
-
-#[test]
-fn a_shared_script_finds_the_other_shared_files_beside_its_real_path() {
-    let map = r#"python3 -B "$LOGSTEP_SHARED/m.py" | "$LOGSTEP_SHARED/drop""#;
-    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
-    let job = job.args(["--share", "m.py", "own.py", "drop", "mask"]);
-    job.sh("seq 3 >in; echo 2 >mask; seq 1 2 3 >expected; echo 'import own' >m.py");
-    job.write("own.py", "import sys; sys.stdout.writelines(sys.stdin)\n");
-    job.write("drop", "#!/bin/sh\ngrep -vf \"$(dirname \"$(readlink -f \"$0\")\")/mask\"\n");
-    job.finish(job.start_hosts(&[1, 2], "--threads 1"));
-}
-
-#[test]
-fn a_shared_script_can_be_run_though_tmp_runs_no_programs() {
-    // logstep itself must stay runnable.
-    if !machine::have_root() || env!("CARGO_TARGET_TMPDIR").starts_with("/tmp/") {
-        return;
-    }
-    let job = Job::grouping(b"a\n").args(["--share", "tool", "--map", "$LOGSTEP_SHARED/tool"]);
-    job.write("tool", "#!/bin/sh\ncat\n");
-    let hardened = r#"mount --bind /tmp /tmp && mount -o remount,bind,noexec /tmp && exec "$@""#;
-    job.finish([job.start_under(&["unshare", "-m", "sh", "-c", hardened, "sh"], "--threads 1")]);
 }
 
 #[test]

@@ -11,13 +11,6 @@ use logstep_collective::view::HostId;
 use logstep_io::fs::{self, File};
 use logstep_protocol::message::record::SharedFile;
 use logstep_store::{anchor::Anchor, storage::patiently};
-use rustix::fs::Access;
-
-/// A script finds its modules and its data beside its real path, which a file in memory lacks. So the
-/// folder has a copy of each file of at most this size that starts with `#!`, or has one of these endings.
-const SCRIPT_BYTES: u64 = 1 << 20;
-const SCRIPT_ENDINGS: [&str; 12] =
-    ["sh", "bash", "py", "pl", "pm", "rb", "R", "r", "js", "mjs", "jl", "lua"];
 
 /// An empty copy of the right size, and the path by which this host's processes can open it.
 pub(super) fn create(file: &SharedFile) -> Result<(File, PathBuf)> {
@@ -89,8 +82,7 @@ impl Links {
             .with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
     }
 
-    /// Makes a local folder's entries anew, since a cleaner of `/tmp` deletes what it takes for old. The
-    /// files must be complete, since scripts are copied. An entry that cannot be made stays as it is.
+    /// Makes a local folder's links anew, since a cleaner of `/tmp` deletes what it takes for old.
     pub fn renew(&self, names: &[(String, PathBuf)]) {
         // Its name could be anybody's, if it has been deleted.
         let Some(dir) = self.local.get().and_then(|(keeper, _)| keeper.lasting_path()) else {
@@ -98,13 +90,7 @@ impl Links {
         };
         let draft = dir.join(".logstep-link");
         for (name, to) in names {
-            let made = script_in(name, to).and_then(|script| match script {
-                Some(text) => write_script(&draft, &text),
-                None => fs::symlink(to, &draft),
-            });
-            if made.and_then(|()| fs::rename(&draft, dir.join(name))).is_err() {
-                _ = fs::remove_file(&draft);
-            }
+            _ = fs::symlink(to, &draft).and_then(|()| fs::rename(&draft, dir.join(name)));
         }
     }
 
@@ -112,26 +98,4 @@ impl Links {
     pub fn remove(&self) {
         _ = fs::remove_dir_all(self.local.get().map_or(&self.on_storage, |(_, dir)| dir));
     }
-}
-
-/// The text of the file at `path`, if it is a script.
-fn script_in(name: &str, path: &Path) -> io::Result<Option<Vec<u8>>> {
-    if fs::metadata(path)?.bytes > SCRIPT_BYTES {
-        return Ok(None);
-    }
-    let text = fs::read(path)?;
-    let has_ending = name.rsplit_once('.').is_some_and(|(_, it)| SCRIPT_ENDINGS.contains(&it));
-    Ok((has_ending || text.starts_with(b"#!")).then_some(text))
-}
-
-fn write_script(path: &Path, text: &[u8]) -> io::Result<()> {
-    let file = File::create_new(path)?;
-    // By the sticky bit, whoever clears up after a killed host knows that it may delete the file.
-    file.set_mode(0o1500)?;
-    file.write_all_at(text, 0)?;
-    // On a mount that runs no programs, only the link can be run.
-    if text.starts_with(b"#!") {
-        rustix::fs::access(path, Access::EXEC_OK)?;
-    }
-    Ok(())
 }

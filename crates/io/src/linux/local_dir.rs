@@ -44,7 +44,7 @@ pub(super) fn create(place: &Path, label: &str) -> io::Result<(File, PathBuf)> {
     }
 }
 
-/// Deletes nothing but symbolic links and files with the sticky bit, and then the folder if that was all that it held.
+/// Deletes nothing but symbolic links, and then the folder if that was all that it held.
 fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     let folder = lock(path, FlockOperation::NonBlockingLockExclusive)?;
     if folder.metadata()?.uid() != geteuid().as_raw() {
@@ -52,8 +52,7 @@ fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     }
     for entry in fs::read_dir(path)? {
         let entry = entry?;
-        let found = entry.metadata()?;
-        if found.is_symlink() || found.is_file() && found.mode() & 0o1000 != 0 {
+        if entry.file_type()?.is_symlink() {
             fs::remove_file(entry.path())?;
         }
     }

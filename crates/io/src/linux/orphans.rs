@@ -5,8 +5,8 @@
 //! to. If the pipe closes with nothing written, the shell kills every process that has the host's
 //! mark in its environment, with their descendants. Then it removes the host's
 //! [local folders](super::local_dir), which have the mark in their names. Any account can give a folder
-//! such a name, so it deletes nothing but links and files with the sticky bit, and those only in the user's
-//! own folders. It enters a folder before it checks it, since the name may come to mean another.
+//! such a name, so it deletes nothing but links, and those only in the user's own folders. It enters
+//! a folder before it checks it, since the name may come to mean another.
 
 use std::{
     env,
@@ -44,11 +44,7 @@ const SCRIPT: &str = r#"exec 3<&0
         for folder in "$place/$prefix"*"-$mark"; do
             (
                 cd -P "$folder" && [ "${PWD##*/}" = "${folder##*/}" ] && [ -O . ] || exit
-                for entry in ./* ./.*; do
-                    if [ -h "$entry" ] || { [ -f "$entry" ] && [ -k "$entry" ]; }; then
-                        rm -f "$entry"
-                    fi
-                done
+                for link in ./* ./.*; do [ -h "$link" ] && rm -f "$link"; done
                 rmdir "$folder"
             )
         done

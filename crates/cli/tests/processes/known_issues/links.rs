@@ -24,3 +24,16 @@ fn a_shared_data_file_can_be_opened_by_its_real_path() {
         "a shared data file has no real path"
     );
 }
+
+#[test]
+#[should_panic(expected = "a shared script has found nothing beside itself")]
+fn a_shared_script_finds_the_other_shared_files_beside_its_real_path() {
+    let map = r#"sh "$LOGSTEP_SHARED/m.sh""#;
+    let job = Job::grouping(b"line\n").args(["--share", "m.sh", "in0", "--map", map]);
+    job.write("m.sh", r#"cat "$(dirname "$(realpath -m "$0")")/in0" || true"#);
+    job.run("").assert_success();
+    assert!(
+        job.sh("find out -name 'part-*' -exec cat {} +") == "line\n",
+        "a shared script has found nothing beside itself"
+    );
+}

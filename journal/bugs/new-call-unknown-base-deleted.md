@@ -1,13 +1,18 @@
-# Every human sample had a deletion of the `N` at chrM:3107
+# Every human sample has a deletion of the `N` at chrM:3107
 
 **Showed.** A sample without any variant got `chrM 3106 GN>G`, which passed. That `N` only keeps the old numbering, and nobody has a base there.
 
 **Found by.** A tester of `call`.
 
-**Cause.** A mismatch at an `N` was no evidence, but a gap there was.
+**Cause.** A mismatch at an `N` is no evidence, but a gap there is.
 
-**Fix.** A deletion of nothing but `N` is not genotyped, and a site with no other allele gets no record in a gVCF (`Allele::deletes_only_unknown`).
+**Open.** We left a deletion of nothing but `N` out of the alleles that are genotyped, and out of the gVCF. That mended this case. But a tester of the fix found two faults, and it was taken out:
 
-**Test.** `to_lack_an_unknown_base_of_the_reference_is_no_variant`.
+- The reads that lacked the `N` then counted for no allele. Where the other chromosome had another indel there, that passed as `1/1`, at 9 of 20 sites. Without the rule it is `1/2`, as it should be.
+- In the context of chrM:3107, `TCTACNTTC`, the gap lay on the `C` at 8 of 20 places, so `AC>A` passed, with the rule as without it. Why it lies there was not traced.
 
-**Cost.** A true deletion of just such bases is not called.
+A fix would have to move such a gap onto the `N`, and count its reads for the reference's allele. That was not tried. Leave out deletions at or just before an `N`.
+
+**Test.** Expected to fail: `to_lack_an_unknown_base_of_the_reference_is_no_variant`.
+
+**Cost.** None.

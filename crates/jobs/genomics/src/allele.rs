@@ -1,7 +1,5 @@
 //! What a read can show at a site.
 
-use logstep_align::Genome;
-
 /// One version of a site. An indel's site is the base before it, its anchor.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Allele {
@@ -33,15 +31,6 @@ pub fn is_base(letter: u8) -> bool {
 }
 
 impl Allele {
-    /// An `N` may stand for no base at all, as at chrM:3107. So to lack it is no variant.
-    pub fn deletes_only_unknown(&self, anchor: u64, genome: &Genome) -> bool {
-        let &Self::Deletion(length) = self else { return false };
-        let end = genome.contig_at(anchor).span.end.min(anchor + 1 + u64::from(length));
-        let mut bases = Vec::new();
-        genome.fetch(anchor..end, &mut bases);
-        bases.iter().skip(1).all(|&base| base == b'N')
-    }
-
     /// How many bases of the reference it removes.
     pub fn deleted(&self) -> usize {
         if let Self::Deletion(length) = self { *length as usize } else { 0 }

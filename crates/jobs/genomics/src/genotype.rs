@@ -148,7 +148,6 @@ impl<'a> Genotyper<'a> {
     /// The locus with every allele that is worth genotyping, strongest first, if any is.
     fn shortlist(&self, position: u64, kind: Kind, all: BTreeMap<Allele, u32>) -> Option<Locus> {
         let mut strong: Vec<_> = all.into_iter().filter(|&(_, sum)| sum >= WORTH_A_LOOK).collect();
-        strong.retain(|(allele, _)| !allele.deletes_only_unknown(position, self.genome));
         if strong.is_empty() || self.study.targeted(position..position + 1) == 0 {
             return None;
         }

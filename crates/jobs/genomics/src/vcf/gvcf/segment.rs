@@ -95,13 +95,7 @@ impl Records<'_> {
         else {
             return Ok(());
         };
-        let genome = self.genome;
-        let is_variant = |site: &&Site| {
-            record::is_variant(site, ploidy)
-                && site.alleles[1..]
-                    .iter()
-                    .any(|(it, _)| !it.deletes_only_unknown(position, genome))
-        };
+        let is_variant = |site: &&Site| record::is_variant(site, ploidy);
         for site in evidence.sites_at(offset).iter().filter(is_variant) {
             self.end_block()?;
             let end = record::write(site, position, ploidy, self.genome, &mut self.out)?;

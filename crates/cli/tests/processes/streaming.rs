@@ -874,7 +874,7 @@ fn all_hosts_work_with_the_planners_time_zone_and_locale() {
     let job = Job::numbered(8, map, "");
     let hosts = Job::loopback_hosts(2);
     let hosts =
-        [(0, ["TZ=A-1", "LANG=C.UTF-8"]), (1, ["TZ=A-2", "LC_ALL=C"])].map(|(index, own)| {
+        [(0, ["TZ=AAA-1", "LANG=C.UTF-8"]), (1, ["TZ=AAA-2", "LC_ALL=C"])].map(|(index, own)| {
             let node = format!("SLURM_NODEID={index}");
             let options = format!("{hosts} --host-index {index} --threads 1");
             job.start_under(&["env", "-u", "LC_ALL", &node, own[0], own[1]], &options)
@@ -882,5 +882,6 @@ fn all_hosts_work_with_the_planners_time_zone_and_locale() {
     wait_until("both are at work", || job.path("at-0").exists() && job.path("at-1").exists());
     job.write("go", "");
     job.finish(hosts);
-    job.sh("cmp at-0 at-1");
+    let seen = job.sh("cat at-0 at-1");
+    assert!(["01 1\n01 1\n", "02 2\n02 2\n"].contains(&seen.as_str()), "{seen}");
 }

@@ -26,4 +26,4 @@ No fix is possible short of running every task again: a program reads a variable
 
 **Cost.** A command that means a variable to differ by host must write `$(printenv K)`, unless its name shows that, as `$GPU` or `$MY_HOST` does.
 A script that passes a label of the launch on to a program is refused at its first resume, and one that passes a label of the host fails on other hosts, until the user runs the `mkdir` that the refusal gives.
-A resume is refused in that way for another locale or `$TZ`, even if the command has no use for them.
+A resume is refused in that way for another locale or `$TZ`, even if the command has no use for them, and [even if only the hosts differ](new-stream-hosts-locales-block-resume.md).

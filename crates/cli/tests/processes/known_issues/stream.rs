@@ -1,5 +1,5 @@
 use crate::{
-    harness::Job,
+    harness::{Host, Job},
     streaming::{interrupted_once, partly_saved, with_a_program_that_is_killed_once},
 };
 
@@ -116,4 +116,26 @@ fn a_task_does_not_count_if_only_its_program_is_interrupted() {
     let job = interrupted_once("$$");
     job.run("--nodes 1 --threads 1").assert_success();
     assert!(job.sh("cat out/part-*") == "a\nb\n", "a task that was cut short has counted");
+}
+
+#[test]
+#[should_panic(expected = "the same commands cannot resume")]
+fn hosts_that_differ_in_their_locale_can_resume_their_job() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "1"]);
+    let job = job.args(["--map", "[ ! -e fail-$LOGSTEP_TASK ] && cat"]);
+    job.sh("seq 4 | tee in >expected; touch fail-3");
+    let all = format!("{} --threads 1 --keep-going --start-wait 5m", Job::loopback_hosts(2));
+    let launch = || {
+        let started = [(0, "LC_ALL=C.UTF-8"), (1, "LC_ALL=C")].map(|(index, locale)| {
+            job.start_under(&["env", locale], &format!("{all} --host-index {index}"))
+        });
+        started.map(Host::wait)
+    };
+    launch().iter().for_each(|exit| exit.assert_refused(&[]));
+    job.sh("rm fail-3");
+    let exits = launch();
+    let is_refused = exits.iter().any(|exit| exit.stderr.contains("the locale"));
+    assert!(!is_refused, "the same commands cannot resume");
+    exits.iter().for_each(|exit| exit.assert_success());
+    job.assert_answer();
 }

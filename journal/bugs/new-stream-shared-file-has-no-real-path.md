@@ -1,6 +1,6 @@
 # A shared script finds nothing beside itself
 
-**Showed.** `python $LOGSTEP_SHARED/m.py` could not import a shared module. A script that looked for masks beside `Path(__file__).resolve()` found none, and the job gave a wrong answer with status 0. SQLite could not open a shared database.
+**Showed.** `python $LOGSTEP_SHARED/m.py` could not import a shared module. A script that looked for masks beside `Path(__file__).resolve()` found none, and the job gave a wrong answer with status 0. SQLite could not open a shared database, and node could not start a shared script.
 
 **Found by.** A tester of the clients.
 

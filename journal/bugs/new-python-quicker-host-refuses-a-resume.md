@@ -8,6 +8,6 @@
 
 **Open.** No fix has been tried. The script could compare the version that it has itself written, which is known only if it wrote by way of a rename. Write such a file under `if job.is_first_host:`.
 
-**Test.** Expected to fail: `test_hosts_that_all_write_a_file_resume_though_one_is_a_round_ahead`, in `python/tests/test_script_files.py`.
+**Test.** None. One that held a host back a round showed it in only 15 runs of 20, and so could not be expected to fail.
 
 **Cost.** None.

@@ -8,10 +8,11 @@
 
 **Fix.** The first host's script holds a lock for each step that it has passed (`_presence`). A step is not discarded while that is held, or while a later step's heartbeat moves.
 And a script does not publish if another has begun to write over the files of one of its steps. A tester showed that both held only within one run, and not for a script that adds a step to a finished job.
+Another showed that a loop of `overwrite=True` then met its own first host's lock. A script that has just finished the job no longer asks.
 
 **Open.** On a mount without locks between machines, or once the first host is lost, a script that is between steps shows no life. Its steps are then discarded, and it fails.
 As [with a paused job](new-state-paused-job-overwritten.md), one that is paused there and one that is dead leave the same bytes. One that is at work could be given a beat, which was not tried: every lone script would need one more process.
 
-**Test.** `test_the_earlier_steps_of_a_script_that_is_running_are_left_alone` in `python/tests/test_overwrite.py`, whose last case is expected to fail, and the test after it.
+**Test.** `test_the_earlier_steps_of_a_script_that_is_running_are_left_alone` in `python/tests/test_overwrite.py`, whose last case is expected to fail, and the test after it. `test_a_job_that_is_run_again_in_a_loop_does_not_mistake_its_own_first_host`.
 
-**Cost.** One lock for each step. An edit within a minute of a later step's last heartbeat waits 2 s. A paused script now has to be ended first, or its lock deleted.
+**Cost.** One lock for each step. An edit or an `overwrite=True` within a minute of a later step's last heartbeat waits 2 s. A paused script now has to be ended first, or its lock deleted.

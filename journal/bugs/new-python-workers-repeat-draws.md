@@ -16,7 +16,7 @@ A package's generator is not renewed if it is seeded, or a `random.Random`. That
 Nor is one seen that lies deeper in an object, that a package makes on first use, or that C keeps, as for `rand` and OpenCV. To seed C's afresh would make a library's fixed tables differ between workers.
 The seed of a `random.Random` is not recognised if the workers' first calls draw hundreds of numbers, and not equally many.
 
-**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, and the four after it. Expected to fail: three cases of `test_nor_one_that_each_worker_makes_on_first_use`, and the last of `test_the_generator_of_an_installed_package_is_renewed_in_each_worker`.
+**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, and the four after it. Expected to fail: four cases of `test_nor_one_that_each_worker_makes_on_first_use`, and the last of `test_the_generator_of_an_installed_package_is_renewed_in_each_worker`, and the test after it.
 
 **Cost.** A worker that keeps a generator writes up to eight small files. Each step looks through the installed modules' globals.
 A package that makes a table on first use from a global generator whose seed has over 100 bits now makes another in each worker.

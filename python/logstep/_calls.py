@@ -77,7 +77,7 @@ class Step:
             trail.at_item(number, index)
             try:
                 pairs = (task,) if self._map is None else self._map(task, *self._shared)
-                if isinstance(pairs, dict):
+                if isinstance(pairs, dict) and pairs:
                     raise TypeError("`map` must give pairs, and gave a dict: return its `.items()`")
                 for pair in pairs:
                     if type(pair) is str or isinstance(pair, dict):

@@ -98,6 +98,8 @@ class _Script:
 
     def __init__(self) -> None:
         self.has_asked = False
+        # What it had written until then.
+        self.written_before: dict[str, _script_reads.Beginning] = {}
         # The files and lines at which it has since its last step, outside any job. There nobody sees
         # what the first host writes.
         self.unseen: set[tuple[str, int]] = set()
@@ -128,7 +130,7 @@ class FirstHost:
     def open(self, place: _engine.Place, run: int) -> None:
         sign = Path(self._state, "runs", f"first-{run}")
         if place.launch and place.is_first:
-            self._role = _Leading(sign, self._state, self._latest_line)
+            self._role = _Leading(sign, self._state, self._lines_passed)
         elif place.launch:
             self._role = role = _Following(sign, self._state, place.start_wait)
             _SCRIPT.followed.append(role)
@@ -145,6 +147,8 @@ class FirstHost:
 
     def asked_in(self, frame: FrameType) -> None:
         line = f"{frame.f_code.co_name}:{frame.f_lineno}"
+        if not _SCRIPT.has_asked:
+            _SCRIPT.written_before = dict(_script_reads.written())
         _SCRIPT.has_asked, self._lines = True, [*(it for it in self._lines if it != line), line]
         if not self._role:
             _SCRIPT.unseen.add((frame.f_code.co_filename, frame.f_lineno))
@@ -165,15 +169,17 @@ class FirstHost:
         if isinstance(self._role, _Leading):
             self._role.tell(**news)
 
-    def _latest_line(self) -> str | None:
-        return [_ANYWHERE, *self._lines][-1] if _SCRIPT.has_asked else None
+    def _lines_passed(self) -> list[str]:
+        """The others never reach a line that lies under an earlier one's `if`."""
+        return (self._lines or [_ANYWHERE]) if _SCRIPT.has_asked else []
 
 
 class _Leading:
-    def __init__(self, sign: Path, state: str, line: Callable[[], str | None]) -> None:
-        self._sign, self._state, self._line = sign, state, line
+    def __init__(self, sign: Path, state: str, lines: Callable[[], list[str]]) -> None:
+        self._sign, self._state, self._lines = sign, state, lines
         self._notes = Notes(Path(state, "inputs", "first-host"))
         self._noted: set[tuple[str, str]] = set()
+        self._files: set[str] = set()
         self._now = _State(secrets.token_hex(8), 0, None, Phase.PASSED)
         self._file = os.memfd_create("logstep-first-host")
         self.tell()
@@ -213,12 +219,12 @@ class _Leading:
 
     def _note_writes(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_heeded = event in _script_reads.WRITES and _script_reads.is_listening()
-        has_room = self._now.phase == Phase.PASSED and len(self._noted) < _FILES_NOTED
-        if is_heeded and has_room and (line := self._line()):
+        if is_heeded and self._now.phase == Phase.PASSED and len(self._files) < _FILES_NOTED:
             with suppress(OSError, TypeError, ValueError):
                 written = (path for path, how in accesses(event, arguments) if how != READ)
-                pairs = {(line, it) for it in written if not it.startswith(f"{self._state}/")}
-                if new := pairs - self._noted:
+                files = [it for it in written if not it.startswith(f"{self._state}/")]
+                if new := {(line, it) for line in self._lines() for it in files} - self._noted:
+                    self._files.update(files)
                     self._noted |= new
                     make_folder(Path(self._state, "inputs"))
                     self._notes.add(sorted(new))
@@ -282,8 +288,9 @@ class _Following:
         if not self._unmatched:
             warn(f"step {step} begins without the first host, and what only it does is not done")
         self._unmatched.update(lines, [_ANYWHERE])
-        # Some of those every script writes there. Before any line, that is all that it has written.
-        self._own[_ANYWHERE] = set(_script_reads.written())
+        # Some of those every script writes there. Before any line, that is all since it first asked.
+        since = _script_reads.written().items() - _SCRIPT.written_before.items()
+        self._own[_ANYWHERE] = {path for path, _ in since}
         missed = {it: written.get(it, set()) - self._own.get(it, set()) for it in self._unmatched}
         _SCRIPT.missed.update(*(missed[line] for line in lines))
         return FirstHostFiles(unready=_only_its_own([_SCRIPT.missed]).union(*missed.values()))
@@ -339,7 +346,9 @@ def _read(sign: Path) -> _Sign | None:
 
 def _ending(error: BaseException | None) -> Phase:
     if isinstance(error, SystemExit):
-        return Phase.LEFT if error.code in (None, 0, STOPPED) else Phase.FAILED
+        # A handler of a signal exits with 128 and its number.
+        is_signalled = isinstance(error.code, int) and error.code > 128
+        return Phase.LEFT if is_signalled or error.code in (None, 0, STOPPED) else Phase.FAILED
     is_the_hosts = isinstance(error, (OSError, MemoryError, JobFailed))
     return Phase.FAILED if isinstance(error, Exception) and not is_the_hosts else Phase.LEFT
 
@@ -349,7 +358,9 @@ def _only_prints(file: str, line: int) -> bool:
     with suppress(SyntaxError, ValueError):
         for node in ast.walk(ast.parse(source_of(file))):
             if isinstance(node, ast.If) and node.lineno <= line <= node.test.end_lineno:
-                parts = [it for part in (node.test, *node.body) for it in ast.walk(part)]
+                parts = [
+                    it for part in (node.test, *node.body, *node.orelse) for it in ast.walk(part)
+                ]
                 return all(map(_is_harmless, parts))
     return False
 

@@ -31,6 +31,8 @@ from ._worker import serve
 
 _NOTHING: Any = object()
 _CACHE_SECONDS = 4
+# The state folders of the jobs that this script has finished. Its own first host may still be in one.
+_FINISHED: set[str] = set()
 
 
 class Job:
@@ -122,6 +124,8 @@ class Job:
         self._first_host.tell(phase=Phase.PUBLISHING)
         try:
             self._end(error)
+            if error is None:
+                _FINISHED.add(self._state)
         finally:
             self._first_host.close(error)
 
@@ -316,13 +320,13 @@ class Job:
         return context
 
     def _look_at_saved(self, folder: str, identity: Identity, lives: Lives) -> bool:
-        """Whether it is to go. Refuses another build's work on this run, and informs `lives`."""
+        """Whether it is to go, and may be in use. Refuses another build's work on this run, and informs `lives`."""
         try:
             saved = Result(folder)
         except (FileNotFoundError, ValueError):
             return False
         if saved._settings.get(RUN) != str(self._run):
-            return self._overwrites and not self._was_finished
+            return self._overwrites and not self._was_finished and self._state not in _FINISHED
         if not _engine.builds().items() <= saved._settings.items():
             remedy = f"remove {self._state}"
             if self._was_finished:

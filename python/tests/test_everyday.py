@@ -265,6 +265,10 @@ DRAWS = """
             marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="no call has used it again"),
         ),
         pytest.param(
+            *("rng = functools.lru_cache(lambda: random.Random(0))", "rng().random()", 1),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="no call has used it again"),
+        ),
+        pytest.param(
             *("import ctypes", "ctypes.CDLL(None).rand()", 1),
             marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="Python cannot see it"),
         ),
@@ -311,6 +315,22 @@ def test_the_generator_of_an_installed_package_is_renewed_in_each_worker(run, ki
     if said.startswith("1\n"):
         raise Repeated
     assert said.startswith("4\n") and "draws from `lab._rng`" in said
+
+
+class Scrambled(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Scrambled, reason="it looks like a seed from the system")
+def test_one_with_a_seed_of_128_bits_is_left_as_it_is(run):
+    Path("site-packages").mkdir()
+    Path("site-packages/lab.py").write_text(
+        "import numpy\nrng = numpy.random.default_rng(1 << 127)\n"
+        "def draw(): return rng.bit_generator.jumped().random_raw()"
+    )
+    setup = "sys.path.append(os.path.abspath('site-packages')); import lab"
+    if not run(DRAWS.format(setup=setup, draw="lab.draw()", calls=1)).startswith("1\n"):
+        raise Scrambled
 
 
 def test_but_not_if_it_has_a_seed_and_a_module_may_only_pose_as_one(run):
@@ -441,6 +461,10 @@ def test_so_has_one_that_takes_closing(start):
 def test_what_only_unpacks_like_pairs_is_refused(run, given):
     script = f"with logstep.Job('out') as job: job.run([0], map=lambda _: {given})"
     assert "`map` must give" in run(script, status=1)
+
+
+def test_but_an_empty_dict_is_no_pairs(run):
+    run("with logstep.Job('out') as job: assert not list(job.run([0], map=lambda _: {}))")
 
 
 class ReadOnly(Exception):

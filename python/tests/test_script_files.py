@@ -180,6 +180,7 @@ def test_but_not_for_one_that_was_lost_in_that_job_and_would_only_have_printed(t
     "between, error",
     [
         ("die()\n    if job.is_first_host: fit()", "has not begun this job"),
+        ("die()\n    if not job.is_first_host: print()\n    else: fit()", "has not begun this job"),
         ("pass\n    if job.is_first_host: sys.exit('no fit')", "has not begun this job"),
         ("if job.is_first_host: sys.exit('no fit')", "script has failed"),
         ("pass\n    if job.is_first_host: 1 / 0", "script has failed"),
@@ -195,6 +196,19 @@ def test_but_not_for_one_that_was_lost_in_that_job_and_would_only_have_printed(t
 def test_nor_does_it_go_on_without_what_that_host_may_have_made(two_jobs, between, error):
     statuses, said = ends_of(two_jobs(between)[1:])
     assert statuses == [1, 1] and error in said and not answer(), said
+
+
+@pytest.mark.xfail(strict=True, raises=Wrong, reason="nobody asks between the jobs")
+def test_nor_if_the_script_has_kept_the_answer_for_that(two_jobs):
+    ends_of(two_jobs("first = job.is_first_host\n    die()\n    if first: fit()"))
+    if answer() == "old":
+        raise Wrong
+
+
+def test_a_first_host_whose_handler_of_a_signal_exits_is_only_lost(launch):
+    between = "if turn and not host: sys.exit(143)\n            replace('0')\n            "
+    statuses, said = ends_of(launch(between + "if job.is_first_host: print(turn)"))
+    assert (statuses, answer()) == ([143, 0, 0], "round\n0"), said
 
 
 def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
@@ -318,6 +332,32 @@ def test_a_file_is_the_first_hosts_unless_all_write_it_after_that_line(launch, i
     assert ends_of(launch(between))[0] == statuses
 
 
+@pytest.mark.parametrize(
+    "between",
+    [
+        "log = lambda: job.is_first_host\n            if job.is_first_host: log(), replace(str(turn))",
+        "turn or replace('start')\n            first = first if turn else job.is_first_host\n"
+        "            job.run([(0, 0)])\n            if first: replace(str(turn))",
+    ],
+)
+def test_so_it_is_if_that_host_asks_again_or_has_kept_the_answer(launch, between):
+    statuses, said = ends_of(launch(DIES + between))
+    assert statuses == [-9, 1, 1] and "only its script writes" in said
+
+
+def test_a_job_that_is_run_again_in_a_loop_does_not_mistake_its_own_first_host(launch, monkeypatch):
+    loop = """
+    host = int(os.environb[b"HOST"])
+    for turn in range(2):
+        with logstep.Job("out", overwrite=True, hosts=f"{{sys.argv[1]}}.[1-{hosts}]", host_index=host, threads=1) as job:
+            job.run(job.run([(0, turn)]))
+            {between}
+    """
+    monkeypatch.setattr(sys.modules[__name__], "ROUNDS", loop)
+    statuses, said = ends_of(launch("host or turn or time.sleep(10)"))
+    assert (statuses, answer()) == ([0, 0, 0], 1), said
+
+
 def test_asking_keeps_no_local_variable_alive(run):
     run("""
         def main():
@@ -422,28 +462,3 @@ def test_the_first_host_may_remove_the_state_folder_before_the_others_have_left(
     monkeypatch.setattr(sys.modules[__name__], "ROUNDS", ROUNDS + ending)
     statuses, said = ends_of(launch("write('0')", hosts=2))
     assert (statuses, answer()) == ([0, 0], "round\n0"), said
-
-
-class Refused(Exception):
-    """An unchanged job has not resumed on every host."""
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="it compares the quicker host's version")
-def test_hosts_that_all_write_a_file_resume_though_one_is_a_round_ahead(launch):
-    between = """if os.path.exists("again") and (host, turn) == (0, 1): until("wrote1-0", 60)
-            replace(str(turn))
-            if os.path.exists("again"):
-                open(f"wrote{host}-{turn}", "w")
-                if (host, turn) == (1, 0): until("wrote0-1", 60)"""
-    Path("hold").touch()
-    scripts = launch(between, hosts=2)
-    await_true(Path("using1").exists)
-    for script in scripts:
-        script.terminate()
-    ends_of(scripts)
-    Path("again").touch()
-    Path("hold").unlink()
-    statuses, said = ends_of(launch(between, hosts=2))
-    if "step 1 is saved" in said:
-        raise Refused
-    assert statuses == [0, 0], said

@@ -34,21 +34,27 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The rounds of a join met damaged sections one by one](new-output-damaged-sections-met-one-by-one.md).
 - new: [If the leader dies in the last check, every host makes that check at once](new-output-every-host-publishes.md).
 - new: [Files that were joined from discarded work took up space until the next assembly](new-output-joined-files-outlive-overwrite.md).
+- new: [A leader that alone could not read a sealed file failed the job](new-output-leader-cannot-read-its-seal.md).
 - new: [No output can be replaced on a mount that forbids `chmod` or ACLs](new-output-mount-forbids-chmod.md).
 - new: [The thread that starts commands lost signals, and had its children killed](new-output-starter-loses-signals-and-kills-children.md).
 - new: [The estimate for `ulimit -u` left out the threads that wait for commands](new-output-waiting-threads-not-counted.md).
-- new: [A client's cache can hide a moved output or an edited lane](new-state-cache-hides-a-change.md). **Open.**
+- new: [A client's cache could hide a moved output or an edited lane](new-state-cache-hides-a-change.md). **Open.**
 - new: [A locked file that the job did not need kept a bad block from being repaired](new-state-census-waits-for-a-locked-file.md).
 - new: [A rerun deletes in a folder that is no longer the job's](new-state-clean-up-in-a-foreign-folder.md).
 - new: [The last clean-up deleted a user's copies of the report](new-state-copies-of-the-report-deleted.md).
+- new: [`--overwrite` in a copy of a sealed project published the original's output](new-state-copy-publishes-the-original.md).
 - new: [Under `--overwrite`, a passing error makes a finished job look changed](new-state-error-taken-for-change.md).
+- new: [Some errors of storage still passed for answers, and `demo` deleted calls that were not its own](new-state-errors-taken-for-answers.md).
 - new: [An excluded host exited 1 while the others published the output](new-state-excluded-host-fails-at-the-seal.md).
+- new: [The way out for one harmless edit hid all later ones](new-state-excuse-hides-later-edits.md). **Open.**
+- new: [One failed look at a folder ended an `--overwrite`](new-state-failed-look-taken-for-a-file.md).
 - new: [The way out of a finished job's refusal worked only for the first host](new-state-first-host-deletes-the-excuse.md).
 - new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md). **Open.**
 - new: [A full disk under stderr failed the job](new-state-full-disk-under-stderr.md).
 - new: [A launch wrote its epoch into a gap in the log](new-state-gap-in-log-is-filled.md).
 - new: [On GlusterFS, a file that had just been given its name was taken for a damaged one](new-state-glusterfs-stub-taken-for-damage.md).
 - new: [Another account could have `logstep index` overwrite the owner's files](new-state-index-follows-a-planted-link.md).
+- new: [`--overwrite` deleted inputs that lay in the old output](new-state-inputs-deleted-with-the-old-output.md). **Open.**
 - new: [Kills leave drafts and probes in a finished state folder](new-state-kills-leave-drafts-and-probes.md).
 - new: [The last host to plan ends the others with its own wrong mount](new-state-last-planner-blames-its-mount.md).
 - new: [The clean-up of a finished job failed the run that overwrote it](new-state-late-clean-up-fails-overwrite.md).
@@ -67,6 +73,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A paused `--overwrite` deleted another job's output](new-state-paused-run-buries-another-output.md).
 - new: [A power cut can hide an output that has been seen](new-state-power-cut-hides-the-output.md). **Open.**
 - new: [A job failed, or could never be finished, once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md). **Open.**
+- new: [Two errors gave a remedy that did not work](new-state-remedies-that-fail.md).
 - new: [One mishap was taken for storage that keeps damaging files](new-state-repairs-are-given-up.md).
 - new: [The report of an overwritten run stayed while the new one ran](new-state-report-outlives-its-run.md).
 - new: [After a restore, `--overwrite` failed in every launch, and gave no way out](new-state-restored-output-blocks-overwrite.md).
@@ -106,14 +113,20 @@ also among the README's [known issues](../../README.md#known-issues).
 - mounts 9: [A host without the state's mount ran a job of its own](mounts-09-private-state-runs-its-own-job.md).
 - new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md). **Open.**
 - new: [`campaign.sbatch` was not requeued if its own host crashed](new-launch-batch-host-crash.md).
+- new: [`campaign.sbatch` fails if one host has, though the others finish](new-launch-batch-job-fails-for-one-host.md). **Open.**
+- new: [`campaign.sbatch` exited 0 with the earlier command's output](new-launch-batch-script-takes-an-earlier-seal.md).
 - new: [The census never had a count from the leader's own host](new-launch-census-cannot-ask-the-leader.md).
+- new: [A changed command took over a job that ran on another machine](new-launch-changed-command-takes-over.md).
 - new: [Files that come and go in an input folder pass for a difference of mounts](new-launch-changing-folder-makes-a-dispute.md). **Open.**
 - new: [A host exited 0 on the word of others, though it could see that the job was another](new-launch-complete-on-hearsay.md).
-- new: [A count of the inputs ended at the first thing that planning would refuse](new-launch-count-stops-at-a-refusal.md). **Open.**
+- new: [A count of the inputs ended at the first thing that planning would refuse](new-launch-count-stops-at-a-refusal.md).
+- new: [A count walked every path through folders that link to each other](new-launch-count-walks-every-loop.md).
 - new: [A launch that stopped because the hosts saw different files was forgotten](new-launch-dispute-forgotten.md).
 - new: [An excluded host that came late exited 0 though a lane had changed](new-launch-excluded-host-skips-the-lanes.md).
+- new: [The census left out the leader's table of mounts in a tie](new-launch-first-table-is-not-counted-in-a-tie.md).
 - new: [A planner whose first writes hung held up the launch for good](new-launch-first-writes-hang.md).
 - new: [The guard of a killed host deleted whatever was in a folder of the right name](new-launch-guard-deletes-a-planted-folder.md).
+- new: [`stream` could not wait for bash if its parent ignored `SIGCHLD`](new-launch-ignored-sigchld.md).
 - new: [In the shell of `srun -n 2 --pty bash`, a command waited five minutes and failed](new-launch-interactive-srun-shell.md).
 - new: [The last member's own fault ended the launch for hosts that were outside it](new-launch-last-member-fails-for-all.md).
 - new: [A late host exited 1 from a complete job, if it could not read the plans just then](new-launch-late-host-fails-at-the-end.md). **Open.**
@@ -127,14 +140,17 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The only host with a mount was outvoted, unless it found a larger number of files](new-launch-outvoted-by-count.md). **Open.**
 - new: [A passing error of storage made all hosts refuse `--overwrite`](new-launch-passing-error-blocks-overwrite.md).
 - new: [A planner that had been cut off waited long after the job was complete](new-launch-planner-outwaits-the-job.md).
+- new: [A rerun blamed the mounts for a log whose first records were purged](new-launch-purged-log-blames-mounts.md).
 - new: [A lone survivor was refused, where clients make up their own inode numbers](new-launch-remount-taken-for-a-copy.md).
 - new: [A finished job was taken to be up to date, if the host that checked it could not see the change](new-launch-rerun-passed-by-a-blind-host.md).
 - new: [A host that lacks some inputs of a finished job exits 1, though the others exit 0](new-launch-rerun-refused-on-one-host.md). **Open.**
 - new: [One host of two whose writes hang held up the listing](new-launch-second-lister-cannot-write.md).
+- new: [An input that was also shared failed the rerun of a finished job](new-launch-shared-input-fails-a-rerun.md).
 - new: [A host with new mounts passed for heard if a listing was slow](new-launch-slow-listing-hides-new-mounts.md).
 - new: [More ways in which the only host with a mount is not heard](new-launch-sound-host-is-not-heard.md).
-- new: [A host takes the pass of a rerun that it had no part in](new-launch-stale-pass.md). **Open.**
+- new: [A host takes the pass of a rerun that it had no part in](new-launch-stale-pass.md).
 - new: [Another account can stop a minority of the hosts as they start](new-launch-stranger-stops-a-minority.md). **Open.**
+- new: [A task that is killed as it starts keeps its host's other tasks waiting](new-launch-task-killed-at-its-start.md). **Open.**
 - new: [The trial of a host that lacked inputs did not tell whether it was mended](new-launch-trial-ignores-lanes.md).
 - new: [`--overwrite` gave the earlier output, if a launcher's hosts had one name and one had been lost](new-launcher-hosts-of-one-name-seem-absent.md).
 - new: [A late host's call wiped out the list of the hosts that had met](new-launcher-late-host-replaces-list.md).
@@ -193,7 +209,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Of two hosts with a failing link, the junior may be excluded, whichever end is bad](new-control-junior-of-two-is-blamed.md). **Open.**
 - new: [Several tasks that each take down their host take down all](new-control-killer-tasks-excuse-each-other.md).
 - new: [The only member holds the job though none of its reads returns](new-control-last-member-cannot-read.md).
-- new: [A last member failed at its first error in a save](new-control-last-member-fails-at-one-error.md). **Open.**
+- new: [A last member failed at its first error in a save or a commit](new-control-last-member-fails-at-one-error.md).
 - new: [A host that had joined late exited 1 from a complete job, if its log was hidden by then](new-control-late-host-with-a-wrong-mount-exits-1.md).
 - new: [Errors of storage on the leader's host alone fail the job on all hosts](new-control-leader-with-storage-errors-fails-the-job.md).
 - new: [A second leader whose commits hung was never replaced](new-control-leaders-whose-commits-hang.md). **Open.**
@@ -204,11 +220,14 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A new leader forgets how long the loading has taken](new-control-new-leader-forgets-loading.md).
 - new: [The error of a commit that had been superseded ended the next epoch](new-control-old-commit-ends-a-later-epoch.md).
 - new: [A host whose storage hung exited with another's old error, while the job went on](new-control-old-failure-ends-a-stalled-host.md).
+- new: [A shared file that was missed for a moment ended the launch after it had been loaded](new-control-old-miss-ends-the-launch.md).
 - new: [One crash of the leader counted as several](new-control-one-crash-counts-for-several-commits.md).
 - new: [After a reducer had hung, a host whose reads hung held the job up for seven minutes](new-control-one-stall-lengthens-all-waits.md).
 - new: [A few errors of storage failed the loading of the shared files](new-control-outage-fails-the-loading.md).
+- new: [An outsider that could not publish waited for ever for members that had exited](new-control-outsider-waits-on-a-dead-link.md).
 - new: [A member that was still planning an old launch could not propose an epoch](new-control-overtaken-planner-cannot-propose.md).
 - new: [`--overwrite` exited 1 on a finished job in which nothing had changed](new-control-overwrite-fails-an-unchanged-job.md).
+- new: [A member that had slept through a stall of all storage blamed another for it](new-control-paused-member-misses-a-stall.md).
 - new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md). **Open.**
 - new: [A mount that was mended as its host checked the plan ended the launch](new-control-plan-found-late-ends-the-launch.md).
 - new: [A burst of errors on all hosts got the planning host excluded](new-control-planner-excluded-for-errors-of-all.md).
@@ -218,7 +237,9 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Errors that were retried got a sound host excluded, and lasting ones got none named](new-control-retried-errors-get-a-host-excluded.md).
 - new: [A task that crashed was tried for ever, under a leader with a slow link](new-control-retry-outruns-the-verdict.md).
 - new: [The second opinion on a listing waited for a write that nobody needed](new-control-review-waits-for-a-write.md).
+- new: [The second member was passed over before it had had its turn](new-control-second-member-gets-no-turn.md).
 - new: [A short save made a hung reducer look alive](new-control-short-save-hides-a-hung-reducer.md).
+- new: [A host that had the shared files was excluded for lacking them](new-control-silent-host-held-to-an-old-report.md).
 - new: [A leader with a bad link gets a sound host excluded](new-control-slow-leader-gets-another-excluded.md).
 - new: [A sound host is now and then excluded as slow](new-control-sound-host-is-excluded.md). **Open.**
 - new: [Sound files of a withdrawn output were made again](new-control-stale-listing-hides-sound-parts.md).
@@ -229,6 +250,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A suspended job's tasks timed out as it woke](new-control-suspension-counts-against-the-timeout.md).
 - new: [A task that stopped its node never ended](new-control-task-that-stops-its-node.md).
 - new: [No job started if calls to the log hung on both of the first two hosts](new-control-two-applicants-hang.md).
+- new: [One flipped bit in a frame's length hung the job](new-control-wrong-length-hangs-a-link.md).
 - new: [A running host's wrong mount failed the job for all](new-control-wrong-mount-recorded-for-all.md).
 - new: [Wrong mounts on both members ended an excluded host too](new-control-wrong-mounts-on-all-members.md).
 - new: [A script that catches its last member's failure exits 1 if another host takes the step over](new-errors-caught-failure-is-taken-over.md). **Open.**
@@ -277,6 +299,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Repeats of long units that had grown were lost, or got a wrong length](new-call-long-units-miscounted.md). **Open.**
 - new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
 - new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md). **Open.**
+- new: [An edit of one sample in the sheet cost the saved work of all](new-call-one-sample-costs-the-campaign.md). **Open.**
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
 - new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).
 - new: [Under `--reuse`, a new row hides that a pattern has lost files](new-call-reuse-added-row-hides-lost-files.md).
@@ -289,6 +312,8 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Reads from elsewhere make false heterozygotes more surely at 300x than at 30x](new-call-strays-pass-at-300x.md). **Open.**
 - new: [Two further copies of a stretch are called as one](new-call-triplication-called-as-duplication.md). **Open.**
 - new: [`--keep-duplicates` counts a lane twice if it comes again in another order](new-call-twin-lanes-in-another-order.md).
+- new: [Every human sample has a deletion of the `N` at chrM:3107](new-call-unknown-base-deleted.md). **Open.**
+- new: [One badly overrated quality made heterozygotes homozygous](new-call-usual-quality-of-a-bad-bin.md).
 
 ## Security
 
@@ -337,12 +362,17 @@ also among the README's [known issues](../../README.md#known-issues).
 - jobs 25: [A big-endian array came back little-endian](jobs-25-byte-order.md).
 - jobs 26: [A buffer that was filled again gave its last value for every pair](jobs-26-value-changed-after-yield.md).
 - jobs 27: [Slurm hosts that share a machine made one vote](jobs-27-hosts-of-one-name.md).
+- new: [Every job failed once the script had imported a module of cffi's](new-python-cffi-module-fails-every-job.md).
 - new: [A Python resume missed a command's files in other folders, and refused a folder that a task had removed](new-python-commands-and-used-up-folders.md).
 - new: [One flipped bit in a step's index gave the next step some pairs twice](new-python-damaged-index-repeats-pairs.md).
 - new: [A Python resume took other people's changes for the job's own, by their dates](new-python-dates-hide-a-change.md). **Open.**
+- new: [A `Counter` of two-letter keys was taken for pairs](new-python-dict-taken-for-pairs.md).
 - new: [A kill as a script published left a hidden copy of the output](new-python-draft-left-by-kill.md).
+- new: [What functions wrote to a file that they kept open was lost](new-python-file-left-open.md). **Open.**
+- new: [Any folder with an entry `runs` passed for a script's state folder](new-python-folder-with-runs-taken-for-state.md).
 - new: [A Python task that met a full shared disk got its host excluded](new-python-full-disk-blames-host.md).
 - new: [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md). **Open.**
+- new: [A script that ignores SIGCHLD took every failure of the program for success](new-python-ignored-sigchld.md).
 - new: [After a kill, a later step's last file got an earlier step refused](new-python-kill-refuses-an-earlier-step.md).
 - new: [A Python step that is killed before its clean-up keeps its map's output](new-python-killed-step-keeps-its-packs.md). **Open.**
 - new: [A late host put an old round's file under the running step](new-python-late-host-writes-an-old-round.md). **Open.**
@@ -355,6 +385,8 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A resume mixed two values of a variable that seemed to be only logged, or two listings of a folder](new-python-parameter-taken-for-a-message.md).
 - new: [A Python script failed if a node's port was taken between two steps](new-python-port-taken-between-steps.md).
 - new: [A script published on its own host's view](new-python-publishes-on-one-view.md).
+- new: [Hosts that all write one file in each round may refuse an unchanged resume](new-python-quicker-host-refuses-a-resume.md). **Open.**
+- new: [Compiled code refuses a global array, which is read-only](new-python-read-only-array-refused.md). **Open.**
 - new: [The README's k-mer example failed on an empty file](new-python-readme-example-on-empty-file.md).
 - new: [A damaged step was done again with other files, and gave a wrong answer](new-python-repair-gives-another-answer.md).
 - new: [Hosts could not read a step that had just been done again](new-python-replaced-step-not-found.md).
@@ -362,6 +394,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A Python resume mixed two versions of a file that it could have compared](new-python-resume-mixes-used-files.md).
 - new: [A Python resume can mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). **Open.**
 - new: [A resumed Python script read the notes of every host](new-python-resume-reads-all-notes.md).
+- new: [`overwrite=True` discarded the earlier steps of a script that was running](new-python-running-script-overwritten.md). **Open.**
 - new: [A script whose functions used long doubles or an open xarray file could never resume](new-python-same-value-other-digest.md). **Open.**
 - new: [A script that begins by clearing its folders resumed without its tasks' files](new-python-script-clears-its-tasks-files.md). **Open.**
 - new: [A script that begins its result file anew resumed without what tasks had put there](new-python-script-empties-its-tasks-file.md). **Open.**
@@ -383,16 +416,18 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The hosts of a Python job can work with different values of a variable](new-python-variable-differs-by-host.md). **Open.**
 - new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md). **Open.**
 - new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md). **Open.**
+- new: [A step hung if the script had computed with dask, Numba or LightGBM](new-python-worker-waits-for-lost-threads.md).
 - new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md). **Open.**
 - new: [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md).
 - new: [A `$BASH_ENV` that redirected stderr hid failed stages, and hung `eval`](new-stream-bash-env-redirects-stderr.md).
 - new: [Under `ssh`, what `~/.bashrc` printed went into the output of `stream`](new-stream-bashrc-under-ssh.md).
 - new: [What `eval` or `source` was given could be skipped, with status 0](new-stream-eval-text-lost.md).
 - new: [`source env.sh; tool`, `module load` and `a | grep -q x && b` no longer ran](new-stream-everyday-idioms-refused.md).
-- new: [A late host whose difference was excused exits 1 at the end](new-stream-excuse-lapses-too-soon.md). **Open.**
+- new: [A late host whose difference was excused exits 1 at the end](new-stream-excuse-lapses-too-soon.md).
 - new: [An exported function wrote wrong bytes if a sourced file called it](new-stream-exported-function-loses-accents.md).
+- new: [The same commands cannot resume if the hosts differ in their locale](new-stream-hosts-locales-block-resume.md). **Open.**
 - new: [A mapper whose input never came, or whose retry hung, was not taken over](new-stream-hung-attempt-not-taken-over.md).
-- new: [A mapper that a scheduler's SIGINT had cut short was saved](new-stream-interrupted-mapper-counts.md). **Open.**
+- new: [A mapper that a scheduler's signal had cut short was saved](new-stream-interrupted-mapper-counts.md). **Open.**
 - new: [`echo $MSG` was refused if the message began with a function's name](new-stream-message-taken-for-a-call.md).
 - new: [A missing `$BASH_ENV` passed for unchanged](new-stream-missing-start-up-file.md).
 - new: [Modules that were loaded in other ways, and the files beside them, were not compared](new-stream-module-path-mixes.md). **Open.**
@@ -403,8 +438,9 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A resume of `stream` mixed two versions of a data file that is not shared](new-stream-resume-mixes-unnamed-data.md). **Open.**
 - new: [A last backslash, `eval break` and `caller` did not do what they do in bash](new-stream-rewriting-changes-meaning.md).
 - new: [The search for a command's files hung, refused unchanged jobs, and still missed some](new-stream-search-reached-too-far.md). **Open.**
+- new: [A shared script finds nothing beside itself](new-stream-shared-file-has-no-real-path.md). **Open.**
 - new: [A program that was killed in text that logstep had not seen cost lines](new-stream-text-that-runs-unseen.md). **Open.**
 - new: [A harmless failure in a trap that `$BASH_ENV` sets failed the job](new-stream-trap-from-bash-env-fails-job.md). **Open.**
-- new: [A `--whole-files` task times out while logstep reads what its mapper has left](new-stream-unread-rest-times-out.md). **Open.**
+- new: [A `--whole-files` task timed out while logstep read what its mapper had left](new-stream-unread-rest-times-out.md).
 - new: [A script that is never run kept a job from resuming](new-stream-unrelated-script-blocks-resume.md). **Open.**
 - new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md). **Open.**

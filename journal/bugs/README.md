@@ -7,7 +7,7 @@ also among the README's [known issues](../../README.md#known-issues).
 ## What the fixes cost
 
 - **Speed,** on 32 quiet cores, in three alternating runs against bc4a6a6. `bench/genome` took 52.7 s (51.4 to 53.5) at b45064b1, against 47.7 s (45.8 to 48.9), and 7% more CPU time.
-  Those runs waited longer for the machine's own cores, so some of that may be noise: with 500 Mb it was 7.7 s against 7.9 s. SNPs scored the same, and indels' recall fell from 0.9347 to 0.9345.
+  Those runs waited longer for the machine's own cores, so some of that may be noise: with 1,000 Mb, c360a315 took 15.0 s (14.5 to 15.7) against 15.1 s. SNPs scored the same, and indels' recall fell from 0.9347 to 0.9345.
 - **Storage.** `bench/gzip-cohort --patients 8 --seconds 40` moved 1.08x the input and output at cc93bea0, as at bc4a6a6. With a host killed it was 1.15x to 1.23x, against 1.13x to 1.30x.
   The script has changed between the two, so its times do not compare. `call` has since come to [read each lane twice](storage-16-swapped-inputs-unnoticed.md), which the client's cache hides:
   at ab3fdbc5, one small run moved 1.07x, and one of `bench/large-files` was served 1.06x. Without a cache it would be about 2x.

@@ -27,6 +27,7 @@ _NUMPY = [
 _QUASI = "scipy.stats.qmc.QMCEngine"
 _TWISTER = "numpy.random.MT19937"
 _FEW_ITEMS = 100
+_SHORT_TUPLE = 4
 _LOOK_EVERY = 64
 _VARIABLES = vars(ModuleType)["__dict__"].__get__
 SHARED = (
@@ -55,10 +56,12 @@ def in_cache(function: Any) -> list[Any]:
         return []
     if function.cache_info().currsize > _FEW_ITEMS:
         return []
-    # One without a limit keeps them in a dict. A result may be a tuple, such as `(model, rng)`.
-    results = [it for part in gc.get_referents(function) for it in (part, *few_items(part))]
-    found = {id(it): it for result in results for it in (result, *few_items(result))}
-    return list(filter(is_generator, found.values()))
+    held = gc.get_referents(function)
+    found = [it for part in held for it in (part, *few_items(part))]
+    # One without a limit keeps its results in a dict. One of those may be `(model, rng)`.
+    for result in (it for part in held if type(part) is dict for it in few_items(part)):
+        found += result if type(result) is tuple and len(result) <= _SHORT_TUPLE else ()
+    return list(filter(is_generator, found))
 
 
 def of_packages() -> dict[str, Any]:

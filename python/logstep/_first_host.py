@@ -19,6 +19,7 @@ import json
 import os
 import secrets
 import select
+import signal
 import subprocess
 import sys
 import time
@@ -45,6 +46,7 @@ _FILES_NOTED = 100
 _ANYWHERE = "anywhere"
 # A longer time between two looks is this host's own pause, and says nothing of the first.
 _LOOK_SECONDS = 3
+_STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2
 _HARMLESS = "print", "len", "sum", "min", "max", "round", "sorted", "list", "dict", "str"
 
 
@@ -346,8 +348,9 @@ def _read(sign: Path) -> _Sign | None:
 
 def _ending(error: BaseException | None) -> Phase:
     if isinstance(error, SystemExit):
-        # A handler of a signal exits with 128 and its number.
-        is_signalled = isinstance(error.code, int) and error.code > 128
+        # A handler of a signal exits with 128 and its number. So may a script whose program has failed.
+        handled = [it for it in _STOP_SIGNALS if callable(signal.getsignal(it))]
+        is_signalled = error.code in [128 + it for it in handled]
         return Phase.LEFT if is_signalled or error.code in (None, 0, STOPPED) else Phase.FAILED
     is_the_hosts = isinstance(error, (OSError, MemoryError, JobFailed))
     return Phase.FAILED if isinstance(error, Exception) and not is_the_hosts else Phase.LEFT

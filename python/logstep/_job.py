@@ -124,7 +124,7 @@ class Job:
         self._first_host.tell(phase=Phase.PUBLISHING)
         try:
             self._end(error)
-            if error is None:
+            if error is None and self._place.launch:
                 _FINISHED.add(self._state)
         finally:
             self._first_host.close(error)

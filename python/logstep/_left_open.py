@@ -12,6 +12,7 @@ import io
 import os
 import stat
 import weakref
+from collections import Counter
 from contextlib import suppress
 from typing import Any
 
@@ -25,7 +26,7 @@ class LeftOpen:
         self._inherited = _written_files(set())
         self._files: dict[int, int] = {}
         self._objects: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
-        self._with_objects: set[int] = set()
+        self._counts: Counter[int] = Counter()
 
     def flush(self) -> None:
         """After each call."""
@@ -34,9 +35,9 @@ class LeftOpen:
             if _descriptor(file) not in files:
                 del self._objects[file]
         new = {it for it, inode in files.items() if self._files.get(it) != inode}
-        # The same file may have been opened again, with the same descriptor.
-        self._search(new | (self._with_objects - set(self._objects.values())) & files.keys())
-        self._files, self._with_objects = files, set(self._objects.values())
+        # An object that has gone may have another in its place, with the same descriptor.
+        self._search(new | (self._counts - Counter(self._objects.values())).keys() & files.keys())
+        self._files, self._counts = files, Counter(self._objects.values())
         for file in list(self._objects):
             # Another thread may close it.
             with suppress(ValueError):

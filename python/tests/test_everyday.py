@@ -293,6 +293,7 @@ def test_nor_one_that_each_worker_makes_on_first_use(start, run, setup, draw, ca
         ("rng = functools.lru_cache(lambda n: random.Random(n))", "rng(n).random()"),
         ("rng = functools.lru_cache(lambda: random.Random())", "rng().random()"),
         ("bits = functools.lru_cache(lambda: numpy.random.PCG64(0))", "bits().jumped(n).random_raw()"),
+        ("each = functools.lru_cache(None)(lambda: [*map(random.Random, range(4))])", "each()[n].random()"),
         ("def anew(): global it; it = random.Random(0)", "anew() or it.random() + n"),
     ],
 )
@@ -447,6 +448,33 @@ def test_a_new_file_for_each_task_does_not_have_all_old_objects_searched(run):
 
 class Unfinished(Exception):
     pass
+
+
+@pytest.mark.parametrize(
+    "mode, buffer",
+    [
+        ("w", "sys.kept.detach()"),
+        pytest.param(
+            *("wb", "sys.kept"),
+            marks=pytest.mark.xfail(strict=True, raises=Unfinished, reason="no object has gone"),
+        ),
+    ],
+)
+def test_a_file_that_a_later_call_wraps_anew_is_flushed(run, mode, buffer):
+    run(f"""
+        import io
+        def write(n):
+            if n:
+                sys.text = io.TextIOWrapper({buffer})
+                sys.text.write("row")
+            else:
+                sys.kept = open("rows", "{mode}")
+            return []
+        with logstep.Job("out", nodes=1, threads=1) as job:
+            job.run(range(2), map=write)
+    """)
+    if Path("rows").read_text() != "row":
+        raise Unfinished
 
 
 @pytest.mark.xfail(strict=True, raises=Unfinished, reason="a later call may yet write to it")

@@ -364,3 +364,18 @@ def test_a_rerun_notices_a_moved_output_though_its_client_keeps_the_name(run, mo
     monkeypatch.setenv("LD_PRELOAD", os.path.abspath("client.so"))
     run(script)
     assert list(logstep.read("results/out")) == [(1, 1)]
+
+
+class Mistaken(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Mistaken, reason="any word of a command may be a path")
+def test_a_command_may_have_the_outputs_name_as_a_mere_word(run, start):
+    script = """
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            job.run([0], map=lambda _: [(0, os.system("echo look out"))])
+    """
+    run(script)
+    if "would delete the input" in start(script).communicate(timeout=120)[1]:
+        raise Mistaken

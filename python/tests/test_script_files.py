@@ -183,6 +183,7 @@ def test_but_not_for_one_that_was_lost_in_that_job_and_would_only_have_printed(t
         ("die()\n    if not job.is_first_host: print()\n    else: fit()", "has not begun this job"),
         ("pass\n    if job.is_first_host: sys.exit('no fit')", "has not begun this job"),
         ("if job.is_first_host: sys.exit('no fit')", "script has failed"),
+        ("if job.is_first_host: sys.exit(os.system('false'))", "script has failed"),
         ("pass\n    if job.is_first_host: 1 / 0", "script has failed"),
         ("if job.is_first_host: 1 / 0", "script has failed"),
         (
@@ -206,7 +207,9 @@ def test_nor_if_the_script_has_kept_the_answer_for_that(two_jobs):
 
 
 def test_a_first_host_whose_handler_of_a_signal_exits_is_only_lost(launch):
-    between = "if turn and not host: sys.exit(143)\n            replace('0')\n            "
+    between = "__import__('signal').signal(15, lambda *_: sys.exit(143))\n            "
+    between += "if turn and not host: os.kill(os.getpid(), 15), time.sleep(600)\n            "
+    between += "replace('0')\n            "
     statuses, said = ends_of(launch(between + "if job.is_first_host: print(turn)"))
     assert (statuses, answer()) == ([143, 0, 0], "round\n0"), said
 
@@ -462,3 +465,37 @@ def test_the_first_host_may_remove_the_state_folder_before_the_others_have_left(
     monkeypatch.setattr(sys.modules[__name__], "ROUNDS", ROUNDS + ending)
     statuses, said = ends_of(launch("write('0')", hosts=2))
     assert (statuses, answer()) == ([0, 0], "round\n0"), said
+
+
+@pytest.mark.xfail(strict=True, raises=Wrong, reason="all have written it since they asked")
+def test_a_kept_answer_guards_a_file_that_all_hosts_began_after_the_question(launch):
+    between = "first = first if turn else job.is_first_host\n            turn or replace('start')\n"
+    between += "            job.run([(0, 0)])\n            if first: replace(str(turn))"
+    ends_of(launch(DIES + between))
+    if answer() == "round\n0":
+        raise Wrong
+
+
+class Blocked(Exception):
+    """A finished job is said to be running."""
+
+
+@pytest.mark.xfail(strict=True, raises=Blocked, reason="its script still holds the lock")
+def test_a_job_that_was_finished_without_its_paused_first_host_can_be_overwritten(launch, start):
+    _, *others = launch("if turn and not host: os.kill(os.getpid(), 19)\n            replace('0')")
+    assert ends_of(others)[0] == [0, 0]
+    again = start("with logstep.Job('out', overwrite=True) as job: job.run([(0, 1)])")
+    if "is still running" in again.communicate(timeout=120)[1]:
+        raise Blocked
+
+
+class Stopped(Exception):
+    """The job could have done without its first host."""
+
+
+@pytest.mark.xfail(strict=True, raises=Stopped, reason="the file is noted at both lines")
+def test_a_file_that_a_lost_first_host_wrote_once_may_be_used_though_it_logs_each_round(launch):
+    between = "if job.is_first_host: print(turn)\n            "
+    between += "if not turn and job.is_first_host: write('0')"
+    if "only its script writes" in ends_of(launch(DIES + between))[1]:
+        raise Stopped

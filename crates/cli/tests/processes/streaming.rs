@@ -885,3 +885,15 @@ fn all_hosts_work_with_the_planners_time_zone_and_locale() {
     let seen = job.sh("cat at-0 at-1");
     assert!(["01 1\n01 1\n", "02 2\n02 2\n"].contains(&seen.as_str()), "{seen}");
 }
+
+#[test]
+fn a_shared_script_can_be_run_though_tmp_runs_no_programs() {
+    // logstep itself must stay runnable.
+    if !crate::harness::machine::have_root() || env!("CARGO_TARGET_TMPDIR").starts_with("/tmp/") {
+        return;
+    }
+    let job = Job::grouping(b"a\n").args(["--share", "tool", "--map", "$LOGSTEP_SHARED/tool"]);
+    job.write("tool", "#!/bin/sh\ncat\n");
+    let hardened = r#"mount --bind /tmp /tmp && mount -o remount,bind,noexec /tmp && exec "$@""#;
+    job.finish([job.start_under(&["unshare", "-m", "sh", "-c", hardened, "sh"], "--threads 1")]);
+}

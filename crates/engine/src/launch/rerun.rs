@@ -65,8 +65,8 @@ const UNCHECKED: &str =
 enum Verdict {
     /// By a check that `took` so long, on a host with these `mounts`.
     Passed { took: Duration, mounts: u64 },
-    /// Made `by` one host, which is the last of some whose refusals have this `weight`.
-    Refused { message: String, weight: u8, by: u64 },
+    /// Made `by` some hosts, one after another, whose refusals have this `weight`.
+    Refused { message: String, weight: u8, by: Vec<u64> },
 }
 
 /// What one host does for all. A verdict on one errand says nothing of another.
@@ -96,7 +96,7 @@ enum Turn {
     /// Take the verdict of a round, and whether that was there before this host came.
     Accept { round: u64, verdict: Verdict, is_earlier: bool },
     /// Make the check for this round, after refusals of this weight.
-    Check { round: u64, refusals: u8 },
+    Check { round: u64, refusals: u8, refusers: Vec<u64> },
 }
 
 /// Is called as a long check gets on.
@@ -275,7 +275,7 @@ fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<Opti
             }))
         }
         Ok(Turn::Accept { verdict: Verdict::Refused { message, .. }, .. }) => Err(anyhow!(message)),
-        Ok(Turn::Check { round, refusals }) => {
+        Ok(Turn::Check { round, refusals, refusers }) => {
             let began = Instant::now();
             let result = check().map(|()| None);
             let verdict = match &result {
@@ -286,7 +286,7 @@ fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<Opti
                 Err(error) => Verdict::Refused {
                     message: format!("{error:#}"),
                     weight: refusals + if is_not_found(error) { MISS } else { REFUSAL },
-                    by: rounds.host,
+                    by: refusers.into_iter().chain([rounds.host]).collect(),
                 },
             };
             // Should this fail, the others lose only time.
@@ -302,7 +302,7 @@ impl Rounds<'_> {
     fn await_turn(&self) -> Result<Turn> {
         fs::create_dir_all(&self.folder)?;
         let (mut joined, mut refusals, mut overdue) = (Vec::new(), 0, 0);
-        let (mut latest, mut refuser) = (self.latest()?, None);
+        let (mut latest, mut refusers) = (self.latest()?, Vec::new());
         refresh(&self.path(latest));
         let decided = fs::try_exists(self.path(latest).join("verdict"))?.then_some(latest);
         let may_join = decided.is_none() || self.takes_earlier;
@@ -312,7 +312,7 @@ impl Rounds<'_> {
         loop {
             match self.await_verdict(&mut joined, PATIENCE.after(overdue)) {
                 Some((_, Verdict::Refused { weight, by, .. })) if weight < CONCLUSIVE => {
-                    (refusals, refuser) = (weight, Some(by));
+                    (refusals, refusers) = (weight, by);
                     // Another host is already giving the second opinion.
                     if joined.contains(&latest) {
                         continue;
@@ -327,12 +327,12 @@ impl Rounds<'_> {
             latest += 1;
             let made = fs::create_dir(self.path(latest));
             self.sign(latest, self.host);
-            // The host that refused has exited. Unsigned, this round would serve its next run too.
-            if let Some(refuser) = refuser.filter(|_| made.is_ok()) {
+            // The hosts that refused have exited. Unsigned, this round would serve their next runs too.
+            for &refuser in refusers.iter().filter(|_| made.is_ok()) {
                 self.sign(latest, refuser);
             }
             match made {
-                Ok(()) => return Ok(Turn::Check { round: latest, refusals }),
+                Ok(()) => return Ok(Turn::Check { round: latest, refusals, refusers }),
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => joined.push(latest),
                 Err(error) => return Err(error.into()),
             }
@@ -455,6 +455,14 @@ mod tests {
     }
 
     #[test]
+    fn their_verdict_does_not_serve_the_next_run_of_the_first_of_them() {
+        let state = tempfile::tempdir().unwrap();
+        let miss = || Err(io::Error::from(io::ErrorKind::NotFound).into());
+        (0..8).for_each(|host| assert!(check_once(state.path(), CHECK, host, miss).is_err()));
+        assert!(check_once(state.path(), CHECK, 0, || Ok(())).is_ok());
+    }
+
+    #[test]
     fn a_second_opinion_does_not_serve_the_next_run_of_the_host_that_refused() {
         let state = tempfile::tempdir().unwrap();
         let refuse = || Err(anyhow!("an input has changed"));
@@ -540,7 +548,8 @@ mod tests {
         let progress = || {
             if looks.fetch_add(1, Relaxed) == 0 {
                 (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
-                let refusal = Verdict::Refused { message: String::new(), weight: REFUSAL, by: 1 };
+                let refusal =
+                    Verdict::Refused { message: String::new(), weight: REFUSAL, by: vec![1] };
                 others
                     .announce(1, &refusal)
                     .and(others.announce(3, &Verdict::Passed { took: ROUND, mounts: 0 }))
@@ -566,7 +575,7 @@ mod tests {
             takes_earlier: true,
         };
         let (others, looks) = (rounds(&|| None), AtomicU32::new(0));
-        let refusal = Verdict::Refused { message: String::new(), weight: REFUSAL, by: 1 };
+        let refusal = Verdict::Refused { message: String::new(), weight: REFUSAL, by: vec![1] };
         // While it waits, two rounds end in a refusal, and a third begins.
         let progress = || {
             if looks.fetch_add(1, Relaxed) == 0 {

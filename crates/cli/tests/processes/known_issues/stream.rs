@@ -139,3 +139,15 @@ fn hosts_that_differ_in_their_locale_can_resume_their_job() {
     exits.iter().for_each(|exit| exit.assert_success());
     job.assert_answer();
 }
+
+#[test]
+#[should_panic(expected = "the change has passed")]
+fn an_excuse_that_another_job_has_spent_hides_no_change_from_that_job() {
+    let said = Job::new().sh(r#"echo a >in; echo K=1 >env
+        run() { BASH_ENV=$PWD/env logstep stream --input in --output out --threads 1 "$@" 2>said; }
+        run --map cat; echo K=2 >env
+        run --map cat || mkdir -p out.state/$(grep -o 'scratch/[a-z0-9-]*' said | sed -n 1p)
+        echo K=1 >env; run --map 'sed s/$/$K/' --overwrite
+        echo K=2 >env; if run --map 'sed s/$/$K/'; then echo passed; fi"#);
+    assert!(!said.contains("passed"), "the change has passed");
+}

@@ -78,7 +78,9 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The report of an overwritten run stayed while the new one ran](new-state-report-outlives-its-run.md).
 - new: [After a restore, `--overwrite` failed in every launch, and gave no way out](new-state-restored-output-blocks-overwrite.md).
 - new: [A job that was killed just before its rename published the answer of an old table](new-state-sealed-job-ignores-an-edit.md).
+- new: [An excuse that was spent on another job hides the same change from that one](new-state-spent-excuse-hides-a-change.md). **Open.**
 - new: [Another account's empty folder cost a job all its work](new-state-stranger-takes-the-outputs-name.md).
+- new: [Folders are known across mounts by inode and change time alone](new-state-twin-folders-taken-for-one.md). **Open.**
 - new: [One unreadable lane failed its sample's listing, even with `--keep-going`](new-state-unreadable-lane-fails-listing.md).
 - new: [A leader that wakes as the job ends may leave a manifest](new-state-woken-leader-leaves-a-manifest.md).
 - new: [A wrong mount misled `--overwrite` as it watched the last run](new-state-wrong-mount-during-the-wait.md).
@@ -122,6 +124,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A count of the inputs ended at the first thing that planning would refuse](new-launch-count-stops-at-a-refusal.md).
 - new: [A count walked every path through folders that link to each other](new-launch-count-walks-every-loop.md).
 - new: [A launch that stopped because the hosts saw different files was forgotten](new-launch-dispute-forgotten.md).
+- new: [A rerun took the refusal of the run before it](new-launch-earlier-refusal-serves-a-rerun.md).
 - new: [An excluded host that came late exited 0 though a lane had changed](new-launch-excluded-host-skips-the-lanes.md).
 - new: [The census left out the leader's table of mounts in a tie](new-launch-first-table-is-not-counted-in-a-tie.md).
 - new: [A planner whose first writes hung held up the launch for good](new-launch-first-writes-hang.md).
@@ -382,6 +385,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [One error of a client's connection failed a script at once](new-python-lost-server-fails-a-script.md).
 - new: [The notes of what functions had read were not synced, and their loss hid an edit](new-python-notes-not-synced.md). **Open.**
 - new: [A script's output and its last saved step could be changed through each other](new-python-output-linked-to-saved-step.md).
+- new: [`overwrite=True` takes a command's word for the old output](new-python-outputs-name-as-a-word.md). **Open.**
 - new: [A resume mixed two values of a variable that seemed to be only logged, or two listings of a folder](new-python-parameter-taken-for-a-message.md).
 - new: [A Python script failed if a node's port was taken between two steps](new-python-port-taken-between-steps.md).
 - new: [A script published on its own host's view](new-python-publishes-on-one-view.md).

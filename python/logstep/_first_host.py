@@ -29,7 +29,7 @@ from pathlib import Path
 from types import FrameType
 from typing import AbstractSet, Any, Callable, Iterable, NamedTuple
 
-from . import _beat, _engine, _script_reads
+from . import _beat, _engine, _script_reads, _stops
 from ._errors import JobFailed, warn
 from ._inputs import READ, accesses
 from ._notes import Notes
@@ -349,7 +349,7 @@ def _read(sign: Path) -> _Sign | None:
 def _ending(error: BaseException | None) -> Phase:
     if isinstance(error, SystemExit):
         # A handler of a signal exits with 128 and its number. So may a script whose program has failed.
-        handled = [it for it in _STOP_SIGNALS if callable(signal.getsignal(it))]
+        handled = [it for it in _STOP_SIGNALS if _stops.is_handled_by_script(it)]
         is_signalled = error.code in [128 + it for it in handled]
         return Phase.LEFT if is_signalled or error.code in (None, 0, STOPPED) else Phase.FAILED
     is_the_hosts = isinstance(error, (OSError, MemoryError, JobFailed))

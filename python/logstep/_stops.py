@@ -113,6 +113,11 @@ def keep_from_children(number: int) -> None:
     _KEPT[number] = signal.getsignal(number)
 
 
+def is_handled_by_script(number: int) -> bool:
+    handler = signal.getsignal(number)
+    return callable(handler) and handler is not _stop_now
+
+
 def _stop_now(*_: Any) -> None:
     global _is_requested
     _is_requested = True

@@ -257,6 +257,10 @@ DRAWS = """
         ("rngs = {}", "rngs.setdefault(0, random.Random(0)).random()", 2),
         ("both = functools.lru_cache(None)(lambda: (1, random.Random(0)))", "both()[1].random()", 2),
         pytest.param(
+            *("each = functools.lru_cache(None)(lambda: [random.Random(0)])", "each()[0].random()", 2),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it may be one for each task"),
+        ),
+        pytest.param(
             *("import types", "kept(lambda: types.SimpleNamespace(r=random.Random(0))).r.random()", 2),
             marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it lies in an object"),
         ),

@@ -184,6 +184,7 @@ def test_but_not_for_one_that_was_lost_in_that_job_and_would_only_have_printed(t
         ("pass\n    if job.is_first_host: sys.exit('no fit')", "has not begun this job"),
         ("if job.is_first_host: sys.exit('no fit')", "script has failed"),
         ("if job.is_first_host: sys.exit(os.system('false'))", "script has failed"),
+        ("if job.is_first_host: sys.exit(143)", "script has failed"),
         ("pass\n    if job.is_first_host: 1 / 0", "script has failed"),
         ("if job.is_first_host: 1 / 0", "script has failed"),
         (
@@ -491,6 +492,17 @@ def test_a_job_that_was_finished_without_its_paused_first_host_can_be_overwritte
 
 class Stopped(Exception):
     """The job could have done without its first host."""
+
+
+@pytest.mark.xfail(strict=True, raises=Stopped, reason="it looks like an exit of the script's own")
+def test_a_first_host_whose_handler_removes_itself_and_exits_is_only_lost(launch):
+    between = """import signal
+            signal.signal(15, lambda *_: (signal.signal(15, signal.SIG_IGN), sys.exit(143)))
+            if turn and not host: os.kill(os.getpid(), 15), time.sleep(600)
+            replace('0')
+            if job.is_first_host: print(turn)"""
+    if "script has failed" in ends_of(launch(between))[1]:
+        raise Stopped
 
 
 @pytest.mark.xfail(strict=True, raises=Stopped, reason="the file is noted at both lines")

@@ -13,8 +13,10 @@ use logstep_protocol::{
 use logstep_store::ranges::RangeSet;
 
 use super::{
-    Planned, check_build, check_finished,
+    Planned,
+    command::check_build,
     edits::{self, Work},
+    finished::check_finished,
     resume,
 };
 use crate::{

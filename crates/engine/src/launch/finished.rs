@@ -1,0 +1,264 @@
+//! Making sure that a finished job is the one asked for, and that its output is in place.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use logstep_api::{Plan, Source};
+use logstep_protocol::message::record::{Launch, Sealed};
+use logstep_store::{anchor::Anchor, run::Traffic};
+
+use super::{
+    command::check_settings,
+    count, edits,
+    edits::Work,
+    is_seen,
+    planned::{Planned, complete, plan},
+    rerun,
+    rerun::{Errand, Look, Tick},
+    resume,
+};
+use crate::{
+    JobSpec,
+    errors::outlast_trouble,
+    listing::checks::{self},
+    output::{self, Fate, Whereabouts},
+    panics, shared,
+    state::{
+        commit_log::CommitLog,
+        excuses::Excuses,
+        files::{self},
+        plans::{self},
+        refusal::refuse,
+    },
+};
+
+/// Refuses to call a finished `launch` this command's, if the inputs have changed since it was planned.
+pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    if launch.input_options.is_empty()
+        && plan(spec).is_ok_and(|it| it.dependencies.inputs.is_empty())
+    {
+        return Ok(());
+    }
+    let (commit_log, excuses) =
+        (CommitLog::open(&spec.state, "checker"), Excuses::OfLaunch(launch.id));
+    let check = || check_is_unchanged(spec, launch, &commit_log, excuses);
+    share_check(spec, launch, check_of_inputs(spec), excuses, check)
+}
+
+fn check_of_inputs(spec: &JobSpec) -> Errand {
+    Errand::CheckInputs { run: logstep_launcher::unique_launch(&spec.options) }
+}
+
+/// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
+/// no reason to overwrite.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the hosts see different files, and the output stays as it is. Check their mounts, then run the \
+     same command again. Another host has found this job unchanged, but here"
+)]
+pub struct Disputed;
+
+/// Has one host make a `check` of a finished `launch` for all. If it passes the inputs, others look for
+/// what it may have missed for want of a mount.
+fn share_check(
+    spec: &JobSpec,
+    launch: &Launch,
+    errand: Errand,
+    excuses: Excuses,
+    check: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
+    match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
+        (Some(pass), Errand::CheckInputs { .. }) => {
+            let (spec, launch) = (spec.clone(), launch.clone());
+            pass.look_again(move |look, tick| match look {
+                Look::Full => outlast_trouble(|| {
+                    let commit_log = CommitLog::open(&spec.state, "checker");
+                    check_is_unchanged(&spec, &launch, &commit_log, excuses)
+                }),
+                Look::Visible => check_has_nothing_new(&spec, &launch, tick),
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// As [`check_inputs`], for a host that has been excluded. What it cannot find or read says nothing,
+/// since it may lack a mount. But no missing mount adds an input, or changes one.
+///
+/// `tick` is called as it gets on.
+pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    let sources = check_visible_plan(spec, launch)?.unwrap_or_default();
+    let check = |tick: Tick| check_visible_items(spec, &sources, tick).map(drop);
+    match logstep_launcher::host_number(&spec.options) {
+        Some(host) if !sources.is_empty() => {
+            rerun::check_once_for_excluded(&spec.state, host, tick, check)
+        }
+        _ => check(tick),
+    }
+}
+
+/// Refuses any input that is new or edited since a finished `launch`. What keeps this host from planning
+/// or listing may be a new input too, so it then counts them.
+fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    if let Some(sources) = check_visible_plan(spec, launch)?
+        && check_visible_items(spec, &sources, tick)?
+    {
+        return Ok(());
+    }
+    let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
+    // A host that cannot see the job's own files has nothing to compare.
+    let (Ok(planned), Ok(Some(saved))) = (
+        plans::read_dependencies(state, launch.id),
+        commit_log.count().and_then(|records| commit_log.ledger(records)),
+    ) else {
+        return Ok(());
+    };
+    count::check_all_were_read(spec, &planned.inputs, &saved)
+}
+
+/// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,
+/// unless it cannot plan.
+fn check_visible_plan(spec: &JobSpec, launch: &Launch) -> Result<Option<Vec<Source>>> {
+    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(None) };
+    if let Ok(old) = plans::read_dependencies(state, launch.id) {
+        refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
+    }
+    Ok(Some(new.plan.sources))
+}
+
+/// The same for the files of those sources. Says whether it could list them all.
+fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result<bool> {
+    if sources.is_empty() {
+        return Ok(true);
+    }
+    let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
+    let Ok(Some(saved)) = (|| commit_log.ledger(commit_log.count()?))() else { return Ok(false) };
+    let found = checks::new_or_edited(&*spec.job, sources, (&saved, state), tick);
+    let is_whole = found.iter().all(Option::is_some);
+    refuse(state, found.into_iter().flatten().flatten().collect()).map(|()| is_whole)
+}
+
+/// Refuses the word of other hosts that the job is complete, if this one finds no output. It takes
+/// their word if its storage fails, or if it knows its own mount to be wrong.
+pub fn check_output_shows(spec: &JobSpec, anchor: &Anchor, launch: &Launch) -> Result<()> {
+    // Without the launch's plan, an output here would be an earlier one.
+    let (plan, list) = (plans::basis_path(&spec.state, launch.id), output::checksums::LIST);
+    let is_there = || anyhow::Ok(is_seen(&plan)? && is_seen(&spec.output.join(list))?);
+    ensure!(
+        is_there().unwrap_or(true) || files::check_state_mounts(anchor).is_err(),
+        "other hosts have finished the job, but host {} finds no new output at {}. They or it lack a \
+         mount: check that, then run the same command again",
+        logstep_launcher::host_name(&spec.options),
+        spec.output.display()
+    );
+    Ok(())
+}
+
+/// A sealed output has stayed in staging. That says nothing of whether the job has changed.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot put the output in place")]
+pub struct Unpublished;
+
+/// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
+/// that has been withdrawn. The last check counts its reading in `traffic`.
+///
+/// A host that `has_taken_part` in the launch does not check the inputs again. It may have been
+/// excluded for not seeing them, and should still end as the others do.
+pub fn finish(
+    spec: &JobSpec,
+    launch: &Launch,
+    sealed: &Sealed,
+    has_taken_part: bool,
+    traffic: Arc<Traffic>,
+) -> Result<bool> {
+    let (state, anchor) = (&spec.state, &Anchor::new(&spec.state));
+    if output::is_withdrawn(anchor, sealed)? {
+        return Ok(false);
+    }
+    let commit_log = CommitLog::anchored(anchor, "finisher").expecting(launch.log);
+    let publish = || output::finish_for_leader(&commit_log, sealed, traffic.clone());
+    // Keep the result of publishing out of the check's result. That is shared with other hosts as a
+    // verdict on the inputs, and a failure to publish may be temporary.
+    let mut fate = None;
+    let check_and_publish = || {
+        if !has_taken_part {
+            check_is_unchanged(spec, launch, &commit_log, Excuses::AfterLaunch(launch.id))?;
+        }
+        output::check_is_whole(anchor, sealed)?;
+        // Publishing would wait for a removed output to show, for up to a minute.
+        if spec.options.overwrite && output::locate(anchor, sealed)? == Whereabouts::Removed {
+            bail!("{} has been removed", sealed.output.display());
+        }
+        if let Ok(Fate::Published) = fate.insert(publish()) {
+            shared::sweep(state, &commit_log, &[]);
+        }
+        Ok(())
+    };
+    check_settings(spec, launch)?;
+    // Hosts take turns even if they only publish, since the last check may read the whole output.
+    let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
+    share_check(spec, launch, errand, Excuses::AfterLaunch(launch.id), check_and_publish)?;
+    // If another host did the check, publish here too. It has little left to do, but every host
+    // must see the output before it exits.
+    let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {
+        Ok(Whereabouts::Staged) => error.context(Unpublished),
+        _ => error,
+    });
+    Ok(fate? == Fate::Published)
+}
+
+/// As [`check_finished`], with a new plan. If the inputs are gone, the job may go by its output.
+fn check_is_unchanged(
+    spec: &JobSpec,
+    launch: &Launch,
+    commit_log: &CommitLog,
+    excuses: Excuses,
+) -> Result<()> {
+    match plan(spec) {
+        Ok(planned) if planned.dependencies.digest()? == launch.basis => {
+            check_sources(spec, commit_log, &planned.plan, excuses)
+        }
+        Ok(planned) => check_finished(spec, launch.id, commit_log, &planned, excuses),
+        Err(error) => {
+            let by_output = panics::catch("plan", || spec.job.plan_by_output(&spec.output))?;
+            let planned = complete(spec, by_output.ok_or(error)?)?;
+            resume::check_finished_but_for_tasks(&spec.state, launch.id, &planned.dependencies)
+        }
+    }
+}
+
+/// Refuses any change to a job that `launch` has finished.
+pub(super) fn check_finished(
+    spec: &JobSpec,
+    launch: u64,
+    commit_log: &CommitLog,
+    planned: &Planned,
+    excuses: Excuses,
+) -> Result<()> {
+    resume::check_finished(&spec.state, launch, &planned.dependencies, excuses)?;
+    if !planned.dependencies.identities.is_empty() {
+        let work =
+            Work { commit_log, records: commit_log.count()?, launch, tasks: (0..u64::MAX).into() };
+        refuse(&spec.state, edits::find(spec, &work, planned)?.differences)?;
+    }
+    check_sources(spec, commit_log, &planned.plan, excuses)
+}
+
+/// Refuses any change to the files of a finished job's sources.
+fn check_sources(
+    spec: &JobSpec,
+    commit_log: &CommitLog,
+    plan: &Plan,
+    excuses: Excuses,
+) -> Result<()> {
+    if !plan.sources.is_empty() {
+        let records = commit_log.count()?;
+        commit_log.check_has_no_gap(records)?;
+        // A finished job has listed its sources, so a log that says otherwise is not the job's.
+        let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
+        let ledger = commit_log.ledger(records)?.ok_or_else(hidden)?;
+        checks::all_of_finished(&*spec.job, &plan.sources, Some(&ledger), &spec.state, excuses)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! The folder in which the output is assembled.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use logstep_io::fs;
+use logstep_protocol::saved::ledger::Ledger;
+use logstep_store::{
+    anchor::Anchor,
+    storage::{create_dir_durably, patiently},
+};
+
+use crate::{
+    JobSpec, report,
+    state::{
+        files::out_beside,
+        plans::{self},
+    },
+};
+
+/// Refuses to make `out` afresh if parts are saved on another file system than the state folder's.
+/// Nothing there tells a host whether their folder was deleted, or its own mount is missing.
+pub(super) fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
+    if ledger.parts().is_empty() || fs::try_exists(out)? {
+        return Ok(());
+    }
+    let saved_in = plans::read_node_plan(state, ledger.launch())?.out;
+    if out.starts_with(state) && saved_in == out {
+        return Ok(());
+    }
+    Err(io::Error::from(io::ErrorKind::NotFound)).with_context(|| {
+        format!(
+            "this host cannot find the output's saved parts in {}. Check its mounts, or, if they \
+             were deleted, make the folder {} to have them written again",
+            saved_in.display(),
+            out.display()
+        )
+    })
+}
+
+/// A rename keeps a file's group and ACL, and those are not to come from where the state folder lies.
+pub(super) fn inherit_from_outputs_folder(JobSpec { output, state, .. }: &JobSpec, out: &Path) {
+    if let Some(beside) = output.parent().filter(|&it| Some(it) != state.parent())
+        && out.starts_with(state)
+        && let Err(error) = patiently(|| fs::copy_inheritance(beside, out))
+    {
+        let beside = beside.display();
+        report::warn(&[format!("the output may not get the group and ACL of {beside}: {error}")]);
+    }
+}
+
+/// The folder in which the output is assembled. It is in the state folder if that is on the
+/// output's file system, so that a rename works, and otherwise it is a hidden folder beside the
+/// output.
+pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
+    let (parent, state) = (output.parent().unwrap_or(output), anchor.home());
+    let volume = |dir: &Path| {
+        let volume = create_dir_durably(dir).and_then(|()| fs::volume(dir));
+        volume.with_context(|| format!("cannot create {}", dir.display()))
+    };
+    if volume(parent)? == volume(state)? {
+        return Ok(state.join("out"));
+    }
+    // A wrong mount over the state folder looks like another file system too.
+    anchor.find(state)?;
+    Ok(out_beside(output, state))
+}

@@ -1,0 +1,166 @@
+//! A job's plan as one host has made it, and the saved work that it can go on from.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    path::{self, Path},
+};
+
+use anyhow::{Context, Result, bail};
+use logstep_api::{Checksum, FileStamp, Input, Plan};
+use logstep_protocol::{
+    coverage::Coverage,
+    message::record::{SharedFile, Sight},
+    saved::ledger::Ledger,
+    shape::Shape,
+};
+use logstep_store::ranges::RangeSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    command::settings,
+    edits,
+    edits::Work,
+    overwrite::{Discard, History},
+    resume,
+};
+use crate::{
+    JobSpec,
+    listing::{self, repairs},
+    panics,
+    state::{
+        plans::{self, Dependencies},
+        refusal::refuse,
+    },
+};
+
+/// A job as one host has planned it.
+pub(crate) struct Planned {
+    /// The plan, without its inputs and settings, which are in `dependencies`.
+    pub plan: Plan,
+    pub dependencies: Dependencies,
+    pub shared: Vec<SharedFile>,
+    /// See [`Repairs`](repairs::Repairs).
+    pub(super) distrusts_cursors: bool,
+    /// It goes on from some saved work.
+    pub(super) keeps_work: bool,
+    /// It gives up parts of the output that are saved.
+    pub(super) drops_parts: bool,
+}
+
+impl Planned {
+    /// What hosts compare: all that the answer depends on, where it goes, and what is given up for it.
+    pub(super) fn sight(
+        &self,
+        spec: &JobSpec,
+        out: &Path,
+        discard: Option<&Discard>,
+    ) -> Result<Sight> {
+        let Dependencies { shape, settings, inputs, .. } = &self.dependencies;
+        // What comes of a host's environment, and not of storage, is for the job to check.
+        let settings = Vec::from_iter(settings.iter().filter(|it| !spec.job.may_be_hidden(it)));
+        let all = (shape, settings, inputs, &self.plan.sources, out, discard.map(|it| &it.tasks));
+        let summary = format!(
+            "{} inputs of {} bytes, for an output by way of {}{}",
+            inputs.len(),
+            self.dependencies.input_bytes(&[]),
+            out.display(),
+            discard.map(|it| format!(", discarding {}", it.account)).unwrap_or_default()
+        );
+        Ok(Sight { digest: xxh3_64(&postcard::to_stdvec(&all)?), inputs: self.coverage(), summary })
+    }
+
+    pub(super) fn coverage(&self) -> Coverage {
+        let inputs = &self.dependencies.inputs;
+        let (count, bytes) = (inputs.len() as u64, self.dependencies.input_bytes(&[]));
+        let mut coverage = Coverage { count, bytes, ..Coverage::default() };
+        inputs.iter().for_each(|input| coverage.folders.add(Path::new(&input.name)));
+        coverage
+    }
+
+    /// Gives the saved work that this plan can go on from once the tasks in `discards` are given
+    /// up, or refuses the plan.
+    pub fn resume(
+        &mut self,
+        spec @ JobSpec { job, state, .. }: &JobSpec,
+        &History { commit_log, records, .. }: &History,
+        discards: &RangeSet,
+    ) -> Result<Option<Ledger>> {
+        let (sources, bad) = (&self.plan.sources, commit_log.bad_tasks(records)?);
+        let mut ledger = commit_log.ledger(records)?;
+        ledger.iter_mut().for_each(|ledger| ledger.overwrite(discards));
+        let repairs = repairs::find(&**job, sources, ledger.as_ref(), &bad, state)?;
+        (self.dependencies.repaired, self.distrusts_cursors) =
+            (repairs.tasks, repairs.distrusts_cursors);
+        let Some(ledger) = ledger else { return Ok(None) };
+        let parts = ledger.parts().len();
+        let ledger = resume::check(state, ledger, &self.dependencies)?;
+        self.drops_parts = ledger.parts().len() < parts;
+        let (launch, tasks) = (ledger.launch(), ledger.settled_tasks());
+        let edits = edits::find(spec, &Work { commit_log, records, launch, tasks }, self)?;
+        refuse(state, edits.differences)?;
+        self.keeps_work = ledger.has_work();
+        Ok(Some(ledger))
+    }
+}
+
+/// Each shared file by the name that the job will find it under.
+pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
+    let mut named = BTreeMap::new();
+    for file in &plan.shared {
+        let name = file
+            .file_name()
+            .and_then(|name| name.to_str())
+            .filter(|&name| name != plans::SHARED_NAME);
+        let name = name.with_context(|| format!("{} cannot be a shared file", file.display()))?;
+        match named.insert(name, file.as_path()) {
+            Some(twin) if twin != file => bail!(
+                "the shared files {} and {} have the same name: rename one",
+                twin.display(),
+                file.display()
+            ),
+            _ => {}
+        }
+    }
+    Ok(named)
+}
+
+/// The job's plan, with what saved work would depend on, and its shared files.
+pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
+    complete(spec, panics::catch("plan", || spec.job.plan())?)
+}
+
+/// Numbers a plan's sources, and stamps its shared files.
+pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
+    listing::set_numbers_aside(&mut plan)?;
+    let mut inputs = mem::take(&mut plan.inputs);
+    let mut identities = mem::take(&mut plan.identities);
+    let settings = [settings(spec), mem::take(&mut plan.settings)].concat();
+    let mut shared = Vec::new();
+    for (name, file) in name_shared_files(&plan)? {
+        let (path, stamp) = (path::absolute(file)?, FileStamp::of(file)?);
+        let mut input = Input::file(&path, stamp, 0..plan.tasks);
+        let checksum = plan.checksums.get(file).cloned();
+        if let Some(Checksum { crc32, .. }) = checksum {
+            input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
+        } else {
+            input.version += &format!(", with excerpts {:08x}", Checksum::of_excerpts(file)?);
+            identities.extend(stamp.identity.map(|identity| (input.name.clone(), identity)));
+        }
+        if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
+            inputs.push(input);
+        }
+        let changed_ns = checksum.is_none().then_some(stamp.changed_ns());
+        shared.push(SharedFile { name: name.to_owned(), path, stamp, changed_ns, checksum });
+    }
+    let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
+    let dependencies = Dependencies { shape, settings, inputs, identities, repaired };
+    Ok(Planned {
+        plan,
+        dependencies,
+        shared,
+        distrusts_cursors: false,
+        keeps_work: false,
+        drops_parts: false,
+    })
+}

@@ -1,0 +1,123 @@
+//! What one host would launch: its plan, held against the log and the output.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Result, bail, ensure};
+use logstep_collective::view::Epoch;
+use logstep_protocol::message::record::{FolderMark, OldOutput, Sight};
+use logstep_store::{anchor::Anchor, ranges::RangeSet};
+
+use super::{
+    count, disputes,
+    out_folder::{check_parts_are_in, out_folder},
+    overwrite,
+    overwrite::{Discard, History},
+    planned::{Planned, plan},
+    safeguards, vanished,
+};
+use crate::{
+    JobSpec,
+    errors::system_errors,
+    listing::checks::{self, Preview, Size},
+    output::{self, Whereabouts},
+    state::{
+        cleanup,
+        commit_log::CommitLog,
+        refusal::{Unfit, listed, refuse, with_inputs},
+    },
+};
+
+/// Why no launch is needed, if `--overwrite` saw a change at its first look that planning does not.
+/// Hosts vote on it as on any refusal.
+const NOTHING_TO_OVERWRITE: &str = "the job is finished, and nothing has changed";
+
+/// What a host would launch.
+pub(super) struct Survey {
+    pub planned: Planned,
+    pub discard: Option<Discard>,
+    pub replaces: Option<OldOutput>,
+    /// The state folder that the last launch ran in.
+    pub last_mark: Option<FolderMark>,
+    /// The epoch that has finished the job, if one has.
+    pub sealed: Option<Epoch>,
+    /// See [`out_folder`].
+    pub out: PathBuf,
+    pub preview: Preview,
+}
+
+/// Whether an error of [`prepare`] says only that the job is complete as it is.
+pub fn is_needless(refusal: &anyhow::Error) -> bool {
+    refusal.to_string().ends_with(NOTHING_TO_OVERWRITE)
+}
+
+/// Plans the job, and checks the plan against the work that the first `records` have saved.
+pub(super) fn survey(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    records: u64,
+    may_overwrite: bool,
+) -> Result<(Survey, Sight)> {
+    let JobSpec { output, state, .. } = spec;
+    // In a folder that is not the shared one, the log would seem empty.
+    anchor.find(state)?;
+    let commit_log = CommitLog::anchored(anchor, "planner");
+    commit_log.check_has_no_gap(records)?;
+    let mut history = History::read(&commit_log, records)?;
+    // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
+    if let Some((_, sealed)) = &history.finished
+        && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
+    {
+        output::check_is_no_copy(&commit_log, sealed, output)?;
+        output::finish_for_leader(&commit_log, sealed, Arc::default())?;
+        history = History::read(&commit_log, records)?;
+    }
+    // A wrong mount that hides the log would have this job's output taken for another's.
+    overwrite::check_output(spec, history.old_output).or_else(|refusal| {
+        anchor.find(&state.join("log"))?;
+        Err(refusal)
+    })?;
+    let mut planned = plan(spec).map_err(|why| {
+        // The census would come too late for work that hosts which lack a mount have discarded.
+        match may_overwrite && system_errors(&why).next().is_none() {
+            true => Unfit { why, inputs: count::take(&*spec.job).0 }.into(),
+            false => why,
+        }
+    })?;
+    let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
+    let mut discard = discard.transpose()?.flatten();
+    if history.finished.is_some() && discard.is_none() {
+        ensure!(!may_overwrite, NOTHING_TO_OVERWRITE);
+        bail!(
+            "the job in {} is finished, but could not be checked: run the same command again",
+            state.display()
+        );
+    }
+    safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
+    let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
+    let out = out_folder(output, anchor)?;
+    let inputs = planned.coverage();
+    let count_inputs = |refusal| with_inputs(refusal, &inputs);
+    let saved = planned.resume(spec, &history, &discards).map_err(count_inputs)?;
+    let drops_work = discard.is_some() || planned.drops_parts;
+    safeguards::await_stillness(spec, &history, &planned, drops_work)?;
+    saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
+    match vanished::find(spec, &history, &planned)? {
+        gone if may_overwrite && !gone.is_empty() => {
+            let account = format!("no saved task, but {}", listed(gone).join("; "));
+            discard.get_or_insert(Discard { tasks: RangeSet::default(), account });
+        }
+        gone => refuse(state, gone)?,
+    }
+    let Planned { plan, dependencies, shared, .. } = &planned;
+    let preview = match &plan.sources[..] {
+        [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
+        sources => {
+            checks::preview(&*spec.job, sources, saved.as_ref(), state).map_err(count_inputs)?
+        }
+    };
+    disputes::check_claims(spec, anchor, &plan.sources, &commit_log.claims(records)?)?;
+    let sight = planned.sight(spec, &out, discard.as_ref())?;
+    let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
+    let (replaces, last_mark) = (history.old_output, history.state_mark);
+    Ok((Survey { planned, discard, replaces, last_mark, sealed, out, preview }, sight))
+}

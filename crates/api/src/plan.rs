@@ -106,6 +106,8 @@ pub struct Setting {
     pub last_reduce_only: bool,
     /// See [`Setting::build`].
     pub is_build: bool,
+    /// See [`Setting::maker`].
+    pub is_maker: bool,
     /// Which differences count as a change.
     pub binding: Binding,
 }
@@ -199,7 +201,14 @@ impl Setting {
     /// A setting that all saved work depends on. The job refuses to resume with another value.
     pub fn new(name: &str, value: impl ToString) -> Self {
         let (name, value) = (name.to_owned(), value.to_string());
-        Self { name, value, last_reduce_only: false, is_build: false, binding: Binding::Strict }
+        Self {
+            name,
+            value,
+            last_reduce_only: false,
+            is_build: false,
+            is_maker: false,
+            binding: Binding::Strict,
+        }
     }
 
     /// An option that names files. How they are spelt makes no difference, and a long list is cut short.
@@ -222,6 +231,12 @@ impl Setting {
     /// keeps a build that would answer otherwise from going on with this one's work.
     pub fn build(code: &str, digest: &str) -> Self {
         Self { is_build: true, ..Self::new(&format!("the build's {code} digest"), digest) }
+    }
+
+    /// As [`build`](Self::build), for code whose saved work any later build can go on from. It is
+    /// recorded, and the hosts of one launch must agree on it, but no resume or rerun is refused for it.
+    pub fn maker(code: &str, digest: &str) -> Self {
+        Self { is_maker: true, ..Self::build(code, digest) }
     }
 
     /// The version of something that may be a table, or may be a log. A table stands still while the

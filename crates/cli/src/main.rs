@@ -57,7 +57,7 @@ Exit status:
   75     stopped on request, with the work saved
   other  the cause is on stderr";
 
-/// Two builds go on from each other's work only where these digests of their code agree.
+/// The hosts of one launch must agree on these digests of their code.
 fn version() -> String {
     let digests = [
         ("evidence", digests::EVIDENCE),
@@ -67,7 +67,8 @@ fn version() -> String {
         ("python", logstep_python::DIGEST),
     ];
     let lines = digests.map(|(code, digest)| format!("\n{code} digest {digest}"));
-    format!("{}{}", env!("CARGO_PKG_VERSION"), lines.concat())
+    let caller = digests::CallerVersion::this();
+    format!("{}\ncaller version {caller}{}", env!("CARGO_PKG_VERSION"), lines.concat())
 }
 
 fn main() -> ExitCode {

@@ -29,4 +29,5 @@ pub mod saved;
 pub mod sequences;
 pub mod shape;
 pub mod snapshot;
+pub mod stored;
 pub mod task_queue;

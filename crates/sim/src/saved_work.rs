@@ -15,6 +15,7 @@ use logstep_protocol::saved::{
     ledger::Ledger,
     manifest::{Directory, Manifest},
 };
+use logstep_protocol::stored;
 use logstep_store::{ranges::RangeSet, run::Extent};
 
 use crate::{
@@ -228,15 +229,15 @@ impl SavedWork {
 /// The engine's own reader is not used, since it is part of what is checked.
 fn list_files(manifest: &Manifest, bytes: &[u8]) -> Option<Vec<(String, RangeSet)>> {
     let at = |it: Extent| bytes.get(it.offset as usize..(it.offset + it.bytes) as usize);
-    let directory: Directory = postcard::from_bytes(at(manifest.directory)?).ok()?;
-    let mut files: Vec<(String, RangeSet)> = postcard::from_bytes(at(directory.large)?).ok()?;
+    let directory: Directory = stored::decode(at(manifest.directory)?).ok()?;
+    let mut files: Vec<(String, RangeSet)> = stored::decode(at(directory.large)?).ok()?;
     for page in directory.pages {
-        let pieces: Vec<SavedPiece> = postcard::from_bytes(at(page)?).ok()?;
+        let pieces: Vec<SavedPiece> = stored::decode(at(page)?).ok()?;
         files.extend(pieces.into_iter().map(|it| (it.run.file, it.units)));
     }
-    let appended: Vec<AppendedFile> = postcard::from_bytes(at(directory.appended)?).ok()?;
+    let appended: Vec<AppendedFile> = stored::decode(at(directory.appended)?).ok()?;
     files.extend(appended.into_iter().map(|it| (it.content.file, it.group.into())));
-    let parts: Vec<SavedPart> = postcard::from_bytes(at(directory.parts)?).ok()?;
+    let parts: Vec<SavedPart> = stored::decode(at(directory.parts)?).ok()?;
     let of_parts = parts.iter().flat_map(SavedPart::files);
     files.extend(of_parts.map(|file| (file.clone(), RangeSet::default())));
     Some(files)

@@ -18,6 +18,7 @@ use std::{
     sync::Arc,
 };
 
+pub use envelope::FORMAT;
 use logstep_io::fs;
 pub use protocol::Protocol;
 use serde::{Deserialize, Serialize};
@@ -90,7 +91,7 @@ pub enum LogError {
          this build's have format {}: go on with that build, or start again with another --output \
          and --state",
         path.display(),
-        envelope::FORMAT
+        FORMAT
     )]
     Format {
         /// The record's file.

@@ -84,9 +84,9 @@ fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller()
     joint.start(&job, SMALL).wait().assert_success();
     assert!(job.reported("tasks_run") < job.reported("total_tasks"));
     assert_serial_records_with(&job, &joint.digests[1]);
-    job.run(SMALL).assert_refused(&[&joint.digests[0], &joint.digests[1]]);
-    job.run(&format!("{SMALL} --overwrite")).assert_success();
-    assert_serial_records_with(&job, &joint.digests[0]);
+    // The output is complete, whichever build looks at it.
+    job.run(SMALL).assert_success();
+    assert_serial_records_with(&job, &joint.digests[1]);
 }
 
 #[test]
@@ -116,10 +116,27 @@ fn a_host_with_another_build_is_left_out_even_if_it_would_lead() {
     host.kill();
 
     let hosts = Job::loopback_hosts(2);
-    let options = |index| format!("{hosts} --host-index {index} --start-wait 1s {SMALL}");
-    job.allow_all();
+    let options = |index| format!("{hosts} --host-index {index} --start-wait 5m {SMALL}");
+    let usual = job.start(&options(1));
     other.assert_refused(&job, &options(0));
-    job.finish([job.start(&options(1))]);
+    job.allow_all();
+    job.finish([usual]);
+}
+
+#[test]
+fn another_build_goes_on_from_a_stream_jobs_saved_work() {
+    let job = Job::paced(&data::skewed(MIB), 30);
+    let other = OtherBuild::new(&job, "stream");
+    job.allow(10);
+    let host = job.start(SMALL);
+    job.await_saved_over(0);
+    host.kill();
+
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    job.allow_all();
+    job.finish([other.start(&job, SMALL)]);
+    assert!(job.tasks_since(attempts) <= 30 - saved);
+    job.finish([job.start(SMALL)]);
 }
 
 #[test]

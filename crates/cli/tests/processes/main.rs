@@ -55,6 +55,7 @@ mod strangers;
 mod strays;
 mod streaming;
 mod unreadable;
+mod upgrades;
 mod verify;
 mod views;
 mod watching;

@@ -8,6 +8,7 @@ use logstep_collective::{
     view::{Epoch, View},
 };
 use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record, Sealed};
+use logstep_protocol::stored;
 use logstep_store::{
     log::{Appended, LogId, Protocol},
     storage::Storage,
@@ -210,7 +211,7 @@ impl<S: Storage> EpochLog<S> {
     /// Tries to append a record. If another took its position, returns that one.
     async fn append(&mut self, record: &Record) -> Result<Option<Record>> {
         let position = self.len;
-        let bytes = postcard::to_stdvec(record)?;
+        let bytes = stored::encode(record)?;
         let appended = match record {
             Record::Epoch(it) => self.log.append_or_begin(position, &bytes, it.launch.log).await?,
             _ => self.log.append(position, &bytes).await?,
@@ -240,7 +241,7 @@ impl<S: Storage> EpochLog<S> {
     }
 
     fn decode(&self, position: u64, bytes: &[u8]) -> Result<Record> {
-        postcard::from_bytes(bytes).with_context(|| {
+        stored::decode(bytes).with_context(|| {
             let path = self.log.path(position);
             format!("{} was written by another version of logstep: use that one", path.display())
         })

@@ -32,9 +32,14 @@ pub fn check_input_options(spec: &JobSpec, launch: &Launch) -> Result<()> {
 
 /// Refuses to join a launch that was started with another command.
 pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
-    let ours = settings(spec);
-    check_build(spec, &launch.settings, |_| true)?;
-    refuse(&spec.state, resume::changed_settings(&launch.settings, &ours, |_| true))
+    check_build(spec, &launch.settings, |it| it.is_maker)?;
+    check_is_same_job(spec, launch)
+}
+
+/// As [`check_settings`], but any build of logstep will do.
+pub(super) fn check_is_same_job(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    check_build(spec, &launch.settings, |it| !it.is_maker)?;
+    refuse(&spec.state, resume::changed_settings(&launch.settings, &settings(spec), |_| true))
 }
 
 /// Refuses a command that could not resume the work saved by `launch`. Planning would refuse it
@@ -47,7 +52,7 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
     if changed.is_empty() || CommitLog::open(state, "checker").last_progress()?.saved_tasks == 0 {
         return Ok(());
     }
-    check_build(spec, &launch.settings, |it| !it.last_reduce_only)?;
+    check_build(spec, &launch.settings, |it| !it.last_reduce_only && !it.is_maker)?;
     refuse(state, changed)
 }
 
@@ -63,7 +68,7 @@ pub(super) fn check_build(
         [&ours, theirs].iter().all(|all| all.iter().any(|other| other.name == it.name))
     };
     let counts = |it: &Setting| it.is_build && relevant(it) && is_in_both(it);
-    let changed = resume::changed_settings(theirs, &ours, counts);
+    let changed = resume::changed_settings_or_makers(theirs, &ours, counts);
     ensure!(
         changed.is_empty(),
         "host {} runs another build of logstep than the job in {}:\n  {}\n\

@@ -8,7 +8,7 @@ use logstep_protocol::message::record::{Launch, Sealed};
 use logstep_store::{anchor::Anchor, run::Traffic};
 
 use super::{
-    command::check_settings,
+    command::check_is_same_job,
     count, edits,
     edits::Work,
     is_seen,
@@ -195,7 +195,7 @@ pub fn finish(
         }
         Ok(())
     };
-    check_settings(spec, launch)?;
+    check_is_same_job(spec, launch)?;
     // Hosts take turns even if they only publish, since the last check may read the whole output.
     let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
     share_check(spec, launch, errand, Excuses::AfterLaunch(launch.id), check_and_publish)?;

@@ -136,7 +136,7 @@ fn assess_unfinished(
     let (mut tasks, mut reasons) =
         (RangeSet::default(), differences_in(without(&RangeSet::default()))?);
     if !reasons.is_empty() {
-        check_build(spec, &old.settings, |it| !it.last_reduce_only)?;
+        check_build(spec, &old.settings, |it| !it.last_reduce_only && !it.is_maker)?;
         check_nothing_is_hidden(spec, &old.settings, &new.settings)?;
         // Guess from the least to the most. It is the check of a resume that decides.
         let changed = resume::tasks_of_changed_inputs(&old, new);

@@ -144,7 +144,17 @@ pub fn new_or_edited(old: &[Input], new: &[Input]) -> Vec<String> {
 }
 
 /// Describes each difference between two lists of settings, among those that are `relevant`.
+/// [Makers](Setting::maker) never are.
 pub fn changed_settings(
+    old: &[Setting],
+    new: &[Setting],
+    relevant: impl Fn(&Setting) -> bool,
+) -> Vec<String> {
+    changed_settings_or_makers(old, new, |it| !it.is_maker && relevant(it))
+}
+
+/// As [`changed_settings`], with the makers.
+pub fn changed_settings_or_makers(
     old: &[Setting],
     new: &[Setting],
     relevant: impl Fn(&Setting) -> bool,
@@ -197,8 +207,10 @@ fn compare(
     overlooked: &[Binding],
 ) -> Result<Ledger, Vec<String>> {
     let changed = |last_reduce_only| {
-        changed_settings(&old.settings, &new.settings, |it| {
-            it.last_reduce_only == last_reduce_only && !overlooked.contains(&it.binding)
+        changed_settings_or_makers(&old.settings, &new.settings, |it| {
+            it.last_reduce_only == last_reduce_only
+                && (last_reduce_only || !it.is_maker)
+                && !overlooked.contains(&it.binding)
         })
     };
     if !changed(true).is_empty() {

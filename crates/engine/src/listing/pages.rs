@@ -7,7 +7,7 @@ use std::{iter, ops::Range, path::Path};
 use anyhow::{Result, ensure};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use logstep_api::Item;
-use logstep_protocol::saved::listing::Listing;
+use logstep_protocol::{saved::listing::Listing, stored};
 use logstep_store::{
     anchor::Anchor,
     run::{Error, Extent, Folder, Reader},
@@ -82,7 +82,7 @@ impl Writer {
 
     fn end_page(&mut self) -> Result<()> {
         let Some(first) = self.page.first().map(|(tasks, _)| tasks.start) else { return Ok(()) };
-        let plain = postcard::to_stdvec(&std::mem::take(&mut self.page))?;
+        let plain = stored::encode(&std::mem::take(&mut self.page))?;
         let mut packed = vec![0; self.compressor.deflate_compress_bound(plain.len())];
         let size = self.compressor.deflate_compress(&plain, &mut packed)?;
         let page = self.append(&postcard::to_stdvec(&(plain.len(), &packed[..size]))?);
@@ -139,7 +139,7 @@ fn read_page(file: &Reader, extent: Extent) -> Result<Page> {
     ensure!(size <= MAX_PAGE_BYTES, "a page of a listing is malformed");
     let mut plain = vec![0; size];
     Decompressor::new().deflate_decompress(packed, &mut plain)?;
-    Ok(postcard::from_bytes(&plain)?)
+    stored::decode(&plain)
 }
 
 /// Each of several things, or else the error that came in their place.

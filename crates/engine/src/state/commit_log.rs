@@ -12,6 +12,7 @@ use logstep_protocol::{
     message::record::{BadTasks, Halt, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
     snapshot::Recovery,
+    stored,
 };
 use logstep_store::{
     anchor::Anchor,
@@ -77,7 +78,7 @@ impl CommitLog {
             found => Ok(found),
         };
         let Some(bytes) = until_seen(look)? else { bail!(Missing(path())) };
-        postcard::from_bytes(&bytes).with_context(|| {
+        stored::decode(&bytes).with_context(|| {
             format!("{} was written by another version of logstep: use that one", path().display())
         })
     }
@@ -196,7 +197,7 @@ impl CommitLog {
 
     /// Makes a record durable, unless another has its position. Says whether it did.
     pub fn append(&self, position: u64, record: &Record) -> Result<bool> {
-        Ok(matches!(self.0.append(position, &postcard::to_stdvec(record)?)?, Appended::Won))
+        Ok(matches!(self.0.append(position, &stored::encode(record)?)?, Appended::Won))
     }
 
     /// Appends a leader's last record. Its previous append at `position` may have reported an error

@@ -1,90 +1,126 @@
-//! Notices a change to what the state folder holds, if the format's version has stayed the same.
-//!
-//! It cannot notice a change of meaning that leaves the bytes as they were.
+//! Holds today's types against the formats that have been released.
 
-use std::{fmt::Write, fs, net::SocketAddr, path::Path, sync::Arc};
+use std::{fs, ops::Range, path::Path, sync::Arc};
 
-use logstep_api::{Binding, Item, Layout, Source, Width};
-use logstep_collective::view::{Epoch, Trial};
+use logstep_api::Item;
 use logstep_protocol::{
-    dispute::Find,
-    file_names::WriteId,
-    message::record::{Halt, Record},
+    message::record::Record,
     saved::{
-        entry::Entry,
-        files::{AppendedFile, Body, SavedPart, SavedPiece},
-        ledger::fixtures,
-        manifest::{Directory, Manifest, ManifestId},
+        files::{AppendedFile, SavedPart, SavedPiece},
+        manifest::Directory,
     },
+    stored::{self, Stored},
 };
 use logstep_store::{
-    log::Protocol,
+    ranges::RangeSet,
     run::{self, BLOCK_BYTES, BlockPacker, Folder, Index, KeyWriter, LargeWriter},
-    storage,
 };
-use serde_reflection::{Tracer, TracerConfig};
+use serde::Serialize;
+use serde_reflection::{
+    ContainerFormat, Format, Named, Registry, Tracer, TracerConfig, VariantFormat,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::plans::{Dependencies, NodePlan};
 
-/// `FORMAT` of `store::log`, and the digests of what it stands for.
-const PINNED: (u32, &str) =
-    (9, "types a672758a, envelope 1135fef1, manifest 8e717cc8, run e1802abe");
+fn format_9() -> Registry {
+    serde_json::from_str(include_str!("../../../protocol/src/stored/format-9.json")).unwrap()
+}
 
 #[test]
-fn what_is_stored_changes_only_with_the_formats_version() {
+fn every_shape_of_a_released_type_is_read() {
+    read_examples::<Record>();
+    read_examples::<Directory>();
+    read_examples::<SavedPiece>();
+    read_examples::<AppendedFile>();
+    read_examples::<SavedPart>();
+    read_examples::<(String, RangeSet)>();
+    read_examples::<(Range<u64>, Item)>();
+    read_examples::<NodePlan>();
+    read_examples::<Dependencies>();
+}
+
+/// Runs have no mark of their format, so every release must write them alike.
+#[test]
+fn runs_are_stored_as_they_were_released() {
     let dir = tempfile::tempdir().unwrap();
-    let (version, envelope) = envelope(dir.path());
-    let mut digests = String::new();
-    for (name, bytes) in [
-        ("types", types().into_bytes()),
-        ("envelope", envelope),
-        ("manifest", manifest()),
-        ("run", block(dir.path())),
-    ] {
-        write!(digests, "{name} {:08x}, ", xxh3_64(&bytes) as u32).unwrap();
-    }
-    let found = (version, digests.trim_end_matches(", "));
-    assert!(
-        found.0 != PINNED.0 || found == PINNED,
-        "the encoding of saved work has changed: raise the format's version, FORMAT in \
-         crates/store/src/log/envelope.rs. If only a type or a field has been renamed, just pin \
-         the new digests.\n pinned: {PINNED:?}\n found:  {found:?}"
-    );
-    assert!(found == PINNED, "the format has a new version, so set PINNED to {found:?}");
-}
-
-/// Every field and variant of the types in records, manifests, runs, plans and listings.
-fn types() -> String {
+    assert_eq!(xxh3_64(&block(dir.path())) as u32, 0xe1802abe);
     let mut tracer = Tracer::new(TracerConfig::default());
-    macro_rules! trace {
-        ($($type:ty),*) => { $(tracer.trace_simple_type::<$type>().unwrap();)* };
+    tracer.trace_simple_type::<Index>().unwrap();
+    let released = format_9();
+    for (name, shape) in tracer.registry().unwrap() {
+        assert_eq!(shape, released[&name], "{name}");
     }
-    // The tracer follows only the first variant of an enum that it has not been given itself.
-    trace!(Binding, Body, Entry, Find, Halt, Layout, SocketAddr, Trial, Width, Record);
-    trace!(Directory, SavedPiece, AppendedFile, SavedPart, Index);
-    trace!(NodePlan, Dependencies, Source, Item);
-    let types = tracer.registry().expect("a new enum is to be listed, and the version raised");
-    serde_json::to_string(&types).unwrap()
 }
 
-/// The format's version, and a record's file.
-fn envelope(state: &Path) -> (u32, Vec<u8>) {
-    let log =
-        Protocol::new(storage::Folder::new(state.join("log"), storage::Purpose::Act), "writer", 0);
-    storage::block_on(log.append(0, b"record")).unwrap();
-    let file = fs::read(log.path(0)).unwrap();
-    let line = file.split(|&byte| byte == b'\n').next().unwrap();
-    let version = str::from_utf8(line).unwrap().rsplit(' ').next().unwrap().parse().unwrap();
-    (version, file)
+fn read_examples<T: Stored>() {
+    let types = format_9();
+    for seed in 0..500 {
+        let mut example =
+            Example { types: &types, rng: fastrand::Rng::with_seed(seed), bytes: vec![] };
+        example.value(&Format::TypeName(T::NAME.into()));
+        match stored::take::<T>(&example.bytes) {
+            Ok((_, rest)) => assert!(rest.is_empty()),
+            Err(error) => panic!("{error:#}. See crates/protocol/src/stored.rs for what to do"),
+        }
+    }
 }
 
-fn manifest() -> Vec<u8> {
-    let id = ManifestId { epoch: Epoch(1), write_id: WriteId(2) };
-    let mut runs = fixtures::saved_runs("pack", 3..5);
-    runs.pieces = vec![runs.pieces[0].clone(); 1000];
-    runs.large.push(("large".into(), (4..5).into()));
-    Manifest::encode(id, &runs, &[], &[SavedPart::default()]).unwrap().1
+/// A value as a release would have written it, with variants and options chosen at random.
+struct Example<'a> {
+    types: &'a Registry,
+    rng: fastrand::Rng,
+    bytes: Vec<u8>,
+}
+
+impl Example<'_> {
+    fn value(&mut self, format: &Format) {
+        match format {
+            Format::TypeName(name) => self.container(&self.types[name]),
+            Format::Option(inner) | Format::Seq(inner) => self.none_or_one(&[inner]),
+            Format::Map { key, value } => self.none_or_one(&[key, value]),
+            Format::Tuple(items) => items.iter().for_each(|it| self.value(it)),
+            Format::TupleArray { content, size } => (0..*size).for_each(|_| self.value(content)),
+            Format::Unit => {}
+            Format::F32 => self.push(1f32),
+            Format::F64 => self.push(1f64),
+            Format::Str | Format::Bytes => self.push("text"),
+            _ => self.push(1u8),
+        }
+    }
+
+    fn container(&mut self, container: &ContainerFormat) {
+        match container {
+            ContainerFormat::UnitStruct => {}
+            ContainerFormat::NewTypeStruct(inner) => self.value(inner),
+            ContainerFormat::TupleStruct(items) => items.iter().for_each(|it| self.value(it)),
+            ContainerFormat::Struct(fields) => self.fields(fields),
+            ContainerFormat::Enum(variants) => {
+                let (number, variant) = self.rng.choice(variants).unwrap();
+                self.push(number);
+                match &variant.value {
+                    VariantFormat::Unit | VariantFormat::Variable(_) => {}
+                    VariantFormat::NewType(inner) => self.value(inner),
+                    VariantFormat::Tuple(items) => items.iter().for_each(|it| self.value(it)),
+                    VariantFormat::Struct(fields) => self.fields(fields),
+                }
+            }
+        }
+    }
+
+    fn fields(&mut self, fields: &[Named<Format>]) {
+        fields.iter().for_each(|field| self.value(&field.value));
+    }
+
+    fn none_or_one(&mut self, entry: &[&Format]) {
+        let has_one = self.rng.u8(..4) > 0;
+        self.push(has_one);
+        entry.iter().filter(|_| has_one).for_each(|it| self.value(it));
+    }
+
+    fn push(&mut self, value: impl Serialize) {
+        self.bytes.extend(postcard::to_stdvec(&value).unwrap());
+    }
 }
 
 /// A block with each kind of record that is coded differently, the file of its large pair, and

@@ -11,11 +11,11 @@ use logstep_protocol::saved::{
     ledger::Ledger,
     manifest::{Directory, Manifest, PAGE_PIECES},
 };
+use logstep_protocol::stored::{self, Stored};
 use logstep_store::{
     ranges::RangeSet,
     run::{Error, Extent, Flaw, Folder, Reader},
 };
-use serde::de::DeserializeOwned;
 
 use super::files::Folders;
 
@@ -174,7 +174,7 @@ fn locate(files: Vec<String>, ledger: &Ledger, folders: &Folders) -> Loss {
     }
 }
 
-fn decode<T: DeserializeOwned>(folder: &Folder, file: &Reader, extent: Extent) -> Result<T, Error> {
-    postcard::from_bytes(&file.read(extent)?)
+fn decode<T: Stored>(folder: &Folder, file: &Reader, extent: Extent) -> Result<T, Error> {
+    stored::decode(&file.read(extent)?)
         .map_err(|_| folder.damaged(file.name(), Flaw::MalformedIndex))
 }

@@ -15,10 +15,14 @@ use logstep_io::{
     thread,
     time::{self, Instant},
 };
-use logstep_protocol::{message::record::SharedFile, shape::Shape};
+use logstep_protocol::{
+    message::record::SharedFile,
+    shape::Shape,
+    stored::{self, Stored},
+};
 use logstep_store::{anchor::Anchor, ranges::RangeSet, storage};
 use logstep_timing::{CACHE_LIFE, POLL, STORAGE_WAIT};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The node plan's name among the shared files.
@@ -52,6 +56,8 @@ pub struct Dependencies {
     /// The tasks whose earlier work it drops, since their input has been repaired.
     pub repaired: RangeSet,
 }
+
+logstep_protocol::stored!(NodePlan, Dependencies);
 
 /// A stretch of the plan, in the host's one copy.
 #[derive(Clone)]
@@ -169,7 +175,7 @@ pub(super) fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
 }
 
 fn write_checked(anchor: &Anchor, path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> {
-    let mut bytes = postcard::to_stdvec(head)?;
+    let mut bytes = stored::encode(head)?;
     bytes.extend_from_slice(rest);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.rotate_right(8);
@@ -180,15 +186,15 @@ fn write_checked(anchor: &Anchor, path: &Path, head: &impl Serialize, rest: &[u8
     })?)
 }
 
-fn read_head<T: DeserializeOwned>(path: &Path) -> Result<T> {
+fn read_head<T: Stored>(path: &Path) -> Result<T> {
     let read = || decode(&fs::read(path)?).map(|(head, _)| head);
     read().with_context(|| {
         format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
     })
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+fn decode<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8])> {
     let checked =
         bytes.split_first_chunk().filter(|(sum, rest)| **sum == xxh3_64(rest).to_le_bytes());
-    Ok(postcard::take_from_bytes(checked.context("it is damaged")?.1)?)
+    stored::take(checked.context("it is damaged")?.1)
 }

@@ -28,7 +28,8 @@ fn state(records: &[Record]) -> TempDir {
 fn append(dir: &TempDir, records: &[Record]) {
     let log = Log::open(dir.path(), "test");
     for record in records {
-        log.append(log.len(0).unwrap(), &postcard::to_stdvec(record).unwrap()).unwrap();
+        log.append(log.len(0).unwrap(), &logstep_protocol::stored::encode(record).unwrap())
+            .unwrap();
     }
 }
 

@@ -85,8 +85,8 @@ impl Job for Step {
             if name.starts_with("reduce") { setting.for_last_reduce() } else { setting }
         };
         let builds = [
-            Setting::build("python", DIGEST),
-            Setting::build("Python module", &self.options.module),
+            Setting::maker("python", DIGEST),
+            Setting::maker("Python module", &self.options.module),
         ];
         named.map(setting).chain(builds).collect()
     }

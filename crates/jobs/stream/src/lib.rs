@@ -153,7 +153,7 @@ impl Job for Stream {
             "--task-size, --task-lines or --whole-files",
             self.options.task_size,
         ));
-        all.push(Setting::build("stream", DIGEST));
+        all.push(Setting::maker("stream", DIGEST));
         all
     }
 

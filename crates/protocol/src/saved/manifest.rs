@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     file_names::{WriteId, is_pack},
     saved::files::{AppendedFile, SavedPart, SavedRuns},
+    stored,
 };
 
 /// The pieces in one page.
@@ -167,7 +168,7 @@ impl fmt::Display for ManifestId {
 }
 
 fn append(file: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) -> Extent {
-    let bytes = postcard::to_stdvec(value).expect("plain data serializes");
+    let bytes = stored::encode(value).expect("plain data serializes");
     let extent = Extent::of(&bytes, file.len() as u64);
     file.extend(bytes);
     extent

@@ -8,8 +8,12 @@ use super::LogId;
 const MAGIC: &str = "logstep record ";
 
 /// The version of the state folder's format: of the records, and of the plans, manifests and runs,
-/// which are reached only through records. Raise it when any of them changes its layout or meaning.
-pub(super) const FORMAT: u32 = 9;
+/// which are reached only through records. Raise it when any of them first changes its layout or
+/// meaning after a release. A record of the new format keeps earlier builds out of the log.
+pub const FORMAT: u32 = 10;
+
+/// The first format that was released.
+const OLDEST_FORMAT: u32 = 9;
 
 /// Why some bytes are no envelope.
 #[derive(Debug, PartialEq, Eq)]
@@ -41,7 +45,9 @@ impl Envelope {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
         match split(bytes).ok_or(Unreadable::Damaged)? {
-            (FORMAT, body) => postcard::from_bytes(body).map_err(|_| Unreadable::Damaged),
+            (OLDEST_FORMAT..=FORMAT, body) => {
+                postcard::from_bytes(body).map_err(|_| Unreadable::Damaged)
+            }
             (other, _) => Err(Unreadable::Format(other)),
         }
     }

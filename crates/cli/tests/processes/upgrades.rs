@@ -1,0 +1,107 @@
+//! What earlier releases have stored opens in this one. `scripts/record-release.sh` made the archives.
+
+use std::{env, fs};
+
+use crate::{
+    harness::{Job, machine},
+    python::PYTHON,
+};
+
+const CALL: &str = "logstep call --reference ref.fa --samples samples.csv --nodes 2";
+const STREAM: &str =
+    "logstep stream --input input --task-lines 100 --map 'sh map.sh' --reduce 'cut -f1 | uniq -c'";
+
+/// A release's project, unpacked where it was made.
+struct Project {
+    job: Job,
+    folder: &'static str,
+}
+
+impl Project {
+    fn restore(folder: &'static str) -> Option<Self> {
+        machine::have_root().then(|| {
+            let (job, releases) = (Job::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases"));
+            fs::create_dir(job.path("project")).unwrap();
+            job.sh(&format!(
+                "tar --extract --file {releases}/0.1.0.tar.zst --directory project && mount --bind . /mnt"
+            ));
+            Self { job, folder }
+        })
+    }
+
+    #[track_caller]
+    fn sh(&self, script: &str) -> String {
+        self.job.sh(&format!("cd /mnt/project/{} && {script}", self.folder))
+    }
+
+    /// Checks that `command` finds the job in `done` complete, and leaves its output as it is.
+    #[track_caller]
+    fn assert_finished(&self, command: &str) {
+        let files = "find done -type f -printf '%p %i %T@\\n' | sort";
+        let before = self.sh(files);
+        self.sh(&format!("logstep verify done && {command}"));
+        assert_eq!(self.sh(files), before);
+        assert!(self.sh("logstep status --json done.state").contains("complete"));
+    }
+
+    /// How many tasks the launch has run that finished a job.
+    fn tasks_run(&self, state: &str) -> u64 {
+        let report = self.sh(&format!("cat {state}/report.json"));
+        serde_json::from_str::<serde_json::Value>(&report).unwrap()["tasks_run"].as_u64().unwrap()
+    }
+
+    /// Each call's place, alleles and genotypes, without their phase.
+    fn genotypes(&self, output: &str) -> String {
+        let query = "%CHROM %POS %REF %ALT[ %GT]\\n";
+        let calls = self.sh(&format!("bcftools query -f '{query}' {output}/cohort.vcf.gz"));
+        assert!(calls.lines().count() > 10);
+        calls.replace('|', "/").replace("1/0", "0/1")
+    }
+}
+
+#[test]
+fn a_finished_stream_job_is_still_finished() {
+    let Some(project) = Project::restore("stream") else { return };
+    project.assert_finished(&format!("{STREAM} --output done"));
+}
+
+#[test]
+fn an_unfinished_stream_job_resumes() {
+    let Some(project) = Project::restore("stream") else { return };
+    assert!(project.sh("logstep status --json half.state").contains("failed"));
+    let said = project.sh(&format!("{STREAM} --output half 2>&1"));
+    assert_eq!(project.sh("cat half/part-*"), project.sh("cat done/part-*"));
+    assert_eq!(project.tasks_run("half.state"), 4, "{said}");
+}
+
+#[test]
+#[should_panic(expected = "another build")]
+fn a_finished_python_job_is_still_finished() {
+    let Some(project) = Project::restore("python") else { panic!("another build") };
+    project.assert_finished(&format!("{} job.py done | cmp - expected", PYTHON.join(" ")));
+}
+
+#[test]
+#[should_panic(expected = "another build")]
+fn an_unfinished_python_job_resumes() {
+    let Some(project) = Project::restore("python") else { panic!("another build") };
+    let first_step = "cat half.state/step-1.state/log/* | cksum";
+    let before = project.sh(first_step);
+    project.sh(&format!("{} job.py half | cmp - expected", PYTHON.join(" ")));
+    assert_eq!(project.sh(first_step), before);
+    assert_eq!(project.tasks_run("half.state/step-2.state"), 3);
+}
+
+#[test]
+fn an_index_still_opens() {
+    let Some(project) = Project::restore("call") else { return };
+    project.sh(&format!("{CALL} --output fresh"));
+    assert_eq!(project.genotypes("fresh"), project.genotypes("done"));
+}
+
+#[test]
+#[should_panic(expected = "another build")]
+fn a_finished_campaign_is_still_finished() {
+    let Some(project) = Project::restore("call") else { panic!("another build") };
+    project.assert_finished(&format!("{CALL} --cram --gvcf --output done"));
+}

@@ -1,0 +1,88 @@
+//! How values are written in the state folder, and how those of earlier releases are read.
+//!
+//! A value is a mark, the format's version, and then the value in postcard. That has no field names, so
+//! each released format has a schema here, by which its values are decoded into named fields. Today's
+//! types are then read from those, much as from JSON:
+//!
+//! - A field that has gone is passed over.
+//! - A new field needs `#[serde(default)]`, and a renamed one `#[serde(alias)]`.
+//! - Any other change needs a line in `upgrade`.
+//!
+//! Nothing is rewritten on storage, so an upgrade has no step at which a kill could harm it.
+
+mod schema;
+mod upgrade;
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail};
+use logstep_api::Item;
+use logstep_store::{log::FORMAT, ranges::RangeSet};
+use serde::{Serialize, de::DeserializeOwned};
+
+use self::schema::FORMAT_9;
+use crate::{
+    message::record::Record,
+    saved::{
+        files::{AppendedFile, SavedPart, SavedPiece},
+        manifest::Directory,
+    },
+};
+
+/// Format 9 has no mark. Each of its values starts with a number, and postcard spells none like this.
+const MARK: [u8; 2] = [0x80, 0];
+
+/// A type that is stored by itself.
+pub trait Stored: Serialize + DeserializeOwned {
+    /// Its name in the released schemas.
+    const NAME: &'static str;
+    /// Whether it is a list of the type of that name.
+    const IS_LIST: bool = false;
+}
+
+impl<T: Stored> Stored for Vec<T> {
+    const NAME: &'static str = T::NAME;
+    const IS_LIST: bool = true;
+}
+
+/// Declares types to be [`Stored`] under their own names.
+#[macro_export]
+macro_rules! stored {
+    ($($type:ident),*) => {
+        $(impl $crate::stored::Stored for $type {
+            const NAME: &'static str = stringify!($type);
+        })*
+    };
+}
+
+stored!(Record, Directory, SavedPiece, AppendedFile, SavedPart);
+
+impl Stored for (Range<u64>, Item) {
+    const NAME: &'static str = "NumberedItem";
+}
+
+impl Stored for (String, RangeSet) {
+    const NAME: &'static str = "FileOfUnits";
+}
+
+/// The bytes of a value, in today's format.
+pub fn encode(value: &(impl Serialize + ?Sized)) -> postcard::Result<Vec<u8>> {
+    postcard::to_stdvec(&(MARK, FORMAT, value))
+}
+
+/// Reads a value of today's format, or of any that has been released.
+pub fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
+    take(bytes).map(|(value, _)| value)
+}
+
+/// As [`decode`], and also gives the bytes after the value.
+pub fn take<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    let Some(marked) = bytes.strip_prefix(&MARK) else {
+        let taken = FORMAT_9.with(|schema| schema.take(bytes));
+        return taken.with_context(|| format!("it is no {} of format 9", T::NAME));
+    };
+    match postcard::take_from_bytes(marked)? {
+        (FORMAT, value) => Ok(postcard::take_from_bytes(value)?),
+        (other, _) => bail!("it has format {other}, and this build reads those up to {FORMAT}"),
+    }
+}

@@ -1,0 +1,84 @@
+#!/bin/bash
+# Records what a release stores, for the tests in crates/cli/tests/processes/upgrades.rs. It needs root.
+#
+#   scripts/record-release.sh PROGRAM PYTHON_FOLDER ARCHIVE.tar.zst
+#
+# Everything is made in /mnt/project, under a private mount. For each of `call`, `stream` and `python`,
+# `done` is a finished job's output, and `half.state` is the state of a job that failed half-way.
+set -euo pipefail
+if [[ ${1-} != --inside ]]; then
+  exec unshare --mount --uts --net "$0" --inside "$(realpath "$1")" "$(realpath "$2")" "$(realpath "$3")"
+fi
+mount -t tmpfs tmpfs /mnt
+mkdir -p /mnt/release/python /mnt/project/{call,stream,python}
+cp "$2" /mnt/release/logstep
+cp -r "$3/logstep" /mnt/release/python
+archive=$4
+ip link set lo up
+run() { env -i LC_ALL=C PYTHONDONTWRITEBYTECODE=1 PATH=/mnt/release:/usr/bin:/bin PYTHONPATH=/mnt/release/python "$@"; }
+fails() { if run "$@"; then echo "this was to fail: $*" >&2; exit 1; fi; }
+few=(--nodes 2 --threads 1)
+
+# The later tasks of `stream` and Python fail on a host of this name.
+hostname unlucky
+
+cd /mnt/project/call
+run logstep simulate --output . --patients 3 --genome-size 10000 --depth 12
+run logstep index ref.fa
+# The last patient gets two lanes, so that it can be half finished.
+for mate in 1 2; do
+  whole=reads/P0003/00000_R$mate.fq.gz
+  gzip -dc $whole | tail -n +801 | gzip -n >reads/P0003/00001_R$mate.fq.gz
+  gzip -dc $whole | sed -n 1,800p | gzip -n >first && mv first $whole
+done
+echo P0003,P0003,00001,reads/P0003/00001_R1.fq.gz,reads/P0003/00001_R2.fq.gz >>samples.csv
+call=(logstep call --reference ref.fa --samples samples.csv --cram --gvcf "${few[@]}")
+bad=reads/P0003/00001_R2.fq.gz
+mv $bad sound && head -c -100 sound >$bad
+fails "${call[@]}" --output half --keep-going
+mv sound $bad
+run "${call[@]}" --output done
+
+cd ../stream
+seq 1000 | awk '{ print $1 % 7 "\t" $1 }' >input
+cat >map.sh <<'END'
+[ "$LOGSTEP_TASK" -lt 6 ] || [ "$(uname -n)" != unlucky ] || exit 1
+sed 's/^/key/'
+END
+stream=(logstep stream --input input --task-lines 100 --map 'sh map.sh' --reduce 'cut -f1 | uniq -c' "${few[@]}")
+fails "${stream[@]}" --output half --keep-going
+
+cd ../python
+cat >job.py <<'END'
+import os
+import sys
+
+import logstep
+
+
+def spread(number):
+    yield number % 7, number
+
+
+def square(pair):
+    if pair[0] >= 4 and os.uname().nodename == "unlucky":
+        raise RuntimeError("an unlucky host")
+    yield pair[0] % 2, pair[1] ** 2
+
+
+def total(key, values):
+    return sum(values)
+
+
+with logstep.Job(sys.argv[1], nodes=2, threads=1, keep_going=True) as job:
+    sums = job.run(range(100), map=spread, reduce=total)
+    print(list(job.run(sums, map=square, reduce=total)))
+END
+fails /usr/bin/python3 job.py half
+
+hostname lucky
+run /usr/bin/python3 job.py done >expected
+cd ../stream
+run "${stream[@]}" --output done
+
+tar --create --zstd --format=pax --sort=name --numeric-owner --file "$archive" --directory /mnt/project .

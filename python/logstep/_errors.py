@@ -10,7 +10,8 @@ from typing import Iterator
 class JobFailed(RuntimeError):
     """A step failed or was refused. Its saved work is kept.
 
-    If a function raised an exception, the message has the traceback and the task.
+    If a function raised an exception, the message has the traceback and the task, and `__cause__`
+    is that exception, provided that it pickles.
     """
 
 

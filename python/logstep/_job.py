@@ -11,6 +11,7 @@ from typing import Any, Callable, Iterable
 
 from . import _engine, _salt, _script_reads, _stops
 from ._calls import Step
+from ._causes import Causes
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
 from ._fingerprint import texts_in
@@ -20,6 +21,7 @@ from ._inherited import refuse_lost_pools
 from ._keys import Key
 from ._life import Lives
 from ._made import Made
+from ._objects import is_a
 from ._outline import Outline
 from ._output import Output
 from ._presence import Presence
@@ -31,6 +33,7 @@ from ._worker import serve
 
 _NOTHING: Any = object()
 _CACHE_SECONDS = 4
+_TABLES = "pandas.DataFrame", "polars.DataFrame", "dask.dataframe.DataFrame"
 # The state folders of the jobs that this script has finished. Its own first host may still be in one.
 _FINISHED: set[str] = set()
 
@@ -224,11 +227,17 @@ class Job:
 
         Raises:
             JobFailed: A function raised an exception on every attempt, uses something that workers
-                cannot share, or has changed since work that depends on it was saved.
+                cannot share, or has changed since work that depends on it was saved. The function's
+                exception is its `__cause__`.
             SystemExit: With status 75, once the work is saved, after Ctrl-C or SIGTERM.
         """
         if not self._is_open:
             raise RuntimeError("use the Job in a `with` block")
+        if is_a(tasks, *_TABLES):
+            raise TypeError(
+                "`tasks` is a DataFrame, which would be taken column by column: pass a list of its "
+                'rows or slices, such as `table.to_dict("records")`'
+            )
         extra = () if shared is _NOTHING else (shared,)
         items = tasks if isinstance(tasks, Result) else list(tasks)
         number = len(self._results) + 1
@@ -433,14 +442,16 @@ class Job:
         arguments = [f"--output={folder}", f"--tasks={step.task_count()}"]
         arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
         arguments += [f"--setting={REPAIR}={repair}"] if repair else []
+        causes = Causes(folder)
         try:
-            work = partial(serve, step, watch, identity.draws, inputs, opened, self._state)
+            work = partial(serve, step, watch, identity.draws, inputs, opened, causes, self._state)
             with workers(prepare, work, identity.locks) as at:
                 self._series.run_step(
                     [*arguments, f"--workers={at}"],
                     [inputs.digest() or "", table],
                     overwrites=is_damaged,
                 )
+            causes.forget()
         except JobFailed as error:
             if f"{folder} exists and is not this job's output" in str(error):
                 raise JobFailed(
@@ -450,6 +461,6 @@ class Job:
                 ) from None
             # This host's engine may have woken from a pause to find that the others have finished.
             if is_damaged or not (self._place.launch and self._holds(folder, identity)):
-                raise
+                raise error from causes.find(str(error))
         finally:
             lives.mark("step")

@@ -29,6 +29,7 @@ from typing import Any, BinaryIO, TextIO
 
 from . import _stops
 from ._calls import Failure, Frames, Step
+from ._causes import Causes
 from ._common import Watch
 from ._dispatcher import Death
 from ._draws import Draws
@@ -84,6 +85,7 @@ def serve(
     draws: Draws,
     inputs: Inputs,
     opened: Opened,
+    causes: Causes,
     state: str,
     node: socket.socket,
     trail: Trail,
@@ -135,6 +137,8 @@ def serve(
         if os.getpid() != worker:
             os._exit(_status_after(raised))
         problem = _stops.why_call_may_be_cut(time.monotonic() - began).encode() or problem
+        if raised and not isinstance(raised, JobFailed):
+            causes.leave(problem.decode(), raised)
         if tail := stderr.take_tail():
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
         if leaks.are_too_large():

@@ -6,7 +6,8 @@ DEMO_PACKAGES := bcftools
 TEST_PACKAGES := acl bcftools bwa dwgsim freebayes python3 samtools tabix time \
 	bzip2 xz-utils zip zstd \
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
-	python3-cloudpickle python3-h5py python3-joblib python3-numpy python3-pandas python3-pytest python3-scipy \
+	python3-cloudpickle python3-h5py python3-joblib python3-numpy python3-pandas python3-scipy \
+	python3-pytest python3-pytest-xdist \
 	munge openmpi-bin slurm-wlm snakemake util-linux
 
 FILE_SYSTEM_PACKAGES := busybox-static cpio e2fsprogs glusterfs-client glusterfs-server iproute2 kmod \
@@ -50,6 +51,8 @@ simulate:
 	cargo test --locked -p logstep-engine --test commit_protocol -- --include-ignored --nocapture
 
 lint:
+	@scripts/need-packages.sh python3-venv
+	scripts/lint-python.sh
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked

@@ -1,5 +1,6 @@
 """The tests expect `logstep` on the PATH, and this package on the PYTHONPATH."""
 
+import ctypes
 import subprocess
 import sys
 from textwrap import dedent
@@ -11,6 +12,14 @@ def warnings_in(said):
     """Apart from the one that every rerun of a finished job gets."""
     lines = [line for line in said.splitlines() if "warning" in line]
     return [line for line in lines if "is the output of an earlier run" not in line]
+
+
+@pytest.fixture(autouse=True, scope="session")
+def on_a_loopback_network_of_its_own():
+    """Tests that run side by side might otherwise choose the same addresses. It takes root."""
+    new_network = 0x40000000
+    if ctypes.CDLL(None).unshare(new_network) == 0:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 @pytest.fixture(autouse=True)

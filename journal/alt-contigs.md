@@ -1,5 +1,7 @@
 # ALT contigs, and FASTQ dialects
 
+Since then, ALT contigs [need no list](references-as-downloaded.md) if their names tell.
+
 Three ordinary inputs gave wrong calls with exit status 0: a reference with ALT contigs, an interleaved
 FASTQ file, and Phred+64 qualities.
 

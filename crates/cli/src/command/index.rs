@@ -13,8 +13,8 @@ use logstep_genomics::index::{self, Progress};
 /// index that still fits, and is not damaged, is kept. Run it again after copying the folder, or each job will read the
 /// reference to make sure that it is the same.
 ///
-/// ALT contigs are those listed in REF.fa.alt, as for bwa. Each job reads that file afresh, so it
-/// needs no new index.
+/// ALT contigs are those listed in REF.fa.alt, as for bwa, or else those that are named so. Each
+/// job reads that file afresh, so it needs no new index.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  logstep index cohort/ref.fa")]
 pub struct Args {

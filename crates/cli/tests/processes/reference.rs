@@ -7,12 +7,22 @@ use tempfile::TempDir;
 use crate::{harness::Job, python::PYTHON};
 
 #[test]
-fn alt_contigs_need_a_list_and_a_finished_job_notices_a_new_one() {
+fn alt_contigs_are_known_by_name_or_by_a_list_and_a_finished_job_notices_a_new_one() {
     let data = TempDir::new().unwrap();
     let job = Job::call(data.path(), "--patients 1 --genome-size 40k");
     let in_data = |script: &str| job.sh(&format!("cd '{}' && {script}", data.path().display()));
     in_data("sed -n '2,80p' ref.fa | sed '1i>chr1_KI270762v1_alt' >copy && cat copy >>ref.fa");
     in_data("logstep index ref.fa");
+    let assert_right_calls = || {
+        job.sh("gzip -dc out/cohort.vcf.gz | grep -v '^#' | cut -f1,2,4,5 >calls");
+        job.sh("grep -v '^#' expected | cut -f1,2,4,5 | cmp - calls");
+    };
+    job.run("--nodes 2").assert_success();
+    assert_right_calls();
+
+    in_data("touch ref.fa.alt");
+    job.run("--nodes 2").assert_refused(&["ALT contigs"]);
+    job.reset();
     let unlisted = job.run("--nodes 2");
     unlisted.assert_success();
     assert!(
@@ -25,8 +35,7 @@ fn alt_contigs_need_a_list_and_a_finished_job_notices_a_new_one() {
     let listed = job.run("--nodes 2");
     listed.assert_success();
     assert!(!listed.stderr.contains("ref.fa.alt"), "{}", listed.stderr);
-    job.sh("gzip -dc out/cohort.vcf.gz | grep -v '^#' | cut -f1,2,4,5 >calls");
-    job.sh("grep -v '^#' expected | cut -f1,2,4,5 | cmp - calls");
+    assert_right_calls();
 }
 
 #[test]
@@ -35,7 +44,7 @@ fn a_full_disk_under_the_messages_fails_nothing() {
     let job = Job::call(data.path(), "--patients 1 --genome-size 40k");
     job.sh(&format!(
         "cd '{}' && sed -n '2,80p' ref.fa | sed '1i>chr1_KI270762v1_alt' >copy && cat copy >>ref.fa &&
-         logstep index ref.fa 2>/dev/full",
+         touch ref.fa.alt && logstep index ref.fa 2>/dev/full",
         data.path().display()
     ));
     job.start_under(&["sh", "-c", "exec \"$@\" 2>/dev/full", "sh"], "").wait().assert_success();

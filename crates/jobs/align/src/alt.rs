@@ -1,9 +1,11 @@
 //! ALT contigs: other versions of stretches that the primary assembly already has.
 //!
 //! A read that fits both would look ambiguous, and be lost to the caller. So a read goes to an ALT
-//! contig only if neither it nor its mate aligns to the primary assembly.
+//! contig only if neither it nor its mate aligns to the primary assembly. An unmasked Y's copies of
+//! the pseudo-autosomal regions are treated alike, though they are only parts of a contig.
 
 use std::{
+    cmp::Reverse,
     collections::HashSet,
     fs, io,
     ops::Range,
@@ -13,7 +15,7 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Contig, Genome, with_suffix};
+use crate::{Genome, with_suffix};
 
 /// The contigs that a reference's `.alt` file lists. The file is no part of the index, so it may
 /// appear or change at any time between two jobs.
@@ -46,6 +48,13 @@ impl AltContigs {
         Ok(Self { spans: listed.map(|contig| contig.span).collect() })
     }
 
+    /// Adds stretches that overlap no others in part.
+    pub fn add(&mut self, spans: impl IntoIterator<Item = Range<u64>>) {
+        self.spans.extend(spans);
+        self.spans.sort_unstable_by_key(|span| (span.start, Reverse(span.end)));
+        self.spans.dedup_by(|next, last| next.end <= last.end);
+    }
+
     /// The positions of each.
     pub fn spans(&self) -> &[Range<u64>] {
         &self.spans
@@ -57,36 +66,6 @@ impl AltContigs {
         self.spans.first().is_some_and(|first| first.start <= position) && {
             let next = self.spans.partition_point(|span| span.start <= position);
             position < self.spans[next - 1].end
-        }
-    }
-
-    /// The contigs that are not listed, though their names mark them as ALT.
-    pub fn overlooked<'a>(&self, genome: &'a Genome) -> impl Iterator<Item = Contig<'a>> {
-        genome
-            .contigs()
-            .filter(|contig| is_alt_name(contig.name) && !self.contains(contig.span.start))
-    }
-}
-
-/// The conventions of UCSC (`_alt`, `_fix`, `_hap1`), of bwakit (`HLA-`) and of Ensembl.
-fn is_alt_name(name: &[u8]) -> bool {
-    let name = String::from_utf8_lossy(name).to_ascii_lowercase();
-    let stem = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
-    ["_alt", "_fix", "_hap", "_patch"].iter().any(|suffix| stem.ends_with(suffix))
-        || ["hla-", "chr_hschr", "chr_hg"].iter().any(|prefix| name.starts_with(prefix))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn alt_names_are_told_from_unplaced_contigs_and_decoys() {
-        for name in ["chr6_GL000250v2_alt", "chr6_cox_hap2", "HLA-A*01:01", "CHR_HSCHR6_MHC_COX"] {
-            assert!(is_alt_name(name.as_bytes()), "{name}");
-        }
-        for name in ["chr6", "chr1_KI270706v1_random", "chrUn_JTFH01000001v1_decoy", "hs37d5"] {
-            assert!(!is_alt_name(name.as_bytes()), "{name}");
         }
     }
 }

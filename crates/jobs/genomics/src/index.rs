@@ -5,11 +5,13 @@
 
 mod dictionary;
 mod fasta;
+mod roles;
 
 use std::{
     collections::BTreeMap,
     fs::{self, File, Permissions},
     io::{self, BufRead, BufReader, Write},
+    ops::Range,
     os::unix::fs::PermissionsExt,
     panic,
     path::{Path, PathBuf},
@@ -22,7 +24,10 @@ use logstep_api::{Checksum, FileStamp, print_line};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-pub(crate) use self::dictionary::Dictionary;
+pub(crate) use self::{
+    dictionary::Dictionary,
+    roles::{Role, Roles},
+};
 
 /// What an index was made from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +51,9 @@ pub struct Manifest {
     pub contigs: usize,
     /// The number of bases.
     pub bases: u64,
+    /// What the contigs' titles say. The first indexes of this format lack it.
+    #[serde(default)]
+    roles: Option<Roles>,
 }
 
 /// What [`build_with`] tells of its work.
@@ -91,9 +99,13 @@ pub fn build_with(
         None => None,
     };
     let manifest = match existing {
-        Some(manifest) if manifest.reference == stamp => return Ok(manifest),
+        Some(manifest) if manifest.reference == stamp && manifest.roles.is_some() => {
+            return Ok(manifest);
+        }
         // The folder was copied. A new stamp spares every later job from reading the reference.
-        Some(manifest) => Manifest { reference: stamp, ..manifest },
+        Some(manifest) => {
+            Manifest { reference: stamp, roles: Some(manifest.roles(reference)?), ..manifest }
+        }
         None => {
             let scratch = scratch.as_ref().map_err(|error| anyhow!("{}: {error}", unwritable()))?;
             write_files(reference, stamp, kind, &scratch.path().join("index"), progress)?
@@ -144,23 +156,31 @@ pub fn check(reference: &Path) -> Result<Manifest> {
     Ok(manifest)
 }
 
-/// Reads `REF.fa.alt`, and warns of ALT contigs that it does not list.
-pub fn read_alt_contigs(reference: &Path) -> Result<AltContigs> {
-    let genome = Genome::open(reference)?;
-    let alt = AltContigs::read(reference, &genome)?;
-    let overlooked: Vec<_> = alt.overlooked(&genome).collect();
+/// Reads `REF.fa.alt`. Also gives the contigs that stand in for it if it is missing: those that are
+/// named or titled as ALT contigs. If it is there, any of them that it lacks get a warning.
+pub(crate) fn read_alt_contigs(
+    reference: &Path,
+    genome: &Genome,
+    roles: &Roles,
+) -> Result<(AltContigs, Vec<Range<u64>>)> {
+    let (listed, list) = (AltContigs::read(reference, genome)?, AltContigs::path(reference));
+    let mut overlooked = roles.spans(genome, Role::Alt);
+    overlooked.retain(|span| !listed.contains(span.start));
+    if !list.try_exists().with_context(|| format!("cannot read {}", list.display()))? {
+        return Ok((listed, overlooked));
+    }
     if let Some(first) = overlooked.first() {
         print_line(&format!(
             "logstep: warning: {} has ALT contigs that {} does not list ({} in all, such as {}). \
-             Variants are missed wherever they resemble the primary assembly. Put the .alt file \
-             that comes with the reference there, or one with these contigs' names, one a line.",
+             Variants are missed wherever they resemble the primary assembly. Add their names to \
+             it, one a line.",
             reference.display(),
-            AltContigs::path(reference).display(),
+            list.display(),
             overlooked.len(),
-            first.name.escape_ascii(),
+            genome.contig_at(first.start).name.escape_ascii(),
         ));
     }
-    Ok(alt)
+    Ok((listed, Vec::new()))
 }
 
 /// The files that the nodes will probably need. It is a guess, for the budget of memory alone.
@@ -180,6 +200,17 @@ pub(crate) fn remedy(reference: &Path) -> String {
 }
 
 impl Manifest {
+    /// What the titles in `reference` say. If it has not kept them, and they matter, they are read.
+    pub(crate) fn roles(&self, reference: &Path) -> Result<Roles> {
+        let has_accessions =
+            || anyhow::Ok(roles::is_accession(Genome::open(reference)?.contig(0).name));
+        Ok(match &self.roles {
+            Some(roles) => roles.clone(),
+            None if has_accessions()? => fasta::load(reference)?.1,
+            None => Roles::default(),
+        })
+    }
+
     /// What each file of the index beside `reference` must hold.
     pub(crate) fn checksums(&self, reference: &Path) -> BTreeMap<PathBuf, Checksum> {
         let checksum = |&crc32| Checksum { crc32, remedy: remedy(reference) };
@@ -222,7 +253,7 @@ fn write_files(
     prefix: &Path,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Manifest> {
-    let genome = fasta::load(reference)?;
+    let (genome, roles) = fasta::load(reference)?;
     let (contigs, bases) = (genome.lengths().len(), genome.lengths().iter().sum());
     let kind = builder::possible_kind(bases, kind);
     progress(Progress::Sized { bases, kind });
@@ -272,6 +303,7 @@ fn write_files(
         layout_checksum,
         contigs,
         bases,
+        roles: Some(roles),
     })
 }
 

@@ -3,12 +3,13 @@
 mod bed;
 mod intervals;
 mod karyotype;
+mod par;
 
 use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result};
 use logstep_align::{AltContigs, Genome, IndexKind};
-use logstep_api::Setting;
+use logstep_api::{Input, Setting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -18,6 +19,7 @@ pub use self::{
 };
 use crate::{
     Options,
+    index::Roles,
     sheet::{Paths, Sex, Sheet},
 };
 
@@ -51,14 +53,19 @@ pub struct Sample {
 
 impl Study {
     /// Reads the BED files of `--targets` and `--par`. Also returns warnings of what is doubtful.
-    pub fn new(sheet: &Sheet, genome: &Genome, options: &Options) -> Result<(Self, Vec<String>)> {
+    pub fn new(
+        sheet: &Sheet,
+        genome: &Genome,
+        roles: &Roles,
+        options: &Options,
+    ) -> Result<(Self, Vec<String>)> {
         let mut warnings = Vec::from_iter(sheet.warning.clone());
         let read_targets = |path| bed::read_targets(path, genome, &mut warnings);
         let targets =
             options.targets.as_deref().map(read_targets).transpose().context("--targets")?;
         let par = options.par.as_deref().map(bed::read).transpose().context("--par")?;
-        let (karyotype, doubt) = Karyotype::new(genome, par.as_deref());
-        warnings.extend(doubt.filter(|_| sheet.sexes.contains(&Sex::Male)));
+        let (karyotype, doubt) = Karyotype::new(genome, roles, par.as_deref(), &sheet.sexes);
+        warnings.extend(doubt);
 
         let sample = |(index, paths): (usize, Paths)| Sample {
             name: sheet.samples[index].clone(),
@@ -91,6 +98,22 @@ impl Study {
             Setting::new("the sheet's list of samples", names).for_last_reduce(),
             Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
         ])
+    }
+
+    /// Keeps reads off Y's pseudo-autosomal regions, and off the ALT contigs that are `unlisted` for
+    /// want of a list. Gives what tasks then depend on.
+    ///
+    /// These mostly follow from the reference, which the provenance names already.
+    pub fn shun_second_copies(&mut self, unlisted: Vec<Range<u64>>) -> Result<Option<Input>> {
+        let on_y = &self.karyotype.par_on_y;
+        if self.karyotype.owes_par_on_y && !par::is_empty(on_y) {
+            self.provenance.insert("Y's copy of --par".into(), describe(on_y)?);
+        }
+        let copies: Intervals = on_y.iter().chain(unlisted).collect();
+        self.alt_contigs.add(copies.iter());
+        let input =
+            Input::of_all_tasks("the set of unlisted ALT contigs and Y's PARs", describe(&copies)?);
+        Ok((!par::is_empty(&copies)).then_some(input))
     }
 
     pub fn describe_targets(&self) -> Result<String> {

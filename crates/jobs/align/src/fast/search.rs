@@ -407,7 +407,7 @@ impl<'a> Search<'a> {
     /// its contig, or if one may have a gap that is wider than the band.
     #[inline(always)]
     fn is_sound(&self) -> bool {
-        let mut contig = None;
+        let (mut contig, mut middle) = (None, None);
         for (mate, choice) in self.mates.iter().zip(self.verdict.choices) {
             let Some(choice) = choice else { continue };
             let (place, genome) = (&mate.places[choice.place], self.reference.genome);
@@ -429,8 +429,9 @@ impl<'a> Search<'a> {
             if !contig.as_ref().is_some_and(is_inside) || mate.places.iter().any(continues) {
                 return false;
             }
+            middle = Some(start.midpoint(end) as u64);
         }
-        contig.is_some_and(|contig| !self.reference.alt.contains(contig.start))
+        middle.is_some_and(|middle| !self.reference.alt.contains(middle))
     }
 }
 

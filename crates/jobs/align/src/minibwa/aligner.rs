@@ -127,7 +127,11 @@ impl<'a> Aligner<'a> {
     /// Drops the ALT hits of one read or pair, unless it has no others.
     fn prefer_primary_assembly(&mut self, reads: &[Query], hits: &mut [Hits]) {
         let (genome, alt) = (self.index.genome(), self.alt);
-        let is_alt = |hit: &sys::mb_hit_t| alt.contains(genome.contig(hit.tid as usize).span.start);
+        let is_alt = |hit: &sys::mb_hit_t| {
+            alt.contains(
+                genome.contig(hit.tid as usize).span.start + hit.ts.midpoint(hit.te) as u64,
+            )
+        };
         let has_alt = |hits: &Hits| hits.as_slice().iter().any(is_alt);
         for (read, hits) in reads.iter().zip(&mut *hits).filter(|(_, hits)| has_alt(hits)) {
             *hits = self.map_by_tiles(read);

@@ -102,7 +102,8 @@ fn without_sources(
     let manifest = index::check(reference)?;
     let named = [reference, sheet].map(Path::to_owned);
     let sheet = Sheet::read(sheet)?;
-    let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
+    let (genome, roles) = (Genome::open(reference)?, manifest.roles(reference)?);
+    let (mut study, warnings) = Study::new(&sheet, &genome, &roles, options)?;
     warnings
         .iter()
         .for_each(|warning| logstep_api::print_line(&format!("logstep: warning: {warning}")));
@@ -114,9 +115,11 @@ fn without_sources(
         cram::name_read_groups(&sheet, &mut study)?;
     }
 
-    (study.index_kind, study.alt_contigs) = (manifest.kind(), index::read_alt_contigs(reference)?);
+    let (listed, unlisted) = index::read_alt_contigs(reference, &genome, &roles)?;
+    (study.index_kind, study.alt_contigs) = (manifest.kind(), listed);
     let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
     study.provenance = provenance(&inputs, &study, options)?;
+    inputs.extend(study.shun_second_copies(unlisted)?);
     inputs.push(Input::of_all_tasks("the number of samples, rounded up,", study.places()));
 
     let plan = Plan {

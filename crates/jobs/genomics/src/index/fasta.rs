@@ -1,13 +1,19 @@
 //! Reads a reference, and refuses one that a VCF and its index could not describe.
 
-use std::{collections::HashSet, io::BufRead, path::Path};
+use std::{
+    collections::HashSet,
+    io::{BufRead, Read},
+    path::Path,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use logstep_align::builder::GenomeWriter;
-use logstep_compressed::Reader;
+use logstep_compressed::{Reader, binary_format};
+
+use super::Roles;
 
 /// Packs a plain or gzipped FASTA file.
-pub fn load(path: &Path) -> Result<GenomeWriter> {
+pub fn load(path: &Path) -> Result<(GenomeWriter, Roles)> {
     let file = open(path).with_context(|| format!("cannot read {}", path.display()))?;
     read(file).with_context(|| format!("{} is not a usable FASTA file", path.display()))
 }
@@ -15,23 +21,32 @@ pub fn load(path: &Path) -> Result<GenomeWriter> {
 /// Positions in BCF, BAM and CRAM are signed numbers of 32 bits.
 const LONGEST_CONTIG: u64 = i32::MAX as u64;
 
+/// A longer line is checked piece by piece, so a wrong file is refused before much of it is held.
+const PIECE_BYTES: u64 = 1 << 20;
+
 pub fn open(path: &Path) -> Result<impl BufRead> {
     Ok(Reader::open(path)?.into_stream())
 }
 
-fn read(mut file: impl BufRead) -> Result<GenomeWriter> {
+fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Roles)> {
+    if let Some(format) = binary_format(file.fill_buf()?) {
+        bail!("it is in {format} format: give plain text, gzip or zstd");
+    }
     let (mut genome, mut names, mut seen) = (GenomeWriter::default(), Vec::new(), HashSet::new());
-    let (mut buffer, mut number) = (Vec::new(), 0u64);
-    while file.read_until(b'\n', &mut buffer)? > 0 {
-        number += 1;
+    let (mut buffer, mut number, mut roles) = (Vec::new(), 0u64, Roles::default());
+    let mut starts_line = true;
+    while file.by_ref().take(PIECE_BYTES).read_until(b'\n', &mut buffer)? > 0 {
+        number += u64::from(starts_line);
         let line = buffer.strip_suffix(b"\n").unwrap_or(&buffer);
         let line = line.strip_suffix(b"\r").unwrap_or(line);
-        if let Some(title) = line.strip_prefix(b">") {
+        if let Some(title) = line.strip_prefix(b">").filter(|_| starts_line) {
+            ensure!(buffer.len() < PIECE_BYTES as usize, "line {number}: its title has no end");
             let name = title.split(u8::is_ascii_whitespace).next().unwrap_or_default();
             let name = String::from_utf8_lossy(name).into_owned();
             ensure!(fits_vcf(&name), "line {number}: a VCF cannot name a contig `{name}`");
             ensure!(seen.insert(name.clone()), "line {number}: a second contig is named {name}");
             genome.start_contig(name.as_bytes());
+            roles.note(names.len(), title);
             names.push(name);
         } else if !line.is_empty() {
             ensure!(!names.is_empty(), "it does not start with a `>` line");
@@ -40,6 +55,7 @@ fn read(mut file: impl BufRead) -> Result<GenomeWriter> {
             ensure!(letters, "line {number} is not all letters");
             genome.extend(line);
         }
+        starts_line = buffer.ends_with(b"\n");
         buffer.clear();
     }
     ensure!(!names.is_empty(), "it is empty");
@@ -50,7 +66,7 @@ fn read(mut file: impl BufRead) -> Result<GenomeWriter> {
             "contig {name} has {bases} bases, and BCF and CRAM allow {LONGEST_CONTIG}: split it"
         );
     }
-    Ok(genome)
+    Ok((genome, roles))
 }
 
 fn fits_vcf(name: &str) -> bool {

@@ -104,10 +104,22 @@ fn what_is_not_a_reference_is_refused() {
         (">a\nAC\n>a\nGT\n", "line 3: a second contig"),
         (">a\n>b\nAC\n", "contig a is empty"),
         (">a,b\nAC\n", "a VCF cannot name"),
+        ("BZh91AY&SY", "it is in bzip2 format"),
         (">a\nAC-GT\n", "line 2 is not all letters"),
     ];
     for (text, words) in cases {
         assert_refused(build(&reference(text).1), words);
+    }
+}
+
+#[test]
+fn a_line_may_be_long_but_a_huge_wrong_file_is_not_read() {
+    let (_folder, path) = reference(&format!(">a\r\n{}\r\n", "N".repeat((1 << 20) - 1)));
+    assert_eq!(fasta::load(&path).unwrap().0.lengths(), [(1 << 20) - 1]);
+    for start in ["", ">", ">a\nACGT"] {
+        fs::write(&path, start).unwrap();
+        File::options().write(true).open(&path).unwrap().set_len(1 << 40).unwrap();
+        assert_refused(build(&path), "is not a usable FASTA file");
     }
 }
 

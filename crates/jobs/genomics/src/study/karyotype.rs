@@ -5,16 +5,29 @@ use std::ops::Range;
 use logstep_align::Genome;
 use serde::{Deserialize, Serialize};
 
-use super::{Intervals, bed::Feature};
-use crate::sheet::Sex;
+use super::{
+    Intervals,
+    bed::Feature,
+    par::{self, Par},
+};
+use crate::{
+    index::{Role, Roles},
+    sheet::Sex,
+};
 
-/// Where the reference's sex chromosomes and mitochondrion lie. They are known by their names.
+/// Where the reference's sex chromosomes and mitochondrion lie.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Karyotype {
     x: Range<u64>,
     /// The pseudo-autosomal regions of X, which men have on their Y too.
     pub(super) par: Intervals,
     y: Range<u64>,
+    /// Y's copies of them, unless those are masked. Only the planner needs them.
+    #[serde(skip)]
+    pub(super) par_on_y: Intervals,
+    /// Whether it took `--par` to find those.
+    #[serde(skip)]
+    pub(super) owes_par_on_y: bool,
     mitochondrion: Range<u64>,
 }
 
@@ -37,39 +50,51 @@ pub enum Ploidy {
 }
 
 impl Karyotype {
-    /// Takes the pseudo-autosomal regions from `par`, or else knows the assembly by the length of
-    /// its X. Also says why men's genotypes may be wrong, if they may.
-    pub(super) fn new(genome: &Genome, par: Option<&[Feature]>) -> (Self, Option<String>) {
-        let find = |names: &[&str]| {
-            let mut contigs = genome.contigs();
-            contigs.find(|contig| is_called(contig.name, names)).map(|contig| contig.span)
+    /// Takes the pseudo-autosomal regions from `par` if that is given. Warns if the genotypes of
+    /// people of these `sexes` may be wrong.
+    pub(super) fn new(
+        genome: &Genome,
+        roles: &Roles,
+        par: Option<&[Feature]>,
+        sexes: &[Sex],
+    ) -> (Self, Option<String>) {
+        let find = |role| roles.spans(genome, role).into_iter().next().unwrap_or_default();
+        let [x, y, mitochondrion] = [Role::X, Role::Y, Role::Mitochondrion].map(find);
+        let given = |role, chromosome: &Range<u64>| {
+            let is_on_it = |line: &&Feature| {
+                let name = line.contig.as_bytes();
+                Role::of_name(name) == Some(role) || name == genome.contig_at(chromosome.start).name
+            };
+            let lines = par.into_iter().flatten().filter(is_on_it);
+            lines.map(|line| line.within(chromosome)).collect()
         };
-        let [x, y, mitochondrion] =
-            [X, Y, MITOCHONDRION].map(|names| find(names).unwrap_or_default());
-        let length = x.end - x.start;
-        let assembly = ASSEMBLIES.iter().find(|(known, _)| *known == length);
-        let (par, doubt) = match (par, assembly) {
-            (Some(features), _) => {
-                let on_x = features.iter().filter(|line| is_called(line.contig.as_bytes(), X));
-                let doubt = (on_x.clone().count() == 0 && !features.is_empty()).then(|| {
-                    "--par names no stretch of X or chrX, so all of X is haploid in XY samples"
-                        .into()
-                });
-                (on_x.map(|feature| feature.within(&x)).collect(), doubt)
-            }
-            (None, Some((_, par))) => {
-                (par.iter().map(|par| x.start + par.start..x.start + par.end).collect(), None)
-            }
-            (None, None) => {
-                let doubt = format!(
-                    "the reference's X has {length} bases, which fits no assembly that logstep \
-                     knows, so all of it is haploid in XY samples. Give its pseudo-autosomal \
-                     regions with --par"
-                );
-                (Intervals::default(), (length > 0).then_some(doubt))
-            }
+        let given = Par { on_x: given(Role::X, &x), on_y: given(Role::Y, &y) };
+        let by_reference = Par::find(genome, &x, &y, Par::default());
+        let owes_par_on_y = par::is_empty(&by_reference.on_y) && !par::is_empty(&given.on_x);
+        let Par { on_x, on_y } = match par {
+            None => by_reference,
+            Some(_) if owes_par_on_y => Par::find(genome, &x, &y, given),
+            Some(_) => Par { on_x: given.on_x, ..by_reference },
         };
-        (Self { x, par, y, mitochondrion }, doubt)
+
+        let doubt = match par {
+            _ if x.is_empty() => sexes.iter().any(|&sex| sex != Sex::Unknown).then(|| {
+                "the sheet gives sexes, but no X chromosome is found in the reference, so all but \
+                 Y and the mitochondrion is diploid in everyone. If it has one, name that X or chrX"
+                    .into()
+            }),
+            _ if !par::is_empty(&on_x) || !sexes.contains(&Sex::Male) => None,
+            Some([]) => None,
+            Some(_) => Some(
+                "--par names no stretch of X or chrX, so all of X is haploid in XY samples".into(),
+            ),
+            None => Some(format!(
+                "the reference's X has {} bases, which fits no assembly that logstep knows, so all \
+                 of it is haploid in XY samples. Give its pseudo-autosomal regions with --par",
+                x.end - x.start
+            )),
+        };
+        (Self { x, par: on_x, y, par_on_y: on_y, owes_par_on_y, mitochondrion }, doubt)
     }
 
     /// Cuts a span of one contig where its inheritance changes.
@@ -108,19 +133,4 @@ impl Ploidy {
     pub fn copies(self) -> usize {
         self as usize
     }
-}
-
-const X: &[&str] = &["X", "chrX"];
-const Y: &[&str] = &["Y", "chrY"];
-const MITOCHONDRION: &[&str] = &["MT", "M", "chrM", "chrMT"];
-
-/// The length of X and its pseudo-autosomal regions, from 0, in GRCh37, GRCh38 and T2T-CHM13v2.
-const ASSEMBLIES: [(u64, [Range<u64>; 2]); 3] = [
-    (155_270_560, [60_000..2_699_520, 154_931_043..155_260_560]),
-    (156_040_895, [10_000..2_781_479, 155_701_382..156_030_895]),
-    (154_259_566, [0..2_394_410, 153_925_834..154_259_566]),
-];
-
-fn is_called(name: &[u8], names: &[&str]) -> bool {
-    names.iter().any(|known| name.eq_ignore_ascii_case(known.as_bytes()))
 }

@@ -63,7 +63,7 @@ impl<'a> Record<'a> {
             self.info(&mut fields)?;
 
             let is_local = self.needs_local_alleles();
-            fields.text(if is_local { "\tGT:DP:AD:GQ:LAA:LPL" } else { "\tGT:DP:AD:GQ:PL" });
+            fields.text(if is_local { "\tGT:LAA:DP:AD:GQ:LPL" } else { "\tGT:DP:AD:GQ:PL" });
             self.samples(fields, is_local, out)
         })
     }
@@ -135,12 +135,15 @@ impl<'a> Record<'a> {
         indexes: &mut Vec<usize>,
     ) {
         let numbers = 0..self.variant.locus.alleles.len() as u32;
-        fields.text("\t").genotype(call).text(":").number(reads.depth).text(":");
+        fields.text("\t").genotype(call).text(":");
+        if is_local {
+            fields.numbers(reads.alleles[1..].iter().map(|&(number, _)| number)).text(":");
+        }
+        fields.number(reads.depth).text(":");
         fields.numbers(numbers.clone().map(|number| reads.support(number).reads));
         fields.text(":").number(call.quality).text(":");
         indexes.clear();
         if is_local {
-            fields.numbers(reads.alleles[1..].iter().map(|&(number, _)| number)).text(":");
             indexes.extend(0..reads.alleles.len());
         } else {
             indexes.extend(numbers.map(|number| reads.local(number)));

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, io::Write, iter, ops::Range};
 
 use anyhow::Result;
 use logstep_align::Genome;
+use logstep_api::print_line;
 use serde::{Deserialize, Serialize};
 
 /// Where some records lie, in order.
@@ -32,6 +33,9 @@ const WINDOW_BITS: u8 = 14;
 /// Each level has bins eight times as long as the last. TBI has this many, and so ends at 512 Mb.
 const TBI_LEVELS: u8 = 5;
 
+/// The virtual offset of all that lies beyond 2^48 bytes, where neither TBI nor CSI can point.
+const OUT_OF_REACH: u64 = u64::MAX;
+
 impl Tiles {
     /// Notes that the record at the virtual `offsets` covers `span` of `contig`.
     pub(super) fn add(&mut self, contig: usize, span: Range<u64>, offsets: Range<u64>) {
@@ -42,20 +46,35 @@ impl Tiles {
     /// Adds the tiles of the part that starts at byte `offset` of the file.
     pub fn append(&mut self, part: Self, offset: u64) {
         for tile in part.iter() {
-            let offsets = tile.offsets.start + (offset << 16)..tile.offsets.end + (offset << 16);
+            let moved = |within: u64| offset.saturating_mul(1 << 16).saturating_add(within);
+            let offsets = moved(tile.offsets.start)..moved(tile.offsets.end);
             self.push(Tile { offsets, ..tile });
         }
     }
 
     /// The name and the bytes of the index of the file `vcf`. It is TBI, which every tool reads,
     /// unless the genome has a contig that only CSI can hold.
+    ///
+    /// A file that is too large for either is whole all the same. It gets a note in place of an index.
     pub fn index(&self, vcf: &str, genome: &Genome) -> Result<(String, Vec<u8>)> {
+        if self.is_out_of_reach() {
+            let note = format!(
+                "{vcf} has no index, since it is over 256 TiB, where the offsets of TBI and CSI \
+                 end. Divide it by contig as it streams by, and index the pieces"
+            );
+            print_line(&format!("logstep: warning: {note}"));
+            return Ok((format!("{vcf}.no-index.txt"), format!("{note}.\n").into()));
+        }
         let lengths = genome.contigs().map(|contig| contig.span.end - contig.span.start);
         let windows = lengths.max().unwrap_or(0) >> WINDOW_BITS;
         let levels = windows.checked_ilog(8).map_or(0, |log| log as u8 + 1);
         let name = |contig| genome.contig(contig).name;
         let suffix = if levels <= TBI_LEVELS { "tbi" } else { "csi" };
         Ok((format!("{vcf}.{suffix}"), self.write(levels.max(TBI_LEVELS), name)?))
+    }
+
+    fn is_out_of_reach(&self) -> bool {
+        self.last.as_ref().is_some_and(|tile| tile.offsets.end == OUT_OF_REACH)
     }
 
     /// Writes TBI if it has so many `levels`, and otherwise CSI.
@@ -158,6 +177,23 @@ mod tests {
     use std::{fs, io::Write, process::Command};
 
     use super::*;
+
+    #[test]
+    fn offsets_never_wrap_however_parts_are_merged() {
+        let joined = |offsets: [u64; 2]| {
+            let mut tiles = Tiles::default();
+            tiles.add(0, 5..6, 0..100 << 16);
+            offsets.into_iter().fold(tiles, |part, offset| {
+                let mut whole = Tiles::default();
+                whole.append(part, offset);
+                whole
+            })
+        };
+        assert!(!joined([1 << 47, (1 << 47) - 101]).is_out_of_reach());
+        for offsets in [[1 << 47, (1 << 47) - 100], [1 << 48, 0], [7, 1 << 50]] {
+            assert!(joined(offsets).is_out_of_reach(), "{offsets:?}");
+        }
+    }
 
     #[test]
     fn bcftools_finds_a_deletion_beyond_the_reach_of_tbi() {

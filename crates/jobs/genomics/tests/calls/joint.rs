@@ -47,10 +47,10 @@ fn a_site_with_too_many_alleles_for_pl_has_local_likelihoods() {
         cohort.tile(&format!("s{sample}"), 380..620, &[(500, 0, &digits.collect::<String>())]);
     }
     let record = cohort.call(Builtin, "").remove(0);
-    assert_eq!((record[4].split(',').count(), &*record[8]), (64, "GT:DP:AD:GQ:LAA:LPL"));
+    assert_eq!((record[4].split(',').count(), &*record[8]), (64, "GT:LAA:DP:AD:GQ:LPL"));
     for call in &record[9..] {
         let fields: Vec<_> = call.split(':').collect();
-        assert_eq!(fields[0], format!("{0}/{0}", fields[4]));
+        assert_eq!(fields[0], format!("{0}/{0}", fields[1]));
         assert!(fields[5].ends_with(",0") && fields[5].split(',').count() == 3, "{call}");
     }
 }

@@ -10,6 +10,7 @@ mod gvcf;
 mod haplotypes;
 mod joint;
 mod qc;
+mod references;
 mod unreliable;
 
 use std::process::Command;

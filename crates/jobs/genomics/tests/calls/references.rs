@@ -1,0 +1,84 @@
+//! References as UCSC and NCBI publish them.
+
+use std::fs;
+
+use logstep_align::IndexKind;
+use logstep_genomics::{Caller::Builtin, index};
+
+use crate::cohort::Cohort;
+
+/// X has 9,000 bases, and so has Y. Y starts with a copy of X's first 5,000, with these `changes`.
+/// A man and a woman are heterozygous there, and the man has a variant in the rest of each.
+fn with_unmasked_y(changes: &[usize]) -> Cohort {
+    let plain = Cohort::new(&[18_000], &[]);
+    let snp = |at: usize| (at, 1, plain.other_base(at));
+    let copy = plain.chromosome(0..5000, &Vec::from_iter(changes.iter().map(|&at| snp(at))));
+    let mut cohort = Cohort::with_names(&["chrX", "chrY"], &[9000, 18_000], &[(9000, &copy)]);
+    for sample in ["man", "woman"] {
+        cohort.tile(sample, 0..5000, &[snp(300), snp(2500), snp(4800)]);
+        cohort.tile(sample, 0..5000, &[]);
+    }
+    cohort.tile("man", 6000..8000, &[snp(7000)]);
+    cohort.tile("man", 15_000..17_000, &[snp(16_000)]);
+    cohort
+}
+
+/// Each passing record's contig, position and genotypes.
+fn passing(cohort: &Cohort, options: &str) -> Vec<String> {
+    let brief = |record: Vec<String>| {
+        let genotypes = record[9..].iter().filter_map(|call| call.split(':').next());
+        let genotypes = genotypes.collect::<Vec<_>>().join(" ").replace('|', "/");
+        format!("{} {} {}", record[0], record[1], genotypes.replace("1/0", "0/1"))
+    };
+    cohort.call(Builtin, options).into_iter().filter(|it| it[6] == "PASS").map(brief).collect()
+}
+
+const SHARED_AND_NOT: [&str; 5] = [
+    "chrX 301 0/1 0/1",
+    "chrX 2501 0/1 0/1",
+    "chrX 4801 0/1 0/1",
+    "chrX 7001 1 ./.",
+    "chrY 7001 1 .",
+];
+
+#[test]
+fn what_y_shares_with_x_is_called_on_x_with_any_kind_of_index() {
+    let cohort = with_unmasked_y(&[]);
+    for kind in [IndexKind::Fast, IndexKind::Lean, IndexKind::Compact] {
+        index::build_with(&cohort.path("ref.fa"), kind, &mut |_| ()).unwrap();
+        assert_eq!(passing(&cohort, ""), SHARED_AND_NOT, "{kind:?}");
+    }
+}
+
+#[test]
+fn ys_copy_of_par_may_be_another_persons() {
+    let cohort = with_unmasked_y(&Vec::from_iter((100..4800).step_by(200)));
+    for lines in ["chrX\t0\t5000\n", "X\t0\t5000\nY\t0\t5000\n"] {
+        fs::write(cohort.path("par.bed"), lines).unwrap();
+        let options = format!("--par {}", cohort.path("par.bed").display());
+        assert_eq!(passing(&cohort, &options), SHARED_AND_NOT);
+    }
+}
+
+#[test]
+fn the_titles_of_accessions_tell_x_y_and_alt_contigs_even_to_an_index_that_lacks_them() {
+    let plain = Cohort::new(&[9000], &[]);
+    let [on_x, on_y] = [1500, 4500].map(|at| [(at, 1, plain.other_base(at))]);
+    let titles = [
+        "NC_000086.8 Mus musculus chromosome X, GRCm39",
+        "NC_000087.8 Mus musculus chromosome Y, GRCm39",
+        "NT_187004.1 Mus musculus chromosome X genomic contig, alternate locus group 129S1",
+    ];
+    let alt = plain.chromosome(0..3000, &on_x);
+    let mut cohort = Cohort::with_names(&titles, &[3000, 6000, 9000], &[(6000, &alt)]);
+    cohort.tile("man", 1000..2000, &on_x);
+    cohort.tile("man", 4000..5000, &on_y);
+    let expected = ["NC_000086.8 1501 1", "NC_000087.8 1501 1"];
+    assert_eq!(passing(&cohort, ""), expected);
+
+    let manifest = fs::read_to_string(cohort.path("ref.fa.logstep")).unwrap();
+    fs::write(cohort.path("ref.fa.logstep"), manifest.replace("roles", "unknown")).unwrap();
+    assert_eq!(passing(&cohort, ""), expected);
+    index::build(&cohort.path("ref.fa")).unwrap();
+    assert_eq!(fs::read_to_string(cohort.path("ref.fa.logstep")).unwrap(), manifest);
+}

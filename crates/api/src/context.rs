@@ -19,7 +19,7 @@ use logstep_io::{
 use logstep_timing::CANCELLATION;
 
 use crate::{
-    AppendSink, Item, Items, NamedOutputs, OutputFile, Setting, TaskId,
+    AppendSink, Item, Items, NamedOutputs, OutputFile, Setting, TaskId, Trust,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
 };
@@ -50,6 +50,7 @@ pub type Counters = BTreeMap<String, u64>;
 pub struct NodeContext {
     plan_data: Box<dyn AsRef<[u8]> + Send + Sync>,
     items: OnceLock<Arc<dyn Items>>,
+    trust: OnceLock<Trust>,
     shared_dir: PathBuf,
     scratch_dir: PathBuf,
     threads: usize,
@@ -144,6 +145,11 @@ impl Context {
             Some(items) => items.item_of(task, self),
             None => anyhow::bail!("task {task} has no item, since the job's plan has no sources"),
         }
+    }
+
+    /// What the user has vouched for, by `--trust-dates` and `--assume-unchanged`.
+    pub fn trust(&self) -> &Trust {
+        self.node.trust.get_or_init(Trust::default)
     }
 
     /// A folder with each shared file under its own name. The files are in the host's memory and
@@ -341,6 +347,7 @@ impl NodeContext {
         Arc::new(Self {
             plan_data: Box::new(plan_data),
             items: OnceLock::new(),
+            trust: OnceLock::new(),
             shared_dir,
             scratch_dir,
             threads: threads.max(1),
@@ -360,6 +367,11 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_items(&self, items: Arc<dyn Items>) {
         self.items.get_or_init(|| items);
+    }
+
+    /// Sets what [`Context::trust`] gives. Only the first call counts.
+    pub fn set_trust(&self, trust: Trust) {
+        self.trust.get_or_init(|| trust);
     }
 
     /// Says where [`Context::log`] is to write. Only the first call counts.

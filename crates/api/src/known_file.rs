@@ -51,13 +51,13 @@ impl KnownFile {
     /// before it began. Fails only if that is known to have changed.
     pub fn as_of(self, now: FileStamp, path: &Path) -> Result<Self> {
         self.compare(now, path)?;
-        Ok(Self { changed_ns: now.changed_ns(), ..self })
+        Ok(Self { changed_ns: now.changed_ns, ..self })
     }
 
     /// Fails if the file has changed, and says whether it is sure that it has not.
     fn compare(&self, now: FileStamp, path: &Path) -> Result<bool> {
         self.stamp.check_same(now, path)?;
-        if now.changed_ns() == self.changed_ns {
+        if now.changed_ns == self.changed_ns {
             return Ok(true);
         }
         let (was, is, is_sure) = match self.content {
@@ -78,6 +78,6 @@ impl KnownFile {
 
 impl From<FileStamp> for KnownFile {
     fn from(stamp: FileStamp) -> Self {
-        Self { stamp, changed_ns: stamp.changed_ns(), content: KnownContent::Nothing }
+        Self { stamp, changed_ns: stamp.changed_ns, content: KnownContent::Nothing }
     }
 }

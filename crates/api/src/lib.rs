@@ -27,7 +27,9 @@ mod output;
 mod pairs;
 pub mod parallel;
 mod plan;
+mod receipt;
 pub mod size;
+mod stamp;
 
 use std::path::{Path, PathBuf};
 
@@ -46,13 +48,16 @@ pub use known_file::{KnownContent, KnownFile};
 pub use listing::Items;
 pub use listing::{Item, Source};
 pub use logstep_io::process::{print_line, printable};
+pub use logstep_store::sum::{Sum, Summer};
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
-pub use plan::{Binding, FileStamp, Input, Plan, Proportions, Setting};
+pub use plan::{Binding, Input, Plan, Proportions, Setting};
+pub use receipt::{Receipt, Settled, Trust, Verdict};
 use serde::{Deserialize, Serialize};
+pub use stamp::FileStamp;
 
 /// A MapReduce job. Every process builds its own from the same command line, so building one must
 /// be cheap and must not touch storage.

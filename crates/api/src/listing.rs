@@ -47,7 +47,7 @@ pub struct Item {
     /// [`Checksum::of_excerpts`](crate::Checksum::of_excerpts) of each file, or else nothing. Two listings
     /// are compared by them if both have them.
     pub excerpts: Vec<u32>,
-    /// A hash of the files' names, stamps and [identities](FileStamp::identity), which hosts need not
+    /// A hash of the files' names, stamps and inodes, which hosts need not
     /// agree on. If it is set, the engine fills in `excerpts`, and reads them again only once it changes.
     pub identity: Option<u64>,
     /// [`FileStamp::changed_ns`] of each file, or else nothing. A file that saved work has read, and
@@ -91,7 +91,11 @@ impl Item {
     /// Whether it is another listing's item, as far as both tell.
     pub fn is_like(&self, other: &Self) -> bool {
         let Self { files, excerpts, identity: _, changed_ns: _, tasks, sequence, data } = self;
-        (files, tasks, sequence, data) == (&other.files, &other.tasks, &other.sequence, &other.data)
+        let is_alike =
+            |((path, was), (now, is)): (&(_, FileStamp), &(_, _))| path == now && was.is_like(*is);
+        (files.len(), tasks, sequence, data)
+            == (other.files.len(), &other.tasks, &other.sequence, &other.data)
+            && files.iter().zip(&other.files).all(is_alike)
             && excerpts.iter().zip(&other.excerpts).all(|(ours, theirs)| ours == theirs)
     }
 

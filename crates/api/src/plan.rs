@@ -2,21 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    fmt,
     ops::Range,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context as _, Result, ensure};
-use logstep_io::{
-    fs::{self, Metadata},
-    thread, time,
-};
-use logstep_timing::DATE_LAG;
 use serde::{Deserialize, Serialize};
 
-use super::{Checksum, Excuse, Layout, Source, Width};
+use super::{Checksum, Excuse, FileStamp, Layout, Source, Width};
 
 /// The shape of a job. It must depend on the input alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +32,7 @@ pub struct Plan {
     pub combine: bool,
     /// What the tasks read.
     pub inputs: Vec<Input>,
-    /// The [identities](FileStamp::identity) of those `inputs`, by name, whose versions an edit may
+    /// The inodes and change times of those `inputs`, by name, whose versions an edit may
     /// leave as they are. If one differs on a resume, the saved tasks that have
     /// [noted](super::Context::note_input) it are checked. Hosts need not agree on them.
     #[serde(skip)]
@@ -145,18 +137,6 @@ impl Binding {
     }
 }
 
-/// Tells one version of a file from another without reading it.
-#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
-pub struct FileStamp {
-    /// The file's size.
-    pub bytes: u64,
-    /// When it was last written, in nanoseconds since 1970.
-    pub modified_ns: i64,
-    /// See [`Metadata::identity`]. It is neither compared nor stored, and is `None` in a stamp that was.
-    #[serde(skip)]
-    pub identity: Option<(u64, i64)>,
-}
-
 impl Plan {
     /// One stage over `tasks` tasks, with an output file for each part.
     pub fn new(tasks: u64) -> Self {
@@ -253,99 +233,5 @@ impl Setting {
     #[must_use]
     pub fn for_last_reduce(self) -> Self {
         Self { last_reduce_only: true, ..self }
-    }
-}
-
-impl FileStamp {
-    /// Stamps a file, and makes sure that it is a regular one that can be read.
-    ///
-    /// On a file system whose times are whole seconds, this waits for a file that has just been
-    /// written. Otherwise a change within the same second would go unseen. MooseFS also sets a
-    /// file's final time up to a second after it is closed.
-    pub fn of(path: &Path) -> Result<Self> {
-        const SETTLING: Duration = DATE_LAG.saturating_add(Duration::from_secs(1));
-        let stamp = Self::at_once(path)?;
-        let is_coarse = stamp.modified_ns % 1_000_000_000 == 0;
-        match (stamp.modified() + SETTLING).duration_since(time::date()) {
-            Ok(wait) if is_coarse && wait < 2 * SETTLING => {
-                thread::sleep(wait);
-                Self::at_once(path)
-            }
-            _ => Ok(stamp),
-        }
-    }
-
-    /// When the file was last written.
-    pub fn modified(self) -> SystemTime {
-        UNIX_EPOCH + Duration::from_nanos(self.modified_ns.max(0) as u64)
-    }
-
-    /// When its inode last changed, or 0 in a stamp that was stored. Unlike the inode's number, that is
-    /// the same for all clients of a file server.
-    pub fn changed_ns(self) -> i64 {
-        self.identity.map_or(0, |(_, changed_ns)| changed_ns)
-    }
-
-    fn at_once(path: &Path) -> Result<Self> {
-        let unreadable = || format!("cannot read {}", path.display());
-        // Opening a pipe would wait for a writer, so look first.
-        let regular = fs::metadata(path).with_context(unreadable)?.is_file();
-        ensure!(regular, "{} is not a regular file", path.display());
-        // Opening makes NFS drop the attributes that it has cached.
-        let file = fs::File::open(path).with_context(unreadable)?;
-        let stamp = Self::from(file.metadata().with_context(unreadable)?);
-        let hides_size = stamp.bytes == 0 && file.read_at(&mut [0], 0).is_ok_and(|read| read > 0);
-        ensure!(!hides_size, "{} does not tell its size: copy it to a plain file", path.display());
-        Ok(stamp)
-    }
-
-    /// That of a `file` that was opened from `path`.
-    #[expect(clippy::disallowed_types, reason = "jobs open their own files")]
-    pub fn of_open(file: &std::fs::File, path: &Path) -> Result<Self> {
-        Ok(Self::from(&file.metadata().with_context(|| format!("cannot read {}", path.display()))?))
-    }
-
-    /// Fails if `file`, opened from `path`, is no longer the version that was stamped.
-    #[expect(clippy::disallowed_types, reason = "jobs open their own files")]
-    pub fn check(self, file: &std::fs::File, path: &Path) -> Result<()> {
-        self.check_same(Self::of_open(file, path)?, path)
-    }
-
-    /// Fails unless the file at `path`, whose stamp is `now`, is still the version that was stamped.
-    pub fn check_same(self, now: Self, path: &Path) -> Result<()> {
-        ensure!(
-            now == self,
-            "{} changed while the job ran: it was {self}, and is {now}",
-            path.display()
-        );
-        Ok(())
-    }
-}
-
-impl From<&std::fs::Metadata> for FileStamp {
-    fn from(metadata: &std::fs::Metadata) -> Self {
-        Metadata::from(metadata).into()
-    }
-}
-
-impl From<Metadata> for FileStamp {
-    fn from(Metadata { bytes, modified, identity, .. }: Metadata) -> Self {
-        let nanoseconds = |time: Duration| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX);
-        let since_1970 = modified.duration_since(UNIX_EPOCH).map(nanoseconds);
-        let modified_ns = since_1970.unwrap_or_else(|it| -nanoseconds(it.duration()));
-        Self { bytes, modified_ns, identity: Some(identity) }
-    }
-}
-
-impl PartialEq for FileStamp {
-    fn eq(&self, other: &Self) -> bool {
-        (self.bytes, self.modified_ns) == (other.bytes, other.modified_ns)
-    }
-}
-
-impl fmt::Display for FileStamp {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let modified = humantime::format_rfc3339_nanos(self.modified());
-        write!(f, "{} bytes, modified {modified}", self.bytes)
     }
 }

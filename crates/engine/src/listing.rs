@@ -52,7 +52,7 @@ pub fn list(
     mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
 ) -> Result<Totals> {
     let mut totals = Totals::default();
-    let mut number = |mut item| match count_in(&mut totals, source, &mut item)? {
+    let mut number = |item| match count_in(&mut totals, source, &item)? {
         Some(tasks) => add(tasks, item),
         None => Ok(()),
     };
@@ -68,14 +68,13 @@ fn list_closely(
     mut add: impl FnMut(Range<u64>, Item, Option<Error>) -> Result<()>,
 ) -> Result<Totals> {
     let mut totals = Totals::default();
-    let mut number =
-        |mut item, unread: Option<Error>| match count_in(&mut totals, source, &mut item)? {
-            Some(tasks) => {
-                totals.lacks_excerpts |= unread.is_some();
-                add(tasks, item, unread)
-            }
-            None => Ok(()),
-        };
+    let mut number = |item, unread: Option<Error>| match count_in(&mut totals, source, &item)? {
+        Some(tasks) => {
+            totals.lacks_excerpts |= unread.is_some();
+            add(tasks, item, unread)
+        }
+        None => Ok(()),
+    };
     panics::catch("list", || known.list(job, source.1, &mut number))?;
     Ok(totals)
 }
@@ -84,7 +83,7 @@ fn list_closely(
 fn count_in(
     totals: &mut Totals,
     (place, source): (u32, &Source),
-    item: &mut Item,
+    item: &Item,
 ) -> Result<Option<Range<u64>>> {
     let numbers = reserved_for(place);
     let start = numbers.start + totals.tasks;
@@ -94,17 +93,17 @@ fn count_in(
     if tasks.is_empty() {
         return Ok(None);
     }
-    // Hosts and launches compare the digest, and may differ in these.
-    let (identity, changed_ns) = (item.identity.take(), std::mem::take(&mut item.changed_ns));
-    let excerpts = std::mem::take(&mut item.excerpts);
+    // Hosts and launches compare the digest, and may differ in inodes and change times.
+    let files =
+        Vec::from_iter(item.files.iter().map(|(path, it)| (path, it.bytes, it.modified_ns)));
+    let agreed = (files, item.tasks, item.sequence, &item.data);
     item.files.iter().for_each(|(path, _)| totals.folders.add(path));
     *totals = Totals {
         tasks: totals.tasks + item.tasks,
         bytes: totals.bytes.saturating_add(item.bytes()),
-        digest: xxh3_64_with_seed(&postcard::to_stdvec(item)?, totals.digest),
-        excerpts: xxh3_64_with_seed(&postcard::to_stdvec(&excerpts)?, totals.excerpts),
+        digest: xxh3_64_with_seed(&postcard::to_stdvec(&agreed)?, totals.digest),
+        excerpts: xxh3_64_with_seed(&postcard::to_stdvec(&item.excerpts)?, totals.excerpts),
         ..*totals
     };
-    (item.identity, item.changed_ns, item.excerpts) = (identity, changed_ns, excerpts);
     Ok(Some(tasks))
 }

@@ -150,6 +150,7 @@ impl<'a> Serial<'a> {
             options.threads.unwrap_or_else(|| Resources::of_this_machine().serial_threads()).into();
         let data = std::mem::take(&mut plan.data);
         let node = NodeContext::new(data, shared, threads, memory);
+        node.set_trust(options.trust());
         let tasks = sources::list_all(job, &mut plan, &node)?;
         Ok(Self {
             job,

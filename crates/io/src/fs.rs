@@ -63,6 +63,11 @@ pub fn metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
     machine::current().files.metadata(path.as_ref(), true)
 }
 
+/// See [`FileSystem::fresh_metadata`](crate::traits::FileSystem::fresh_metadata).
+pub fn fresh_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
+    machine::current().files.fresh_metadata(path.as_ref())
+}
+
 /// Describes a name, without following a symbolic link.
 pub fn symlink_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
     machine::current().files.metadata(path.as_ref(), false)

@@ -9,6 +9,7 @@ mod transport;
 use std::pin::Pin;
 
 pub use clock::Clock;
+pub(crate) use files::metadata_after_opening;
 pub use files::{
     Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
     Volume,

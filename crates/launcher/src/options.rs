@@ -3,7 +3,10 @@
 use std::{path::PathBuf, time::Duration};
 
 use clap::{Args, Command, FromArgMatches, value_parser};
-use logstep_api::size::{format_size, parse_size};
+use logstep_api::{
+    Trust,
+    size::{format_size, parse_size},
+};
 use logstep_collective::topology::Radix;
 
 /// The smallest budget in which a node's buffers fit.
@@ -95,6 +98,22 @@ pub struct ClusterOptions {
     #[arg(long)]
     pub overwrite: bool,
 
+    // Gains the reading of all that saved work has read, after a chmod -R or a copy: hours for a
+    // petabyte. Off, because an edit whose date was put back then goes unseen. Turn it on where chores
+    // touch very large inputs that nobody edits. See journal/receipts.md.
+    /// Count a file as unchanged if its size and date are as before
+    ///
+    /// By default a file that may have changed, as after a chmod or a copy, is read again, and its
+    /// checksum decides.
+    #[arg(long)]
+    pub trust_dates: bool,
+
+    /// Take this file's present version for the one that saved work has used; may be repeated
+    ///
+    /// It covers no later change, unless it is given again.
+    #[arg(long, value_name = "PATH")]
+    pub assume_unchanged: Vec<PathBuf>,
+
     /// How long to wait for every host before starting; a later one joins the running job
     ///
     /// Under srun or mpirun it counts from the latest host that has come, and a later one only
@@ -125,6 +144,13 @@ pub struct ClusterOptions {
     /// Print errors only
     #[arg(long, short)]
     pub quiet: bool,
+}
+
+impl ClusterOptions {
+    /// What the user has vouched for.
+    pub fn trust(&self) -> Trust {
+        Trust { dates: self.trust_dates, assumed: self.assume_unchanged.clone() }
+    }
 }
 
 impl Default for ClusterOptions {

@@ -145,12 +145,12 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
             input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
         } else {
             input.version += &format!(", with excerpts {:08x}", Checksum::of_excerpts(file)?);
-            identities.extend(stamp.identity.map(|identity| (input.name.clone(), identity)));
+            identities.insert(input.name.clone(), (stamp.inode, stamp.changed_ns));
         }
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
         }
-        let changed_ns = checksum.is_none().then_some(stamp.changed_ns());
+        let changed_ns = checksum.is_none().then_some(stamp.changed_ns);
         shared.push(SharedFile { name: name.to_owned(), path, stamp, changed_ns, checksum });
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());

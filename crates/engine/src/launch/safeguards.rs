@@ -183,7 +183,7 @@ fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Res
     let was_shared = |new: &SharedFile| {
         let mut namesakes = launch.shared.iter().filter(|old| old.name == new.name);
         namesakes.any(|old| {
-            old.checksum == new.checksum && (new.checksum.is_some() || old.stamp == new.stamp)
+            old.checksum == new.checksum && (new.checksum.is_some() || old.stamp.is_like(new.stamp))
         })
     };
     // A plan that cannot be read may have had any.

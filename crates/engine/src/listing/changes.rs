@@ -139,7 +139,9 @@ pub fn new_or_edited(
             changed.extend(match was {
                 _ if changed.len() >= NAMED => None,
                 None => Some(format!("{path} is a new input")),
-                Some(was) => (*was != is).then(|| format!("{path} was {was}, and is now {is}")),
+                Some(was) => {
+                    (!was.is_like(is)).then(|| format!("{path} was {was}, and is now {is}"))
+                }
             });
         }
         Ok(())
@@ -189,7 +191,7 @@ fn difference(old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> 
         (None, new) => return new.map(|new| format!("{} is a new input", name(new))),
     };
     let mut files = old.1.files.iter().zip(&new.1.files);
-    Some(match files.find(|(was, is)| was != is) {
+    Some(match files.find(|(was, is)| was.0 != is.0 || !was.1.is_like(is.1)) {
         Some(((path, was), (now, is))) if path == now => {
             format!("{} was {was}, and is now {is}", path.display())
         }

@@ -62,7 +62,12 @@ pub fn find(
         )?;
         let end = reserved_for(place).end;
         for (old @ (tasks, item), new) in items.values() {
-            let is_same = |(_, new): &Numbered| new.files == item.files;
+            let is_same = |(_, new): &Numbered| {
+                let like = |((a, was), (b, is)): (&(_, logstep_api::FileStamp), &(_, _))| {
+                    a == b && was.is_like(*is)
+                };
+                new.files.len() == item.files.len() && new.files.iter().zip(&item.files).all(like)
+            };
             if item.sequence.is_none() || !new.as_ref().is_some_and(is_same) {
                 with_old_cursors = with_old_cursors.minus(&tasks.clone().into());
             } else if bad.damaged.meets(&tasks.clone().into()) {
@@ -91,7 +96,7 @@ mod tests {
     use super::*;
 
     fn item(modified_ns: i64, tasks: u64) -> Numbered {
-        let files = vec![("b".into(), FileStamp { bytes: 1, modified_ns, identity: None })];
+        let files = vec![("b".into(), FileStamp { bytes: 1, modified_ns, ..FileStamp::default() })];
         let sequence = (tasks > 1).then_some(Width::Narrow);
         (
             10..10 + tasks,

@@ -156,6 +156,7 @@ impl JobRuntime {
             shared_crcs: crcs,
         });
         runtime.node_context.set_items(node_state.items.clone());
+        runtime.node_context.set_trust(node_state.spec.options.trust());
         let logger = node_state.clone();
         runtime.node_context.set_log(move |task, text| {
             logger

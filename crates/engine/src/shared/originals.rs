@@ -55,7 +55,7 @@ impl Originals {
         // since that makes NFS drop its cached attributes.
         let found = open().and_then(|file| file.metadata()).with_context(unreadable)?;
         let now = FileStamp::from(found);
-        let changed_ns = changed_ns.unwrap_or(now.changed_ns());
+        let changed_ns = changed_ns.unwrap_or(now.changed_ns);
         let known = KnownFile { stamp, changed_ns, content: KnownContent::Nothing };
         known.check(now, path, &self.state.home().join(SCRATCH))?;
         self.open = Some((index, file));

@@ -230,6 +230,7 @@ impl OpenFile for Handle {
             mode: 0o600,
             owner: (0, 0),
             identity: (0, 0),
+            is_offline: false,
         })
     }
 

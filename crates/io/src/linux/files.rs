@@ -12,7 +12,7 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use memmap2::Mmap;
@@ -22,8 +22,8 @@ use nix::{
 };
 use rustix::{
     fs::{
-        AtFlags, MemfdFlags, OFlags, SealFlags, StatxFlags, fadvise, fcntl_add_seals,
-        fcntl_get_seals, memfd_create, statat, statfs, statx,
+        AtFlags, CWD, FileType, MemfdFlags, OFlags, SealFlags, Statx, StatxFlags, StatxTimestamp,
+        fadvise, fcntl_add_seals, fcntl_get_seals, memfd_create, statat, statfs, statx,
     },
     io::Errno,
 };
@@ -31,7 +31,7 @@ use rustix::{
 use super::{Linux, folders, huge_pages};
 use crate::traits::{
     Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
-    Volume,
+    Volume, metadata_after_opening,
 };
 
 /// ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs. Any other kind is taken to be a file server's.
@@ -60,6 +60,16 @@ impl FileSystem for Linux {
         count_request();
         let found = if follow { fs::metadata(path) } else { fs::symlink_metadata(path) };
         Ok((&found?).into())
+    }
+
+    fn fresh_metadata(&self, path: &Path) -> io::Result<Metadata> {
+        count_request();
+        match statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS) {
+            Ok(found) => Ok(metadata_of(&found)),
+            // An old kernel cannot be told to ask the server, and a container may forbid the call.
+            Err(Errno::NOSYS | Errno::PERM) => metadata_after_opening(self, path),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn list(&self, path: &Path) -> io::Result<Names> {
@@ -339,6 +349,36 @@ impl From<&fs::Metadata> for Metadata {
             ),
             mode: found.mode() & 0o7777,
             owner: (found.uid(), found.gid()),
+            is_offline: is_offline(found.len(), found.blocks()),
         }
     }
+}
+
+fn metadata_of(found: &Statx) -> Metadata {
+    let kind = match FileType::from_raw_mode(found.stx_mode.into()) {
+        FileType::RegularFile => FileKind::File,
+        FileType::Directory => FileKind::Folder,
+        _ => FileKind::Other,
+    };
+    let StatxTimestamp { tv_sec, tv_nsec, .. } = found.stx_mtime;
+    let seconds = Duration::from_secs(tv_sec.unsigned_abs());
+    let second = if tv_sec < 0 { UNIX_EPOCH - seconds } else { UNIX_EPOCH + seconds };
+    let changed = found.stx_ctime;
+    Metadata {
+        kind,
+        bytes: found.stx_size,
+        modified: second + Duration::from_nanos(tv_nsec.into()),
+        identity: (
+            found.stx_ino,
+            changed.tv_sec.wrapping_mul(1_000_000_000).wrapping_add(changed.tv_nsec.into()),
+        ),
+        mode: u32::from(found.stx_mode) & 0o7777,
+        owner: (found.stx_uid, found.stx_gid),
+        is_offline: is_offline(found.stx_size, found.stx_blocks),
+    }
+}
+
+/// A small file may have no blocks because its bytes lie in its inode.
+fn is_offline(bytes: u64, blocks: u64) -> bool {
+    blocks == 0 && bytes > 64 << 10
 }

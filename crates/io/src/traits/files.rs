@@ -28,6 +28,11 @@ pub trait FileSystem: Sync {
     /// Describes what a path leads to, or a symbolic link itself unless `follow` is set.
     fn metadata(&self, path: &Path, follow: bool) -> io::Result<Metadata>;
 
+    /// Describes what a path leads to, as the file server has it now and not as the client's cache does.
+    fn fresh_metadata(&self, path: &Path) -> io::Result<Metadata> {
+        metadata_after_opening(self, path)
+    }
+
     /// Opens a folder, and lists it.
     fn list(&self, path: &Path) -> io::Result<Names>;
 
@@ -248,6 +253,20 @@ pub struct Metadata {
     pub mode: u32,
     /// Its owner's user and group.
     pub owner: (u32, u32),
+    /// Whether none of its bytes are on disk, as when they have been moved to tape.
+    pub is_offline: bool,
+}
+
+/// Opening a file makes NFS drop the attributes that it has cached.
+pub(crate) fn metadata_after_opening(
+    files: &(impl FileSystem + ?Sized),
+    path: &Path,
+) -> io::Result<Metadata> {
+    match files.metadata(path, true)? {
+        // Opening a pipe would wait for a writer.
+        found if found.kind != FileKind::File => Ok(found),
+        _ => files.open(path, OpenFlags { read: true, ..OpenFlags::default() })?.metadata(),
+    }
 }
 
 /// What a name stands for.

@@ -33,7 +33,7 @@ pub(crate) use self::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     format: u32,
-    reference: FileStamp,
+    reference: SizeAndDate,
     /// A hash of the reference's bytes.
     pub digest: String,
     /// Whether it has the fast path's seed table.
@@ -99,13 +99,15 @@ pub fn build_with(
         None => None,
     };
     let manifest = match existing {
-        Some(manifest) if manifest.reference == stamp && manifest.roles.is_some() => {
+        Some(manifest) if manifest.reference == stamp.into() && manifest.roles.is_some() => {
             return Ok(manifest);
         }
         // The folder was copied. A new stamp spares every later job from reading the reference.
-        Some(manifest) => {
-            Manifest { reference: stamp, roles: Some(manifest.roles(reference)?), ..manifest }
-        }
+        Some(manifest) => Manifest {
+            reference: stamp.into(),
+            roles: Some(manifest.roles(reference)?),
+            ..manifest
+        },
         None => {
             let scratch = scratch.as_ref().map_err(|error| anyhow!("{}: {error}", unwritable()))?;
             write_files(reference, stamp, kind, &scratch.path().join("index"), progress)?
@@ -242,6 +244,19 @@ impl Manifest {
     }
 }
 
+/// What a copy of the reference keeps of its stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct SizeAndDate {
+    bytes: u64,
+    modified_ns: i64,
+}
+
+impl From<FileStamp> for SizeAndDate {
+    fn from(FileStamp { bytes, modified_ns, .. }: FileStamp) -> Self {
+        Self { bytes, modified_ns }
+    }
+}
+
 const MANIFEST: &str = ".logstep";
 /// The version of the aligner's files. A test fails if their bytes change and this does not.
 const FORMAT: u32 = 4;
@@ -294,7 +309,7 @@ fn write_files(
     }
     Ok(Manifest {
         format: FORMAT,
-        reference: stamp,
+        reference: stamp.into(),
         digest,
         fast_path: kind != IndexKind::Compact,
         lean: kind == IndexKind::Lean,
@@ -315,7 +330,7 @@ fn write_manifest(manifest: &Manifest, draft: &Path, reference: &Path) -> Result
 }
 
 /// `tar` and some file systems keep whole seconds only.
-fn same_time(now: FileStamp, then: FileStamp) -> bool {
+fn same_time(now: FileStamp, then: SizeAndDate) -> bool {
     let whole_seconds = then.modified_ns - then.modified_ns % 1_000_000_000;
     now.modified_ns == then.modified_ns || now.modified_ns == whole_seconds
 }

@@ -205,7 +205,7 @@ impl Script {
         };
         let (stamp, version) = read(&path, |file| {
             let stamp = FileStamp::from(&file.metadata()?);
-            let is_same = path == self.path && self.stamp.as_ref() == Some(&stamp);
+            let is_same = path == self.path && self.stamp.is_some_and(|it| it.is_like(stamp));
             Ok((stamp, if is_same { self.version.clone() } else { self.version_in(file)? }))
         })?;
         let how = if path == self.path { "changed while the job ran" } else { "differs by host" };

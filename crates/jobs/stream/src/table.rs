@@ -126,7 +126,12 @@ impl<'a> Table<'a> {
         Some(File {
             index,
             path: OsStr::from_bytes(self.heap.get(path as usize..path_end as usize)?).as_ref(),
-            stamp: FileStamp { bytes, modified_ns: modified_ns as i64, identity: None },
+            stamp: FileStamp {
+                bytes,
+                modified_ns: modified_ns as i64,
+                changed_ns: changed_ns as i64,
+                inode: 0,
+            },
             changed_ns: changed_ns as i64,
             excerpts: excerpts as u32,
             tasks: first..end,

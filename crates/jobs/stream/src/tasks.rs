@@ -142,7 +142,7 @@ impl Planner {
         }
         self.last_name.clone_from(&name);
         if survey.checksum.is_none() && stamp.bytes > SMALL_BYTES {
-            self.plan.identities.extend(stamp.identity.map(|identity| (name.clone(), identity)));
+            self.plan.identities.insert(name.clone(), (stamp.inode, stamp.changed_ns));
         }
         self.plan.inputs.push(Input { name, version, bytes: stamp.bytes, tasks: readers });
         // A line that this file leaves open may be its own task's, even if it shares that.
@@ -153,7 +153,7 @@ impl Planner {
             index,
             path,
             stamp,
-            changed_ns: stamp.changed_ns(),
+            changed_ns: stamp.changed_ns,
             excerpts,
             tasks,
             text_bytes: survey.bytes,

@@ -83,7 +83,7 @@ impl Archived {
         let (mut batches, mut times) = (Vec::new(), Vec::new());
         for set in sets {
             for ((path, stamp), version) in set.versions_left(folders)? {
-                let time = as_of(version, stamp.changed_ns());
+                let time = as_of(version, stamp.changed_ns);
                 // One of another version has been changed since the listing, which a rerun will notice.
                 if is_known(&time) || !files.has(version) {
                     continue;

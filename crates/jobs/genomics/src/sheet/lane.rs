@@ -61,8 +61,7 @@ impl Lane {
             Format::Fastq => Width::Wide,
             Format::Bam => Width::Narrow,
         };
-        let identities = Vec::from_iter(self.files.iter().map(|(_, stamp)| stamp.identity));
-        let identity = xxh3_64(&postcard::to_stdvec(&(&self.files, identities))?);
+        let identity = xxh3_64(&postcard::to_stdvec(&self.files)?);
         Ok(Item {
             files: self.files,
             excerpts: Vec::new(),

@@ -88,7 +88,7 @@ impl RowSet {
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = Vec::from_iter(paths.into_iter().zip(&mut stamps));
-            let changed_ns = files.iter().map(|(_, stamp)| stamp.changed_ns()).collect();
+            let changed_ns = files.iter().map(|(_, stamp)| stamp.changed_ns).collect();
             let (name, source) = (row.lane.clone(), self.source);
             Lane {
                 sample: row.sample,

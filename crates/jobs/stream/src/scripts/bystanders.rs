@@ -89,7 +89,7 @@ impl Bystander {
         if let Kind::File(path, planned) = &self.kind
             && let Ok(Some(found)) = look::metadata(path)
             && let found = FileStamp::from(&found)
-            && found != *planned
+            && !found.is_like(*planned)
             && (found.bytes != planned.bytes
                 || found.bytes > READ_BYTES
                 || has_been_edited(path, found, &self.setting.value))

@@ -224,6 +224,14 @@ impl Node {
         };
         let shown = self.late_date.filter(|(_, shows)| *shows <= executor::now());
         let modified = shown.map_or(self.modified, |(date, _)| date);
-        Metadata { kind, bytes, modified, mode: self.mode, owner: (0, 0), identity: (0, 0) }
+        Metadata {
+            kind,
+            bytes,
+            modified,
+            mode: self.mode,
+            owner: (0, 0),
+            identity: (0, 0),
+            is_offline: false,
+        }
     }
 }

@@ -1,0 +1,212 @@
+//! What has been read of a file, and whether the file still holds that.
+//!
+//! An answer is that of the bytes that were read. A [`Receipt`] has their checksum, and the file's
+//! stamp at the time. Later, one rule says what another stamp means:
+//!
+//! | The file has | [`Verdict`] |
+//! | --- | --- |
+//! | the same stamp | The work stands. |
+//! | another size | The file has changed. |
+//! | any other difference | It is in doubt, and is read again. Its checksum decides. |
+//!
+//! Nothing short of reading tells a `chmod` from an edit whose date was put back. The user can spare
+//! that reading: see [`Trust`].
+
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result};
+use logstep_io::fs::{self, File};
+use logstep_store::sum::{Sum, Summer};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    FileStamp, parallel,
+    stamp::{settled_metadata, unreadable},
+};
+
+/// The size of a request for an input's bytes. File servers such as Lustre's are slow with less.
+pub(crate) const REQUEST_BYTES: u64 = 4 << 20;
+
+/// A long stretch is summed in pieces of this size, a few at a time.
+const PIECE_BYTES: u64 = 16 * REQUEST_BYTES;
+const PIECES_AT_ONCE: usize = 4;
+
+/// One stretch of a file, as it was read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// That of the file at the time.
+    pub stamp: FileStamp,
+    /// Where the stretch starts.
+    pub offset: u64,
+    /// Its size and checksum. Without one the receipt is for the whole file, and a doubt counts as a change.
+    pub sum: Option<Sum>,
+}
+
+/// What a file's stamp says of the work that was done with an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The work is good.
+    Stands,
+    /// Only reading the file can tell.
+    InDoubt,
+    /// The file has other content.
+    Changed,
+}
+
+/// What has become of a file since its receipts were made.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Settled {
+    /// It holds what it did. Keeping these receipts in place of the old ones spares reading it again.
+    Stands(Vec<Receipt>),
+    /// It does not. The words that say how can follow its name.
+    Changed(String),
+    /// It is not there. Or it is in doubt, and would have to be recalled from tape.
+    Gone,
+}
+
+/// What the user has vouched for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trust {
+    /// `--trust-dates`: a file with its old size and date is unchanged.
+    pub dates: bool,
+    /// `--assume-unchanged`: the present version of each of these is as good as the one that was read.
+    pub assumed: Vec<PathBuf>,
+}
+
+impl Receipt {
+    /// Reads all of a file.
+    pub fn of_file(path: &Path) -> Result<Self> {
+        let stamp = FileStamp::of(path)?;
+        let sum = File::open(path).and_then(|file| sum_of(&file, 0..stamp.bytes));
+        Ok(Self { stamp, offset: 0, sum: Some(sum.with_context(|| unreadable(path))?) })
+    }
+
+    /// That of a file of which only the stamp is known.
+    pub fn without_sum(stamp: FileStamp) -> Self {
+        Self { stamp, offset: 0, sum: None }
+    }
+
+    /// The bytes that it is for.
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.sum.map_or(self.stamp.bytes, |sum| sum.bytes))
+    }
+
+    /// Sorts the receipts of one file, drops those that come twice, and joins neighbours of one stamp.
+    pub fn joined(mut receipts: Vec<Self>) -> Vec<Self> {
+        receipts.sort_by_key(|it| {
+            let FileStamp { changed_ns, inode, .. } = it.stamp;
+            (changed_ns, inode, it.offset, it.sum.map(|sum| (sum.bytes, sum.crc)))
+        });
+        receipts.dedup();
+        receipts.dedup_by(|next, last| match last.sum.zip(next.sum) {
+            Some((head, tail)) if last.stamp == next.stamp && last.range().end == next.offset => {
+                last.sum = Some(head.followed_by(tail));
+                true
+            }
+            _ => false,
+        });
+        receipts
+    }
+}
+
+impl Trust {
+    /// The rule, for the file at `path`, whose stamp `was` one and is `now` another. It reads nothing.
+    pub fn verdict(&self, path: &Path, was: FileStamp, now: FileStamp) -> Verdict {
+        if was == now || self.dates && was.is_like(now) || self.assumes(path) {
+            Verdict::Stands
+        } else if was.bytes != now.bytes {
+            Verdict::Changed
+        } else if now.bytes == 0 {
+            Verdict::Stands
+        } else {
+            Verdict::InDoubt
+        }
+    }
+
+    /// Whether `--assume-unchanged` names this file, by whatever path.
+    pub fn assumes(&self, path: &Path) -> bool {
+        let real = |path: &Path| fs::resolve(path).unwrap_or_else(|_| path.to_owned());
+        !self.assumed.is_empty() && {
+            let path = real(path);
+            self.assumed.iter().any(|assumed| real(assumed) == path)
+        }
+    }
+
+    /// What is left of it for changes that come after the user has given the command.
+    #[must_use]
+    pub fn for_later_changes(&self) -> Self {
+        Self { dates: self.dates, assumed: Vec::new() }
+    }
+
+    /// Holds the file at `path` against its `receipts`, and reads what is in doubt.
+    pub fn settle(&self, path: &Path, receipts: &[Receipt]) -> Result<Settled> {
+        let found = match settled_metadata(path) {
+            Err(error) if error.downcast_ref().is_some_and(is_absence) => return Ok(Settled::Gone),
+            found => found?,
+        };
+        let now = FileStamp::from(found);
+        if receipts.iter().any(|it| it.stamp != now) && self.assumes(path) {
+            return Ok(Settled::Stands(vec![Receipt::of_file(path)?]));
+        }
+        let (mut receipts, mut file) = (receipts.to_vec(), None);
+        for receipt in &mut receipts {
+            let was = receipt.stamp;
+            let changed = |how: &str| match was.is_like(now) {
+                true => Settled::Changed(how.to_owned()),
+                false => Settled::Changed(format!("was {was}, and is now {now}")),
+            };
+            match (self.verdict(path, was, now), receipt.sum) {
+                (Verdict::Stands, _) => {}
+                (Verdict::InDoubt, _) if found.is_offline => return Ok(Settled::Gone),
+                (Verdict::InDoubt, Some(sum)) => {
+                    let mut read = || match &file {
+                        Some(file) => sum_of(file, receipt.range()),
+                        None => sum_of(file.insert(File::open(path)?), receipt.range()),
+                    };
+                    if read().with_context(|| unreadable(path))? != sum {
+                        return Ok(changed("was edited, though it has its old size and date"));
+                    }
+                    receipt.stamp = now;
+                }
+                (Verdict::InDoubt, None) | (Verdict::Changed, _) => {
+                    return Ok(changed(
+                        "may have been edited: it has a new change time, and no checksum of it was \
+                         saved (if it is unchanged, give --trust-dates)",
+                    ));
+                }
+            }
+        }
+        Ok(Settled::Stands(receipts))
+    }
+}
+
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+fn sum_of(file: &File, bytes: Range<u64>) -> io::Result<Sum> {
+    let sum_of_piece = |&start: &u64| {
+        let end = bytes.end.min(start + PIECE_BYTES);
+        let mut buffer = vec![0; REQUEST_BYTES.min(end - start) as usize];
+        let mut summer = Summer::default();
+        for at in (start..end).step_by(REQUEST_BYTES as usize) {
+            let request = &mut buffer[..REQUEST_BYTES.min(end - at) as usize];
+            file.read_exact_at(request, at)?;
+            summer.add(request);
+        }
+        Ok(summer.sum())
+    };
+    match &Vec::from_iter(bytes.clone().step_by(PIECE_BYTES as usize))[..] {
+        [only] => sum_of_piece(only),
+        starts => parallel::map_on(PIECES_AT_ONCE, starts, sum_of_piece)
+            .into_iter()
+            .try_fold(Sum::default(), |all, piece| Ok(all.followed_by(piece?))),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -19,7 +19,8 @@ use logstep_io::{
 use logstep_timing::CANCELLATION;
 
 use crate::{
-    AppendSink, Item, Items, NamedOutputs, OutputFile, Setting, TaskId, Trust,
+    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Setting, TaskId, Trust,
+    Use, UseTable,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
 };
@@ -51,6 +52,7 @@ pub struct NodeContext {
     plan_data: Box<dyn AsRef<[u8]> + Send + Sync>,
     items: OnceLock<Arc<dyn Items>>,
     trust: OnceLock<Trust>,
+    uses: OnceLock<Arc<dyn UseTable>>,
     shared_dir: PathBuf,
     scratch_dir: PathBuf,
     threads: usize,
@@ -213,6 +215,24 @@ impl Context {
         self.node.inputs.lock().insert(task.0, checksum);
     }
 
+    /// Says what an attempt that has succeeded has used, in a job that is [watching](crate::Job::watching).
+    /// It fails, and notes nothing, if other work has used another version of some path.
+    pub fn note_uses(&self, uses: Vec<Use>) -> anyhow::Result<()> {
+        let Some(table) = self.node.uses.get().filter(|_| !uses.is_empty()) else { return Ok(()) };
+        self.await_storage(|| table.note_uses(uses, matches!(self.outputs, Outputs::Creates(_))))
+    }
+
+    /// Says that a process of such a job is about to change a shared path. That is then the job's own, and
+    /// may have many versions.
+    pub fn note_change(&self, path: &Path, change: Change) -> anyhow::Result<()> {
+        self.node.uses.get().map_or(Ok(()), |table| table.note_change(path, change))
+    }
+
+    /// The environment that such a job began with, if it has asked for that to be frozen.
+    pub fn environment(&self) -> anyhow::Result<Option<Arc<Environment>>> {
+        self.node.uses.get().map_or(Ok(None), |table| self.await_storage(|| table.environment()))
+    }
+
     /// Tells the report how much memory a command that this call has started holds.
     pub fn note_command_memory(&self, bytes: u64) {
         self.node.command_bytes.fetch_max(bytes, Ordering::Relaxed);
@@ -348,6 +368,7 @@ impl NodeContext {
             plan_data: Box::new(plan_data),
             items: OnceLock::new(),
             trust: OnceLock::new(),
+            uses: OnceLock::new(),
             shared_dir,
             scratch_dir,
             threads: threads.max(1),
@@ -367,6 +388,12 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_items(&self, items: Arc<dyn Items>) {
         self.items.get_or_init(|| items);
+    }
+
+    /// Says where [`Context::note_uses`] is to write. Only the first call counts.
+    #[doc(hidden)]
+    pub fn set_use_table(&self, table: Arc<dyn UseTable>) {
+        self.uses.get_or_init(|| table);
     }
 
     /// Sets what [`Context::trust`] gives. Only the first call counts.

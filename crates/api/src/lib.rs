@@ -17,6 +17,7 @@ mod checksum;
 mod computing;
 mod context;
 mod damage;
+mod environment;
 mod excuse;
 mod full_disk;
 mod handover;
@@ -30,6 +31,7 @@ mod plan;
 mod receipt;
 pub mod size;
 mod stamp;
+mod used;
 
 use std::path::{Path, PathBuf};
 
@@ -38,6 +40,7 @@ pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
 pub use damage::Damage;
+pub use environment::{Environment, is_host_variable};
 pub use excuse::Excuse;
 pub use full_disk::FullDisk;
 #[doc(hidden)]
@@ -58,6 +61,9 @@ pub use plan::{Binding, Input, Plan, Proportions, Setting};
 pub use receipt::{Receipt, Settled, Trust, Verdict};
 use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
+#[doc(hidden)]
+pub use used::UseTable;
+pub use used::{Aspect, Change, Use, Version, Watching};
 
 /// A MapReduce job. Every process builds its own from the same command line, so building one must
 /// be cheap and must not touch storage.
@@ -70,6 +76,11 @@ pub trait Job: Send + Sync + 'static {
     /// Once such a job has finished, `--overwrite` runs it again even if no change is seen. Without
     /// that option, the user is told that the output is the earlier one.
     fn uncompared(&self) -> Option<String> {
+        None
+    }
+
+    /// For a job that runs a user's own code, and tells [`Context::note_uses`] what that uses.
+    fn watching(&self) -> Option<Watching> {
         None
     }
 

@@ -1,0 +1,279 @@
+//! What a user's own code has used, as a watcher has seen it.
+//!
+//! A job that runs such code gives each attempt's uses to [`Context::note_uses`](crate::Context::note_uses).
+//! The engine keeps one table of them for the whole job, and holds every attempt, every host and every
+//! launch to one version of each path.
+
+#![allow(clippy::disallowed_methods, reason = "it looks at the files of real processes")]
+
+use std::{
+    collections::BTreeSet,
+    ffi::OsString,
+    fmt, fs,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context as _, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{Environment, FileStamp, Receipt, Trust, Verdict};
+
+/// What the engine must know of a job that runs a user's own code.
+#[derive(Clone, Debug, Default)]
+pub struct Watching {
+    /// Without this, the user has vouched for all paths, and earlier launches' tables are dropped.
+    pub is_watched: bool,
+    /// This process's environment, if the engine is to freeze it. See
+    /// [`Context::environment`](crate::Context::environment).
+    pub environment: Option<Environment>,
+    /// The variables that may differ, beside those that [always may](crate::is_host_variable).
+    pub host_variables: Vec<String>,
+    /// Variables that are as good as a part of the command. A resume with another value is refused,
+    /// where it would otherwise go on with the frozen one.
+    pub named_variables: Vec<String>,
+    /// Whether a finished job is refused once something that it has used has changed.
+    pub checks_finished: bool,
+}
+
+/// One version of one path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Use {
+    /// It is relative to the working folder, if it was named so.
+    #[serde(with = "any_path")]
+    pub path: PathBuf,
+    /// What was found there.
+    pub version: Version,
+}
+
+/// What a process has found at a path, or has left there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Version {
+    /// Nothing.
+    Absent,
+    /// The user may not look there.
+    Forbidden,
+    /// A folder, whatever it holds.
+    Folder,
+    /// A pipe, a socket or a device.
+    Special,
+    /// A regular file.
+    File {
+        /// It is for all of the file, and has a checksum unless that would have cost too much.
+        receipt: Receipt,
+        /// Without this it was only looked at, which shows no more than its size and date.
+        is_read: bool,
+    },
+    /// The names in a folder.
+    Listing(BTreeSet<OsString>),
+    /// Where a symbolic link leads.
+    Link(OsString),
+    /// A file that the process has written, with the size that it was left with.
+    Made {
+        /// That size.
+        bytes: u64,
+    },
+    /// A file that was open for reading and writing, and has changed by no write that was seen.
+    Updated,
+}
+
+/// A path has one version for each of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Aspect {
+    /// What it leads to.
+    Target,
+    /// See [`Version::Listing`].
+    Listing,
+    /// See [`Version::Link`].
+    Link,
+    /// See [`Version::Made`].
+    Made,
+}
+
+/// What a process is about to do to a path, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Change {
+    /// It opens a file for reading and writing, and may well only read it, as SQLite does.
+    Update,
+    /// It appends to a file, or makes a folder or a link.
+    Append,
+    /// It writes or replaces a file.
+    Write,
+    /// It removes it, or renames it away.
+    Remove,
+}
+
+/// The engine's side of a node's [`Context`](crate::Context), for a job that is [`Watching`].
+#[doc(hidden)]
+pub trait UseTable: Send + Sync {
+    fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()>;
+    fn note_change(&self, path: &Path, change: Change) -> Result<()>;
+    fn environment(&self) -> Result<Option<Arc<Environment>>>;
+}
+
+impl Use {
+    /// What is at its path now, in the same [`Aspect`]. A file is read only if it is in doubt.
+    pub fn now(&self, trust: &Trust) -> Result<Version> {
+        let path = &Path::new(".").join(&self.path);
+        let now = match self.version.aspect() {
+            Aspect::Listing => return Version::of_listing(path),
+            Aspect::Link => return Version::of_link(path),
+            Aspect::Target | Aspect::Made => Version::of(path)?,
+        };
+        let (&Version::File { receipt: was, is_read }, Some(stamp)) = (&self.version, now.stamp())
+        else {
+            return Ok(now);
+        };
+        let needs_sum = match trust.verdict(path, was.stamp, stamp) {
+            Verdict::Stands if was.stamp == stamp || !trust.assumes(path) => {
+                return Ok(self.version.clone());
+            }
+            verdict => verdict != Verdict::Changed && was.sum.is_some(),
+        };
+        let receipt = if needs_sum { Receipt::of_file(path)? } else { Receipt::without_sum(stamp) };
+        Ok(Version::File { receipt, is_read })
+    }
+
+    /// How another version of its path differs, if it does, in words that can follow the path. The names
+    /// in a folder that are not `of_note` make no difference.
+    pub fn difference(
+        &self,
+        now: &Version,
+        trust: &Trust,
+        of_note: &mut dyn FnMut(&Path) -> bool,
+    ) -> Option<String> {
+        let was = &self.version;
+        match (was, now) {
+            _ if was == now => None,
+            (Version::Listing(old), Version::Listing(new)) => {
+                let mut names = old.symmetric_difference(new);
+                let name = names.find(|name| of_note(&self.path.join(name)))?;
+                let how = if new.contains(name) { "now has" } else { "no longer has" };
+                Some(format!("{how} the entry {}", name.display()))
+            }
+            (
+                Version::File { receipt: old, is_read },
+                Version::File { receipt: new, is_read: now_read },
+            ) => {
+                let is_like = old.stamp.is_like(new.stamp);
+                match (old.sum.zip(new.sum), trust.verdict(&self.path, old.stamp, new.stamp)) {
+                    (Some((old, new)), _) if old == new => None,
+                    (Some(_), _) if is_like => {
+                        Some("has other content, though its old size and date".into())
+                    }
+                    (None, Verdict::Stands) => None,
+                    (None, _) if is_like => (*is_read && *now_read).then(|| {
+                        "may have been edited: it has a new change time, and is too large for a \
+                         checksum (if it is unchanged, give --trust-dates)"
+                            .into()
+                    }),
+                    _ => Some(format!("was {was}, and is now {now}")),
+                }
+            }
+            (Version::Made { .. }, Version::Made { .. }) => None,
+            (Version::Made { bytes }, _) => {
+                let is_whole = now.stamp().is_some_and(|it| it.bytes >= *bytes);
+                (!is_whole).then(|| format!("was {was}, and is now {now}"))
+            }
+            _ => Some(format!("was {was}, and is now {now}")),
+        }
+    }
+
+    /// Its path, for people.
+    pub fn name(&self) -> impl fmt::Display {
+        match self.path.as_os_str().is_empty() {
+            true => Path::new("the working folder").display(),
+            false => self.path.display(),
+        }
+    }
+}
+
+impl Version {
+    /// What a path leads to. A file is not read, and gets no checksum.
+    pub fn of(path: &Path) -> Result<Self> {
+        Self::found(path, fs::metadata(path), |found| match found.file_type() {
+            kind if kind.is_dir() => Self::Folder,
+            kind if kind.is_file() => {
+                Self::File { receipt: Receipt::without_sum((&found).into()), is_read: false }
+            }
+            _ => Self::Special,
+        })
+    }
+
+    /// The names in a folder, or else what is in its place.
+    pub fn of_listing(path: &Path) -> Result<Self> {
+        let names = fs::read_dir(path).and_then(|it| it.map(|it| Ok(it?.file_name())).collect());
+        Self::found(path, names, Self::Listing)
+    }
+
+    /// Where a link leads, or else what is in its place.
+    pub fn of_link(path: &Path) -> Result<Self> {
+        match fs::read_link(path) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => Self::of(path),
+            link => Self::found(path, link, |target| Self::Link(target.into())),
+        }
+    }
+
+    fn found<T>(
+        path: &Path,
+        found: io::Result<T>,
+        version: impl FnOnce(T) -> Self,
+    ) -> Result<Self> {
+        use ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+        const ELOOP: i32 = 40;
+        match found {
+            Err(error)
+                if matches!(error.kind(), NotFound | NotADirectory | InvalidFilename)
+                    || error.raw_os_error() == Some(ELOOP) =>
+            {
+                Ok(Self::Absent)
+            }
+            Err(error) if error.kind() == PermissionDenied => Ok(Self::Forbidden),
+            found => found.map(version).with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    /// That of a file.
+    pub fn stamp(&self) -> Option<FileStamp> {
+        if let Self::File { receipt, .. } = self { Some(receipt.stamp) } else { None }
+    }
+
+    /// Which question about its path it answers.
+    pub fn aspect(&self) -> Aspect {
+        match self {
+            Self::Listing(_) => Aspect::Listing,
+            Self::Link(_) => Aspect::Link,
+            Self::Made { .. } => Aspect::Made,
+            _ => Aspect::Target,
+        }
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Absent => write!(f, "absent"),
+            Self::Forbidden => write!(f, "out of this user's reach"),
+            Self::Folder | Self::Listing(_) => write!(f, "a folder"),
+            Self::Special => write!(f, "a pipe, a socket or a device"),
+            Self::File { receipt, .. } => write!(f, "{}", receipt.stamp),
+            Self::Link(target) => write!(f, "a link to {}", target.display()),
+            Self::Made { bytes } => write!(f, "written by a task, with {bytes} bytes"),
+            Self::Updated => write!(f, "being changed"),
+        }
+    }
+}
+
+/// Serde takes only paths that are UTF-8.
+mod any_path {
+    use super::*;
+
+    pub fn serialize<S: serde::Serializer>(path: &Path, to: S) -> Result<S::Ok, S::Error> {
+        path.as_os_str().serialize(to)
+    }
+
+    pub fn deserialize<'a, D: serde::Deserializer<'a>>(from: D) -> Result<PathBuf, D::Error> {
+        OsString::deserialize(from).map(PathBuf::from)
+    }
+}

@@ -1,0 +1,127 @@
+//! Which paths are the same for all hosts, and which are each host's own.
+
+use std::{
+    env, fs, io,
+    path::{Component, Path, PathBuf},
+};
+
+const SYSTEM: [&str; 12] = [
+    "/proc", "/sys", "/dev", "/run", "/etc", "/var", "/usr", "/lib", "/lib32", "/lib64", "/bin",
+    "/sbin",
+];
+const SCRATCH: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+
+/// Python checks these files against their sources, and the watcher sees that. Whoever comes first makes
+/// them, and users delete them at will.
+const BYTECODE: &str = "__pycache__";
+
+/// Sorts paths by the innermost of some folders that holds them.
+#[derive(Clone, Debug)]
+pub struct Folders {
+    working: PathBuf,
+    /// Of two with one path, the later counts.
+    known: Vec<(PathBuf, Kind)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Kind {
+    Shared,
+    /// The host's own, but a link in it may lead to something shared.
+    Scratch,
+    Ignored,
+}
+
+impl Folders {
+    /// All is shared but the system's folders, those for temporary files, and `host_paths`. The working
+    /// folder is shared even if it lies in one of those.
+    pub fn new(host_paths: &[PathBuf]) -> io::Result<Self> {
+        let mut folders = Self { working: env::current_dir()?, known: Vec::new() };
+        SYSTEM.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Ignored)));
+        SCRATCH.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Scratch)));
+        if let Some(folder) = env::var_os("TMPDIR").filter(|it| !it.is_empty()) {
+            folders.add(folder.as_ref(), Kind::Scratch);
+        }
+        folders.known.push((folders.working.clone(), Kind::Shared));
+        Ok(host_paths.iter().fold(folders, |folders, path| folders.ignoring(path)))
+    }
+
+    /// The same, with a folder that is shared wherever it lies, unless it is the host's own by name.
+    #[must_use]
+    pub fn sharing(mut self, folder: &Path) -> Self {
+        let before = self.known.len();
+        self.add(folder, Kind::Shared);
+        let added = self.known.len() - before;
+        self.known.rotate_right(added);
+        self
+    }
+
+    /// The same, without a file, or a folder and all below it.
+    #[must_use]
+    pub fn ignoring(mut self, path: &Path) -> Self {
+        self.add(path, Kind::Ignored);
+        self
+    }
+
+    fn add(&mut self, path: &Path, kind: Kind) {
+        let path = self.working.join(path);
+        self.known.push((without_dots(&path), kind));
+        self.known.push((with_real_folder(&path), kind));
+        self.known.extend(fs::canonicalize(&path).map(|real| (real, kind)));
+    }
+
+    pub(crate) fn working(&self) -> &Path {
+        &self.working
+    }
+
+    /// That of an absolute path.
+    pub(crate) fn kind_of(&self, path: &Path) -> Kind {
+        let path = without_dots(path);
+        if path.iter().any(|name| name == BYTECODE) {
+            return Kind::Ignored;
+        }
+        let holders = self.known.iter().filter(|(folder, _)| path.starts_with(folder));
+        holders.max_by_key(|(folder, _)| folder.as_os_str().len()).map_or(Kind::Shared, |it| it.1)
+    }
+}
+
+/// An absolute path with the links in its folders followed, if they exist.
+pub(crate) fn with_real_folder(path: &Path) -> PathBuf {
+    let real = || Some(fs::canonicalize(path.parent()?).ok()?.join(path.file_name()?));
+    real().unwrap_or_else(|| without_dots(path))
+}
+
+/// What an absolute path would be if there were no links.
+fn without_dots(path: &Path) -> PathBuf {
+    let mut plain = PathBuf::with_capacity(path.as_os_str().len());
+    for component in path.components() {
+        match component {
+            Component::ParentDir => drop(plain.pop()),
+            component => plain.push(component),
+        }
+    }
+    plain
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_innermost_folder_decides() {
+        let folders = Folders::new(&["/data/cache".into()]).unwrap();
+        let folders = folders.sharing("/var/project".as_ref()).sharing("/tmp".as_ref());
+        for (path, kind) in [
+            ("/data/table", Kind::Shared),
+            ("/data/cache/a", Kind::Ignored),
+            ("/data/cached", Kind::Shared),
+            ("/data/cache/../table", Kind::Shared),
+            ("/data/__pycache__/m.pyc", Kind::Ignored),
+            ("/usr/bin/sort", Kind::Ignored),
+            ("/var/project/m.sh", Kind::Shared),
+            ("/tmp/sort123", Kind::Scratch),
+            ("/dev/shm/a", Kind::Scratch),
+        ] {
+            assert_eq!(folders.kind_of(path.as_ref()), kind, "{path}");
+        }
+    }
+}

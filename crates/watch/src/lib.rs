@@ -1,0 +1,233 @@
+//! Observes what a user's processes use, and how they end.
+//!
+//! A [`Watcher`] traces one tree of processes with `ptrace`. A seccomp filter lets all system calls
+//! pass at full speed, but for the few that take a path, list a folder, send a signal or lay a pipe.
+//! So it sees into any program, in any language, and changes nothing in it.
+//!
+//! It answers two questions about an attempt: which version of each shared path it has
+//! [used](Watcher::take_uses), and whether any of its processes has met a [`Fault`]. The engine holds
+//! all attempts to one version of each path. See `journal/watching-jobs.md` for the reasons.
+
+mod fault;
+mod folders;
+mod paths;
+#[cfg(target_arch = "x86_64")]
+mod trace;
+mod tree;
+
+use std::{
+    io::{self, Read, Write},
+    os::{fd::OwnedFd, unix::process::CommandExt},
+    path::{Path, PathBuf},
+    process::{Command, ExitStatus, Stdio},
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result};
+use logstep_api::{Change, Context, Use};
+
+pub use crate::{fault::Fault, folders::Folders};
+use crate::{paths::Paths, tree::Tree};
+
+/// A watched process that looks for this path is let go, so that another watcher can attach to it.
+/// Until one has, each call of the process that the filter stops fails with `ENOSYS`.
+pub const RELEASE: &str = "/.logstep/release";
+
+/// A shell looks for a path that starts with this, and goes on with `${PIPESTATUS[*]}`, to say that a
+/// command has failed and that nothing tests its status.
+pub const STATUSES: &str = "/.logstep/statuses ";
+
+/// How a job that runs the user's code is held to one version of what that code uses.
+#[derive(clap::Args, Clone, Debug, Default)]
+#[group(id = "watching")]
+pub struct Options {
+    // Gains a job that runs where ptrace is forbidden or is needed by the task itself, and programs that
+    // look at very many paths run up to ten times as fast. Off, because an edited file or a killed
+    // process can then go unnoticed. Turn it on if the job asks for it. See journal/watching-jobs.md.
+    /// Do not watch the job's processes, where they cannot be traced. Only the inputs, the shared files
+    /// and the commands themselves are then compared: this is your word that nothing else changes
+    #[arg(long)]
+    pub unwatched: bool,
+
+    /// A variable that may differ between hosts and launches. The others keep the values that the job
+    /// began with
+    #[arg(long, value_name = "NAME")]
+    pub host_var: Vec<String>,
+
+    /// A file or folder that may differ between hosts and launches, as /tmp and /usr may
+    #[arg(long, value_name = "PATH")]
+    pub host_path: Vec<PathBuf>,
+}
+
+/// Is asked before a process changes a shared path, which is given without links in its folders. The
+/// process waits for the answer. An error with an `errno` is what its call then gets. Any other is a
+/// [`Fault`] too.
+pub type Gate = Box<dyn FnMut(&Path, Change) -> io::Result<()> + Send>;
+
+/// What a [`Watcher`] looks for.
+pub struct Rules {
+    /// Which paths it reports.
+    pub folders: Folders,
+    /// Whether the first process is a bash, in whose pipelines every stage must succeed.
+    pub judges_pipelines: bool,
+    /// Who is told of changes.
+    pub gate: Option<Gate>,
+}
+
+/// Watches a process and all that it starts, on a thread of its own.
+///
+/// They all die with the process that watches them, which must never wait for "any child". Dropping
+/// this leaves them running.
+pub struct Watcher {
+    pid: u32,
+    tree: Arc<Tree>,
+}
+
+impl Rules {
+    /// For processes that work for calls of a job, whose changes the engine is told of.
+    pub fn for_calls(folders: Folders, cx: &Context) -> Self {
+        let cx = cx.clone();
+        let gate = move |path: &Path, change| {
+            cx.note_change(path, change).map_err(|error| io::Error::other(format!("{error:#}")))
+        };
+        Self { folders, judges_pipelines: false, gate: Some(Box::new(gate)) }
+    }
+}
+
+impl Watcher {
+    /// Starts to watch a process that has one thread, and does nothing of note until it is told to.
+    ///
+    /// It must descend from this process, or have named it with `PR_SET_PTRACER`. If it is a child, the
+    /// watcher reaps it.
+    pub fn attach(pid: u32, rules: Rules) -> Result<Self> {
+        let Rules { folders, judges_pipelines, gate } = rules;
+        let tree = Arc::new(Tree::new(Paths::new(folders, gate)));
+        let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
+        thread::Builder::new()
+            .name("watcher".into())
+            .spawn(move || trace::run(pid.cast_signed(), judges_pipelines, &theirs, &report))
+            .context("cannot start a thread")?;
+        outcome.recv().context("the watcher has died")??;
+        Ok(Self { pid, tree })
+    }
+
+    /// Starts a command under watch, with these as its standard input, output and error. It inherits any
+    /// that is `None`. If the program cannot be run, the process says so and exits with 127.
+    ///
+    /// This forks, which is slow in a large process.
+    #[allow(unsafe_code)]
+    pub fn spawn(
+        mut command: Command,
+        streams: [Option<OwnedFd>; 3],
+        rules: Rules,
+    ) -> Result<Self> {
+        let [stdin, stdout, stderr] = streams.map(|it| it.map_or_else(Stdio::inherit, Stdio::from));
+        command.stdin(stdin).stdout(stdout).stderr(stderr);
+        let ((mut pids, mut their_pid), (mut their_leave, mut leave)) = (io::pipe()?, io::pipe()?);
+        // The library would wait for a child whose exec has failed, and so take its stops from the watcher.
+        let mut fork = Command::new(command.get_program());
+        let run_once_watched = move || {
+            let mut is_watched = [0];
+            their_pid.write_all(&std::process::id().to_le_bytes())?;
+            their_leave.read_exact(&mut is_watched)?;
+            if is_watched == [1] {
+                let error = command.exec();
+                let message = format!("cannot run {}: {error}\n", command.get_program().display());
+                _ = rustix::io::write(rustix::stdio::stderr(), message.as_bytes());
+                // SAFETY: it runs none of the parent's handlers.
+                unsafe { libc::_exit(127) }
+            }
+            Err(io::ErrorKind::PermissionDenied.into())
+        };
+        // SAFETY: it takes no lock but the allocator's, which the C library makes safe across a fork, and
+        // that for reading the environment, which the fork was made under.
+        unsafe { fork.pre_exec(run_once_watched) };
+        thread::scope(|scope| {
+            let attaching = scope.spawn(move || {
+                let mut pid = [0; 4];
+                pids.read_exact(&mut pid).ok()?;
+                let watcher = Self::attach(u32::from_le_bytes(pid), rules);
+                leave.write_all(&[watcher.is_ok().into()]).ok()?;
+                Some(watcher)
+            });
+            let started = fork.spawn();
+            drop(fork);
+            let watcher = attaching.join().ok().flatten().transpose()?;
+            started.context("cannot start a process")?;
+            watcher.context("a process has died as it started")
+        })
+    }
+
+    /// The id of the first process.
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    /// What an attempt has used, unless it does not count. It may wait for storage.
+    pub fn take(&self) -> Result<Vec<Use>> {
+        self.fault().map_or_else(|| self.take_uses(), |fault| Err(fault.into()))
+    }
+
+    /// The versions of all shared paths that have been used since this was last asked, and of the files
+    /// that are still open. A path that has changed meanwhile comes twice.
+    pub fn take_uses(&self) -> Result<Vec<Use>> {
+        self.tree.take_uses()
+    }
+
+    /// The first thing that has happened for which the processes' work does not count.
+    pub fn fault(&self) -> Option<Fault> {
+        self.tree.state().fault.clone()
+    }
+
+    /// Whether a process takes its signals in a way that the watcher cannot see, as by `sigwait`.
+    pub fn may_miss_signals(&self) -> bool {
+        self.tree.state().may_miss_signals
+    }
+
+    /// Whether a process has tried to trace another, as gdb and strace do, which fails under watch.
+    pub fn has_met_tracer(&self) -> bool {
+        self.tree.state().has_met_tracer
+    }
+
+    /// How the first process has ended, once it has, and all stages of its pipelines have too. A stage
+    /// in the background is sure to be known only once the shell's output has ended.
+    pub fn status(&self) -> Option<ExitStatus> {
+        self.wait(Duration::ZERO)
+    }
+
+    /// Waits for the [status](Self::status), up to a limit.
+    pub fn wait(&self, limit: Duration) -> Option<ExitStatus> {
+        self.tree.wait_until(limit, |state| state.outcome().is_some()).outcome()
+    }
+
+    /// Kills all the processes. They need no more time than the system call that each is in.
+    pub fn kill(&self) {
+        self.tree.kill();
+    }
+
+    /// Waits until all the processes have ended, up to a limit.
+    pub fn await_end(&self, limit: Duration) {
+        drop(self.tree.wait_until(limit, |state| state.threads.is_empty()));
+    }
+}
+
+/// Fails if processes cannot be watched on this host.
+pub fn check() -> Result<()> {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", ":"]).env_clear();
+    let rules = Rules { folders: Folders::new(&[])?, judges_pipelines: false, gate: None };
+    let watcher = Watcher::spawn(command, [None, None, None], rules)?;
+    watcher.await_end(Duration::MAX);
+    watcher.fault().map_or(Ok(()), |fault| Err(fault.into()))
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+mod trace {
+    use super::*;
+
+    pub fn run(_: i32, _: bool, _: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
+        _ = report.send(Err(Fault::Unwatchable("this is not an x86-64 processor".into())));
+    }
+}

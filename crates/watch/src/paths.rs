@@ -1,0 +1,313 @@
+//! The record of what some processes have done with shared paths.
+//!
+//! A path is looked at just before its first use, and again when the record is taken. If the two agree,
+//! the processes have seen that version.
+
+use std::{
+    collections::{HashMap, HashSet},
+    fs, io, mem,
+    path::{Path, PathBuf},
+    sync::{LazyLock, Mutex, PoisonError},
+};
+
+use anyhow::Result;
+use logstep_api::{Change, FileStamp, Receipt, Use, Version};
+
+use crate::{
+    Gate,
+    folders::{Folders, Kind, with_real_folder},
+};
+
+/// A file of up to this size gets a checksum when it is opened, so that a copy or a `touch` is no change.
+/// Each node reads it once for that, though the program may need only a little of it.
+const SUMMED_IF_READ_BYTES: u64 = 64 << 20;
+/// The same for one that is only looked at, as Python does at the source of a module that it has cached.
+const SUMMED_IF_SEEN_BYTES: u64 = 256 << 10;
+
+/// So many checksums are kept for later attempts.
+const KEPT_SUMS: usize = 1 << 16;
+
+/// What a system call does with a path.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Access {
+    /// It asks for its metadata, or enters it.
+    Look,
+    /// It asks whether it is a link, or where that leads.
+    LookAtLink,
+    /// It reads or runs it.
+    Read,
+    /// It asks for the names in it.
+    List,
+    /// It opens it, and does these things if it is there and if it is not. `None` only reads.
+    Open { present: Option<Change>, absent: Option<Change> },
+    /// It makes, replaces or removes the name itself, and follows no link there.
+    Name { present: Option<Change>, absent: Option<Change> },
+}
+
+/// A path as a process has named it.
+pub struct Named {
+    pub absolute: PathBuf,
+    pub was_relative: bool,
+}
+
+/// Why a call is not to go on as it is.
+pub enum Trouble {
+    /// The gate has said so.
+    Refused(io::Error),
+    Storage(anyhow::Error),
+}
+
+pub struct Paths {
+    folders: Folders,
+    gate: Option<Gate>,
+    /// Each with its version at the first use, and whether it has been opened.
+    seen: HashMap<PathBuf, (Version, bool)>,
+    /// Each with the folder's stamp at the time.
+    listed: HashMap<PathBuf, Option<FileStamp>>,
+    links: HashSet<PathBuf>,
+    /// What needs no second look.
+    uses: Vec<Use>,
+    /// By their real paths.
+    changed: HashMap<PathBuf, Change>,
+    /// The real path of each file that has been opened and may still be, with its name.
+    open: HashMap<PathBuf, PathBuf>,
+    /// The real paths of those that are open for reading and writing.
+    updatable: HashSet<PathBuf>,
+}
+
+impl Paths {
+    pub fn new(folders: Folders, gate: Option<Gate>) -> Self {
+        Self {
+            folders,
+            gate,
+            seen: HashMap::new(),
+            listed: HashMap::new(),
+            links: HashSet::new(),
+            uses: Vec::new(),
+            changed: HashMap::new(),
+            open: HashMap::new(),
+            updatable: HashSet::new(),
+        }
+    }
+
+    /// Notes what a call is about to do.
+    pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
+        let Some(path) = self.shared_name(named, access) else { return Ok(()) };
+        let noted = match access {
+            Access::Look => self.look(&path, false),
+            Access::LookAtLink => self.note_link(&path).and_then(|()| self.look(&path, false)),
+            Access::Read => self.look(&path, true),
+            Access::List => self.list(path),
+            Access::Open { present, absent } | Access::Name { present, absent } => {
+                let follows = matches!(access, Access::Open { .. });
+                match self.real_target(&path, follows) {
+                    // A device, a pipe or a folder holds nothing that opening it could change.
+                    (_, Some(kind)) if follows && !kind.is_file() => {}
+                    (real, kind) => {
+                        let change = if kind.is_some() { present } else { absent };
+                        if change.map_or(Ok(false), |change| self.change(real, change))? {
+                            return Ok(());
+                        }
+                    }
+                }
+                self.look(&path, follows)
+            }
+        };
+        noted.map_err(Trouble::Storage)
+    }
+
+    /// Whether a write to some open file may be the first to one that could have been only read.
+    pub fn has_updatable(&self) -> bool {
+        !self.updatable.is_empty()
+    }
+
+    /// Notes that a call is about to write to an open file.
+    pub fn note_write(&mut self, real: PathBuf) -> Result<(), Trouble> {
+        if self.updatable.contains(&real) {
+            self.change(real, Change::Write)?;
+        }
+        Ok(())
+    }
+
+    /// Ends one record, and starts the next with the files that some `threads` still have open.
+    pub fn take(&mut self, threads: &[i32]) -> Result<Vec<Use>> {
+        for (path, stamp) in mem::take(&mut self.listed) {
+            if self.stamp_of_folder(&path) != stamp {
+                self.list(path)?;
+            }
+        }
+        let mut uses = mem::take(&mut self.uses);
+        for (path, (first, is_read)) in mem::take(&mut self.seen) {
+            let now = self.version_of(&path, is_read, Some(&first))?;
+            if self.is_changed(&path) {
+                continue;
+            }
+            if now != first && self.updatable.contains(&self.real_target(&path, true).0) {
+                uses.push(Use { path, version: Version::Updated });
+                continue;
+            }
+            uses.extend((now != first).then(|| Use { path: path.clone(), version: first }));
+            uses.push(Use { path, version: now });
+        }
+        uses.retain(|it| !self.is_changed(&it.path));
+        for (real, _) in mem::take(&mut self.changed) {
+            if let Some(file) = fs::symlink_metadata(&real).ok().filter(|it| it.is_file()) {
+                let path = real.strip_prefix(self.folders.working()).unwrap_or(&real).to_owned();
+                uses.push(Use { path, version: Version::Made { bytes: file.len() } });
+            }
+        }
+        self.listed.clear();
+        self.links.clear();
+        self.carry_over_open_files(threads, &uses);
+        Ok(uses)
+    }
+
+    /// A worker may read on from such a file in its next call, and name it no more.
+    fn carry_over_open_files(&mut self, threads: &[i32], uses: &[Use]) {
+        if self.open.is_empty() {
+            return;
+        }
+        let tables = threads.iter().flat_map(|it| fs::read_dir(format!("/proc/{it}/fd")));
+        let held: HashSet<_> =
+            tables.flatten().flatten().flat_map(|it| fs::read_link(it.path())).collect();
+        self.open.retain(|real, _| held.contains(real));
+        self.updatable.retain(|real| held.contains(real));
+        let names: HashSet<_> = self.open.values().collect();
+        for Use { path, version } in uses {
+            if matches!(version, Version::File { .. }) && names.contains(path) {
+                self.seen.insert(path.clone(), (version.clone(), true));
+            }
+        }
+    }
+
+    /// The name by which the record knows a path, unless it is the host's own. A relative name stays
+    /// relative, so that saved work can be moved together with the working folder.
+    fn shared_name(&self, named: &Named, access: Access) -> Option<PathBuf> {
+        let Named { absolute, was_relative } = named;
+        match self.folders.kind_of(absolute) {
+            Kind::Ignored => None,
+            Kind::Scratch => {
+                let follows = !matches!(access, Access::Name { .. });
+                let (real, _) = self.real_target(absolute, follows);
+                (self.folders.kind_of(&real) == Kind::Shared).then_some(real)
+            }
+            Kind::Shared => match absolute.strip_prefix(self.folders.working()) {
+                Ok(within) if *was_relative => Some(within.components().collect()),
+                _ => Some(absolute.components().collect()),
+            },
+        }
+    }
+
+    /// The real path of what a call would act on, and its kind if it exists.
+    fn real_target(&self, path: &Path, follows: bool) -> (PathBuf, Option<fs::FileType>) {
+        let absolute = self.folders.working().join(path);
+        let real = follows.then(|| fs::canonicalize(&absolute).ok()).flatten();
+        let real = real.unwrap_or_else(|| with_real_folder(&absolute));
+        let kind = fs::symlink_metadata(&real).ok().map(|it| it.file_type());
+        (real, kind)
+    }
+
+    /// Says whether the path is now the processes' own.
+    fn change(&mut self, real: PathBuf, change: Change) -> Result<bool, Trouble> {
+        if self.changed.get(&real).is_some_and(|&earlier| earlier >= change) {
+            return Ok(true);
+        }
+        self.gate.as_mut().map_or(Ok(()), |gate| gate(&real, change)).map_err(Trouble::Refused)?;
+        if change == Change::Update {
+            self.updatable.insert(real);
+            return Ok(false);
+        }
+        self.updatable.remove(&real);
+        self.changed.insert(real, change);
+        Ok(true)
+    }
+
+    /// Whether the processes have changed it, or a folder that holds it. The engine looks more closely
+    /// at what is reached through a link.
+    fn is_changed(&self, path: &Path) -> bool {
+        !self.changed.is_empty()
+            && self.folders.working().join(path).ancestors().any(|it| self.changed.contains_key(it))
+    }
+
+    fn look(&mut self, path: &Path, is_read: bool) -> Result<()> {
+        let earlier = self.seen.get(path);
+        if earlier.is_some_and(|&(_, was_read)| was_read || !is_read) || self.is_changed(path) {
+            return Ok(());
+        }
+        let version = self.version_of(path, is_read, None)?;
+        match version {
+            // What is named from a folder does not show the links by which that was reached.
+            Version::Folder => {
+                let working = self.folders.working().to_owned();
+                let mut folders = path.ancestors().take_while(|it| !working.starts_with(it));
+                folders.try_for_each(|folder| self.note_link(folder))?;
+            }
+            Version::File { .. } if is_read => {
+                self.open.insert(self.real_target(path, true).0, path.to_owned());
+            }
+            _ => {}
+        }
+        if let Some((first, _)) = self.seen.insert(path.to_owned(), (version.clone(), is_read))
+            && (first.stamp() != version.stamp() || first.stamp().is_none() && first != version)
+        {
+            self.uses.push(Use { path: path.to_owned(), version: first });
+        }
+        Ok(())
+    }
+
+    fn note_link(&mut self, path: &Path) -> Result<()> {
+        if self.links.insert(path.to_owned())
+            && let version @ Version::Link(_) =
+                Version::of_link(&self.folders.working().join(path))?
+        {
+            self.uses.push(Use { path: path.to_owned(), version });
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, path: PathBuf) -> Result<()> {
+        if !self.listed.contains_key(&path) && !self.is_changed(&path) {
+            self.listed.insert(path.clone(), self.stamp_of_folder(&path));
+            let folder = self.folders.working().join(&path);
+            if let Version::Listing(mut names) = Version::of_listing(&folder)? {
+                names.retain(|name| self.folders.kind_of(&folder.join(name)) == Kind::Shared);
+                self.uses.push(Use { path, version: Version::Listing(names) });
+            }
+        }
+        Ok(())
+    }
+
+    fn stamp_of_folder(&self, path: &Path) -> Option<FileStamp> {
+        fs::metadata(self.folders.working().join(path)).ok().map(|it| FileStamp::from(&it))
+    }
+
+    /// What is at a path now. It is the `earlier` version if that has the same stamp.
+    fn version_of(&self, path: &Path, is_read: bool, earlier: Option<&Version>) -> Result<Version> {
+        let path = self.folders.working().join(path);
+        let version = Version::of(&path)?;
+        let Some(stamp) = version.stamp() else { return Ok(version) };
+        if let Some(earlier) = earlier.filter(|it| it.stamp() == Some(stamp)) {
+            return Ok(earlier.clone());
+        }
+        let limit = if is_read { SUMMED_IF_READ_BYTES } else { SUMMED_IF_SEEN_BYTES };
+        let summed = (stamp.bytes <= limit).then(|| receipt_of(&path, stamp)).flatten();
+        Ok(Version::File { receipt: summed.unwrap_or(Receipt::without_sum(stamp)), is_read })
+    }
+}
+
+/// Sums a file, unless this process has summed that version before. One that cannot be read is known by
+/// its stamp alone, which is the stricter way.
+fn receipt_of(path: &Path, stamp: FileStamp) -> Option<Receipt> {
+    static SUMMED: LazyLock<Mutex<HashMap<PathBuf, Receipt>>> = LazyLock::new(Mutex::default);
+    let summed = || SUMMED.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(&receipt) = summed().get(path).filter(|it| it.stamp == stamp) {
+        return Some(receipt);
+    }
+    let receipt = Receipt::of_file(path).ok()?;
+    let mut summed = summed();
+    if summed.len() >= KEPT_SUMS {
+        summed.clear();
+    }
+    summed.insert(path.to_owned(), receipt);
+    Some(receipt)
+}

@@ -1,0 +1,333 @@
+//! The thread that traces a tree of processes.
+
+mod calls;
+mod mounts;
+mod pipelines;
+mod signals;
+mod tracee;
+
+use std::{
+    collections::{HashMap, HashSet},
+    ffi::OsStr,
+    fs, io,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt, process::ExitStatusExt},
+    path::{Path, PathBuf},
+    process::ExitStatus,
+    rc::Rc,
+    sync::mpsc,
+};
+
+use logstep_api::Change;
+
+use self::{
+    calls::{Call, Target},
+    mounts::Container,
+    pipelines::Pipelines,
+    signals::Signals,
+    tracee::{Stop, Tracee},
+};
+use crate::{
+    Fault, RELEASE, STATUSES,
+    paths::{Access, Named, Trouble},
+    tree::Tree,
+};
+
+/// Attaches to a process, reports how that went, and follows it until all its descendants have ended.
+pub fn run(first: i32, is_shell: bool, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
+    if let Err(error) = Tracee(first).seize(&calls::filter()) {
+        let why = format!(
+            "ptrace or seccomp is refused ({error}), as under a debugger, in some containers, or if \
+             kernel.yama.ptrace_scope is 2 or 3"
+        );
+        _ = report.send(Err(Fault::Unwatchable(why)));
+        return;
+    }
+    let mut tracer = Tracer {
+        first,
+        tree,
+        threads: HashMap::new(),
+        early: HashSet::new(),
+        signals: Signals::default(),
+        pipelines: Pipelines::default(),
+    };
+    let program = Rc::from(if is_shell { "bash" } else { "the first process" });
+    let process = if is_shell { first } else { Tracee(first).process_and_parent().0 };
+    tracer.add(first, Thread { process, program, is_shell, container: None });
+    match is_shell {
+        true => {
+            tracer.pipelines.ignore_streams_of(Tracee(first));
+            tracer.note_program(Tracee(first));
+        }
+        false => tracer.note_open_files(Tracee(first)),
+    }
+    _ = report.send(Ok(()));
+    while let Some((tracee, stop)) = Tracee::next_stop() {
+        tracer.handle(tracee, stop);
+    }
+}
+
+struct Tracer<'a> {
+    first: i32,
+    tree: &'a Tree,
+    threads: HashMap<i32, Thread>,
+    /// Threads that have been met before their parents have told of them.
+    early: HashSet<i32>,
+    signals: Signals,
+    pipelines: Pipelines,
+}
+
+#[derive(Clone)]
+struct Thread {
+    process: i32,
+    /// For messages.
+    program: Rc<str>,
+    /// Whether it is the shell whose pipelines are judged, or a fork of that.
+    is_shell: bool,
+    /// Set if it sees other mounts than the watcher.
+    container: Option<Rc<Container>>,
+}
+
+impl Tracer<'_> {
+    fn handle(&mut self, tracee: Tracee, stop: Stop) {
+        if !self.threads.contains_key(&tracee.0) {
+            self.early.insert(tracee.0);
+            let (process, parent) = tracee.process_and_parent();
+            self.add_child(tracee.0, if process == tracee.0 { parent } else { process }, process);
+        }
+        match stop {
+            Stop::Ended(status) => return self.handle_end(tracee, status),
+            Stop::JobControl => return tracee.stay_stopped(),
+            Stop::Signal(signal) => {
+                self.handle_signal(tracee, signal);
+                return tracee.resume(signal);
+            }
+            Stop::Call => self.handle_call(tracee),
+            Stop::Started { child, may_be_thread } if !self.early.remove(&child) => {
+                let process =
+                    if may_be_thread { Tracee(child).process_and_parent().0 } else { child };
+                self.add_child(child, tracee.0, process);
+            }
+            Stop::Executed { by } => self.handle_exec(tracee, by),
+            Stop::Started { .. } | Stop::Other => {}
+        }
+        tracee.resume(0);
+    }
+
+    fn add_child(&mut self, id: i32, parent: i32, process: i32) {
+        let thread = match self.threads.get(&parent) {
+            Some(parent) => Thread { process, ..parent.clone() },
+            None => {
+                Thread { process, program: "a process".into(), is_shell: false, container: None }
+            }
+        };
+        self.signals.handle_start(id, self.threads.get(&parent).map(|it| it.process));
+        self.add(id, thread);
+    }
+
+    fn add(&mut self, id: i32, thread: Thread) {
+        self.threads.insert(id, thread);
+        self.tree.add_thread(id);
+    }
+
+    fn forget(&mut self, id: i32) {
+        self.threads.remove(&id);
+        self.signals.forget(id);
+        self.tree.update(|state| _ = state.threads.remove(&id));
+    }
+
+    fn handle_call(&mut self, tracee: Tracee) {
+        let Some((number, arguments)) = tracee.call() else { return };
+        let Thread { process, is_shell, .. } = self.threads[&tracee.0];
+        let noted = match calls::decode(tracee, number, arguments) {
+            Call::Paths(targets) => {
+                targets.into_iter().flatten().try_for_each(|it| self.handle_path(tracee, it))
+            }
+            Call::Write { descriptor } if self.tree.paths().has_updatable() => {
+                let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
+                file.map_or(Ok(()), |file| self.tree.paths().note_write(file))
+            }
+            Call::Write { .. } | Call::Harmless => Ok(()),
+            Call::Duplicate { from, to } => {
+                if is_shell {
+                    self.pipelines.handle_duplicate(tracee, from, to);
+                    self.publish_stages();
+                }
+                Ok(())
+            }
+            Call::Kill { whom, signal } => {
+                let processes = self.threads.iter().map(|(&id, thread)| (id, thread.process));
+                return self.signals.handle_kill(tracee, process, whom, signal, processes);
+            }
+            Call::DieWithParent => return self.signals.handle_tie_to_parent(process),
+            Call::AwaitSignals => return self.tree.state().may_miss_signals = true,
+            Call::Trace => return self.tree.state().has_met_tracer = true,
+            Call::Hides(how) => return self.give_up_on(tracee, how),
+        };
+        match noted {
+            Ok(()) => {}
+            Err(Trouble::Storage(error)) => {
+                self.tree.note_fault(Fault::Storage(format!("{error:#}")))
+            }
+            Err(Trouble::Refused(error)) => {
+                tracee.fail_call(error.raw_os_error().unwrap_or_else(|| {
+                    self.tree.note_fault(Fault::Storage(error.to_string()));
+                    libc::EIO
+                }));
+            }
+        }
+    }
+
+    fn handle_path(&mut self, tracee: Tracee, target: Target) -> Result<(), Trouble> {
+        let name = match target.name.map(|address| tracee.read_string(address)) {
+            None => Vec::new(),
+            Some(Ok(name)) if name.is_empty() && !target.is_run => return Ok(()),
+            Some(Ok(name)) => name,
+            Some(Err(error)) => {
+                if error.kind() == io::ErrorKind::PermissionDenied {
+                    self.give_up_on(tracee, "has made its memory unreadable");
+                }
+                // Otherwise the call itself fails.
+                return Ok(());
+            }
+        };
+        if name == RELEASE.as_bytes() {
+            tracee.release();
+            self.forget(tracee.0);
+            return Ok(());
+        }
+        if let Some(statuses) = name.strip_prefix(STATUSES.as_bytes()) {
+            let statuses = String::from_utf8_lossy(statuses);
+            self.pipelines.judge_last_stage(tracee, &statuses);
+            self.publish_stages();
+            return Ok(());
+        }
+        let Some(named) = self.locate(tracee, target.folder, OsStr::from_bytes(&name).as_ref())
+        else {
+            return Ok(());
+        };
+        if target.is_run
+            && gains_rights(&named.absolute)
+            && !tracee.has_own("user").unwrap_or(false)
+        {
+            let program = named.absolute.display();
+            let why = format!("{program} is setuid, and would run without its rights");
+            self.tree.note_fault(Fault::Unwatchable(why));
+        }
+        self.tree.paths().note(&named, target.access)
+    }
+
+    /// Where a name leads from an open folder, or from the working folder.
+    fn locate(&self, tracee: Tracee, folder: i32, name: &Path) -> Option<Named> {
+        let (absolute, was_relative) = match name.is_absolute() {
+            true => (name.to_owned(), false),
+            false => (tracee.file(folder)?.join(name), true),
+        };
+        let absolute = match &self.threads[&tracee.0].container {
+            Some(container) if !was_relative => container.host_path(&absolute),
+            _ => self.host_path(tracee, absolute),
+        };
+        Some(Named { absolute: absolute?, was_relative })
+    }
+
+    /// The watcher's own name for a path that `/proc` has given, if it has one.
+    fn host_path(&self, tracee: Tracee, shown: PathBuf) -> Option<PathBuf> {
+        match &self.threads[&tracee.0].container {
+            Some(container) => container.host_path(&container.within(&shown)?),
+            None => Some(shown),
+        }
+    }
+
+    /// The thread that has run a program takes the id of its process.
+    fn handle_exec(&mut self, tracee: Tracee, by: i32) {
+        if by != tracee.0 {
+            self.forget(by);
+        }
+        let container = Container::of(tracee).unwrap_or_else(|error| {
+            if error.kind() == io::ErrorKind::PermissionDenied {
+                self.give_up_on(tracee, "runs a program that may not be read");
+            }
+            None
+        });
+        let (program, container) = (tracee.name().into(), container.map(Rc::new));
+        self.threads
+            .insert(tracee.0, Thread { process: tracee.0, program, is_shell: false, container });
+        self.note_program(tracee);
+    }
+
+    /// The kernel opens the interpreter of a script by itself.
+    fn note_program(&self, tracee: Tracee) {
+        let program = tracee.program().and_then(|it| self.host_path(tracee, it));
+        program.into_iter().for_each(|program| self.note_open(program, Access::Read));
+    }
+
+    /// A fork may read from files that its parent has opened.
+    fn note_open_files(&self, tracee: Tracee) {
+        let update = Access::Open { present: Some(Change::Update), absent: None };
+        for link in fs::read_dir(tracee.entry("fd")).into_iter().flatten().flatten() {
+            let access = match link.metadata().map(|it| it.mode() & 0o600) {
+                Ok(0o400) => Access::Read,
+                Ok(0o600) => update,
+                _ => continue,
+            };
+            let is_file = fs::metadata(link.path()).is_ok_and(|it| it.is_file() && it.nlink() > 0);
+            let file = fs::read_link(link.path()).ok().filter(|_| is_file);
+            file.into_iter().for_each(|file| self.note_open(file, access));
+        }
+    }
+
+    fn note_open(&self, absolute: PathBuf, access: Access) {
+        let noted = self.tree.paths().note(&Named { absolute, was_relative: false }, access);
+        if let Err(Trouble::Storage(error)) = noted {
+            self.tree.note_fault(Fault::Storage(format!("{error:#}")));
+        }
+    }
+
+    fn handle_signal(&mut self, tracee: Tracee, signal: i32) {
+        let Thread { process, ref program, .. } = self.threads[&tracee.0];
+        if signal == libc::SIGPIPE {
+            let is_from_pipe = self.pipelines.handle_broken_pipe(tracee);
+            self.signals.handle_broken_pipe(process, is_from_pipe);
+        }
+        if self.signals.is_from_outside(tracee, process, signal) {
+            self.tree.note_fault(Fault::Signalled { program: program.to_string(), signal });
+        }
+    }
+
+    fn handle_end(&mut self, tracee: Tracee, status: ExitStatus) {
+        let Thread { process, ref program, .. } = self.threads[&tracee.0];
+        if process == tracee.0 {
+            let program = program.to_string();
+            let is_meant = self.signals.was_ended_by_task(process, status);
+            self.pipelines.handle_end(process, &program, status, is_meant);
+            match status.signal().filter(|&signal| self.signals.is_fault(process, signal)) {
+                Some(signal @ libc::SIGKILL) if !self.signals.has_killed_itself(process) => {
+                    self.tree.note_fault(Fault::Signalled { program, signal });
+                }
+                Some(_) => self.tree.note_fault(Fault::Crashed { program, status }),
+                None => {}
+            }
+            self.publish_stages();
+        }
+        if tracee.0 == self.first {
+            self.tree.state().status.get_or_insert(status);
+        }
+        self.forget(tracee.0);
+    }
+
+    fn publish_stages(&mut self) {
+        self.pipelines.take_failure().into_iter().for_each(|fault| self.tree.note_fault(fault));
+        self.tree.state().has_running_stages = self.pipelines.has_running_stages();
+    }
+
+    fn give_up_on(&self, tracee: Tracee, how: &str) {
+        let program = &self.threads[&tracee.0].program;
+        self.tree.note_fault(Fault::Unwatchable(format!("`{program}` {how}")));
+    }
+}
+
+/// Whether running a program would make a process another user, which no traced process may become.
+fn gains_rights(program: &Path) -> bool {
+    let me = rustix::process::geteuid();
+    let is_setuid = |it: fs::Metadata| it.mode() & libc::S_ISUID != 0 && it.uid() != me.as_raw();
+    fs::metadata(program).is_ok_and(is_setuid)
+}

@@ -1,0 +1,194 @@
+//! The system calls that are stopped, and what each means.
+
+use libc::*;
+use logstep_api::Change;
+
+use super::tracee::{Tracee, number_in};
+use crate::paths::Access;
+
+/// The calls that are always stopped.
+#[rustfmt::skip]
+const STOPPED: [c_long; 44] = [
+    SYS_openat, SYS_open, SYS_openat2, SYS_creat, SYS_execve, SYS_execveat, SYS_stat, SYS_lstat,
+    SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_chdir, SYS_getdents,
+    SYS_getdents64, SYS_truncate, SYS_ftruncate, SYS_pwrite64, SYS_mkdir, SYS_mkdirat, SYS_mknod,
+    SYS_mknodat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink,
+    SYS_symlinkat, SYS_unlink, SYS_unlinkat, SYS_rmdir, SYS_kill, SYS_tkill, SYS_tgkill,
+    SYS_rt_sigqueueinfo, SYS_pidfd_send_signal, SYS_rt_sigtimedwait, SYS_signalfd4, SYS_dup2,
+    SYS_seccomp, SYS_ptrace, SYS_prctl,
+];
+
+/// The calls that are stopped unless they ask about an open file, each with the place of its flags.
+const STATS: [(c_long, u32); 2] = [(SYS_newfstatat, 3), (SYS_statx, 2)];
+
+const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+/// The calls of x32 programs have this bit in their numbers.
+const X32: u32 = 0x4000_0000;
+
+const CREATE: Access = Access::Name { present: None, absent: Some(Change::Append) };
+const REPLACE: Access = Access::Name { present: Some(Change::Write), absent: Some(Change::Write) };
+const REMOVE: Access = Access::Name { present: Some(Change::Remove), absent: None };
+
+/// What a stopped call is about to do.
+pub enum Call {
+    Paths([Option<Target>; 2]),
+    /// It changes an open file, in the ways that databases do.
+    Write {
+        descriptor: i32,
+    },
+    Duplicate {
+        from: i32,
+        to: i32,
+    },
+    Kill {
+        whom: Whom,
+        signal: i32,
+    },
+    /// It asks to be killed when its parent ends.
+    DieWithParent,
+    /// It takes signals without their being delivered.
+    AwaitSignals,
+    Trace,
+    /// It puts calls out of the watcher's sight, in the way described.
+    Hides(&'static str),
+    Harmless,
+}
+
+/// A path among a call's arguments.
+pub struct Target {
+    /// The descriptor that a relative name starts from.
+    pub folder: i32,
+    /// The name's address. Without one, the descriptor itself is meant.
+    pub name: Option<u64>,
+    pub access: Access,
+    pub is_run: bool,
+}
+
+/// To whom a signal is sent.
+pub enum Whom {
+    /// As `kill` takes it, in the numbers of the sender's namespace.
+    Named(i32),
+    /// A process, by the watcher's number for it.
+    Process(i32),
+}
+
+/// The seccomp filter.
+pub fn filter() -> Vec<sock_filter> {
+    // The places of the fields of `seccomp_data`.
+    let (number, architecture, argument) = (0, 4, |place: u32| 16 + 8 * place);
+    let instruction = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
+    let load = |offset| instruction(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
+    let skip_unless = |test, k, count| instruction(BPF_JMP | test, k, 0, count);
+    let skip_if = |test, k, count| instruction(BPF_JMP | test, k, count, 0);
+    let answer = |action| instruction(BPF_RET, action, 0, 0);
+    let (allow, stop) = (answer(SECCOMP_RET_ALLOW), answer(SECCOMP_RET_TRACE));
+    let stop_foreign = answer(SECCOMP_RET_TRACE | 1);
+
+    let mut filter = vec![load(architecture), skip_if(BPF_JEQ, AUDIT_ARCH_X86_64, 1), stop_foreign];
+    filter.extend([load(number), skip_unless(BPF_JGE, X32, 1), stop_foreign]);
+    // A ring could open files unseen. Programs do without, as they must on older kernels.
+    filter.push(skip_unless(BPF_JEQ, SYS_io_uring_setup as u32, 1));
+    filter.push(answer(SECCOMP_RET_ERRNO | ENOSYS as u32));
+    for (call, flags) in STATS {
+        filter.extend([
+            skip_unless(BPF_JEQ, call as u32, 6),
+            load(argument(0)),
+            skip_if(BPF_JEQ, AT_FDCWD as u32, 3),
+            load(argument(flags)),
+            skip_unless(BPF_JSET, AT_EMPTY_PATH as u32, 1),
+            allow,
+            stop,
+        ]);
+    }
+    let distances = (1..=STOPPED.len() as u8).rev();
+    filter.extend(STOPPED.iter().zip(distances).map(|(&it, far)| skip_if(BPF_JEQ, it as u32, far)));
+    filter.extend([allow, stop]);
+    filter
+}
+
+#[allow(non_upper_case_globals)]
+pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Call {
+    let Some(number) = number else { return Call::Hides("is a 32-bit program") };
+    let int = |place: usize| arguments[place] as i32;
+    let target = |folder, name, access| Some(Target { folder, name, access, is_run: false });
+    // The path at one place among the arguments, and the same after the descriptor of its folder.
+    let path = |place: usize, access| target(AT_FDCWD, Some(arguments[place]), access);
+    let path_at = |place: usize, access| target(int(place), Some(arguments[place + 1]), access);
+    let one = |target| Call::Paths([target, None]);
+    let run = |target: Option<Target>| one(target.map(|it| Target { is_run: true, ..it }));
+    let look = |flags: i32| match flags & AT_SYMLINK_NOFOLLOW {
+        0 => Access::Look,
+        _ => Access::LookAtLink,
+    };
+    match number {
+        SYS_open => one(path(0, opening(int(1)))),
+        SYS_openat => one(path_at(0, opening(int(2)))),
+        SYS_openat2 => {
+            let mut flags = [0; 4];
+            _ = tracee.read(arguments[2], &mut flags);
+            one(path_at(0, opening(i32::from_le_bytes(flags))))
+        }
+        SYS_creat => one(path(0, opening(O_CREAT | O_WRONLY | O_TRUNC))),
+        SYS_truncate => one(path(0, opening(O_WRONLY))),
+        SYS_execve => run(path(0, Access::Read)),
+        SYS_execveat => run(path_at(0, Access::Read)),
+        SYS_stat | SYS_access | SYS_chdir => one(path(0, Access::Look)),
+        SYS_faccessat | SYS_faccessat2 => one(path_at(0, Access::Look)),
+        SYS_lstat | SYS_readlink => one(path(0, Access::LookAtLink)),
+        SYS_readlinkat => one(path_at(0, Access::LookAtLink)),
+        SYS_newfstatat => one(path_at(0, look(int(3)))),
+        SYS_statx => one(path_at(0, look(int(2)))),
+        SYS_getdents | SYS_getdents64 => one(target(int(0), None, Access::List)),
+        SYS_mkdir | SYS_mknod => one(path(0, CREATE)),
+        SYS_mkdirat | SYS_mknodat => one(path_at(0, CREATE)),
+        SYS_symlink => one(path(1, CREATE)),
+        SYS_symlinkat => one(path_at(1, CREATE)),
+        SYS_link => Call::Paths([path(0, Access::Read), path(1, CREATE)]),
+        SYS_linkat => Call::Paths([path_at(0, Access::Read), path_at(2, CREATE)]),
+        SYS_rename => Call::Paths([path(0, REMOVE), path(1, REPLACE)]),
+        SYS_renameat | SYS_renameat2 => Call::Paths([path_at(0, REMOVE), path_at(2, REPLACE)]),
+        SYS_unlink | SYS_rmdir => one(path(0, REMOVE)),
+        SYS_unlinkat => one(path_at(0, REMOVE)),
+        SYS_pwrite64 | SYS_ftruncate => Call::Write { descriptor: int(0) },
+        SYS_dup2 => Call::Duplicate { from: int(0), to: int(1) },
+        SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo => {
+            Call::Kill { whom: Whom::Named(int(0)), signal: int(1) }
+        }
+        SYS_tgkill => Call::Kill { whom: Whom::Named(int(0)), signal: int(2) },
+        SYS_pidfd_send_signal => {
+            let process = number_in(&tracee.entry(&format!("fdinfo/{}", int(0))), "Pid:");
+            Call::Kill { whom: Whom::Process(process.unwrap_or(0)), signal: int(1) }
+        }
+        SYS_rt_sigtimedwait | SYS_signalfd4 => Call::AwaitSignals,
+        SYS_prctl if int(0) == PR_SET_PDEATHSIG => Call::DieWithParent,
+        SYS_ptrace => Call::Trace,
+        SYS_seccomp
+            if arguments[1] & SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 && arguments[2] != 0 =>
+        {
+            Call::Hides("has another process answer its system calls")
+        }
+        _ => Call::Harmless,
+    }
+}
+
+/// What `open` does, given its flags.
+fn opening(flags: i32) -> Access {
+    let has = |flag| flags & flag == flag;
+    if has(O_PATH) || has(O_TMPFILE) {
+        return Access::Look;
+    }
+    let present = match flags & O_ACCMODE {
+        _ if has(O_CREAT | O_EXCL) => None,
+        _ if has(O_TRUNC) => Some(Change::Write),
+        O_RDONLY => None,
+        _ if has(O_APPEND) => Some(Change::Append),
+        O_RDWR => Some(Change::Update),
+        _ => Some(Change::Write),
+    };
+    let only_adds = has(O_APPEND) || flags & O_ACCMODE == O_RDONLY;
+    let absent = has(O_CREAT).then_some(if only_adds { Change::Append } else { Change::Write });
+    match (present, absent) {
+        (None, None) => Access::Read,
+        _ => Access::Open { present, absent },
+    }
+}

@@ -1,0 +1,321 @@
+//! One traced thread, through `ptrace` and `/proc`.
+//!
+//! A thread can be killed at any moment, even while it is stopped. Requests then fail, and its end is
+//! reported next. So most failures here are dropped.
+
+#![allow(unsafe_code)]
+
+use std::{
+    fs, io,
+    mem::{self, MaybeUninit},
+    os::unix::process::ExitStatusExt,
+    path::{Path, PathBuf},
+    process::ExitStatus,
+};
+
+use libc::{c_int, c_uint, sock_filter, user_regs_struct};
+
+const PAGE_BYTES: u64 = 4096;
+/// The segment of 64-bit code.
+const USER_CS: u64 = 0x33;
+const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
+/// A function may use so much below its stack pointer.
+const RED_ZONE_BYTES: u64 = 128;
+
+const BASIC_OPTIONS: c_int = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACESECCOMP;
+const ALL_OPTIONS: c_int = BASIC_OPTIONS
+    | libc::PTRACE_O_EXITKILL
+    | libc::PTRACE_O_TRACEFORK
+    | libc::PTRACE_O_TRACEVFORK
+    | libc::PTRACE_O_TRACECLONE
+    | libc::PTRACE_O_TRACEEXEC;
+
+/// A thread's id.
+#[derive(Clone, Copy)]
+pub struct Tracee(pub i32);
+
+/// Why a thread has stopped.
+pub enum Stop {
+    Ended(ExitStatus),
+    /// The filter has stopped it before a system call.
+    Call,
+    /// It is about to get this signal.
+    Signal(i32),
+    /// Its process has been stopped, as by SIGSTOP.
+    JobControl,
+    Started {
+        child: i32,
+        may_be_thread: bool,
+    },
+    /// Its process runs a new program, started `by` one of its threads.
+    Executed {
+        by: i32,
+    },
+    /// It is new, has been interrupted or woken, or is at the edge of a call that is being stepped over.
+    Other,
+}
+
+impl Tracee {
+    /// Waits for any thread that the calling one traces, unless there is none left.
+    pub fn next_stop() -> Option<(Self, Stop)> {
+        let (tracee, status) = Self(-1).wait().ok()?;
+        Some((tracee, tracee.stop_of(status)))
+    }
+
+    /// Starts to trace a process, and has it install a seccomp filter.
+    pub fn seize(self, filter: &[sock_filter]) -> io::Result<()> {
+        self.request(libc::PTRACE_SEIZE, 0, BASIC_OPTIONS as u64)?;
+        let installed = self.step_to_next_call().and_then(|()| self.install(filter));
+        match installed {
+            Ok(()) => self.resume(0),
+            Err(_) => self.release(),
+        }
+        installed
+    }
+
+    fn step_to_next_call(self) -> io::Result<()> {
+        loop {
+            self.request(libc::PTRACE_INTERRUPT, 0, 0)?;
+            match self.stop_of(self.wait()?.1) {
+                // Only between calls is it sure that the next edge is the start of one.
+                Stop::Call => self.resume(0),
+                Stop::Signal(signal) => return self.step(signal),
+                _ => return self.step(0),
+            }
+        }
+    }
+
+    /// Runs it to the next start or end of a call.
+    fn step(self, mut signal: i32) -> io::Result<()> {
+        loop {
+            self.request(libc::PTRACE_SYSCALL, 0, signal as u64)?;
+            let (_, status) = self.wait()?;
+            signal = match self.stop_of(status) {
+                Stop::Other if libc::WSTOPSIG(status) == libc::SIGTRAP | 0x80 => return Ok(()),
+                Stop::Signal(signal) => signal,
+                _ => 0,
+            };
+        }
+    }
+
+    /// For a thread at the start of a call. Leaves it about to make that call again.
+    ///
+    /// A child could install the filter before it runs its program. But only `fork` lets it, and that
+    /// takes a node with gigabytes of memory longer than a small task.
+    fn install(self, filter: &[sock_filter]) -> io::Result<()> {
+        let own = self.registers()?;
+        // The stack has room for the filter's `sock_fprog`, and then the filter.
+        let address = (own.rsp - RED_ZONE_BYTES - 16 - mem::size_of_val(filter) as u64) & !15;
+        let instructions = filter.iter().map(|it| {
+            u64::from(it.code)
+                | u64::from(it.jt) << 16
+                | u64::from(it.jf) << 24
+                | u64::from(it.k) << 32
+        });
+        let words = [filter.len() as u64, address + 16].into_iter().chain(instructions);
+        let no_new_rights = [libc::PR_SET_NO_NEW_PRIVS as u64, 1, 0];
+        // Without that flag, older kernels also slow the process down against Spectre.
+        let filtered =
+            [libc::SECCOMP_SET_MODE_FILTER.into(), libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW, address];
+        self.write(address, &Vec::from_iter(words))?;
+        let unprivileged = self.call_instead(own, libc::SYS_prctl, no_new_rights);
+        unprivileged.and_then(|()| self.step(0))?;
+        self.call_instead(own, libc::SYS_seccomp, filtered)?;
+        self.request(libc::PTRACE_SETOPTIONS, 0, ALL_OPTIONS as u64)
+    }
+
+    /// Makes another call in place of the one that is starting, and then winds the thread back.
+    fn call_instead(
+        self,
+        own: user_regs_struct,
+        number: i64,
+        arguments: [u64; 3],
+    ) -> io::Result<()> {
+        let ([rdi, rsi, rdx], orig_rax) = (arguments, number.cast_unsigned());
+        self.set_registers(&user_regs_struct { orig_rax, rdi, rsi, rdx, r10: 0, r8: 0, ..own })?;
+        self.step(0)?;
+        let result = self.registers()?.rax.cast_signed();
+        let rip = own.rip - SYSCALL_INSTRUCTION_BYTES;
+        self.set_registers(&user_regs_struct { rip, rax: own.orig_rax, ..own })?;
+        if result < 0 { Err(io::Error::from_raw_os_error(-result as i32)) } else { Ok(()) }
+    }
+
+    /// Lets it go on, with a signal unless that is 0.
+    pub fn resume(self, signal: i32) {
+        _ = self.request(libc::PTRACE_CONT, 0, signal as u64);
+    }
+
+    /// Leaves it stopped until it gets SIGCONT.
+    pub fn stay_stopped(self) {
+        _ = self.request(libc::PTRACE_LISTEN, 0, 0);
+    }
+
+    pub fn release(self) {
+        _ = self.request(libc::PTRACE_DETACH, 0, 0);
+    }
+
+    /// The call that it is about to make. One of 32-bit code has no number.
+    pub fn call(self) -> Option<(Option<i64>, [u64; 5])> {
+        let it = self.registers().ok()?;
+        let is_native = it.cs == USER_CS && self.event_message() == 0;
+        Some((
+            is_native.then_some(it.orig_rax.cast_signed()),
+            [it.rdi, it.rsi, it.rdx, it.r10, it.r8],
+        ))
+    }
+
+    /// Has that call fail, with nothing done.
+    pub fn fail_call(self, errno: i32) {
+        let rax = i64::from(-errno).cast_unsigned();
+        let skip = |own| self.set_registers(&user_regs_struct { orig_rax: u64::MAX, rax, ..own });
+        _ = self.registers().and_then(skip);
+    }
+
+    /// How the signal that it is about to get was sent, and by which process if by one.
+    pub fn signal_source(self) -> Option<(i32, i32)> {
+        let mut info = MaybeUninit::<libc::siginfo_t>::zeroed();
+        self.request(libc::PTRACE_GETSIGINFO, 0, info.as_mut_ptr() as u64).ok()?;
+        // SAFETY: the kernel has filled it in, and any bytes make a process id.
+        Some(unsafe { (info.assume_init().si_code, info.assume_init().si_pid()) })
+    }
+
+    /// The string at an address, up to the longest that a path can be.
+    pub fn read_string(self, mut address: u64) -> io::Result<Vec<u8>> {
+        let (mut string, mut buffer) = (Vec::new(), [0; 512]);
+        while string.len() < libc::PATH_MAX as usize {
+            // The next page may not exist.
+            let bytes = (PAGE_BYTES - address % PAGE_BYTES).min(buffer.len() as u64);
+            let piece = &mut buffer[..bytes as usize];
+            self.read(address, piece)?;
+            let end = piece.iter().position(|&byte| byte == 0);
+            string.extend_from_slice(&piece[..end.unwrap_or(piece.len())]);
+            if end.is_some() {
+                break;
+            }
+            address += bytes;
+        }
+        Ok(string)
+    }
+
+    pub fn read(self, address: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let here = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        let there = libc::iovec { iov_base: address as _, iov_len: bytes.len() };
+        // SAFETY: it writes only to `bytes`.
+        checked(unsafe { libc::process_vm_readv(self.0, &here, 1, &there, 1, 0) } as i64)
+    }
+
+    fn write(self, address: u64, words: &[u64]) -> io::Result<()> {
+        let iov_len = mem::size_of_val(words);
+        let here = libc::iovec { iov_base: words.as_ptr().cast_mut().cast(), iov_len };
+        let there = libc::iovec { iov_base: address as _, iov_len };
+        // SAFETY: it only reads `words`.
+        checked(unsafe { libc::process_vm_writev(self.0, &here, 1, &there, 1, 0) } as i64)
+    }
+
+    /// One of its entries in `/proc`.
+    pub fn entry(self, name: &str) -> PathBuf {
+        format!("/proc/{}/{name}", self.0).into()
+    }
+
+    /// The path of one of its open files, or of its working folder for `AT_FDCWD`.
+    pub fn file(self, descriptor: i32) -> Option<PathBuf> {
+        let name = if descriptor == libc::AT_FDCWD { "cwd" } else { &format!("fd/{descriptor}") };
+        fs::read_link(self.entry(name)).ok().filter(|path| path.is_absolute())
+    }
+
+    /// The file that it runs.
+    pub fn program(self) -> Option<PathBuf> {
+        fs::read_link(self.entry("exe")).ok()
+    }
+
+    /// The start of the name that its program was run by.
+    pub fn name(self) -> String {
+        String::from_utf8_lossy(fs::read(self.entry("comm")).unwrap_or_default().trim_ascii())
+            .into()
+    }
+
+    /// The id of its process, and of that one's parent.
+    pub fn process_and_parent(self) -> (i32, i32) {
+        let status = self.entry("status");
+        (number_in(&status, "Tgid:").unwrap_or(self.0), number_in(&status, "PPid:").unwrap_or(0))
+    }
+
+    /// Whether it is in another namespace than the watcher, of a kind such as `pid`.
+    pub fn has_own(self, namespace: &str) -> io::Result<bool> {
+        let name = format!("ns/{namespace}");
+        let theirs = fs::read_link(self.entry(&name))?;
+        Ok(theirs != fs::read_link(Path::new("/proc/thread-self").join(name))?)
+    }
+
+    fn stop_of(self, status: c_int) -> Stop {
+        if !libc::WIFSTOPPED(status) {
+            return Stop::Ended(ExitStatus::from_raw(status));
+        }
+        match (status >> 16, libc::WSTOPSIG(status)) {
+            (0, signal) if signal & 0x80 == 0 => Stop::Signal(signal),
+            (libc::PTRACE_EVENT_SECCOMP, _) => Stop::Call,
+            (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => Stop::JobControl,
+            (libc::PTRACE_EVENT_EXEC, _) => match self.event_message() {
+                0 => Stop::Other,
+                by => Stop::Executed { by },
+            },
+            (event @ libc::PTRACE_EVENT_FORK..=libc::PTRACE_EVENT_CLONE, _) => {
+                match self.event_message() {
+                    0 => Stop::Other,
+                    child => {
+                        Stop::Started { child, may_be_thread: event == libc::PTRACE_EVENT_CLONE }
+                    }
+                }
+            }
+            _ => Stop::Other,
+        }
+    }
+
+    fn event_message(self) -> i32 {
+        let mut message = 0u64;
+        _ = self.request(libc::PTRACE_GETEVENTMSG, 0, &raw mut message as u64);
+        message as i32
+    }
+
+    fn registers(self) -> io::Result<user_regs_struct> {
+        let mut registers = MaybeUninit::<user_regs_struct>::zeroed();
+        self.request(libc::PTRACE_GETREGS, 0, registers.as_mut_ptr() as u64)?;
+        // SAFETY: it holds only integers.
+        Ok(unsafe { registers.assume_init() })
+    }
+
+    fn set_registers(self, registers: &user_regs_struct) -> io::Result<()> {
+        self.request(libc::PTRACE_SETREGS, 0, &raw const *registers as u64)
+    }
+
+    fn request(self, request: c_uint, address: u64, data: u64) -> io::Result<()> {
+        // SAFETY: where a request takes `data` for a pointer, its caller in this file gives one to a
+        // live value of the right type.
+        checked(unsafe { libc::ptrace(request as _, self.0, address, data) })
+    }
+
+    fn wait(self) -> io::Result<(Self, c_int)> {
+        let mut status = 0;
+        loop {
+            // SAFETY: it writes only to `status`.
+            let id =
+                unsafe { libc::waitpid(self.0, &mut status, libc::__WALL | libc::__WNOTHREAD) };
+            match checked(id.into()) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                waited => return waited.map(|()| (Self(id), status)),
+            }
+        }
+    }
+}
+
+/// The number after a label, in a file of `/proc`.
+pub fn number_in(file: &Path, label: &str) -> Option<i32> {
+    let text = fs::read(file).ok()?;
+    String::from_utf8_lossy(&text)
+        .lines()
+        .find_map(|it| it.strip_prefix(label)?.trim().parse().ok())
+}
+
+fn checked(result: i64) -> io::Result<()> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}

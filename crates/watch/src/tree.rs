@@ -1,0 +1,104 @@
+//! What the tracer's thread shares with those who ask about its processes.
+
+use std::{
+    collections::HashSet,
+    process::ExitStatus,
+    sync::{Condvar, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use anyhow::Result;
+use logstep_api::Use;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{Fault, paths::Paths};
+
+pub struct Tree {
+    state: Mutex<State>,
+    changed: Condvar,
+    /// Its holder may be waiting for storage, so nothing that kills or judges needs it.
+    paths: Mutex<Paths>,
+}
+
+#[derive(Default)]
+pub struct State {
+    /// Those of all the processes that are alive.
+    pub threads: HashSet<i32>,
+    /// That of the first process.
+    pub status: Option<ExitStatus>,
+    pub has_running_stages: bool,
+    pub fault: Option<Fault>,
+    pub may_miss_signals: bool,
+    pub has_met_tracer: bool,
+    is_killed: bool,
+}
+
+impl Tree {
+    pub fn new(paths: Paths) -> Self {
+        Self { state: Mutex::default(), changed: Condvar::new(), paths: Mutex::new(paths) }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn paths(&self) -> MutexGuard<'_, Paths> {
+        self.paths.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state());
+        self.changed.notify_all();
+    }
+
+    pub fn wait_until(
+        &self,
+        limit: Duration,
+        is_done: impl Fn(&State) -> bool,
+    ) -> MutexGuard<'_, State> {
+        let waited = self.changed.wait_timeout_while(self.state(), limit, |state| !is_done(state));
+        waited.unwrap_or_else(PoisonError::into_inner).0
+    }
+
+    /// Keeps the first.
+    pub fn note_fault(&self, fault: Fault) {
+        let mut state = self.state();
+        if !state.is_killed {
+            state.fault.get_or_insert(fault);
+        }
+    }
+
+    pub fn add_thread(&self, thread: i32) {
+        let mut state = self.state();
+        state.threads.insert(thread);
+        if state.is_killed {
+            kill(thread);
+        }
+    }
+
+    pub fn kill(&self) {
+        let mut state = self.state();
+        state.is_killed = true;
+        state.threads.iter().copied().for_each(kill);
+    }
+
+    pub fn take_uses(&self) -> Result<Vec<Use>> {
+        let threads = Vec::from_iter(self.state().threads.iter().copied());
+        let uses = self.paths().take(&threads)?;
+        match self.state().fault.clone() {
+            Some(fault @ (Fault::Unwatchable(_) | Fault::Storage(_))) => Err(fault.into()),
+            _ => Ok(uses),
+        }
+    }
+}
+
+impl State {
+    pub fn outcome(&self) -> Option<ExitStatus> {
+        self.status.filter(|status| !status.success() || !self.has_running_stages)
+    }
+}
+
+/// Kills a thread's whole process.
+fn kill(thread: i32) {
+    _ = Pid::from_raw(thread).map(|thread| kill_process(thread, Signal::KILL));
+}

@@ -54,6 +54,7 @@ a MooseFS file server on one machine.
 - [Building the index](index-building.md): sorting six billion suffixes on all cores, in a fifth of the memory.
 - [ALT contigs, and FASTQ dialects](alt-contigs.md): inputs that gave wrong calls without a word.
 - [References as people download them](references-as-downloaded.md): an unmasked Y, accessions, and ALT contigs with no list.
+- [Libraries, and the flags of duplicates](libraries.md): three bytes a read, and the CCDG standard with no second shuffle.
 - [How a read crosses the first shuffle](read-format.md): the packed format, and what it loses.
 - [What is saved between the two stages](evidence.md): evidence small enough to keep.
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.

@@ -37,7 +37,8 @@ test $(view -c -f 8 -F 4 out/samples/a.cram) -gt 100
 
 # samtools works out the same fields of mates, and finds as many duplicates among mapped pairs.
 view -u out/samples/a.cram | samtools sort -n -u | samtools fixmate -m - - | samtools sort -o fixed.bam
-mates() { view "$1" | awk '{ print $1, int($2 / 4), $3, $4, $7, $8 }' | sort; }
+mates() { view "$1" | awk '{ match($0, /MQ:i:[0-9]+/)
+    print $1, int($2 / 4), $3, $4, $7, $8, substr($0, RSTART, RLENGTH) }' | sort; }
 cmp <(mates fixed.bam) <(mates out/samples/a.cram)
 ours=$(view -c -f 1024 -F 12 out/samples/a.cram)
 test $ours -ge 1400
@@ -72,10 +73,62 @@ bwa index ref.fa
 test $((10 * $(view -c -f 0x800))) -ge $((9 * $(bwa mem ref.fa [12].fq | samtools view -c -f 0x800)))
 # Each record of a split read is named, as it is, by the tag of the other.
 cmp <(view -d SA | awk '{ match($0, /NM:i:[0-9]+/); nm = substr($0, RSTART + 5, RLENGTH - 5)
-        gsub("H", "S", $6); strand = int($2 / 16) % 2 ? "-" : "+"
+        strand = int($2 / 16) % 2 ? "-" : "+"
         print $1, "SA:Z:" $3 "," $4 "," strand "," $6 "," $5 "," nm ";" }' | sort) \
     <(view -d SA | awk '{ match($0, /SA:Z:[^\t]+/); print $1, substr($0, RSTART, RLENGTH) }' | sort)
 test $(view -c -f 0x800 -e '[NM] > 2') = 0
+"#;
+
+/// Library A has each molecule twice, B once. Some reads are split, in A's poorer copy alone too, and
+/// some have a mate that is unmapped.
+const LIBRARIES: &str = r#"
+python3 - <<'END'
+import random
+random.seed(1)
+dna = lambda length: "".join(random.choices("ACGT", k=length))
+other = lambda bases: bases[::-1].translate(str.maketrans("ACGT", "TGCA"))
+ref = dna(300000)
+open("ref.fa", "w").write(f">c\n{ref}\n")
+for lane, quality in ("a1", "F"), ("a2", ":"), ("b", "F"):
+    files = [open(f"{lane}_{mate}.fq", "w") for mate in (1, 2)]
+    for n, at in enumerate(range(100, 20100, 50)):
+        reads = [ref[at : at + 150], other(ref[at + 250 : at + 400])]
+        if n % 10 == 1 or n % 10 == 2 and lane == "a2":
+            reads[0] = reads[0][:90] + ref[270000 + at :][:60]
+        if n % 10 == 3 or n % 10 == 4 and lane == "a1":
+            reads[1] = dna(150)
+        for file, read in zip(files, reads):
+            file.write(f"@{lane}.{n}\n{read}\n+\n{quality * 150}\n")
+END
+logstep index ref.fa
+call() { logstep call --reference ref.fa --samples $1.csv --output $1 --cram "${@:2}"; }
+view() { samtools view --reference ref.fa "${@:2}" $1/samples/s.cram; }
+printf '%s\n' patient,sample,lane,library,platform,fastq_1,fastq_2 p,s,1,A,,a1_1.fq,a1_2.fq \
+    p,s,2,A,,a2_1.fq,a2_2.fq p,s,2,B,dnbseq,b_1.fq,b_2.fq >sheet.csv
+call sheet --serial
+view sheet -H | grep -P '^@RG\tID:s.2.2\tSM:s\tLB:B\t.*PL:DNBSEQ'
+# One of A's copies is flagged, with all its records, and the other not at all.
+test $(view sheet -f 1024 | cut -f 1 | grep ^a | cut -d . -f 2 | sort -u | wc -l) = 400
+test $(view sheet -f 1024 | cut -f 1 | sort -u | wc -l) = 400
+test -z "$(comm -12 <(view sheet -f 1024 | cut -f 1 | sort) <(view sheet -F 1024 | cut -f 1 | sort))"
+test $(view sheet -c -f 0xc00) = 40 && test $(view sheet -c -f 0x404) = 80
+test -z "$(view sheet | cut -f 6 | grep H)"
+
+# A BAM's libraries are its read groups' own. This one has `=` for the reference's bases.
+view sheet -u | samtools calmd -e -b - ref.fa >all.bam
+printf '%s\n' patient,sample,bam p,s,all.bam >bam.csv
+call bam --nodes 2 --threads 1 --task-size 8KiB
+records() { view $1 | cut -f 1-4,10 | sort; }
+cmp <(records sheet) <(records bam)
+share() { awk 'NR == 1 { while ($++c != "duplicate_fraction"); next } { print $c }' $1/qc.tsv; }
+test $(share sheet) = $(share bam) && [[ $(share sheet) = 0.3[0-3]* ]]
+
+for quality in '!' '"' '#'; do
+    sed -i "0~4s/./$quality/g" b_?.fq
+    rm -rf sheet sheet.state
+    call sheet --serial 2>error && exit 1
+    grep 'b_1.fq.*placeholders' error
+done
 "#;
 
 fn bash(job: &Job, script: &str) {
@@ -140,6 +193,12 @@ fn every_read_is_kept_and_the_bytes_are_the_same_on_any_cluster() {
 fn split_reads_have_supplementary_records_as_from_bwa() {
     let _turn = machine::take_turn(1);
     bash(&Job::new(), SPLIT_READS);
+}
+
+#[test]
+fn libraries_are_kept_apart_and_a_duplicate_is_flagged_in_all_its_records() {
+    let _turn = machine::take_turn(2);
+    bash(&Job::new(), LIBRARIES);
 }
 
 #[test]

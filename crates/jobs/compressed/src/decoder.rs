@@ -22,13 +22,15 @@ pub struct Decoder {
     pub block: Block,
     /// How much text lies before the next that is decoded.
     pub text_offset: u64,
+    /// Whether it has met the end of a BGZF file that has no end-of-file block.
+    pub lacks_end: bool,
     stage: Stage,
     bgzf: Decompressor,
 }
 
 enum Stage {
     Plain,
-    /// BGZF may end only after an empty member.
+    /// BGZF is known to be whole only after an empty member.
     BetweenMembers {
         may_end: bool,
     },
@@ -61,7 +63,14 @@ impl Decoder {
             };
         }
         let stage = Stage::at(&block)?;
-        Ok(Self { input, text_offset: block.text_offset, block, stage, bgzf: Decompressor::new() })
+        Ok(Self {
+            input,
+            text_offset: block.text_offset,
+            block,
+            lacks_end: false,
+            stage,
+            bgzf: Decompressor::new(),
+        })
     }
 
     /// Goes on from another block of the file.
@@ -80,7 +89,7 @@ impl Decoder {
         }
     }
 
-    /// Puts text of one block into `out`, and says how much: 0 only at the end of a whole file.
+    /// Puts text of one block into `out`, and says how much: 0 only at the end.
     pub fn decode(&mut self, out: &mut [u8]) -> Result<usize> {
         loop {
             match self.decode_some(out)? {
@@ -122,7 +131,7 @@ impl Decoder {
         let bytes = match &mut self.stage {
             Stage::Plain | Stage::BetweenFrames if at_end => return Ok(None),
             Stage::BetweenMembers { may_end } if at_end => {
-                ensure!(*may_end, "it is truncated: the BGZF end-of-file block is missing");
+                self.lacks_end = !*may_end;
                 return Ok(None);
             }
             Stage::Plain => {
@@ -134,6 +143,12 @@ impl Decoder {
                 out[..bytes].copy_from_slice(&text[..bytes]);
                 self.input.consume(bytes);
                 bytes
+            }
+            // Tapes and some writers pad a file with zeros, which gzip passes over too.
+            Stage::BetweenMembers { may_end: true } if self.input.peek(1)?[0] == 0 => {
+                let zeros = self.input.peek(1)?.iter().take_while(|&&byte| byte == 0).count();
+                self.input.consume(zeros);
+                0
             }
             Stage::BetweenMembers { may_end } => {
                 let block = gzip::inflate_bgzf(&mut self.input, &mut self.bgzf, out)?;

@@ -25,6 +25,7 @@ pub struct Reader {
     buffer: Box<[u8]>,
     /// All of it is from the decoder's current block.
     unread: Range<usize>,
+    needs_end: bool,
 }
 
 /// A [`Reader`] for code that takes the standard library's.
@@ -72,9 +73,21 @@ impl Reader {
 
     pub(crate) fn in_block(file: File, size: u64, block: Block, text_offset: u64) -> Result<Self> {
         let decoder = Decoder::new(file, size, block)?;
-        let mut reader = Self { decoder, buffer: vec![0; 2 * LEAST_ROOM].into(), unread: 0..0 };
+        let mut reader =
+            Self { decoder, buffer: vec![0; 2 * LEAST_ROOM].into(), unread: 0..0, needs_end: true };
         reader.skip_to(text_offset)?;
         Ok(reader)
+    }
+
+    /// Takes a BGZF file that has no end-of-file block, as bcl2fastq writes them. Such a file may also
+    /// have been cut short between two blocks, so the caller must judge by its text.
+    pub fn allow_missing_end(self) -> Self {
+        Self { needs_end: false, ..self }
+    }
+
+    /// Whether it has come to the end of such a file.
+    pub fn lacks_end(&self) -> bool {
+        self.decoder.lacks_end
     }
 
     /// The file's format.
@@ -106,6 +119,7 @@ impl Reader {
     pub fn fill(&mut self) -> Result<&[u8]> {
         if self.unread.is_empty() {
             self.unread = 0..self.decoder.decode(&mut self.buffer)?;
+            self.check_end()?;
         }
         Ok(&self.buffer[self.unread.clone()])
     }
@@ -118,7 +132,8 @@ impl Reader {
     /// Puts some of the next text into `out`, and says how much: 0 only at the end.
     pub fn read(&mut self, out: &mut [u8]) -> Result<usize> {
         if self.unread.is_empty() && out.len() >= LEAST_ROOM {
-            return self.decoder.decode(out);
+            let bytes = self.decoder.decode(out)?;
+            return self.check_end().map(|()| bytes);
         }
         let text = self.fill()?;
         let bytes = text.len().min(out.len());
@@ -146,5 +161,11 @@ impl Reader {
             (block.file_offset, block.text_offset) = (self.text_offset(), self.text_offset());
         }
         Ok(Bookmark::new(block, self.text_offset()))
+    }
+
+    fn check_end(&self) -> Result<()> {
+        let is_cut = self.needs_end && self.lacks_end();
+        ensure!(!is_cut, "it is truncated: the BGZF end-of-file block is missing");
+        Ok(())
     }
 }

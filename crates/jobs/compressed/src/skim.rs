@@ -3,6 +3,7 @@
 //! First the slice is *scouted*: decoded from wherever a block seems to start, in stretches. Once its
 //! start is known it is *walked*. The walk decodes as any reader does, but leaps over each stretch at
 //! whose very start it arrives. So a wrong guess costs only time, and all errors come from the walk.
+//! Only a BGZF file's missing end is left to the [`Reader`](crate::Reader) of its last slice.
 
 mod scout;
 mod store;
@@ -12,7 +13,7 @@ use std::{collections::BTreeMap, fs::File, ops::Range};
 
 use anyhow::{Result, ensure};
 use crc32fast::Hasher;
-use memchr::memchr_iter;
+use memchr::{memchr_iter, memrchr};
 
 use self::scout::Stretch;
 pub use self::text::Text;
@@ -24,6 +25,9 @@ use crate::{
 /// About what a stretch takes, without its text.
 const STRETCH_BYTES: usize = 256 << 10;
 const MOST_STRETCHES: usize = 48;
+
+/// A walk does not go through all of a wrong file in search of a line's end.
+const LONGEST_LINE: usize = 16 << 20;
 
 /// Where a slice ends.
 #[derive(Clone, Copy, Debug)]
@@ -90,12 +94,13 @@ impl<'a> Skim<'a> {
         let mut decoder = Decoder::new(self.file.try_clone()?, self.size, start.unpack()?)?;
         let (mut buffer, mut scouted_bytes) = (vec![0; 2 * LEAST_ROOM], 0);
         let mut lines = Lines { end, record_lines, count: 0, is_mid_line: false };
-        let mut checksum = Hasher::new();
+        let (mut checksum, mut line_bytes) = (Hasher::new(), 0);
         let text_offset = loop {
             (self.check_wanted)()?;
             let before = decoder.text_offset;
             if before >= start.text_offset && self.leap(&mut decoder, &mut lines)? {
                 scouted_bytes += decoder.text_offset - before;
+                line_bytes = 0;
                 continue;
             }
             let offset = decoder.input.offset();
@@ -117,6 +122,9 @@ impl<'a> Skim<'a> {
             let skipped = start.text_offset.saturating_sub(before).min(bytes as u64);
             let text = &buffer[skipped as usize..bytes];
             let wanted = &text[..lines.take(text, decoder.block.file_offset)];
+            line_bytes =
+                memrchr(b'\n', wanted).map_or(line_bytes + wanted.len(), |at| wanted.len() - at);
+            ensure!(line_bytes <= LONGEST_LINE, "it has a line of over {} MiB", LONGEST_LINE >> 20);
             self.text.push_decoded(&decoder.block, before + skipped, wanted);
             if decoder.format() != Format::Plain {
                 checksum.update(&buffer[..skipped as usize + wanted.len()]);

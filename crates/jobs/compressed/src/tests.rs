@@ -108,6 +108,8 @@ fn skim_in_slices(
         scouted_bytes += skimmed.scouted_bytes;
         ends.push(skimmed.end);
     }
+    // Whether the file may end there is for a reader to say.
+    Reader::at(file, size, &ends.last().cloned().unwrap_or_default())?.fill()?;
     Ok((text, ends, scouted_bytes))
 }
 

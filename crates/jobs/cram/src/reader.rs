@@ -63,7 +63,7 @@ type Take<'t> = dyn FnMut(StoredRead) -> Result<()> + 't;
 pub struct Reader<'a> {
     format: Format<'a>,
     first: Bookmark,
-    samples: Vec<String>,
+    origins: header::Origins,
 }
 
 enum Format<'a> {
@@ -77,14 +77,14 @@ impl<'a> Reader<'a> {
         let mut magic = [0; 4];
         ensure!(file.metadata()?.len() >= magic.len() as u64, OTHER_FORMAT);
         file.read_exact_at(&mut magic, 0)?;
-        let (first, samples, format) = if magic == *b"CRAM" {
-            let (cram, samples) = Cram::open(file, reference, limits)?;
-            (cram.first(), samples, Format::Cram(cram))
+        let (first, origins, format) = if magic == *b"CRAM" {
+            let (cram, origins) = Cram::open(file, reference, limits)?;
+            (cram.first(), origins, Format::Cram(cram))
         } else {
-            let (bam, samples) = Bam::open(file, limits)?;
-            (bam.tell(), samples, Format::Bam(bam))
+            let (bam, origins) = Bam::open(file, reference, limits)?;
+            (bam.tell(), origins, Format::Bam(bam))
         };
-        Ok(Self { format, first: Bookmark(first), samples })
+        Ok(Self { format, first: Bookmark(first), origins })
     }
 
     /// The place of the file's first read.
@@ -94,7 +94,12 @@ impl<'a> Reader<'a> {
 
     /// The samples that its read groups name, or the first few of them.
     pub fn samples(&self) -> &[String] {
-        &self.samples
+        &self.origins.samples
+    }
+
+    /// The name of each read group that has a library, and the library's.
+    pub fn libraries(&self) -> &[[Box<[u8]>; 2]] {
+        &self.origins.libraries
     }
 
     /// Finds, as quickly as it can, the first read from `start` on that does not lie before `end`.

@@ -39,6 +39,8 @@ pub struct Record<'a> {
     pub qualities: &'a [u8],
     /// The `NM` tag. htslib could work it out when it reads the file, but Picard cannot.
     pub edit_distance: Option<u32>,
+    /// The `MQ` tag.
+    pub mate_mapping_quality: Option<u8>,
     /// Tags of text, such as `RG`.
     pub tags: &'a [([u8; 2], &'a [u8])],
 }

@@ -12,7 +12,7 @@ mod sorter;
 mod strays;
 mod templates;
 
-use std::{fs, path::PathBuf};
+use std::{collections::HashMap, fs, path::PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Cursor, Handover, KnownFile, SequenceId};
@@ -28,6 +28,7 @@ use self::{
 use crate::{
     digests,
     fastq::{Reads, source},
+    sheet::Library,
     slice::Slice,
 };
 
@@ -125,6 +126,8 @@ impl Task<'_> {
             "its read groups are of several samples ({}): divide it with `samtools split`",
             samples.join(", ")
         );
+        let library = |[group, name]: &[Box<[u8]>; 2]| (group.clone(), Library::named(name));
+        let libraries: HashMap<_, _> = reader.libraries().iter().map(library).collect();
         let bytes = slice.range().start..slice.range().end.min(self.known.stamp.bytes);
         self.cx.count_read(bytes.end - bytes.start);
         let mut start = reader.first();
@@ -140,7 +143,8 @@ impl Task<'_> {
                 return Ok(());
             }
             serial += 1;
-            Entry::encode(read, serial, &mut entry)?;
+            let library = libraries.get(read.read_group).copied().unwrap_or_default();
+            Entry::encode(read, library, serial, &mut entry)?;
             sorter.push(&entry)
         })?;
         sorter.finish()

@@ -33,7 +33,7 @@ use crate::{
     cram::{Bin, Cram},
     crew::Crew,
     digests,
-    fastq::{Reader, Reads, source},
+    fastq::{LaneReads, Reader, Reads, source},
     grid::Regions,
     index::{self, Dictionary},
     pileup,
@@ -148,6 +148,7 @@ impl Campaign {
             let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
+            let reads = &mut LaneReads::new(reads, lane, slice);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
             hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
         };

@@ -40,7 +40,7 @@ use crate::{
     crew::Crew,
     grid::{FileKey, FileKind},
     index::Dictionary,
-    sheet::Sheet,
+    sheet::{ReadGroup, Sheet},
     sieve::RegionReads,
     study::Study,
 };
@@ -57,10 +57,10 @@ pub struct Cram<'a> {
 pub fn name_read_groups(sheet: &Sheet, study: &mut Study) -> Result<()> {
     for row in &sheet.rows {
         let sample = &mut study.samples[row.sample as usize];
+        let lane = ReadGroup::parse(&row.lane).lane;
         ensure!(
-            !sample.name.contains('/') && !row.lane.contains(char::is_control),
-            "--cram cannot name a file for lane {:?} of sample {:?}: rename it in the sheet",
-            row.lane,
+            !sample.name.contains('/') && !lane.contains(char::is_control),
+            "--cram cannot name a file for lane {lane:?} of sample {:?}: rename it in the sheet",
             sample.name
         );
         if let Err(place) = sample.lanes.binary_search(&row.lane) {

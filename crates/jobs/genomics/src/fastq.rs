@@ -2,6 +2,7 @@
 
 mod buffer;
 mod dialect;
+mod lane_reads;
 mod pace;
 mod slices;
 pub(crate) mod source;
@@ -16,10 +17,11 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, Damage, FileStamp, KnownFile};
+use logstep_api::{Context, Damage, FileStamp, KnownFile, print_line};
 
+pub(crate) use self::lane_reads::LaneReads;
 use self::{buffer::Buffer, source::Source};
-use crate::slice::Slice;
+use crate::{sheet::Library, slice::Slice};
 
 /// The longest read that the callers take.
 pub const LONGEST_READ: usize = 30_000;
@@ -40,7 +42,9 @@ pub struct Reader<'a> {
 pub struct Batch {
     text: Vec<u8>,
     /// Where each read's name starts, and where its bases lie. Its qualities follow those.
-    reads: Vec<(usize, Range<usize>)>,
+    reads: Vec<(usize, Range<usize>, Library)>,
+    /// How many of their bases were `=`.
+    equal_signs: usize,
 }
 
 /// One read.
@@ -52,6 +56,8 @@ pub struct Read<'a> {
     pub bases: &'a [u8],
     /// Phred scores plus 33.
     pub qualities: &'a [u8],
+    /// The library that its molecule is from.
+    pub library: Library,
 }
 
 impl<'a> Reader<'a> {
@@ -105,6 +111,13 @@ impl<'a> Reader<'a> {
                 }
             }
             if !more {
+                if batch.is_empty() && others.is_empty() && first.source.lacks_end() {
+                    print_line(&format!(
+                        "logstep: warning: {} has no BGZF end-of-file block, as is usual from \
+                         bcl2fastq. Its last read is whole, but no mates show that none is missing",
+                        first.path.display()
+                    ));
+                }
                 break;
             }
         }
@@ -151,51 +164,61 @@ impl Batch {
 
     /// Read number `index`, which must exist.
     pub fn get(&self, index: usize) -> Read<'_> {
-        let (name, bases) = self.reads[index].clone();
+        let (name, bases, library) = self.reads[index].clone();
         Read {
             name: CStr::from_bytes_until_nul(&self.text[name..bases.start]).unwrap_or_default(),
             qualities: &self.text[bases.end..][..bases.len()],
             bases: &self.text[bases],
+            library,
         }
     }
 
     fn name(&self, index: usize) -> &[u8] {
-        let (name, bases) = &self.reads[index];
+        let (name, bases, _) = &self.reads[index];
         &self.text[*name..bases.start - 1]
     }
 
     pub(crate) fn clear(&mut self) {
         self.text.clear();
         self.reads.clear();
+        self.equal_signs = 0;
     }
 
     pub(crate) fn is_full(&self) -> bool {
         self.reads.len() >= BATCH_READS || self.text.len() >= BATCH_BYTES
     }
 
-    pub(crate) fn push(&mut self, [title, bases, plus, qualities]: [&[u8]; 4]) -> Result<()> {
+    pub(crate) fn push(
+        &mut self,
+        [title, bases, plus, qualities]: [&[u8]; 4],
+        library: Library,
+    ) -> Result<()> {
         let title = title.strip_prefix(b"@").context("it does not start with `@`")?;
         ensure!(plus.starts_with(b"+"), "its third line does not start with `+`");
         let (length, scores) = (bases.len(), qualities.len());
         ensure!(length == scores, "it has {length} bases and {scores} qualities");
         ensure!(length <= LONGEST_READ, "it has {length} bases, and the limit is {LONGEST_READ}");
         // Folds have no early exit, so they compile to vector code.
-        let letters =
-            bases.iter().fold(true, |ok, b| ok & (b.is_ascii_alphabetic() | (*b == b'.')));
-        ensure!(letters, "its bases are not all letters");
+        let letters = bases.iter().fold(true, |ok, base| ok & base.is_ascii_alphabetic());
+        let is_valid = |base: &u8| base.is_ascii_alphabetic() || b".=".contains(base);
+        ensure!(letters || bases.iter().all(is_valid), "its bases are not all letters");
         let printable = qualities.iter().fold(true, |ok, score| ok & score.is_ascii_graphic());
         ensure!(printable, "its qualities are not all between `!` and `~`");
 
         let name = match &title[..memchr::memchr2(b' ', b'\t', title).unwrap_or(title.len())] {
-            [name @ .., b'/', b'1' | b'2'] | name => name,
+            [name @ .., b'/', b'1'..=b'4'] | name => name,
         };
         let name_at = self.text.len();
         self.text.extend_from_slice(name);
         self.text.push(0);
         let bases_at = self.text.len();
-        self.text.extend(bases.iter().map(|base| base & !0x20));
+        let in_upper_case = |&base: &u8| if base < b'A' { b'N' } else { base & !0x20 };
+        self.text.extend(bases.iter().map(in_upper_case));
+        if !letters {
+            self.equal_signs += memchr::memchr_iter(b'=', bases).count();
+        }
         self.text.extend_from_slice(qualities);
-        self.reads.push((name_at, bases_at..bases_at + length));
+        self.reads.push((name_at, bases_at..bases_at + length, library));
         Ok(())
     }
 }
@@ -223,7 +246,7 @@ impl File<'_> {
                     self.text.consume(bytes);
                     continue;
                 }
-                batch.push(lines).with_context(|| self.malformed())?;
+                batch.push(lines, Library::default()).with_context(|| self.malformed())?;
                 self.text.consume(bytes);
                 self.records += 1;
                 return Ok(true);
@@ -245,7 +268,7 @@ impl File<'_> {
     fn check_mates(&self, second: &Self, batch: &Batch) -> Result<()> {
         let names = [batch.name(batch.len() - 2), batch.name(batch.len() - 1)];
         ensure!(
-            same_template(names[0], names[1]),
+            template_name(names[0], names[1]).is_some(),
             "the mates are out of step: record {} is `{}` in {}, but `{}` in {}",
             self.records,
             names[0].escape_ascii(),
@@ -265,18 +288,30 @@ impl File<'_> {
     }
 
     fn malformed(&self) -> String {
+        if let Some(what) = dialect::other_format(&self.path) {
+            return format!("{} {what}", self.path.display());
+        }
+        if self.source.lacks_end() {
+            return format!("{} is truncated in record {}", self.path.display(), self.records + 1);
+        }
         let (record, line) = (self.records + 1, self.records * 4 + 1);
         format!("{}: record {record}, at line {line}, is malformed", self.path.display())
     }
 }
 
-/// Whether two reads, the first mate first, have the names of one pair.
-fn same_template(first: &[u8], second: &[u8]) -> bool {
-    match (first, second) {
-        // As the Sequence Read Archive numbers mates.
-        ([one @ .., b'.', b'1'], [two @ .., b'.', b'2']) if one.contains(&b'.') => one == two,
-        _ => first == second,
+/// The name of a pair whose mates have these names, if they can be mates. Only a last mark may differ,
+/// as the Sequence Read Archive's `.1` and `.2` do.
+pub(crate) fn template_name<'n>(first: &'n [u8], second: &[u8]) -> Option<&'n [u8]> {
+    const MARKS: [[&[u8]; 2]; 6] =
+        [[b"1", b"2"], [b"1", b"3"], [b"R1", b"R2"], [b"R1", b"R3"], [b"f", b"r"], [b"F", b"R"]];
+    if first == second {
+        return Some(first);
     }
+    MARKS.into_iter().find_map(|[one, two]| {
+        let shared = first.strip_suffix(one).filter(|&it| Some(it) == second.strip_suffix(two))?;
+        let (separator, name) = shared.split_last()?;
+        b"./_:-#".contains(separator).then_some(name)
+    })
 }
 
 /// The first four lines of `text` without their ends, and their size with them.

@@ -46,6 +46,7 @@ pub mod sheet;
 mod sieve;
 pub mod slice;
 mod study;
+mod text;
 mod vcf;
 
 pub use campaign::{Caller, Campaign};

@@ -57,7 +57,7 @@ impl Aligned<'_> {
     fn envelope(&self) -> Envelope {
         let length = (self.hit.end - self.hit.start) as u16;
         Envelope {
-            molecule: Molecule::of(&self.hit, self.mate.as_ref()),
+            molecule: Molecule::of(&self.hit, self.mate.as_ref(), self.read.library),
             length,
             mapping_quality: self.hit.quality,
             mate: Mate::Apart,

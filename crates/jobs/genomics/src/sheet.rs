@@ -7,6 +7,7 @@ mod mates;
 mod origin;
 mod pattern;
 mod phenotype;
+mod read_group;
 mod row_set;
 mod stamps;
 #[cfg(test)]
@@ -15,7 +16,8 @@ mod tests;
 use std::{
     borrow::Cow,
     collections::{HashMap, HashSet},
-    fmt, fs,
+    fmt,
+    io::Read,
     path::{Path, PathBuf},
 };
 
@@ -28,6 +30,7 @@ pub use self::{
     origin::{Digest, Inventory, Paths, Version},
     pattern::Folders,
     phenotype::Sex,
+    read_group::{Library, ReadGroup},
     row_set::RowSet,
 };
 
@@ -53,7 +56,7 @@ pub struct Sheet {
 pub struct Row {
     /// Its place in [`Sheet::samples`].
     pub sample: u32,
-    /// Its `lane`, which names its read group.
+    /// Its [`ReadGroup`], as text.
     pub lane: String,
     format: Format,
     files: Vec<Cell>,
@@ -72,11 +75,20 @@ struct Place {
     heading: Cow<'static, str>,
 }
 
+/// The headings end within so many.
+const HEADER_BYTES: u64 = 1 << 20;
+
 impl Sheet {
     /// Reads the sheet at `path`, and no other file.
     pub fn read(path: &Path) -> Result<Self> {
-        let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Self::parse(&text, &folder_of(path)).with_context(|| path.display().to_string())
+        let (unreadable, named) =
+            (|| format!("cannot read {}", path.display()), || path.display().to_string());
+        let (mut file, mut text) = (crate::text::open(path).with_context(unreadable)?, Vec::new());
+        // A wrong file is refused by its first line, however large it is.
+        file.by_ref().take(HEADER_BYTES).read_to_end(&mut text).with_context(unreadable)?;
+        Headings::read(&text).and_then(|(it, _)| FileColumns::new(&it)).with_context(named)?;
+        file.read_to_end(&mut text).with_context(unreadable)?;
+        Self::parse(&text, &folder_of(path)).with_context(named)
     }
 
     /// Its rows, in order, in sets whose files can be found apart from all others.
@@ -147,11 +159,8 @@ impl fmt::Display for Place {
 type Names = (String, String);
 
 fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
-    let mut reader =
-        csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(text);
-    let header = reader.headers().context("line 1")?.clone();
-    refuse_swallowed_rows(&header, 1)?;
-    let headings = Headings::new(&header)?;
+    let (headings, mut reader) = Headings::read(text)?;
+    let expected = reader.byte_headers()?.len();
     let columns = [headings.require("patient")?, headings.require("sample")?];
     let file_columns = FileColumns::new(&headings)?;
 
@@ -159,18 +168,19 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
     let mut phenotypes = Phenotypes::new(&headings);
     let mut known: HashMap<String, (u32, Cell)> = HashMap::new();
     let mut lines = LineCounter { text, at: 0, line: 1 };
-    for record in reader.records() {
+    for record in reader.byte_records() {
         let record = record?;
         let line = lines.line_of(record.position().map_or(0, |at| at.byte() as usize));
+        let record = csv::StringRecord::from_byte_record_lossy(record);
         if record.iter().all(str::is_empty) {
             continue;
         }
-        refuse_swallowed_rows(&record, line)?;
+        refuse_swallowed_rows(&record, line, headings.separator)?;
         ensure!(
             !record[0].starts_with('#'),
             "line {line}, column 1: a sheet has no comments: delete the row, or take out its `#`"
         );
-        let (fields, expected) = (record.len(), header.len());
+        let fields = record.len();
         ensure!(fields <= expected, "line {line}, column {}: it has no heading", expected + 1);
         let cell = |(column, heading)| Cell {
             text: record.get(column).unwrap_or_default().to_owned(),
@@ -178,6 +188,8 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
         };
         let [patient, sample] = columns.map(cell);
         for cell in [&patient, &sample] {
+            let is_utf_8 = !cell.text.contains(char::REPLACEMENT_CHARACTER);
+            ensure!(is_utf_8, "{}: it is not in UTF-8: save the sheet as that", cell.place);
             ensure!(!cell.text.is_empty(), "{}: it is empty", cell.place);
         }
         let printable = !sample.text.contains(char::is_control);
@@ -203,13 +215,10 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
             "line {line}: it has {fields} cells for the {expected} headings: fill in the one that is \
              missing, or for single reads add a comma for each empty cell at its end"
         );
-        let lane = headings.find("lane").and_then(|(column, _)| record.get(column));
-        rows.push(Row {
-            sample: *number,
-            lane: lane.unwrap_or_default().to_owned(),
-            format,
-            files,
-        });
+        let optional = |heading| headings.find(heading).and_then(|(column, _)| record.get(column));
+        let cells = ["lane", "library", "platform"].map(|it| optional(it).unwrap_or_default());
+        let read_group = ReadGroup::new(cells).with_context(|| format!("line {line}"))?;
+        rows.push(Row { sample: *number, lane: read_group.to_string(), format, files });
     }
     ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
     Ok((samples, phenotypes, rows))
@@ -226,9 +235,9 @@ fn may_hold_mate(record: &csv::StringRecord, file: &Cell) -> bool {
 }
 
 /// A quote that is not closed takes the rows after it into its cell. A note may run over several
-/// lines too, but seldom has on one of them the two commas that every row has.
-fn refuse_swallowed_rows(record: &csv::StringRecord, line: u64) -> Result<()> {
-    let may_be_row = |text: &str| text.matches(',').count() >= 2;
+/// lines too, but seldom has on one of them the two separators that every row has.
+fn refuse_swallowed_rows(record: &csv::StringRecord, line: u64, separator: u8) -> Result<()> {
+    let may_be_row = |text: &str| text.matches(char::from(separator)).count() >= 2;
     let has_rows =
         |cell: &str| cell.contains(['\n', '\r']) && cell.split(['\n', '\r']).any(may_be_row);
     match record.iter().position(has_rows) {
@@ -252,7 +261,9 @@ impl LineCounter<'_> {
     fn line_of(&mut self, record_byte: usize) -> u64 {
         let blank = self.text[record_byte..].iter().take_while(|byte| b"\r\n".contains(byte));
         let start = record_byte + blank.count();
-        self.line += memchr::memchr_iter(b'\n', &self.text[self.at..start]).count() as u64;
+        let ends_line = |&at: &usize| !self.text[at..].starts_with(b"\r\n");
+        let breaks = memchr::memchr2_iter(b'\n', b'\r', &self.text[self.at..start]);
+        self.line += breaks.map(|at| self.at + at).filter(ends_line).count() as u64;
         self.at = start;
         self.line
     }

@@ -112,10 +112,12 @@ impl Writer {
             )
         };
         ensure!(set >= 0, refused());
-        if let Some(edits) = read.edit_distance {
+        let numbers =
+            [(c"NM", read.edit_distance), (c"MQ", read.mate_mapping_quality.map(u32::from))];
+        for (tag, number) in numbers.into_iter().filter_map(|(tag, it)| Some((tag, it?))) {
             // SAFETY: The record is set, and the tag has two letters.
             let added =
-                unsafe { sys::bam_aux_update_int(self.record, c"NM".as_ptr(), edits.into()) };
+                unsafe { sys::bam_aux_update_int(self.record, tag.as_ptr(), number.into()) };
             ensure!(added == 0, refused());
         }
         for (tag, text) in read.tags {

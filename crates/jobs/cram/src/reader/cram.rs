@@ -5,7 +5,7 @@
 
 mod codecs;
 mod encoding;
-mod genome;
+pub mod genome;
 mod records;
 mod scheme;
 
@@ -85,14 +85,14 @@ impl<'a> Cram<'a> {
         file: File,
         reference: &'a dyn Reference,
         limits: Limits<'a>,
-    ) -> Result<(Self, Vec<String>)> {
+    ) -> Result<(Self, header::Origins)> {
         let (mut file, mut allowance) = (Containers::open(file)?, Allowance::new(limits));
         let (text, first) = file.header(&mut allowance)?;
         let group_bytes = header::read_groups(&text).map(|name| name.len() + 48).sum::<usize>();
         limits.keep(group_bytes + Genome::bytes_for(&text))?;
         let read_groups = header::read_groups(&text).map(Box::from).collect();
         let genome = Genome::new(&text, reference)?;
-        Ok((Self { file, first, genome, read_groups, limits }, header::samples(&text)))
+        Ok((Self { file, first, genome, read_groups, limits }, header::Origins::of(&text, limits)?))
     }
 
     /// The offset of the first container of reads.

@@ -1,8 +1,10 @@
-//! What a SAM header says about contigs, read groups and samples.
+//! What a SAM header says about contigs, read groups, samples and libraries.
 
 use std::{borrow::Cow, collections::BTreeSet};
 
 use anyhow::{Context, Result};
+
+use super::Limits;
 
 /// Enough for a message.
 const MOST_SAMPLES: usize = 10;
@@ -31,8 +33,25 @@ pub fn read_groups(header: &[u8]) -> impl Iterator<Item = &[u8]> {
     lines(header, b"@RG\t").map(|line| field(line, b"ID:").unwrap_or_default())
 }
 
-/// The first few different samples of the read groups.
-pub fn samples(header: &[u8]) -> Vec<String> {
+/// What the read groups say of the reads' origin.
+pub struct Origins {
+    /// The first few different samples.
+    pub samples: Vec<String>,
+    /// The name of each read group that has a library, and the library's.
+    pub libraries: Vec<[Box<[u8]>; 2]>,
+}
+
+impl Origins {
+    pub fn of(header: &[u8], limits: Limits) -> Result<Self> {
+        let names = |line| Some([field(line, b"ID:")?, field(line, b"LB:")?]);
+        let libraries = || lines(header, b"@RG\t").filter_map(names);
+        limits.keep(libraries().flatten().map(|name| name.len() + 48).sum())?;
+        let libraries = libraries().map(|names| names.map(Box::from)).collect();
+        Ok(Self { samples: samples(header), libraries })
+    }
+}
+
+fn samples(header: &[u8]) -> Vec<String> {
     let mut samples = BTreeSet::new();
     for sample in lines(header, b"@RG\t").filter_map(|line| field(line, b"SM:")) {
         if samples.len() < MOST_SAMPLES {

@@ -8,13 +8,16 @@ use memchr::memchr;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::sorter::{Merge, Sorted};
-use crate::fastq::{Batch, LONGEST_READ, Reads};
+use crate::{
+    fastq::{Batch, LONGEST_READ, Reads},
+    sheet::Library,
+};
 
 /// A read, decoded from bytes that sort mates together, and pairs in a random order. So the first
 /// few are a fair sample of the insert sizes, which those of a file sorted by position are not.
 ///
 /// The bytes are a [`Mark`], the read group and the name, the read's place in the file, its number in
-/// its pair, its bases and its qualities.
+/// its pair, its library, its bases and its qualities.
 pub struct Entry<'a> {
     /// What mates have in common.
     key: &'a [u8],
@@ -22,6 +25,7 @@ pub struct Entry<'a> {
     title: &'a [u8],
     /// 1 or 2, or 0 if it is not one of a pair.
     number: u8,
+    library: Library,
     letters: &'a [u8],
 }
 
@@ -54,7 +58,12 @@ pub struct Templates<'a> {
 
 impl<'a> Entry<'a> {
     /// Replaces `bytes` with the entry of the file's read number `serial`.
-    pub fn encode(read: StoredRead, serial: u64, bytes: &mut Vec<u8>) -> Result<()> {
+    pub fn encode(
+        read: StoredRead,
+        library: Library,
+        serial: u64,
+        bytes: &mut Vec<u8>,
+    ) -> Result<()> {
         const PAIR_FLAGS: u16 = flags::PAIRED | flags::FIRST_OF_PAIR | flags::SECOND_OF_PAIR;
         let number = match (read.flags & PAIR_FLAGS) ^ flags::PAIRED {
             flags::FIRST_OF_PAIR => 1,
@@ -76,6 +85,7 @@ impl<'a> Entry<'a> {
         for part in [read.read_group, b"\0@", name, b"\0", &serial.to_be_bytes(), &[number]] {
             bytes.extend_from_slice(part);
         }
+        bytes.extend(library.0.to_le_bytes());
         read.append_as_sequenced(bytes)
     }
 
@@ -85,8 +95,15 @@ impl<'a> Entry<'a> {
             let title = &rest[memchr(0, rest)? + 1..];
             let (title, rest) = title.split_at(memchr(0, title)?);
             let key = &bytes[..bytes.len() - rest.len()];
-            let (&[.., number], letters) = rest.split_first_chunk::<10>()?;
-            Some(Self { key, title, number, letters })
+            let (&[.., number], rest) = rest.split_first_chunk::<10>()?;
+            let (&library, letters) = rest.split_first_chunk()?;
+            Some(Self {
+                key,
+                title,
+                number,
+                library: Library(u32::from_le_bytes(library)),
+                letters,
+            })
         };
         decode().context("a sorted read is damaged")
     }
@@ -188,9 +205,9 @@ impl Reads for Templates<'_> {
             && let Some(entries) = self.next()?
         {
             for entry in entries {
-                let Entry { title, letters, .. } = Entry::decode(entry)?;
+                let Entry { title, library, letters, .. } = Entry::decode(entry)?;
                 let (bases, qualities) = letters.split_at(letters.len() / 2);
-                batch.push([title, bases, b"+", qualities]).with_context(|| {
+                batch.push([title, bases, b"+", qualities], library).with_context(|| {
                     format!(
                         "{}: the read `{}` is malformed",
                         path.display(),

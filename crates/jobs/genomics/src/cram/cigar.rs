@@ -4,20 +4,11 @@ use std::io::{Result, Write};
 
 use logstep_align::{Genome, Hit, Operation};
 
-/// What becomes of the bases that are not aligned.
-#[derive(Clone, Copy)]
-pub enum Clip {
-    /// The record has them.
-    Soft = 4,
-    /// It leaves them to the read's primary record.
-    Hard = 5,
-}
+const LETTERS: &[u8] = b"MIDNS";
 
-const LETTERS: &[u8] = b"MIDNSH";
-
-/// In BAM's encoding, with the clips.
-pub fn words<'a>(hit: &Hit<'a>, clip: Clip) -> impl Iterator<Item = u32> + use<'a> {
-    let [left, right] = hit.clipped.map(|bases| (bases > 0).then_some(bases << 4 | clip as u32));
+/// In BAM's encoding, with soft clips.
+pub fn words<'a>(hit: &Hit<'a>) -> impl Iterator<Item = u32> + use<'a> {
+    let [left, right] = hit.clipped.map(|bases| (bases > 0).then_some(bases << 4 | 4));
     let operations = hit.cigar.iter().map(|operation| match *operation {
         Operation::Match(bases) => bases << 4,
         Operation::Insertion(bases) => bases << 4 | 1,
@@ -26,9 +17,9 @@ pub fn words<'a>(hit: &Hit<'a>, clip: Clip) -> impl Iterator<Item = u32> + use<'
     left.into_iter().chain(operations).chain(right)
 }
 
-/// Appends the CIGAR as text, with soft clips.
+/// Appends the CIGAR as text.
 pub fn write(hit: &Hit, out: &mut Vec<u8>) -> Result<()> {
-    words(hit, Clip::Soft).try_for_each(|word| {
+    words(hit).try_for_each(|word| {
         write!(out, "{}{}", word >> 4, char::from(LETTERS[word as usize & 15]))
     })
 }
@@ -37,7 +28,7 @@ pub fn write(hit: &Hit, out: &mut Vec<u8>) -> Result<()> {
 pub fn write_split(hit: &Hit, bases: &[u8], genome: &Genome, out: &mut Vec<u8>) -> Result<()> {
     let (contig, mut reference) = (genome.contig_at(hit.start), Vec::new());
     genome.fetch(hit.start..hit.end, &mut reference);
-    let edits = edit_distance(&words(hit, Clip::Soft).collect::<Vec<_>>(), bases, &reference);
+    let edits = edit_distance(&words(hit).collect::<Vec<_>>(), bases, &reference);
     out.extend_from_slice(contig.name);
     write!(out, ",{},{},", hit.start - contig.span.start + 1, if hit.reverse { '-' } else { '+' })?;
     write(hit, out)?;
@@ -55,7 +46,7 @@ pub fn edit_distance(cigar: &[u32], mut bases: &[u8], mut reference: &[u8]) -> u
             matches!(operation, Some(b'M' | b'D')).then(|| reference.split_off(..length as usize));
         edits += match (own.flatten(), theirs.flatten()) {
             (Some(own), Some(theirs)) => mismatches(own, theirs),
-            _ if matches!(operation, Some(b'S' | b'H')) => 0,
+            _ if matches!(operation, Some(b'S')) => 0,
             _ => length,
         };
     }

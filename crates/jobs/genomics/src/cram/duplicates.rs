@@ -3,15 +3,22 @@
 //! As in Picard, pairs are duplicates if their two 5' ends lie at the same places, clips undone, and
 //! the one with the best qualities is left unflagged. The mates may lie in different regions. But each
 //! carries its pair's score and meets the same rivals, so both regions reach the same verdict.
+//!
+//! As the CCDG standard asks, a read with no mate aligned is a duplicate of any pair that starts as it
+//! does, and a duplicate's unmapped mate and supplementary records are flagged with it. Those records
+//! meet their own rivals, so a split pair goes before all that are not, whatever its qualities.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::BTreeMap,
+    ops::{Bound, RangeInclusive},
+};
 
 use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::whole::Whole;
-use crate::fastq;
+use crate::{fastq, sheet::Library};
 
 /// A read that starts further than this from its 5' end is never flagged.
 const REACH: u64 = 1000;
@@ -38,6 +45,9 @@ pub struct Duplicates(BTreeMap<Molecule, u64>);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Molecule {
     own: End,
+    library: Library,
+    /// That of its read's primary record, if this is a supplementary one.
+    primary: Option<End>,
     mate: Option<End>,
 }
 
@@ -47,22 +57,28 @@ struct End {
     reverse: bool,
 }
 
-/// Picard's sum of a fragment's qualities from 15 up. Its `index` in its batch breaks ties between
-/// fragments of the same name.
-pub fn merit(fragment: &[fastq::Read], index: usize) -> u32 {
+/// Picard's sum of a fragment's qualities from 15 up, after the number of its `splits`. Its `index` in
+/// its batch breaks ties between fragments of the same name.
+pub fn merit(fragment: &[fastq::Read], splits: usize, index: usize) -> u32 {
     let good = |&quality: &u8| if quality >= b'!' + 15 { u32::from(quality - b'!') } else { 0 };
     let sum: u32 = fragment.iter().map(|read| read.qualities.iter().map(good).sum::<u32>()).sum();
-    sum << 8 | (index / fragment.len()) as u32 & 255
+    (splits.min(3) as u32) << 30
+        | sum.min((1 << 22) - 1) << 8
+        | (index / fragment.len()) as u32 & 255
 }
 
 impl Candidate {
     /// Gives nothing for a record that can be no duplicate.
     pub fn of(whole: &Whole) -> Option<Self> {
-        let mate = match &whole.mate {
-            Some(mate) => Some(End::of(mate)?),
-            None => None,
+        let optional = |hit: Option<Hit>| hit.map_or(Some(None), |hit| End::of(&hit).map(Some));
+        // An unmapped read lies with its mate, and shares its fate.
+        let (own, mate) = (whole.hit.or(whole.mate)?, whole.hit.and(whole.mate));
+        let molecule = Molecule {
+            own: End::of(&own)?,
+            library: whole.read.library,
+            primary: optional(whole.splits[0].filter(|_| !whole.is_primary))?,
+            mate: optional(mate)?,
         };
-        let molecule = Molecule { own: End::of(&whole.hit?)?, mate };
         let hash = xxh3_64_with_seed(whole.read.name.to_bytes(), whole.read_group.into());
         Some(Self { molecule, score: u64::from(whole.merit?) << 32 | hash >> 32 })
     }
@@ -97,9 +113,11 @@ impl Duplicates {
         }
     }
 
-    /// Whether another read of its molecule has a better score.
-    pub fn is_duplicate(&self, candidate: &Candidate) -> bool {
-        self.0.get(&candidate.molecule).is_some_and(|&best| best > candidate.score)
+    /// Whether another read of its molecule has a better score, or has a mate where it has none.
+    pub fn is_duplicate(&self, &Candidate { molecule, score }: &Candidate) -> bool {
+        let next = self.0.range((Bound::Excluded(molecule), Bound::Unbounded)).next();
+        next.is_some_and(|(&pair, _)| Molecule { mate: None, ..pair } == molecule)
+            || self.0.get(&molecule).is_some_and(|&best| best > score)
     }
 }
 

@@ -87,7 +87,10 @@ impl<'a> Emitter<'a> {
         let reads = &reads[..1 + usize::from(paired)];
         let mut buffer = std::mem::take(&mut self.name);
         let name = shared_name(reads, &mut buffer)?;
-        let merit = self.flags_duplicates.then(|| duplicates::merit(reads, index));
+        let mapped = (index..index + reads.len()).filter_map(|read| Some((read, hits.get(read)?)));
+        let split_count = mapped.clone().flat_map(|(read, hit)| splits.of(read, hit)).count();
+        let can_be_duplicate = self.flags_duplicates && mapped.count() > 0;
+        let merit = can_be_duplicate.then(|| duplicates::merit(reads, split_count, index));
         for (number, &read) in reads.iter().enumerate() {
             let hit = hits.get(index + number);
             let mut all = hit.iter().flat_map(|&it| once(it).chain(splits.of(index + number, it)));
@@ -100,25 +103,20 @@ impl<'a> Emitter<'a> {
                 number: paired.then_some(number),
                 mate: if paired { hits.get(index + (number ^ 1)) } else { None },
                 read_group: self.read_group,
-                merit: merit.filter(|_| hit.is_some()),
+                merit,
             };
             let waiting = &mut self.primaries[number];
             waiting.position = primary.position();
             value::write_read(&mut waiting.value, |bits| self.codec.encode(&primary, bits));
-            Candidate::of(&primary).map_or(Ok(()), |it| self.emit_candidate(&primary, it, out))?;
+            self.emit_candidate(&primary, out)?;
 
             for (own, other) in
                 [(first, second), (second, first)].into_iter().filter(|it| it.0.is_some())
             {
-                let record = Whole {
-                    hit: own,
-                    is_primary: false,
-                    splits: [hit, other],
-                    merit: None,
-                    ..primary
-                };
+                let record = Whole { hit: own, is_primary: false, splits: [hit, other], ..primary };
                 value::write_read(&mut self.value, |bits| self.codec.encode(&record, bits));
                 self.emit_read(record.position(), &self.value, out)?;
+                self.emit_candidate(&record, out)?;
             }
         }
         self.name = buffer;
@@ -169,12 +167,8 @@ impl<'a> Emitter<'a> {
     }
 
     /// Sends a read's candidate ahead to those of its rivals that would not wait for the read itself.
-    fn emit_candidate(
-        &mut self,
-        read: &Whole,
-        candidate: Candidate,
-        out: &mut dyn Emit,
-    ) -> Result<()> {
+    fn emit_candidate(&mut self, read: &Whole, out: &mut dyn Emit) -> Result<()> {
+        let Some(candidate) = Candidate::of(read) else { return Ok(()) };
         let (first, last) = candidate.rivals().into_inner();
         let in_time = read.position().filter(|&start| start <= candidate.deadline());
         for region in self.regions.of(first)..=self.regions.of(last) {
@@ -194,10 +188,8 @@ impl<'a> Emitter<'a> {
 
 /// SAM gives mates one name, where the Sequence Read Archive ends theirs in `.1` and `.2`.
 fn shared_name<'b>(fragment: &[fastq::Read], buffer: &'b mut Vec<u8>) -> Result<&'b CStr> {
-    let name = match fragment[0].name.to_bytes() {
-        [name @ .., _, _] if fragment.iter().any(|it| it.name != fragment[0].name) => name,
-        name => name,
-    };
+    let [first, last] = [0, fragment.len() - 1].map(|read| fragment[read].name.to_bytes());
+    let name = fastq::template_name(first, last).unwrap_or(first);
     ensure!(
         name.len() <= LONGEST_NAME,
         "the read `{}` has a name of over {LONGEST_NAME} letters, which CRAM cannot hold",

@@ -1,8 +1,10 @@
 //! The SAM header of a sample's file.
 
+use std::collections::HashSet;
+
 use logstep_align::{Contig, Genome};
 
-use crate::{digests, index::Dictionary, study::Sample};
+use crate::{digests, index::Dictionary, sheet::ReadGroup, study::Sample};
 
 /// What a sample's file says about all its reads.
 pub struct Header<'a> {
@@ -12,11 +14,16 @@ pub struct Header<'a> {
 }
 
 impl Header<'_> {
-    /// The ID of each read group, as sarek forms it.
+    /// The ID of each read group, as sarek forms it. Further groups of one lane are numbered.
     pub fn read_groups(&self) -> impl Iterator<Item = String> {
-        self.sample.lanes.iter().map(|lane| match lane.as_str() {
-            "" => self.sample.name.clone(),
-            lane => format!("{}.{lane}", self.sample.name),
+        let mut taken = HashSet::new();
+        self.sample.lanes.iter().filter_map(move |text| {
+            let id = match ReadGroup::parse(text).lane {
+                "" => self.sample.name.clone(),
+                lane => format!("{}.{lane}", self.sample.name),
+            };
+            let numbered = (2..).map(|number| format!("{id}.{number}"));
+            [id.clone()].into_iter().chain(numbered).find(|id| taken.insert(id.clone()))
         })
     }
 
@@ -35,13 +42,19 @@ impl Header<'_> {
     }
 
     fn with(&self, contigs: impl Iterator<Item = String>) -> impl Iterator<Item = String> {
-        // A sample is one library, since duplicates are sought across all its lanes. The sheet does
-        // not name the platform, which Picard and GATK insist on, so this is sarek's default.
+        // Picard and GATK insist on a library and a platform. These defaults are sarek's.
         let sample = &self.sample.name;
-        let group =
-            move |id| format!("@RG\tID:{id}\tSM:{sample}\tLB:{sample}\tPU:{id}\tPL:ILLUMINA\n");
+        let group = move |(id, text): (String, &String)| {
+            let ReadGroup { library, platform, .. } = ReadGroup::parse(text);
+            let library = if library.is_empty() { sample } else { library };
+            let platform = if platform.is_empty() { "ILLUMINA" } else { platform };
+            format!("@RG\tID:{id}\tSM:{sample}\tLB:{library}\tPU:{id}\tPL:{platform}\n")
+        };
         let program = format!("@PG\tID:logstep\tPN:logstep\tVN:{}\n", digests::CRAM);
         let first = ["@HD\tVN:1.6\tSO:coordinate\n".to_owned()].into_iter();
-        first.chain(contigs).chain(self.read_groups().map(group)).chain([program])
+        first
+            .chain(contigs)
+            .chain(self.read_groups().zip(&self.sample.lanes).map(group))
+            .chain([program])
     }
 }

@@ -7,11 +7,7 @@ use logstep_align::{Genome, Hit, Simd};
 use logstep_cram::{Encoder, Position, Record, flags};
 use smallvec::SmallVec;
 
-use super::{
-    cigar::{self, Clip},
-    header::Header,
-    whole::Whole,
-};
+use super::{cigar, header::Header, whole::Whole};
 use crate::{fastq, grid::LONGEST_SPAN, read};
 
 /// Encodes the reads of one batch, which come in the order of their positions.
@@ -57,14 +53,8 @@ impl<'a> RecordWriter<'a> {
             cigar::write_split(other, bases, genome, splits)?;
         }
         orient(read, hit.is_some_and(|hit| hit.reverse), bases, qualities);
-        let (clip, [left, right]) = match hit {
-            Some(hit) if !is_primary => (Clip::Hard, hit.clipped),
-            _ => (Clip::Soft, [0, 0]),
-        };
-        let kept = left as usize..bases.len() - right as usize;
-        let (bases, qualities) = (&bases[kept.clone()], &qualities[kept]);
         cigar.clear();
-        cigar.extend(hit.iter().flat_map(|hit| cigar::words(hit, clip)));
+        cigar.extend(hit.iter().flat_map(cigar::words));
         mate_cigar.clear();
         mate.iter().try_for_each(|hit| cigar::write(hit, mate_cigar))?;
 
@@ -90,6 +80,7 @@ impl<'a> RecordWriter<'a> {
             bases,
             qualities,
             edit_distance: under.map(|under| cigar::edit_distance(cigar, bases, under)),
+            mate_mapping_quality: mate.map(|mate| mate.quality),
             tags: &tags,
         })
     }

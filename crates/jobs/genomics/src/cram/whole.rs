@@ -17,6 +17,7 @@ use logstep_align::{Genome, Hit, Operation};
 use crate::{
     bits::{Reader, Writer},
     fastq::{self, LONGEST_READ},
+    sheet::Library,
 };
 
 /// All that one record of a CRAM file is made from.
@@ -31,7 +32,6 @@ pub struct Whole<'a> {
     pub splits: [Option<Hit<'a>>; 2],
     /// Which of its lane's two files it came from, if there are two.
     pub number: Option<usize>,
-    /// Its mapping quality is not kept.
     pub mate: Option<Hit<'a>>,
     /// Its place among its sample's read groups.
     pub read_group: u32,
@@ -82,9 +82,12 @@ impl<'g> Codec<'g> {
         out.fixed(number.map_or(2, |number| number as u32), 2);
         out.flag(is_primary);
         out.number(read_group, 0);
+        out.flag(read.library.is_named());
+        if read.library.is_named() {
+            out.fixed(read.library.0, Library::BITS);
+        }
         out.flag(merit.is_some());
         merit.inspect(|&merit| out.number(merit, 21));
-        let mate = mate.map(|mate| Hit { quality: BEST_MAPPING_QUALITY, ..mate });
         for hit in [hit, mate, splits[0], splits[1]] {
             out.flag(hit.is_some());
             hit.inspect(|hit| write_hit(hit, position, length, out));
@@ -122,6 +125,7 @@ impl Head {
         ensure!(length as usize <= LONGEST_READ, DAMAGED);
         let number = Some(bits.fixed(2)? as usize).filter(|&number| number < 2);
         let (is_primary, read_group) = (bits.flag()?, bits.number(0)?);
+        let library = Library(if bits.flag()? { bits.fixed(Library::BITS)? } else { 0 });
         let merit = bits.flag()?.then(|| bits.number(21)).transpose()?;
         self.operations.clear();
         let mut hits: [Parsed; 4] = Default::default();
@@ -139,7 +143,7 @@ impl Head {
         let fits = |hit: &Hit| read_bases(hit) == u64::from(length);
         ensure!(hit.iter().chain(splits.iter().flatten()).all(fits), DAMAGED);
         let name = CStr::from_bytes_with_nul(&self.name).context(DAMAGED)?;
-        let read = fastq::Read { name, bases: &[], qualities: &[] };
+        let read = fastq::Read { name, bases: &[], qualities: &[], library };
         let whole = Whole { read, hit, is_primary, splits, number, mate, read_group, merit };
         Ok((whole, length as usize))
     }

@@ -1,8 +1,11 @@
 //! FASTQ files that are well formed, but do not mean what they seem to.
 
-use anyhow::{Result, ensure};
+use std::path::Path;
 
-use super::{Batch, same_template};
+use anyhow::{Result, ensure};
+use logstep_compressed::{Reader, binary_format};
+
+use super::{Batch, template_name};
 
 /// Refuses file number `file` of the `files` whose reads alternate in `batch`, if it is interleaved
 /// or has Phred+64 qualities. Every batch is checked, since files are often joined with `cat`.
@@ -16,9 +19,27 @@ pub fn check(batch: &Batch, file: usize, files: usize) -> Result<()> {
     ensure!(
         !is_phred_64(reads().map(|read| batch.get(read).qualities)),
         "its qualities are Phred+64, as from Illumina's software before 2011: convert them to \
-         Phred+33 (as `seqtk seq -Q64 -V` does)"
+         Phred+33 (as `seqtk seq -Q64 -V` does). If they are only very high, give the reads as a BAM \
+         file (as `samtools import` makes)"
     );
     Ok(())
+}
+
+/// What a file is instead, and what to do about it, if it is plainly not FASTQ.
+pub fn other_format(path: &Path) -> Option<String> {
+    let mut reader = Reader::open(path).ok()?;
+    let head = reader.fill().ok()?;
+    Some(match (binary_format(head), head) {
+        (Some("BAM" | "CRAM"), _) => "is BAM or CRAM: put it in a column `bam` or `cram`".into(),
+        (Some(format), _) => {
+            format!("holds {format} data: unpack it, to plain FASTQ or to gzip, BGZF or zstd")
+        }
+        (_, [b'>', ..]) => "is FASTA, which has no qualities: give FASTQ".into(),
+        (_, [b'@', b'H', b'D', b'\t', ..] | [b'@', b'S', b'Q', b'\t', ..]) => {
+            "is SAM: convert it to BAM, and put that in a column `bam`".into()
+        }
+        _ => return None,
+    })
 }
 
 /// Whether a batch of pairs came from two copies of one file. Reads of one letter prove nothing,
@@ -33,23 +54,31 @@ pub fn mates_are_copies(batch: &Batch) -> bool {
 /// Whether most names come exactly twice in a row. Some simulators give all reads one name.
 fn is_interleaved<'a>(names: impl Iterator<Item = &'a [u8]>) -> bool {
     let names: Vec<_> = names.collect();
-    let runs = names.chunk_by(|one, two| same_template(one, two));
+    // Single reads may be numbered as `SRR7.1` and `SRR7.2`, or `read_1` and `read_2`.
+    let are_mates = |one: &&[u8], two: &&[u8]| {
+        let is_numbered = |name: &[u8]| name.iter().any(|letter| b".:".contains(letter));
+        one == two || template_name(one, two).is_some_and(is_numbered)
+    };
+    let runs = names.chunk_by(are_mates);
     4 * runs.filter(|run| run.len() == 2).count() > names.len()
 }
 
-/// Whether no score is too low for Phred+64 or Solexa+64, and the best is too good for any
-/// short-read sequencer in Phred+33. Scores that are higher still are made up, as `~` often is.
+/// Whether the scores fit Phred+64 or Solexa+64 better than Phred+33.
+///
+/// The best short reads of today reach 60, and higher scores are made up, as `~` often is. A run in
+/// Phred+64 that stays below that letter is so poor that it has scores of 2 or less too.
 fn is_phred_64<'a>(qualities: impl Iterator<Item = &'a [u8]>) -> bool {
-    const LEAST_SOLEXA: u8 = 64 - 5;
-    const BEST_IN_PHRED_33: u8 = 33 + 50;
-    const BEST_IN_PHRED_64: u8 = 64 + 50;
-    let mut best = 0;
+    let (mut least, mut best) = (u8::MAX, 0);
     for scores in qualities {
-        let (least, most) = scores.iter().fold((u8::MAX, 0), |(a, b), &q| (a.min(q), b.max(q)));
-        if least < LEAST_SOLEXA {
+        (least, best) = scores.iter().fold((least, best), |(a, b), &q| (a.min(q), b.max(q)));
+        if least < b';' {
             return false;
         }
-        best = best.max(most);
     }
-    BEST_IN_PHRED_33 < best && best <= BEST_IN_PHRED_64
+    match least {
+        // Only Solexa's go below 0, and they end at 40.
+        ..b'@' => best == b'h',
+        b'@'..=b'B' => (b'T'..=b'r').contains(&best),
+        _ => (b'^'..=b'r').contains(&best),
+    }
 }

@@ -55,6 +55,11 @@ impl<'a> Source<'a> {
         Ok(Self { path, known, records_before: 0, text, seams: Wrapping(0) })
     }
 
+    /// Whether it has been read to the end of a BGZF file, and that has no end-of-file block.
+    pub fn lacks_end(&self) -> bool {
+        matches!(&self.text, Text::Unread { reader, .. } if reader.lacks_end())
+    }
+
     /// Puts some text into `out`, and says how much: 0 only at the end.
     pub fn read(&mut self, out: &mut [u8]) -> Result<usize> {
         let bytes = self.text.read(out).with_context(|| unreadable(&self.path))?;
@@ -67,7 +72,7 @@ impl<'a> Source<'a> {
 
 impl<'a> Text<'a> {
     pub fn rest(reader: Reader, cx: &'a Context) -> Self {
-        Self::Unread { requested: reader.file_offset(), reader, cx }
+        Self::Unread { requested: reader.file_offset(), reader: reader.allow_missing_end(), cx }
     }
 
     fn read(&mut self, out: &mut [u8]) -> Result<usize> {

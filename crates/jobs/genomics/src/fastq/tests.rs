@@ -92,6 +92,11 @@ fn bgzip(text: &[u8]) -> Vec<u8> {
     writer.finish().unwrap()
 }
 
+/// As bcl2fastq writes it.
+fn bgzip_without_end(text: &[u8]) -> Vec<u8> {
+    bgzip(text).strip_suffix(&END_OF_FILE).unwrap().to_vec()
+}
+
 #[test]
 fn every_packaging_gives_the_same_reads() {
     let text = records(5000);
@@ -103,6 +108,8 @@ fn every_packaging_gives_the_same_reads() {
         bgzip(&text),
         [gzip(head), gzip(b""), gzip(tail)].concat(),
         [bgzip(head), gzip(tail)].concat(),
+        bgzip_without_end(&text),
+        [gzip(head), vec![0; 300], gzip(tail), vec![0; 400_000]].concat(),
         String::from_utf8_lossy(&text).replace('\n', "\r\n").into(),
         text[..text.len() - 1].to_vec(),
         [&text[..], b"\n\n\n\n\n"].concat(),
@@ -126,18 +133,39 @@ fn mates_alternate_under_one_name() {
 }
 
 #[test]
+fn mates_may_have_other_marks_and_any_base_of_sam() {
+    for [one, two] in [["/1", "/3"], ["_1", "_2"], [".f", ".r"], [":1", ":2"], ["_R1", "_R2"]] {
+        let files = [format!("@a{one}\nA=.r\n+\nIIII\n"), format!("@a{two}\nT\n+\nI\n")];
+        assert!(read(&files.each_ref().map(String::as_bytes)).unwrap()[0].ends_with(" ANNR IIII"));
+    }
+    assert_refused(&[b"@a1\nA\n+\nI\n", b"@a2\nT\n+\nI\n"], &["out of step"]);
+}
+
+#[test]
+fn another_format_is_refused_by_its_name() {
+    assert_refused(&[b"BZh91AY&SY\n\n\n\n\n"], &["file0 holds bzip2 data"]);
+    assert_refused(&[&bgzip(b"BAM\x01")], &["file0 is BAM"]);
+    assert_refused(&[&gzip(b">a\nAC\n>b\nGT\n")], &["file0 is FASTA"]);
+}
+
+#[test]
 fn a_compressed_file_cut_anywhere_is_refused() {
+    let without_end = bgzip_without_end(&records(3));
     for whole in [gzip(&records(3)), bgzip(&records(3))] {
-        for length in 1..whole.len() {
+        for length in (1..whole.len()).filter(|&length| whole[..length] != without_end) {
             assert_refused(&[&whole[..length]], &["file0"]);
         }
     }
 }
 
 #[test]
-fn a_file_cut_at_the_end_of_a_record_and_a_block_is_refused() {
-    let whole = bgzip(&records(100));
-    assert_refused(&[&whole[..whole.len() - END_OF_FILE.len()]], &["file0", "truncated"]);
+fn a_file_cut_at_the_end_of_a_block_is_refused_wherever_that_can_be_told() {
+    let (text, mates) = (records(100), bgzip_without_end(&records_from_seed(101, 2)));
+    for length in records(99).len() + 1..text.len() - 1 {
+        assert_refused(&[&bgzip_without_end(&text[..length])], &["file0", "truncated"]);
+    }
+    assert_refused(&[&bgzip_without_end(&text), &mates], &["file0 ends after 100 reads"]);
+    assert_refused(&[&[bgzip_without_end(&text), vec![0; 99]].concat()], &["file0"]);
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
     encoder.write_all(&records(100)).and_then(|()| encoder.flush()).unwrap();
     assert_refused(&[encoder.get_ref()], &["file0", "truncated"]);
@@ -207,10 +235,11 @@ fn an_interleaved_file_is_refused_however_its_mates_are_named() {
 #[test]
 fn phred_64_is_refused_wherever_it_starts_and_high_phred_33_is_not() {
     let reads = |scores| named((0..1500).map(|read| format!("r{read}")), scores);
+    assert_refused(&[&reads("BBXXZ")], &["file0", "Phred+64"]);
     assert_refused(&[&reads("BB^hh")], &["file0", "Phred+64"]);
     assert_refused(&[&reads("#5I"), &reads(";@h")], &["file1", "Phred+64"]);
     assert_refused(&[&[reads("#5I"), reads("eee")].concat()], &["file0", "Phred+64"]);
-    for scores in ["FFF", "IJK", "FSS", "5]h", "~~~"] {
+    for scores in ["FFF", "IJK", "FSS", "5]h", "~~~", "?ISUX", "IX]", "?]q"] {
         assert!(read(&[&reads(scores)]).is_ok(), "{scores}");
     }
 }

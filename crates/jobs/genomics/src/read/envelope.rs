@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use logstep_align::Hit;
 
 use super::{CUT_SHORT, append, take};
+use crate::sheet::Library;
 
 /// All that duplicate marking and thinning need to know of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,7 @@ pub struct Envelope {
 pub struct Molecule {
     own: Origin,
     mate: Option<Origin>,
+    library: Library,
 }
 
 /// What became of a read's mate.
@@ -51,7 +53,7 @@ struct Fields {
     /// 10 bits: how far the read's origin is from that of a mate that faces it. Or else
     /// [`NO_MATE`] or [`ELSEWHERE`].
     insert: u32,
-    /// 2 bits.
+    /// 2 bits, or [`WITH_LIBRARY`].
     mate: u32,
     is_reverse: bool,
     /// Whether its origin is off its alignment's edge, as after clipping.
@@ -63,23 +65,28 @@ struct Fields {
 const LONG: u32 = (1 << 9) - 1;
 const ELSEWHERE: u32 = (1 << 10) - 1;
 const NO_MATE: u32 = ELSEWHERE - 1;
+/// Three more bytes follow, with the field's true value and the read's library.
+const WITH_LIBRARY: u32 = 3;
 const BEST_MAPPING_QUALITY: u8 = 60;
 
 impl Envelope {
     /// Appends the envelope of a read that starts at `start`.
     #[inline(always)]
     pub fn write(self, start: u64, out: &mut Vec<u8>) -> Result<()> {
-        let Molecule { own, mate } = self.molecule;
+        let Molecule { own, mate, library } = self.molecule;
         let shift = own.position - edge(start, self.length, own.is_reverse);
         let fields = Fields {
             length: u32::from(self.length).min(LONG),
             insert: mate.map_or(NO_MATE, |mate| own.insert_to(mate).unwrap_or(ELSEWHERE)),
-            mate: self.mate as u32,
+            mate: if library.is_named() { WITH_LIBRARY } else { self.mate as u32 },
             is_reverse: own.is_reverse,
             is_shifted: shift != 0,
             is_doubted: self.mapping_quality != BEST_MAPPING_QUALITY,
         };
         out.extend_from_slice(&fields.to_bytes());
+        if library.is_named() {
+            out.extend_from_slice(&(library.0 << 2 | self.mate as u32).to_le_bytes()[..3]);
+        }
         if fields.length == LONG {
             append(&self.length, out)?;
         }
@@ -100,6 +107,12 @@ impl Envelope {
     pub fn open(value: &[u8], start: u64) -> Result<(Self, &[u8])> {
         let (fields, mut rest) = value.split_first_chunk().context(CUT_SHORT)?;
         let fields @ Fields { is_reverse, .. } = Fields::from_bytes(*fields);
+        let (mut fate, mut library) = (fields.mate, Library::default());
+        if fate == WITH_LIBRARY {
+            let [low, middle, high] = take(&mut rest)?;
+            let bits = u32::from_le_bytes([low, middle, high, 0]);
+            (fate, library) = (bits & 3, Library(bits >> 2));
+        }
         let length = if fields.length == LONG { take(&mut rest)? } else { fields.length as u16 };
         let shift = if fields.is_shifted { take(&mut rest)? } else { 0 };
         let mapping_quality =
@@ -111,8 +124,8 @@ impl Envelope {
             (ELSEWHERE, _) => Some(take(&mut rest).map(|it: i64| own.moved(it >> 1, it & 1 == 1))?),
             (_, insert) => Some(own.moved(if is_reverse { -insert } else { insert }, !is_reverse)),
         };
-        let molecule = Molecule { own, mate };
-        let mate = [Mate::Apart, Mate::Merged, Mate::Astray][(fields.mate as usize).min(2)];
+        let molecule = Molecule { own, mate, library };
+        let mate = [Mate::Apart, Mate::Merged, Mate::Astray][(fate as usize).min(2)];
         Ok((Self { molecule, length, mapping_quality, mate }, rest))
     }
 
@@ -129,14 +142,15 @@ impl Envelope {
 
 impl Molecule {
     #[inline(always)]
-    pub fn of(own: &Hit, mate: Option<&Hit>) -> Self {
-        Self { own: Origin::of(own), mate: mate.map(Origin::of) }
+    pub fn of(own: &Hit, mate: Option<&Hit>, library: Library) -> Self {
+        Self { own: Origin::of(own), mate: mate.map(Origin::of), library }
     }
 
-    /// A number that no other molecule has whose read begins within a million bases.
+    /// A number that no other molecule of its library has whose read begins within a million bases.
     pub fn id(self) -> u64 {
         let number = |origin: Origin| (origin.position as u64) << 1 | u64::from(origin.is_reverse);
-        number(self.own) << 42 | self.mate.map_or(1 << 41, number) & ((1 << 42) - 1)
+        let ends = number(self.own) << 42 | self.mate.map_or(1 << 41, number) & ((1 << 42) - 1);
+        ends ^ u64::from(self.library.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 }
 
@@ -208,7 +222,9 @@ mod tests {
                 let away = rng.i64(-1 << 33..1 << 33) >> rng.u8(..34);
                 Origin { position: start as i64 + away, is_reverse: rng.bool() }
             };
-            let molecule = Molecule { own: origin(), mate: Some(origin()).filter(|_| length > 9) };
+            let (own, mate) = (origin(), Some(origin()).filter(|_| length > 9));
+            let library = Library::named(&start.to_le_bytes()[..rng.usize(..3)]);
+            let molecule = Molecule { own, mate, library };
             let mate = [Mate::Apart, Mate::Merged, Mate::Astray][rng.usize(..3)];
             let envelope = Envelope { molecule, length, mapping_quality: rng.u8(58..62), mate };
             out.clear();
@@ -218,7 +234,8 @@ mod tests {
         }
 
         let own = Origin { position: 1150, is_reverse: true };
-        let molecule = Molecule { own, mate: Some(own.moved(-400, false)) };
+        let molecule =
+            Molecule { own, mate: Some(own.moved(-400, false)), library: Library::default() };
         out.clear();
         let usual = Envelope { molecule, length: 150, mapping_quality: 60, mate: Mate::Apart };
         usual.write(1000, &mut out).unwrap();

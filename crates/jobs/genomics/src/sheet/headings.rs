@@ -1,23 +1,48 @@
 //! The sheet's first line, which says what each column holds.
 
 use anyhow::{Context, Result, bail};
-use csv::StringRecord;
+use csv::{Reader, ReaderBuilder, StringRecord, Trim};
 
 /// A column's place, and its heading.
 pub(super) type Column = (usize, &'static str);
 
 /// The columns that are read. Any others are ignored.
-const KNOWN: [&str; 10] =
-    ["patient", "sample", "lane", "fastq_1", "fastq_2", "bam", "cram", "sex", "gender", "status"];
+const KNOWN: [&str; 12] = [
+    "patient", "sample", "lane", "library", "platform", "fastq_1", "fastq_2", "bam", "cram", "sex",
+    "gender", "status",
+];
 
 /// Headings are compared by their letters and digits alone, in any case: `Fastq 1` is `fastq_1`.
 pub(super) struct Headings {
+    /// What lies between the cells of every line.
+    pub separator: u8,
     known: Vec<Column>,
     others: Vec<String>,
 }
 
 impl Headings {
-    pub fn new(header: &StringRecord) -> Result<Self> {
+    /// Reads the first line with a comma, a tab or a semicolon: whichever sets `sample` apart. Gives a reader of
+    /// the rest too.
+    pub fn read(text: &[u8]) -> Result<(Self, Reader<&[u8]>)> {
+        let with = |separator| {
+            let mut builder = ReaderBuilder::new();
+            let mut reader =
+                builder.delimiter(separator).flexible(true).trim(Trim::All).from_reader(text);
+            let header = StringRecord::from_byte_record_lossy(reader.byte_headers()?.clone());
+            super::refuse_swallowed_rows(&header, 1, separator)?;
+            anyhow::Ok((Self::new(&header, separator)?, reader))
+        };
+        let mut best = with(b',')?;
+        for separator in [b'\t', b';'] {
+            if best.0.find("sample").is_none() {
+                best = with(separator)?;
+            }
+        }
+        best.0.require("sample")?;
+        Ok(best)
+    }
+
+    fn new(header: &StringRecord, separator: u8) -> Result<Self> {
         let (mut known, mut others) = (Vec::<Column>::new(), Vec::new());
         for (column, text) in header.iter().enumerate() {
             let Some(heading) = KNOWN.into_iter().find(|known| plain(known) == plain(text)) else {
@@ -30,7 +55,7 @@ impl Headings {
             }
             known.push((column, heading));
         }
-        Ok(Self { known, others })
+        Ok(Self { separator, known, others })
     }
 
     pub fn find(&self, heading: &str) -> Option<Column> {
@@ -40,7 +65,8 @@ impl Headings {
     pub fn require(&self, heading: &str) -> Result<Column> {
         self.find(heading).with_context(|| {
             format!(
-                "line 1 has no column `{heading}`: it should be patient,sample,lane,fastq_1,fastq_2"
+                "line 1 has no column `{heading}`: it should be patient,sample,lane,fastq_1,fastq_2, \
+                 with commas, tabs or semicolons"
             )
         })
     }

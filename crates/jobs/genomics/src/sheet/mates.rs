@@ -21,10 +21,13 @@ pub fn pair(patterns: [&str; 2], found: [Vec<PathBuf>; 2]) -> Result<Vec<Vec<Pat
     let differences = || firsts.iter().zip(&seconds).map(|(a, b)| difference(&a.text, &b.text));
     let [one, two] = patterns.map(|pattern| Path::new(pattern).file_name());
     let has_one_wildcard = |steps: &Vec<Step>| steps.iter().filter(|it| it.is_wild()).count() == 1;
-    // Where the patterns have the mark already, a number that differs is that of a lane.
+    // Where the patterns have a mark already, a number that differs is that of a lane, unless it is
+    // a second mark, as in Trim Galore's `x_R1_001_val_1.fq`.
+    let is_marked_twice =
+        firsts.iter().zip(&seconds).all(|(a, b)| differ_in_a_mark(&a.text, &b.text));
     let may_be_mark = |difference: &[&[char]; 2]| {
         let is_number = difference.concat().iter().all(char::is_ascii_digit);
-        one == two || !(is_number || steps.iter().all(has_one_wildcard))
+        one == two || is_marked_twice || !(is_number || steps.iter().all(has_one_wildcard))
     };
     let usual = differences().next().filter(may_be_mark).unwrap_or_default();
 
@@ -52,6 +55,15 @@ fn matches(steps: &[Step], paths: Vec<PathBuf>) -> Vec<Match> {
     let mut matches: Vec<_> = paths.into_iter().map(matched).collect();
     matches.sort_by(|a, b| a.text.cmp(&b.text));
     matches
+}
+
+/// Whether they differ only in that one has the word `1` or `R1` where the other has `2` or `R2`.
+fn differ_in_a_mark(a: &[char], b: &[char]) -> bool {
+    let start = a.iter().zip(b).take_while(|(a, b)| a == b).count();
+    let is_separator = |letter: &char| "_.-".contains(*letter);
+    difference(a, b) == [['1'], ['2']]
+        && a.get(start + 1).is_none_or(is_separator)
+        && matches!(&a[..start], [.., before, 'R' | 'r'] | [.., before] if is_separator(before))
 }
 
 /// What is left of two texts without their common start and end.

@@ -1,4 +1,5 @@
 use std::{
+    fs,
     os::unix::fs::symlink,
     time::{Duration, UNIX_EPOCH},
 };
@@ -54,6 +55,29 @@ fn a_spreadsheets_export_is_understood() {
 }
 
 #[test]
+fn a_sheet_may_have_tabs_or_semicolons_and_a_huge_wrong_file_is_not_read() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = "patient,sample,library,Platform,fastq_1,fastq_2,note\np,Zoë,A,dnbseq,a,,\"x,y\"\n";
+    let utf_16 = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let with_tabs = text.replace(',', "\t");
+    let latin_note = [text.trim_end().as_bytes(), b"\xe9"].concat();
+    for bytes in
+        [text.replace(',', ";").into(), utf_16(&format!("\u{feff}{with_tabs}")), latin_note]
+    {
+        fs::write(&file, bytes).unwrap();
+        let sheet = Sheet::read(file.path()).unwrap();
+        assert_eq!((&*sheet.samples[0], sheet.rows[0].first_path()), ("Zoë", Path::new("a")));
+        let expected = ReadGroup { lane: "", library: "A", platform: "DNBSEQ" };
+        assert_eq!(ReadGroup::parse(&sheet.rows[0].lane), expected);
+    }
+    for (start, error) in [("", "not text"), ("@read\n", "no column"), ("PK\x03\x04", "workbook")] {
+        fs::write(&file, start.repeat(9999)).unwrap();
+        file.as_file().set_len(1 << 40).unwrap();
+        assert!(format!("{:#}", Sheet::read(file.path()).unwrap_err()).contains(error), "{error}");
+    }
+}
+
+#[test]
 fn a_pattern_stands_for_a_lane_for_each_match() {
     let files =
         ["r1/y_1.fq", "r1/y_2.fq", "r2/x_1.fq", "r2/x_2.fq", "r2/.z_1.fq", "r3", "s/x_1.fq"];
@@ -76,6 +100,14 @@ fn trimmed_mates_are_paired_and_two_lanes_are_not() {
     for patterns in ["x_R1*,x_R2*", "*_R1*,*_R2*", "*_R1_*,*_R2_*"] {
         let sheet = parse(&trimmed, &format!("{HEADER}p,S,1,{patterns}\n")).unwrap();
         assert_eq!(lanes(&sheet), ["S: x_R1_val_1.fq x_R2_val_2.fq"]);
+    }
+    for (first, second, patterns) in [
+        ("S1_L001_R1_001_val_1.fq", "S1_L001_R2_001_val_2.fq", "*_val_1.fq,*_val_2.fq"),
+        ("SRR1_1_val_1.fq", "SRR1_2_val_2.fq", "*_1.fq,*_2.fq"),
+        ("a_R1.paired.1.fq", "a_R2.paired.2.fq", "*.paired.1.fq,*.paired.2.fq"),
+    ] {
+        let sheet = parse(&[first, second], &format!("{HEADER}p,S,1,{patterns}\n")).unwrap();
+        assert_eq!(lanes(&sheet), [format!("S: {first} {second}")]);
     }
     let halves = ["L001_R1_001.fq", "L002_R2_001.fq"];
     let error = parse(&halves, &format!("{HEADER}p,S,1,*_R1_*,*_R2_*\n")).unwrap_err();

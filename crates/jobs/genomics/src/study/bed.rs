@@ -1,12 +1,19 @@
 //! BED files, plain or gzipped: a contig, a start from 0 and an end on each line.
+//!
+//! Picard's interval lists are read too. They have a SAM header, and their starts count from 1.
 
-use std::{collections::HashMap, fs, io::Read, ops::Range, path::Path};
+use std::{
+    collections::HashMap,
+    io::{BufRead, Read},
+    ops::Range,
+    path::Path,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_align::Genome;
-use logstep_compressed::{Format, Reader};
 
 use super::Intervals;
+use crate::text;
 
 /// One line.
 #[derive(Debug)]
@@ -15,15 +22,40 @@ pub struct Feature {
     pub span: Range<u64>,
 }
 
+/// A file with bare CRs for line ends is one such line.
+const LONGEST_LINE: u64 = 64 << 20;
+
 pub fn read(path: &Path) -> Result<Vec<Feature>> {
-    let text = read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let is_feature = |line: &str| {
-        let first = line.split_whitespace().next();
-        first.is_some_and(|word| !word.starts_with('#') && !matches!(word, "track" | "browser"))
-    };
-    let lines = (1..).zip(text.lines()).filter(|(_, line)| is_feature(line));
-    let place = |number: u64| format!("{}, line {number}", path.display());
-    lines.map(|(number, line)| Feature::parse(line).with_context(|| place(number))).collect()
+    let unreadable = || format!("cannot read {}", path.display());
+    let mut file = text::open(path).with_context(unreadable)?;
+    let (mut features, mut bytes, mut number) = (Vec::new(), Vec::new(), 0u64);
+    let mut first_position = 0;
+    while file.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut bytes).with_context(unreadable)?
+        > 0
+    {
+        ensure!(
+            bytes.len() < LONGEST_LINE as usize,
+            "{}: line {} has no end",
+            path.display(),
+            number + 1
+        );
+        for line in String::from_utf8_lossy(bytes.trim_ascii_end()).split('\r') {
+            number += 1;
+            // Files that were joined with `cat` may each start with a byte order mark.
+            let line = line.trim_start_matches('\u{feff}');
+            match line.split_whitespace().next() {
+                None | Some("track" | "browser") => {}
+                Some(word) if word.starts_with('#') => {}
+                Some("@HD" | "@SQ" | "@RG" | "@PG" | "@CO") => first_position = 1,
+                Some(_) => {
+                    let place = || format!("{}, line {number}", path.display());
+                    features.push(Feature::parse(line, first_position).with_context(place)?);
+                }
+            }
+        }
+        bytes.clear();
+    }
+    Ok(features)
 }
 
 /// Reads intervals of `genome`. Kits list contigs that some references lack, which gets a warning.
@@ -63,33 +95,37 @@ impl Feature {
         place(self.span.start)..place(self.span.end)
     }
 
-    fn parse(line: &str) -> Result<Self> {
+    fn parse(line: &str, first_position: u64) -> Result<Self> {
         let mut fields = line.split_whitespace();
         let (Some(contig), Some(start), Some(end)) = (fields.next(), fields.next(), fields.next())
         else {
             bail!("expected a contig, a start and an end");
         };
-        let number = |text: &str| text.parse().with_context(|| format!("{text} is no position"));
-        let span: Range<u64> = number(start)?..number(end)?;
+        let number =
+            |text: &str| text.parse::<u64>().with_context(|| format!("{text:.40} is no position"));
+        let span = number(start)?.saturating_sub(first_position)..number(end)?;
         ensure!(span.start <= span.end, "it ends at {end}, before its start at {start}");
         Ok(Self { contig: contig.to_owned(), span })
     }
 }
 
-fn read_text(path: &Path) -> Result<String> {
-    let mut bytes = fs::read(path)?;
-    if Format::of(&bytes) != Format::Plain {
-        bytes.clear();
-        Reader::open(path)?.into_stream().read_to_end(&mut bytes)?;
-    }
-    // Spreadsheets start a file with a byte order mark, and may end its lines with a bare CR.
-    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
-    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
+
+    #[test]
+    fn an_interval_list_counts_from_one_and_a_huge_wrong_file_is_not_read() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "@HD\tVN:1.6\n@SQ\tSN:X\tLN:99\nX\t5\t5\t+\texon\n").unwrap();
+        assert_eq!(read(file.path()).unwrap()[0].span, 4..5);
+        for (start, error) in [("", "not text"), (">X\n", "line 1"), ("X\t1\t2\n", "has no end")] {
+            fs::write(&file, start.repeat(9999)).unwrap();
+            file.as_file().set_len(1 << 40).unwrap();
+            assert!(format!("{:#}", read(file.path()).unwrap_err()).contains(error), "{error}");
+        }
+    }
 
     #[test]
     fn a_byte_order_mark_and_any_line_ends_lose_no_line() {

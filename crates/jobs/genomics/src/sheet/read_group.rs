@@ -1,0 +1,98 @@
+//! What the sheet says of where a lane's reads come from.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A row's `lane`, `library` and `platform`, any of which may be empty.
+///
+/// It is stored and compared as text: the lane, and then the others as fields of a SAM header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadGroup<'a> {
+    /// It names the read group.
+    pub lane: &'a str,
+    /// It overrides those that a BAM or CRAM file names.
+    pub library: &'a str,
+    /// One that the SAM specification knows. Any other counts as none.
+    pub platform: &'a str,
+}
+
+/// A hash of a library's name. Only reads of one library can be duplicates of each other.
+///
+/// The default is the one library of all a sample's reads that name none.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct Library(pub(crate) u32);
+
+/// Those of the SAM specification.
+const PLATFORMS: [&str; 12] = [
+    "CAPILLARY",
+    "DNBSEQ",
+    "ELEMENT",
+    "HELICOS",
+    "ILLUMINA",
+    "IONTORRENT",
+    "LS454",
+    "ONT",
+    "PACBIO",
+    "SINGULAR",
+    "SOLID",
+    "ULTIMA",
+];
+
+impl<'a> ReadGroup<'a> {
+    /// From a row's cells.
+    pub(super) fn new([lane, library, platform]: [&'a str; 3]) -> Result<Self> {
+        ensure!(
+            !lane.contains('\t') && !library.contains(char::is_control),
+            "its lane or library has a tab or a line break in it"
+        );
+        let platform = PLATFORMS.into_iter().find(|it| it.eq_ignore_ascii_case(platform));
+        Ok(Self { lane, library, platform: platform.unwrap_or_default() })
+    }
+
+    /// Reads what it [displays](fmt::Display) as.
+    pub fn parse(text: &'a str) -> Self {
+        let mut fields = text.split('\t');
+        let lane = fields.next().unwrap_or_default();
+        let field = |tag| fields.clone().find_map(|it| it.strip_prefix(tag)).unwrap_or_default();
+        Self { lane, library: field("LB:"), platform: field("PL:") }
+    }
+}
+
+impl fmt::Display for ReadGroup<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.lane)?;
+        let fields = [("LB", self.library), ("PL", self.platform)];
+        let mut given = fields.into_iter().filter(|(_, value)| !value.is_empty());
+        given.try_for_each(|(tag, value)| write!(f, "\t{tag}:{value}"))
+    }
+}
+
+impl Library {
+    /// Every read of a named library carries so many through the shuffle. Two libraries of a sample
+    /// are taken for one with a chance of one in four million.
+    pub(crate) const BITS: u32 = 22;
+
+    /// The library of this name, which may be empty.
+    pub fn named(name: &[u8]) -> Self {
+        let hash = (xxh3_64(name) >> (u64::BITS - Self::BITS)) as u32;
+        Self(if name.is_empty() { 0 } else { hash.max(1) })
+    }
+
+    /// Whether it is other than the default.
+    pub fn is_named(self) -> bool {
+        self.0 != 0
+    }
+}

@@ -1,0 +1,29 @@
+# Libraries, and the flags of duplicates
+
+Duplicates were sought across all a sample's lanes. With two libraries whose molecules have the same ends, logstep marked 50% and
+Picard none. The CRAM files also missed the CCDG pipeline standard: no `MQ`, hard clips, and flags on mapped primary records only.
+
+## How a read carries its library
+
+| Option | Cost | Why not |
+| --- | --- | --- |
+| Its place among the sample's libraries | 1 byte | A task would depend on the sample's other rows, and no planner reads the headers of BAM files |
+| A key for each library | none | The caller needs all of a region's reads in one order |
+| **22 bits of a hash of its name** | 3 bytes, and none if it has no name | |
+
+Only the last was built. A spare value of the envelope's field for the mate says that the bytes follow. Two libraries of a sample collide once in
+four million, and are then one, as all were before.
+
+A BAM file's `LB` does not reach the header of our CRAM file. Records name a read group by its place in the header, which is fixed when the job is planned.
+
+## Flags on records that lie elsewhere
+
+A supplementary record may lie on another chromosome than its primary one, and each region is written in one pass. Telling it the primary's fate would take
+another shuffle. Instead it meets its own rivals: the supplementary records of the same molecule, with the same scores. That alone would leave one
+unflagged where the best copy is not split there, so a split pair now outranks any that is not. The standard leaves the choice of the best copy open.
+A record can still miss its flag if two copies are split to different places. A flag is never set wrongly.
+
+## Placeholder qualities
+
+A simulated 30x sample had all its qualities set to one value. From 3 up, all 153 variants were called, since the caller learns what a quality is worth.
+At 2 it found 84, and at 0 or 1 none. Illumina gives 2 to all of a failed tile, which may fill a slice of a large lane, so there it is only a warning.

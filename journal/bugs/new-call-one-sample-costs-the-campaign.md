@@ -6,17 +6,12 @@
 
 **Cause.** Every task depended on the sheet's list of samples, since the keys of a sample's evidence were made from their count. And task numbers go by a source's place in the plan.
 
-**Fix.** The keys are made from a rounded count (`Study::places`): 4, 8 or a multiple of 16. The list itself only concerns the last stage. So a new name costs its sample, and so does adding or dropping the last, if the rounded count stays.
-Cohorts of 1, 3, 5, 9, 17, 33 and 40 samples have the same records, gVCFs and QC as before. After each of 14 edits, the output was that of a fresh run, with `--cram` too.
+**A first fix** made the keys from a rounded count: 4, 8 or a multiple of 16. A new name then cost only its sample, and so did adding or dropping the last. But all was still done again if
+the rounded count changed, and so were the later samples if one was dropped or put in before them, or got another pattern. One source for each sample was tried for the pattern, and kept 27 of the
+35 tasks. But a new file in one pattern then renumbered the saved tasks of the sample's other patterns, so it was taken out.
 
-**Open.** All is still done again if the rounded count changes. So are the later samples if one is dropped or put in before them, or gets another pattern. The output is right.
+**Fix.** Each sample has a slot, which keeps its task numbers, and its saved work knows nothing of the cohort. See [the design](../sample-as-the-unit.md).
 
-- The count decides where the VCF's blocks end, and it and a sample's number decide which blocks hear of its depth. So evidence that was saved under other numbers would not give a fresh run's output, and the reads that it was made from are no longer held.
-- One source for each sample was tried for the pattern, and kept 27 of the 35 tasks. But a new file in one pattern then renumbered the saved tasks of the sample's other patterns, which failed a test of listing.
-  A sample's patterns would also share one process and ten million task numbers. It was taken out.
+**Test.** `sheet_edits`, which counts the tasks that each kind of edit costs, and compares the output with a fresh run's.
 
-To be rid of a sample at no cost to the others, give it empty files, finish the campaign, and drop it with `--reuse`.
-
-**Test.** `call::renaming_a_sample_or_adding_or_dropping_the_last_costs_only_that_sample`. Expected to fail, in `known_issues::inputs`: `dropping_a_sample_costs_nothing_of_those_after_it` and `adding_two_samples_to_seven_costs_nothing_of_those`.
-
-**Cost.** The digest of the evidence's code is new, so no campaign or `--reuse` goes on from an earlier build's work.
+**Cost.** A third stage, and a file of evidence for each sample.

@@ -40,7 +40,7 @@ enum Outputs {
     None,
     /// It reduces the last stage.
     Creates(Arc<NamedOutputs>),
-    /// It reduces the stage before.
+    /// It reduces a stage whose pairs are kept until the output is made.
     Appends(Arc<dyn AppendSink>),
 }
 
@@ -53,6 +53,8 @@ pub struct NodeContext {
     items: OnceLock<Arc<dyn Items>>,
     trust: OnceLock<Trust>,
     uses: OnceLock<Arc<dyn UseTable>>,
+    /// See [`Context::place_of_slot`].
+    places: OnceLock<Vec<Option<u32>>>,
     shared_dir: PathBuf,
     scratch_dir: PathBuf,
     threads: usize,
@@ -125,12 +127,20 @@ impl Context {
     /// Adds bytes to a file of the output folder that many reducers write together. The file holds
     /// what was appended for each key, in the order of the keys.
     ///
-    /// Only [`Job::chain`](crate::Job::chain) may call this, in the stage before the last, and only
-    /// one group may use a name. If the group's pairs fit the cluster's memory, each byte is written
-    /// to storage once, where it will stay.
+    /// Only [`Job::chain`](crate::Job::chain) may call this, in the stage before the last or, if
+    /// groups have names, in the first. Only one group may use a name, and in one stage. If the group's
+    /// pairs fit the cluster's memory, each byte is written to storage once, where it will stay.
     pub fn append_output(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
         match &self.outputs {
             Outputs::Appends(sink) => check_name(name).and_then(|()| sink.append(name, bytes)),
+            _ => anyhow::bail!("only the stage before the last can append to the output {name}"),
+        }
+    }
+
+    /// A writer that gives all it gets to [`append_output`](Self::append_output).
+    pub fn appender(&self, name: &str) -> anyhow::Result<OutputFile> {
+        match &self.outputs {
+            Outputs::Appends(sink) => NamedOutputs::appending_to(sink.clone()).create(name),
             _ => anyhow::bail!("only the stage before the last can append to the output {name}"),
         }
     }
@@ -152,6 +162,13 @@ impl Context {
     /// What the user has vouched for, by `--trust-dates` and `--assume-unchanged`.
     pub fn trust(&self) -> &Trust {
         self.node.trust.get_or_init(Trust::default)
+    }
+
+    /// The place among this launch's [`Plan::group_names`](crate::Plan::group_names) of the group
+    /// that has a `slot`.
+    pub fn place_of_slot(&self, slot: u32) -> anyhow::Result<u32> {
+        let place = self.node.places.get().and_then(|places| *places.get(slot as usize)?);
+        place.ok_or_else(|| anyhow::anyhow!("no group of the job's plan has slot {slot}"))
     }
 
     /// A folder with each shared file under its own name. The files are in the host's memory and
@@ -369,6 +386,7 @@ impl NodeContext {
             items: OnceLock::new(),
             trust: OnceLock::new(),
             uses: OnceLock::new(),
+            places: OnceLock::new(),
             shared_dir,
             scratch_dir,
             threads: threads.max(1),
@@ -399,6 +417,12 @@ impl NodeContext {
     /// Sets what [`Context::trust`] gives. Only the first call counts.
     pub fn set_trust(&self, trust: Trust) {
         self.trust.get_or_init(|| trust);
+    }
+
+    /// Says what [`Context::place_of_slot`] is to give for each slot. Only the first call counts.
+    #[doc(hidden)]
+    pub fn set_places(&self, places: Vec<Option<u32>>) {
+        self.places.get_or_init(|| places);
     }
 
     /// Says where [`Context::log`] is to write. Only the first call counts.

@@ -31,9 +31,10 @@ use crate::{Checksum, Context, FileStamp, TaskId, Width};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// As the user would recognise it. A source that saved work has read must keep its name and its
-    /// place among the sources.
+    /// place among the sources, or among its group's if [groups have names](crate::Plan::group_names).
     pub name: String,
     /// Consecutive sources with the same number make one of [`Plan::groups`](crate::Plan::groups).
+    /// If groups have names, the engine puts the group's slot here before the source is listed.
     pub group: u64,
     /// Any bytes that the job needs to list it. The engine does not look at them.
     pub data: Vec<u8>,
@@ -71,6 +72,12 @@ impl Source {
     /// The most tasks that a source can have. Each source has this many task numbers to
     /// itself, so that none has to wait for the count of another.
     pub const MAX_TASKS: u64 = 10_000_000;
+
+    /// Whether it only holds the task numbers of a source that an earlier launch had. A job is never
+    /// asked to list such a source.
+    pub fn is_vacant(&self) -> bool {
+        self.name.is_empty() && self.data.is_empty()
+    }
 }
 
 impl Item {

@@ -9,7 +9,8 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use logstep_io::sync::Mutex;
 
-/// A file from [`Context::create_output`](crate::Context::create_output). It is buffered.
+/// A file from [`Context::create_output`](crate::Context::create_output) or
+/// [`Context::appender`](crate::Context::appender). It is buffered.
 #[must_use = "an output file must be finished"]
 pub struct OutputFile {
     name: String,
@@ -41,6 +42,9 @@ pub trait AppendSink: Send + Sync {
 
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;
 
+/// The file of this name, as an [`AppendSink`] takes it.
+struct Appending(String, Arc<dyn AppendSink>);
+
 impl OutputFile {
     /// Its size so far.
     pub fn bytes_written(&self) -> u64 {
@@ -68,6 +72,23 @@ impl Write for OutputFile {
     }
 }
 
+impl Write for Appending {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.1.append(&self.0, bytes).map(|()| bytes.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl FileSink for Appending {
+    /// The engine makes it durable with the rest of its wave.
+    fn finish(self: Box<Self>) -> Result<()> {
+        Ok(())
+    }
+}
+
 impl NamedOutputs {
     /// `open` starts the file of a name.
     pub fn new(
@@ -83,6 +104,10 @@ impl NamedOutputs {
             Some((name, _)) => bail!("the job did not finish its output file {name}"),
             None => Ok(()),
         }
+    }
+
+    pub(crate) fn appending_to(sink: Arc<dyn AppendSink>) -> Arc<Self> {
+        Self::new(move |name| Ok(Box::new(Appending(name.to_owned(), sink.clone()))))
     }
 
     pub(crate) fn create(self: &Arc<Self>, name: &str) -> Result<OutputFile> {

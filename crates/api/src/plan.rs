@@ -26,6 +26,14 @@ pub struct Plan {
     /// Where to find the tasks, for a job that leaves that to [`Job::list`](super::Job::list). The
     /// engine then works out `tasks` and `groups`, and treats each file that is found as an input.
     pub sources: Vec<Source>,
+    /// A different name for each group of `sources`, in order, or nothing.
+    ///
+    /// With names, groups can be added, dropped and reordered between launches, and the others keep
+    /// their work. Each gets a *slot*, which numbers its tasks and stays the same whatever its place in
+    /// the plan, so the output must not depend on the order of groups' values. Every stage but the last
+    /// then reduces each group by itself. What the first stage makes is kept until the job ends, and
+    /// must not depend on other groups. The later stages are done again whenever the names change.
+    pub group_names: Vec<String>,
     /// The number of shuffles.
     pub stages: u8,
     /// Whether each task's pairs pass through [`Job::combine`](super::Job::combine).
@@ -145,6 +153,7 @@ impl Plan {
             groups: Vec::new(),
             sequences: Vec::new(),
             sources: Vec::new(),
+            group_names: Vec::new(),
             stages: 1,
             combine: false,
             inputs: Vec::new(),
@@ -229,7 +238,8 @@ impl Setting {
     }
 
     /// Declares that only `reduce`, `header` and `finish` depend on the setting. An unfinished job
-    /// resumes with another value: it keeps the saved pairs, and reduces the last stage again.
+    /// resumes with another value: it keeps the saved pairs, and reduces the last stage again. With
+    /// [`Plan::group_names`], every stage but the first may depend on it.
     #[must_use]
     pub fn for_last_reduce(self) -> Self {
         Self { last_reduce_only: true, ..self }

@@ -14,6 +14,7 @@ mod planned;
 mod rerun;
 pub(crate) mod resume;
 pub(crate) mod safeguards;
+pub(crate) mod slots;
 mod survey;
 mod vanished;
 
@@ -142,6 +143,7 @@ pub fn prepare(
         out,
         witness,
         data_bytes: plan.data.len(),
+        places: dependencies.slots.places(),
     };
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);

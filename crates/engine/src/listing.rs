@@ -39,7 +39,9 @@ pub fn set_numbers_aside(plan: &mut Plan) -> Result<()> {
             plan.groups.push(tasks.start);
         }
         plan.tasks = tasks.end;
-        plan.inputs.push(Input { tasks, ..Input::of_all_tasks(&source.name, "a source") });
+        if !source.is_vacant() {
+            plan.inputs.push(Input { tasks, ..Input::of_all_tasks(&source.name, "a source") });
+        }
     }
     Ok(())
 }
@@ -56,7 +58,9 @@ pub fn list(
         Some(tasks) => add(tasks, item),
         None => Ok(()),
     };
-    panics::catch("list", || job.list(source.1, &mut number))?;
+    if !source.1.is_vacant() {
+        panics::catch("list", || job.list(source.1, &mut number))?;
+    }
     Ok(totals)
 }
 
@@ -75,7 +79,9 @@ fn list_closely(
         }
         None => Ok(()),
     };
-    panics::catch("list", || known.list(job, source.1, &mut number))?;
+    if !source.1.is_vacant() {
+        panics::catch("list", || known.list(job, source.1, &mut number))?;
+    }
     Ok(totals)
 }
 

@@ -218,19 +218,27 @@ impl<'a> Serial<'a> {
             self.each(&(0..groups).into(), |group| {
                 let tasks = self.tasks_of(group);
                 let mapped = tasks.iter().map(|task| self.map(task));
-                self.chain(Stage::FIRST, group, &Heap::sorted(mapped.collect::<Result<_>>()?))
+                self.chain_alone(group, mapped.collect::<Result<_>>()?)
             })?
         } else {
             let chain = |group| {
                 let mapped = self.each(&self.tasks_of(group), |task| self.map(task))?;
-                self.chain(Stage::FIRST, group, &Heap::sorted(mapped))
+                self.chain_alone(group, mapped)
             };
             (0..groups).map(chain).collect::<Result<_>>()?
         };
-        let mut middle = self.shape.stages().skip(1).filter(|&stage| !self.shape.is_last(stage));
+        let is_between = |&stage: &_| !self.shape.has_groups(stage) && !self.shape.is_last(stage);
+        let mut middle = self.shape.stages().filter(is_between);
         middle.try_fold(Heap::sorted(chained), |pairs, stage| {
             Ok(Heap::sorted(vec![self.chain(stage, 0, &pairs)?]))
         })
+    }
+
+    /// Takes a group's `mapped` pairs through the stages that reduce it by itself.
+    fn chain_alone(&self, group: u64, mapped: Vec<Heap>) -> Result<Heap> {
+        let first = self.chain(Stage::FIRST, group, &Heap::sorted(mapped))?;
+        let mut later = self.shape.stages().skip(1).filter(|&stage| self.shape.has_groups(stage));
+        later.try_fold(first, |pairs, stage| self.chain(stage, group, &Heap::sorted(vec![pairs])))
     }
 
     fn tasks_of(&self, group: u64) -> RangeSet {
@@ -259,7 +267,7 @@ impl<'a> Serial<'a> {
         let cx = Context::new(self.node.clone());
         attempt::retry(&cx, || {
             let (mut chained, files) = (Heap::for_group(group), Arc::<Appended>::default());
-            let may_append = self.shape.is_last(stage.next());
+            let may_append = self.shape.may_append(stage);
             let cx = if may_append { cx.with_append_sink(files.clone()) } else { cx.clone() };
             if !pairs.is_empty() {
                 panics::catch("chain", || {

@@ -2,8 +2,8 @@
 //!
 //! A *unit* is one producer of a stage's pairs: a map task for the first stage, and a group of the
 //! stage before for each later one. A stage's *groups* are sets of units whose keys are reduced
-//! apart from those of other groups. Only the first stage can have more than one group, and only if
-//! it is not also the last, whose keys must come out in order.
+//! apart from those of other groups. The last stage has one group, since its keys must come out in
+//! order. So has every stage after the first, unless the plan's groups have names.
 
 use std::{num::NonZeroUsize, ops::Range};
 
@@ -30,6 +30,9 @@ pub struct Shape {
     stages: u8,
     /// How many sources the nodes list. Most task numbers are then set aside, and never used.
     sources: u32,
+    /// If the plan's groups have names, the number of stages that reduce each by itself. Otherwise 0.
+    #[serde(default)]
+    own_stages: u8,
 }
 
 /// What goes before a job's key where there are several groups, so that each group's keys lie
@@ -56,14 +59,17 @@ impl Shape {
         let sequences = Sequences::summary(&plan.sequences, SEQUENCE_RANGES);
         let group_starts = if stages == 1 || groups.is_empty() { vec![0] } else { groups.clone() };
         let sources = plan.sources.len().try_into()?;
-        Ok(Self { tasks, group_starts, sequences, stages, sources })
+        let own_stages = if plan.group_names.is_empty() { 0 } else { stages - 1 };
+        Ok(Self { tasks, group_starts, sequences, stages, sources, own_stages })
     }
 
     /// Whether a shape that was read from storage is one that a plan could have.
     pub fn is_well_formed(&self) -> bool {
-        let Self { tasks, group_starts: groups, sequences, stages, sources } = self.clone();
+        let Self { tasks, group_starts: groups, sequences, stages, sources, own_stages } =
+            self.clone();
         let planned = Self::of(&Plan { groups, stages, ..Plan::new(tasks) });
-        planned.is_ok_and(|it| Self { sequences, sources, ..it } == *self)
+        planned.is_ok_and(|it| Self { sequences, sources, own_stages, ..it } == *self)
+            && own_stages < stages
             && (sources == 0 || reserved_for(sources).start == tasks)
     }
 
@@ -75,6 +81,22 @@ impl Shape {
     /// Whether a stage's reducers write the output.
     pub fn is_last(&self, stage: Stage) -> bool {
         stage.next().0 >= self.stages
+    }
+
+    /// Whether a stage's pairs stay on storage once they are reduced, so that it can be reduced again.
+    pub fn keeps_pairs_of(&self, stage: Stage) -> bool {
+        self.is_last(stage) || stage == Stage::FIRST.next() && self.own_stages > 0
+    }
+
+    /// Whether a stage's reducers may append to files of the output. Those are recorded with the pairs
+    /// that they emit, and so last only as long.
+    pub fn may_append(&self, stage: Stage) -> bool {
+        !self.is_last(stage) && self.keeps_pairs_of(stage.next())
+    }
+
+    /// Whether a stage has the groups of the first.
+    pub fn has_groups(&self, stage: Stage) -> bool {
+        stage == Stage::FIRST || stage.0 < self.own_stages
     }
 
     /// The number of sources that the nodes list.
@@ -94,14 +116,14 @@ impl Shape {
 
     /// Every group of a stage.
     pub fn groups(&self, stage: Stage) -> RangeSet {
-        (0..if stage == Stage::FIRST { self.group_starts.len() as u64 } else { 1 }).into()
+        (0..if self.has_groups(stage) { self.group_starts.len() as u64 } else { 1 }).into()
     }
 
     /// The units that feed some groups of a stage.
     pub fn units_of(&self, stage: Stage, groups: &RangeSet) -> RangeSet {
         match stage.previous() {
             None => groups.ranges().iter().map(|groups| self.tasks_of(groups.clone())).collect(),
-            Some(_) if groups.is_empty() => RangeSet::default(),
+            Some(_) if groups.is_empty() || self.has_groups(stage) => groups.clone(),
             Some(previous) => self.groups(previous),
         }
     }
@@ -115,8 +137,11 @@ impl Shape {
 
     /// The groups of a stage that any of these units feed, with any empty groups between.
     pub fn groups_fed_by(&self, stage: Stage, units: &RangeSet) -> RangeSet {
-        if stage != Stage::FIRST {
+        if !self.has_groups(stage) {
             return (0..u64::from(!units.is_empty())).into();
+        }
+        if stage != Stage::FIRST {
+            return units.clone();
         }
         let mut rest = units.ranges();
         let next = || {
@@ -143,7 +168,8 @@ impl Shape {
 
     /// Whether a stage's keys start with a [`GroupPrefix`].
     pub fn has_prefix(&self, stage: Stage) -> bool {
-        stage == Stage::FIRST && self.group_starts.len() > 1
+        // A lone group that has a name may be joined by others.
+        self.has_groups(stage) && (self.group_starts.len() > 1 || self.own_stages > 0)
     }
 
     /// The group that a key of a stage belongs to.

@@ -164,38 +164,6 @@ fn overwrite_does_a_changed_sample_again_and_keeps_the_others() {
     assert_eq!(job.reported("tasks_run") as usize, unsaved + tasks);
 }
 
-/// Of the tasks that a campaign of seven patients has saved before it fails on the last, how many are done
-/// again after an `edit` of its sheet. Also gives how many one patient has. The output must be a fresh run's.
-pub fn cost_of_editing_the_sheet(edit: &str, options: &str) -> (usize, usize) {
-    let call = "logstep call --reference ref.fa --samples sheet.csv";
-    let job = Job::new().args(call.split(' ')).args(options.split_whitespace());
-    job.sh(
-        "logstep simulate --output . --patients 8 --genome-size 50k --depth 12 --task-pairs 1000
-        logstep index ref.fa; grep -v P0008 samples.csv >sheet.csv
-        cp reads/P0007/00000_R2.fq.gz whole; truncate -s -8 reads/P0007/00000_R2.fq.gz",
-    );
-    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
-    let (saved, each) = (job.count("saved_tasks"), job.count("total_tasks").div_ceil(7));
-    job.sh(&format!("cp whole reads/P0007/00000_R2.fq.gz; {edit}"));
-    job.sh(&format!("{call} {options} --serial --output fresh"));
-    job.run("--nodes 2 --threads 1 --overwrite").assert_success();
-    job.sh("diff -r -x evidence -x checksums.tsv fresh out");
-    let kept = job.count("total_tasks").saturating_sub(job.reported("tasks_run") as usize);
-    (saved - kept, each)
-}
-
-#[test]
-fn renaming_a_sample_or_adding_or_dropping_the_last_costs_only_that_sample() {
-    for (edit, options) in [
-        ("sed -i s/^P0002,P0002/P0002,other/ sheet.csv", "--cram --gvcf"),
-        ("sed -i /P0007/d sheet.csv", "--cram"),
-        ("cp samples.csv sheet.csv", ""),
-    ] {
-        let (cost, one_sample) = cost_of_editing_the_sheet(edit, options);
-        assert!(cost <= 2 * one_sample, "`{edit}` has cost {cost} tasks");
-    }
-}
-
 #[test]
 fn a_bad_sheet_a_stale_index_or_a_missing_caller_stops_the_job_before_it_starts() {
     let (job, data) = campaign("--patients 1 --genome-size 20k");

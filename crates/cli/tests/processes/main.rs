@@ -45,6 +45,7 @@ mod saved_work;
 mod scale;
 mod schedules;
 mod sealing;
+mod sheet_edits;
 mod sick_hosts;
 mod silence;
 mod slow_hosts;

@@ -109,11 +109,13 @@ fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
     job.write("panel.bed", "chr1\t0\t5000\n");
     job.run("--nodes 1 --targets panel.bed").assert_refused(&["--reuse old", "--targets was none"]);
 
-    job.sh("cp -rp old sound && printf x | dd of=old/evidence/00001.evidence bs=1 seek=3000 conv=notrunc");
-    job.run("--nodes 1").assert_refused(&["old/evidence/00001.evidence", "checksum"]);
-    job.sh(r#"cp sound/evidence/* old/evidence && sed -i 's/evidence digest": "/&x/' old/evidence/manifest.json"#);
+    job.sh(
+        "cp -rp old sound && printf x | dd of=$(echo old/evidence/*/*) bs=1 seek=3000 conv=notrunc",
+    );
+    job.run("--nodes 1").assert_refused(&["old/evidence/", ".evidence is damaged", "checksum"]);
+    job.sh(r#"cp -r sound/evidence/* old/evidence && sed -i 's/evidence digest": "/&x/' old/evidence/manifest.json"#);
     job.run("--nodes 1").assert_refused(&["--reuse old", "evidence digest was x"]);
-    job.sh("cp sound/evidence/* old/evidence && sed -i '9y/AC/CA/' sim/ref.fa && logstep index sim/ref.fa");
+    job.sh("cp -r sound/evidence/* old/evidence && sed -i '9y/AC/CA/' sim/ref.fa && logstep index sim/ref.fa");
     job.run("--nodes 1").assert_refused(&["--reuse old", "the reference was"]);
     job.assert_no_output();
 }

@@ -23,6 +23,7 @@ use super::{
     edits::Work,
     overwrite::{Discard, History},
     resume,
+    slots::Slots,
 };
 use crate::{
     JobSpec,
@@ -132,6 +133,7 @@ pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
 
 /// Numbers a plan's sources, and stamps its shared files.
 pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
+    let slots = Slots::assign_after_saved_work(&mut plan, &spec.state)?;
     listing::set_numbers_aside(&mut plan)?;
     let mut inputs = mem::take(&mut plan.inputs);
     let mut identities = mem::take(&mut plan.identities);
@@ -154,7 +156,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         shared.push(SharedFile { name: name.to_owned(), path, stamp, changed_ns, checksum });
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
-    let dependencies = Dependencies { shape, settings, inputs, identities, repaired };
+    let dependencies = Dependencies { shape, settings, inputs, identities, repaired, slots };
     Ok(Planned {
         plan,
         dependencies,

@@ -213,8 +213,8 @@ fn compare(
                 && !overlooked.contains(&it.binding)
         })
     };
-    if !changed(true).is_empty() {
-        ledger.restart_last_stage();
+    if !changed(true).is_empty() || old.slots != new.slots {
+        ledger.restart_from_kept_pairs();
     }
     if !ledger.has_work() {
         return Ok(ledger);

@@ -52,17 +52,12 @@ impl<'a> Collector<'a> {
         }
     }
 
-    /// Pairs from now on are this task's.
-    pub fn begin_task(&mut self, task: u64, prefix: Option<GroupPrefix>) {
-        self.unit = task;
+    /// Pairs from now on are this task's, or are chained from this group.
+    pub fn begin_unit(&mut self, unit: u64, prefix: Option<GroupPrefix>) {
+        self.unit = unit;
         self.key.clear();
         self.key.extend(prefix.iter().flatten());
         self.prefix_len = self.key.len();
-    }
-
-    /// Pairs from now on are chained from this group.
-    pub fn begin_group(&mut self, group: u64) {
-        (self.unit, self.prefix_len) = (group, 0);
     }
 
     /// The size of the largest pair that was too large for a block, or 0.

@@ -179,7 +179,7 @@ fn run_task(
 ) -> Result<()> {
     cx.check_wanted()?;
     let (job, shape) = (runtime.job(), &runtime.plan.shape);
-    out.begin_task(
+    out.begin_unit(
         task,
         shape.has_prefix(Stage::FIRST).then(|| shape::prefix(shape.group_of(task))),
     );
@@ -189,7 +189,7 @@ fn run_task(
     // The combiner sees all of one task's pairs and no other task's. So its result does not depend
     // on batching, even if it is not associative, as with floating-point sums.
     let mut mapped = Collector::new(runtime, cx, sorter);
-    mapped.begin_task(task, None);
+    mapped.begin_unit(task, None);
     panics::catch("map", || job.map(TaskId(task), &mut mapped, cx))
         .and_then(|()| mapped.check())?;
     let largest_bytes = mapped.largest_bytes();

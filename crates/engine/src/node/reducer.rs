@@ -10,6 +10,7 @@ use logstep_protocol::{
     file_names::Own,
     message::{answer::Answer, health::Work, orders::WriteId, usage::Usage},
     saved::files::{Body, Content, SavedPart},
+    shape::prefix,
 };
 use logstep_store::{
     run::{Appender, Extent, KeyRange, MergeLimits, Piece, Pool, Run, Sorter, Ties},
@@ -200,14 +201,13 @@ impl Reduction<'_> {
         cx: &Context,
     ) -> Result<(LocalRuns, Fragments)> {
         let gatherer = Gatherer::new(self.runtime.clone(), pool.clone());
-        // Only the stage before the last may append. Its files are recorded with the pairs that it
-        // emits, and the pairs of any earlier stage are deleted before the output is made.
-        let may_append = self.runtime.plan.shape.is_last(stage.next());
+        let shape = &self.runtime.plan.shape;
+        let may_append = shape.may_append(stage);
         let cx = &if may_append { cx.with_append_sink(gatherer.clone()) } else { cx.clone() };
         let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter, Ties::ByContent);
         let (mut out, mut groups) = (Collector::new(self.runtime, cx, &mut sorter), Vec::new());
         while let Some(group) = pair_reader.next_group()? {
-            out.begin_group(group);
+            out.begin_unit(group, shape.has_prefix(stage.next()).then(|| prefix(group)));
             gatherer.begin_group(group);
             let job = self.runtime.job();
             panics::catch("chain", || {

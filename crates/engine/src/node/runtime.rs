@@ -157,6 +157,7 @@ impl JobRuntime {
         });
         runtime.node_context.set_items(node_state.items.clone());
         runtime.node_context.set_trust(node_state.spec.options.trust());
+        runtime.node_context.set_places(runtime.plan.places.clone());
         let logger = node_state.clone();
         runtime.node_context.set_log(move |task, text| {
             logger

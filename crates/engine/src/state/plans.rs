@@ -25,6 +25,8 @@ use logstep_timing::{CACHE_LIFE, POLL, STORAGE_WAIT};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::launch::slots::Slots;
+
 /// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
 
@@ -43,6 +45,9 @@ pub struct NodePlan {
     pub witness: Option<PathBuf>,
     /// The size of the job's own data.
     pub data_bytes: usize,
+    /// See [`Slots::places`].
+    #[serde(default)]
+    pub places: Vec<Option<u32>>,
 }
 
 /// What the saved work of a launch depends on. Its first leader reads it, and so does a later launch.
@@ -55,6 +60,8 @@ pub struct Dependencies {
     pub identities: BTreeMap<String, (u64, i64)>,
     /// The tasks whose earlier work it drops, since their input has been repaired.
     pub repaired: RangeSet,
+    #[serde(default)]
+    pub slots: Slots,
 }
 
 logstep_protocol::stored!(NodePlan, Dependencies);

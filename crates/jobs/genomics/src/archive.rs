@@ -1,6 +1,6 @@
 //! The output's `evidence/` folder, which lets a later campaign do without a sample's reads.
 //!
-//! It has files of one or more samples each, and a manifest that says which is where, and what they
+//! It has a file for each sample, in subfolders, and a manifest that says which is whose, and what they
 //! were made from.
 
 mod catalogue;
@@ -18,7 +18,7 @@ pub use self::{
     chunk::Chunk,
     contents::Contents,
     manifest::Manifest,
-    pack::{Packer, Receipt, Section, read},
+    pack::{Receipt, Section, read},
 };
 
 /// The folder's name within the output.

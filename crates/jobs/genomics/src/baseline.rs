@@ -1,8 +1,7 @@
 //! How deep a sample usually is, for a last stage that sees only one block of the genome at a time.
 //!
-//! No reducer sees a whole sample before the cohort is genotyped. So the first stage counts each
-//! region's windows by their depth, and sends the counts to every block within a megabase. They
-//! add up to the same [`Histogram`] however the sample's regions were cut into ranges.
+//! No reducer of that stage sees a whole sample. So the stage before counts each
+//! region's windows by their depth, and sends the counts to every block within a megabase.
 //!
 //! A block hears from only a few samples, its *witnesses*, so this costs little in a large cohort.
 
@@ -18,7 +17,7 @@ use crate::{
     study::{Inheritance, Study},
 };
 
-/// The windows that are counted together. They must all be under one key of the first shuffle.
+/// The windows that are counted together.
 pub const REGION_WINDOWS: u32 = 64;
 
 /// The regions on either side that a block hears of.
@@ -124,7 +123,7 @@ impl<'a> Counter<'a> {
             return;
         }
         // The witnesses change from region to region, so no one sample decides for the genome.
-        let stride = self.study.places().div_ceil(WITNESSES) as u32;
+        let stride = self.study.samples.len().div_ceil(WITNESSES) as u32;
         for region in self.region.saturating_sub(REACH)..=self.region + REACH {
             if (region + self.sample).is_multiple_of(stride) {
                 self.unsent.entry(region).or_default().merge(&counts);
@@ -133,7 +132,7 @@ impl<'a> Counter<'a> {
     }
 
     fn send_before(&mut self, end: u32, out: &mut dyn Emit) -> Result<()> {
-        let blocks = Blocks::new(self.study.places());
+        let blocks = Blocks::new(self.study.samples.len());
         let later = self.unsent.split_off(&end);
         for (region, histogram) in std::mem::replace(&mut self.unsent, later) {
             let bytes = postcard::to_stdvec(&histogram)?;

@@ -1,5 +1,7 @@
 //! The campaign as the engine sees it.
 
+mod artefact;
+mod finisher;
 mod joint;
 mod plan;
 mod proportions;
@@ -18,10 +20,11 @@ use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
     Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Proportions, Result, Setting, Source,
-    Stage, TaskId, Values, WrittenPart,
+    Stage, TaskId, WrittenPart,
 };
 
 use self::{
+    finisher::Finisher,
     joint::Joint,
     weigher::Weigher,
     work::{Rows, Work},
@@ -54,9 +57,9 @@ pub struct Campaign {
     opening_index: Mutex<()>,
     study: OnceLock<Study>,
     dictionary: OnceLock<Dictionary>,
-    /// The threads that are aligning, or reducing the last stage.
+    /// The threads that are aligning.
     crew: Crew,
-    /// Those that are reducing the first stage. They are counted apart because the map goes on
+    /// Those that are weighing or finishing a sample. They are counted apart because the map goes on
     /// meanwhile, and it must not keep a wave from ending soon.
     weighers: Crew,
 }
@@ -122,9 +125,9 @@ impl Campaign {
         Ok(self.dictionary.get_or_init(|| dictionary))
     }
 
-    fn cram<'a>(&'a self, sample: u32, cx: &'a Context) -> Result<Cram<'a>> {
+    fn cram<'a>(&'a self, slot: u32, cx: &'a Context) -> Result<Cram<'a>> {
         let (genome, dictionary) = (self.index(cx)?.genome(), self.dictionary(cx)?);
-        Cram::new(genome, dictionary, self.study(cx)?, sample, &self.options, cx)
+        Cram::new(genome, dictionary, self.study(cx)?, slot, &self.options, cx)
     }
 
     /// The plan's study, decoded on first use. It fails on a host that has another bcftools.
@@ -167,7 +170,25 @@ impl Campaign {
 
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
-        Ok(Joint { genome, study, options: &self.options, crew: &self.crew })
+        Ok(Joint { genome, study, options: &self.options })
+    }
+
+    fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        let mut weigher = Weigher::new(genome, study, &self.options, cx);
+        while let Some(mut values) = pairs.next_key()? {
+            match Bin::of_key(values.key()).filter(|_| self.options.cram) {
+                Some((sample, bin)) => {
+                    let weigh = |region, reads: &mut dyn RegionReads| weigher.weigh(region, reads);
+                    self.cram(sample, cx)?.append(bin, &mut values, &self.weighers, out, weigh)?;
+                    if let Bin::Region(region) = bin {
+                        weigher.send(sample, region, out)?;
+                    }
+                }
+                None => weigher.take(&mut values, out)?,
+            }
+        }
+        weigher.finish(out)
     }
 }
 
@@ -197,7 +218,7 @@ impl Job for Campaign {
 
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         let rows: Rows = postcard::from_bytes(&source.data)?;
-        let items = rows.list(&self.folders, self.options.task_size);
+        let items = rows.list(source.group.try_into()?, &self.folders, self.options.task_size);
         items.with_context(|| self.sheet.display().to_string())?.into_iter().try_for_each(add)
     }
 
@@ -233,7 +254,7 @@ impl Job for Campaign {
                 })
             }
             Work::Archived { sample, archived } => {
-                let sets = plan::rows_to_reuse(cx.plan_data(), sample)?;
+                let sets = plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(sample)?)?;
                 relay::emit_contents(
                     sample,
                     &archived.checked_contents(&sets, &self.folders)?,
@@ -244,29 +265,24 @@ impl Job for Campaign {
         }
     }
 
-    fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+    fn chain(
+        &self,
+        stage: Stage,
+        pairs: &mut Pairs,
+        out: &mut dyn Emit,
+        cx: &Context,
+    ) -> Result<()> {
         let _place = self.weighers.join();
-        let mut weigher = Weigher::new(genome, study, &self.options, cx.shared_dir());
-        while let Some(mut values) = pairs.next_key()? {
-            match Bin::of_key(values.key()).filter(|_| self.options.cram) {
-                Some((sample, bin)) => {
-                    let weigh = |region, reads: &mut dyn RegionReads| weigher.weigh(region, reads);
-                    self.cram(sample, cx)?.append(bin, &mut values, &self.weighers, out, weigh)?;
-                    if let Bin::Region(region) = bin {
-                        weigher.send(sample, region, out)?;
-                    }
-                }
-                None => weigher.take(&mut values, out)?,
-            }
+        if stage == Stage::FIRST {
+            return self.weigh(pairs, out, cx);
         }
-        weigher.finish(out)
+        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        let finisher = Finisher { genome, study, options: &self.options, crew: &self.weighers, cx };
+        finisher.reduce(pairs, out, |slot, summaries| self.cram(slot, cx)?.index(summaries))
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let _place = self.crew.join();
-        let index_cram = |sample, summaries: &mut Values| self.cram(sample, cx)?.index(summaries);
-        self.joint(cx)?.reduce(pairs, out, index_cram, cx)
+        self.joint(cx)?.reduce(pairs, out, cx)
     }
 
     fn header(&self, cx: &Context) -> Result<Vec<u8>> {
@@ -285,11 +301,11 @@ impl Job for Campaign {
         let (lane, slice) = match Work::of(task, self.options.task_size, cx).ok()? {
             Work::Lane(lane, slice) => (lane, slice),
             Work::Archived { sample, archived } => {
-                let sample = &self.study(cx).ok()?.samples.get(sample as usize)?.name;
+                let sample = &self.study(cx).ok()?.in_slot(sample, cx).ok()?.name;
                 return Some(format!("the evidence of {sample} in {}", archived.output.display()));
             }
         };
-        let sample = &self.study(cx).ok()?.samples.get(lane.sample as usize)?.name;
+        let sample = &self.study(cx).ok()?.in_slot(lane.sample, cx).ok()?.name;
         Some(match slice {
             Slice { count: 1, .. } => format!("a lane of {sample}"),
             Slice { index, count, .. } if index >= count => {

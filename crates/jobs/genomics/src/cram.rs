@@ -7,7 +7,7 @@
 //! | map | emits every read whole, coded against the reference | [`emitter`], [`whole`] |
 //! | chain | gives the caller its values, flags duplicates, and encodes a [`Bin`] as containers | [`tee`], [`duplicates`], [`batch`], [`sam`] |
 //! | | appends them to the sample's file | [`section`] |
-//! | reduce | writes the file's index | [`Cram::index`] |
+//! | next chain | writes the file's index | [`Cram::index`] |
 
 mod batch;
 mod bin;
@@ -38,7 +38,7 @@ use self::{files::SummedFile, header::Header, section::Section, tee::Tee};
 use crate::{
     Options,
     crew::Crew,
-    grid::{FileKey, FileKind},
+    grid::{ArtefactKey, Kind},
     index::Dictionary,
     sheet::{ReadGroup, Sheet},
     sieve::RegionReads,
@@ -48,7 +48,7 @@ use crate::{
 /// One sample's file.
 pub struct Cram<'a> {
     header: Header<'a>,
-    key: FileKey,
+    key: ArtefactKey,
     options: &'a Options,
     cx: &'a Context,
 }
@@ -75,12 +75,11 @@ impl<'a> Cram<'a> {
         genome: &'a Genome,
         dictionary: &'a Dictionary,
         study: &'a Study,
-        sample: u32,
+        slot: u32,
         options: &'a Options,
         cx: &'a Context,
     ) -> Result<Self> {
-        let key = FileKey::new(FileKind::Cram, sample, study.places(), genome.size());
-        let sample = study.samples.get(sample as usize).context("a key names no sample")?;
+        let (key, sample) = (ArtefactKey { slot, kind: Kind::Cram }, study.in_slot(slot, cx)?);
         Ok(Self { header: Header { genome, dictionary, sample }, key, options, cx })
     }
 
@@ -88,7 +87,7 @@ impl<'a> Cram<'a> {
     pub fn emitter(&self, lane: &str) -> Result<Emitter<'a>> {
         let read_group = self.header.sample.lanes.iter().position(|name| name == lane);
         let read_group = read_group.context("a task names no lane of its sample")? as u32;
-        Ok(Emitter::new(self.header.genome, self.key.sample, read_group, self.options))
+        Ok(Emitter::new(self.header.genome, self.key.slot, read_group, self.options))
     }
 
     /// Appends a bin to the file, while `weigh` takes the caller's values from among a region's reads.
@@ -127,7 +126,7 @@ impl<'a> Cram<'a> {
         let mut compressor = Compressor::new(CompressionLvl::default());
         let mut packed = vec![0; compressor.gzip_compress_bound(text.len())];
         let size = compressor.gzip_compress(&text, &mut packed)?;
-        let mut index = SummedFile::create(&name, self.cx)?;
+        let mut index = SummedFile::new(self.cx.appender(&name)?);
         index.write_all(&packed[..size])?;
         Ok([checksum, index.finish()?])
     }

@@ -1,4 +1,4 @@
-//! The second stage: genotypes all samples of a window together.
+//! The last stage: genotypes all samples of a window together.
 //!
 //! The evidence stays encoded. One pass over a block finds the candidate loci and the unreliable
 //! regions. Further passes over each window gather every sample's reads, for as many loci as fit.
@@ -83,7 +83,7 @@ impl<'a> Genotyper<'a> {
         values: &mut Values,
         sink: &mut impl Sink,
     ) -> Result<()> {
-        let blocks = Blocks::new(self.study.places());
+        let blocks = Blocks::new(self.study.samples.len());
         let span = grid::window_start(block)..grid::window_start(block + blocks.windows());
         let mut judge = Judge::new(self.genome, self.study, span);
         while let Some(pair) = values.next_pair()? {

@@ -1,4 +1,4 @@
-//! The fixed grids that the two shuffles are keyed by.
+//! The fixed grids that the shuffles are keyed by.
 //!
 //! Both run through the contigs laid end to end, so nothing costs more for having many contigs.
 //! Reads are shuffled by sample and region. Evidence is shuffled by window, which is smaller:
@@ -6,7 +6,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 
 /// The positions in a window.
 pub const WINDOW: usize = 1024;
@@ -23,14 +23,14 @@ pub struct Regions {
     pub padding: u64,
 }
 
-/// A key of the first shuffle.
+/// A key of the first shuffle. It names its sample by its [slot](logstep_api::Plan::group_names).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadKey {
     Region {
         sample: u32,
         region: u32,
     },
-    /// A region's evidence from an earlier output, whose orders are window numbers.
+    /// The chunks of an earlier output's evidence that start in a region, in the order of their windows.
     Archived {
         sample: u32,
         region: u32,
@@ -44,51 +44,39 @@ pub enum ReadKey {
     },
 }
 
-/// Groups windows into blocks, which are the keys of the second shuffle.
+/// A key of the second shuffle, which carries each sample's artefact to a reducer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArtefactKey {
+    pub slot: u32,
+    pub kind: Kind,
+}
+
+/// A half of an artefact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// What the index of the sample's CRAM file is made from.
+    Cram,
+    Evidence,
+}
+
+/// Groups windows into blocks, which are the keys of the last shuffle.
 ///
 /// A block's records are compressed on their own, so the VCF has the same bytes wherever the keys
 /// are cut into parts. The fewer the samples, the more windows it takes to compress well.
 #[derive(Clone, Copy, Debug)]
 pub struct Blocks {
     windows: u32,
-    places: u64,
+    samples: u64,
 }
 
-/// A key of the second shuffle. Blocks sort in the genome's order.
+/// A key of the last shuffle. Blocks sort in the genome's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EvidenceKey {
     /// Named by its first window. Its values are histograms of depth, and then evidence by window
     /// and sample.
     Block(u32),
-    /// The pieces of one sample's file.
-    File(FileKey),
-}
-
-/// Names a file that the output has for each sample.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FileKey {
-    /// The window that it sorts beside.
-    beside: u32,
-    pub sample: u32,
-    pub kind: FileKind,
-}
-
-/// What such a file holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FileKind {
-    /// Only its index is written in the last stage.
-    Cram,
-    /// The gVCF is written from it too.
-    Evidence,
-}
-
-impl FileKey {
-    /// A file's key can cost more than it weighs. Neighbours would then crowd a few reducers, so the
-    /// samples are spread among the windows.
-    pub fn new(kind: FileKind, sample: u32, places: usize, genome_size: u64) -> Self {
-        let beside = genome_size / WINDOW as u64 * u64::from(sample) / places as u64;
-        Self { beside: beside as u32, sample, kind }
-    }
+    /// What the output is to say of the sample in a `column`. It sorts `beside` a window.
+    Sample { beside: u32, column: u32 },
 }
 
 impl Regions {
@@ -121,10 +109,10 @@ impl Regions {
 }
 
 impl Blocks {
-    /// With [places](crate::study::Study::places) for so many samples.
-    pub fn new(places: usize) -> Self {
-        let windows = (256 / places.next_power_of_two()).clamp(1, 64) as u32;
-        Self { windows, places: places as u64 }
+    /// For a cohort of so many samples.
+    pub fn new(samples: usize) -> Self {
+        let windows = (256 / samples.next_power_of_two()).clamp(1, 64) as u32;
+        Self { windows, samples: samples as u64 }
     }
 
     /// How many are in a block.
@@ -135,7 +123,7 @@ impl Blocks {
     /// The key and the order of one sample's evidence for `window`.
     pub fn place(self, window: u32, sample: u32) -> (EvidenceKey, u64) {
         let within = window % self.windows;
-        let order = u64::from(within + 1) * self.places + u64::from(sample);
+        let order = u64::from(within + 1) * self.samples + u64::from(sample);
         (EvidenceKey::Block(window - within), order)
     }
 
@@ -146,8 +134,8 @@ impl Blocks {
 
     /// The window and the sample that have this order in `block`. A histogram has no window.
     pub fn locate(self, block: u32, order: u64) -> (Option<u32>, usize) {
-        let within = ((order / self.places) as u32).checked_sub(1);
-        (within.map(|it| block.saturating_add(it)), (order % self.places) as usize)
+        let within = ((order / self.samples) as u32).checked_sub(1);
+        (within.map(|it| block.saturating_add(it)), (order % self.samples) as usize)
     }
 }
 
@@ -179,26 +167,40 @@ impl ReadKey {
     }
 }
 
+impl ArtefactKey {
+    pub fn encode(self) -> Vec<u8> {
+        [&self.slot.to_be_bytes()[..], &[self.kind as u8]].concat()
+    }
+
+    /// In work that was saved in state format 9, four more bytes come first, and each window is also
+    /// under a key of its block. That gives nothing.
+    pub fn decode(key: &[u8]) -> Option<Self> {
+        let &[slot @ .., kind] = key.last_chunk::<5>()?;
+        let kind = if kind == Kind::Cram as u8 { Kind::Cram } else { Kind::Evidence };
+        Some(Self { slot: u32::from_be_bytes(slot), kind })
+    }
+}
+
 impl EvidenceKey {
+    /// A sample's key can cost more than it weighs, if its CRAM file is copied. Neighbours would then
+    /// crowd a few reducers, so the samples are spread among the windows.
+    pub fn of_sample(column: u32, samples: usize, genome_size: u64) -> Self {
+        let beside = genome_size / WINDOW as u64 * u64::from(column) / samples as u64;
+        Self::Sample { beside: beside as u32, column }
+    }
+
     pub fn encode(self) -> Vec<u8> {
         match self {
             Self::Block(window) => window.to_be_bytes().to_vec(),
-            Self::File(FileKey { beside, sample, kind }) => {
-                [&join(beside, sample)[..], &[kind as u8]].concat()
-            }
+            Self::Sample { beside, column } => join(beside, column).to_vec(),
         }
     }
 
     pub fn decode(key: &[u8]) -> Result<Self> {
-        if let Some((both, &[kind])) = key.split_first_chunk::<8>() {
-            let (beside, sample) = split(both)?;
-            let kind =
-                [FileKind::Cram, FileKind::Evidence].into_iter().find(|it| *it as u8 == kind);
-            let kind = kind.context("a key names no file of this job's")?;
-            return Ok(Self::File(FileKey { beside, sample, kind }));
+        match key.try_into() {
+            Ok(block) => Ok(Self::Block(u32::from_be_bytes(block))),
+            Err(_) => split(key).map(|(beside, column)| Self::Sample { beside, column }),
         }
-        let block = key.try_into().context("a key is not one of this job's")?;
-        Ok(Self::Block(u32::from_be_bytes(block)))
     }
 }
 

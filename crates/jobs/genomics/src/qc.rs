@@ -1,8 +1,8 @@
 //! Quality control of the samples: `qc.tsv`, the report's tables, and the warnings.
 //!
 //! Everything is gathered as sums of integers, so it comes out the same however the keys are cut.
-//! What one sample's evidence can tell is gathered in the first stage, as a [`Profile`]. What takes
-//! the cohort's genotypes is gathered in the second, as a few numbers for each sample.
+//! What one sample's evidence can tell is gathered as it finishes, in a [`Profile`]. What takes
+//! the cohort's genotypes is gathered in the last stage, as a few numbers for each sample.
 
 mod contamination;
 mod depth;
@@ -26,7 +26,7 @@ use self::{genotypes::GenotypeCounts, hot_spots::HotSpots, metrics::Metrics};
 pub use self::{profile::Profile, report::Report, tally::Tally};
 use crate::{genotype::Variant, study::Study};
 
-/// What some reducers of the second stage have seen.
+/// What some reducers of the last stage have seen.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     profiles: BTreeMap<u32, Profile>,
@@ -37,7 +37,7 @@ pub struct Summary {
 
 impl Summary {
     pub fn add_profile(&mut self, sample: u32, profile: Profile) {
-        self.profiles.entry(sample).or_default().merge(profile);
+        self.profiles.insert(sample, profile);
     }
 
     /// Takes a variant that has failed a filter.
@@ -55,7 +55,7 @@ impl Summary {
     }
 
     pub fn merge(&mut self, other: Self) {
-        other.profiles.into_iter().for_each(|(sample, profile)| self.add_profile(sample, profile));
+        self.profiles.extend(other.profiles);
         let samples = self.genotypes.len().max(other.genotypes.len());
         self.genotypes.resize_with(samples, GenotypeCounts::default);
         self.genotypes.iter_mut().zip(&other.genotypes).for_each(|(sum, more)| sum.merge(more));

@@ -78,11 +78,9 @@ impl Study {
         Ok((Self { samples, karyotype, targets, ..Self::default() }, warnings))
     }
 
-    /// The number of samples, rounded up. The first stage lays out its evidence for so many, and knows
-    /// nothing else of the other samples. So its saved work mostly outlasts one more or fewer.
-    pub fn places(&self) -> usize {
-        let samples = self.samples.len();
-        samples.next_power_of_two().max(4).min(samples.next_multiple_of(16))
+    /// The sample that has a [slot](logstep_api::Plan::group_names).
+    pub fn in_slot(&self, slot: u32, cx: &logstep_api::Context) -> Result<&Sample> {
+        self.samples.get(cx.place_of_slot(slot)? as usize).context("a slot has no sample")
     }
 
     /// What must stay the same for saved work to count.
@@ -94,7 +92,7 @@ impl Study {
         let names = format!("{} samples ({})", names.len(), digest(&names)?);
         Ok(vec![
             Setting::new("--targets", self.describe_targets()?),
-            Setting::new("--par", describe(&self.karyotype.par)?),
+            Setting::new("--par", describe(&self.karyotype.par)?).for_last_reduce(),
             Setting::new("the sheet's list of samples", names).for_last_reduce(),
             Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
         ])

@@ -265,7 +265,10 @@ impl Coordinator {
         };
         shape.stages().find_map(|stage| match self.ledger.open(stage) {
             Some((group, _)) => Some((stage, group.into())),
-            None => is_due.then(|| (stage, complete(stage))).filter(|(_, it)| !it.is_empty()),
+            // Only the first stage has anything to gain by waiting for more groups.
+            None => (is_due || stage != Stage::FIRST)
+                .then(|| (stage, complete(stage)))
+                .filter(|(_, it)| !it.is_empty()),
         })
     }
 

@@ -239,17 +239,21 @@ impl Ledger {
         self.finished = false;
     }
 
+    /// Drops all that has been made from the earliest pairs that are kept: everything that depends on
+    /// the [last settings](logstep_api::Setting::for_last_reduce), or on which groups there are.
+    pub fn restart_from_kept_pairs(&mut self) {
+        let kept = self.shape.stages().find(|&stage| self.shape.keeps_pairs_of(stage));
+        let mut stages = self.stages.iter_mut().skip(kept.unwrap_or_default().0.into());
+        stages.next().into_iter().for_each(|kept| kept.open = None);
+        stages.for_each(|later| *later = StageLedger::default());
+        self.restart_last_stage();
+    }
+
     /// Drops the work of some tasks, and all that has been made from it.
     pub fn redo(&mut self, tasks: &RangeSet) {
-        if tasks.is_empty() {
-            return;
+        if !tasks.is_empty() {
+            self.undo(Stage::FIRST, tasks.clone());
         }
-        let mut units = tasks.clone();
-        for stage in self.shape.stages() {
-            self.forget(stage, &units);
-            units = self.shape.groups_fed_by(stage, &units);
-        }
-        self.restart_last_stage();
     }
 
     /// As [`Self::redo`], for any numbers, whether or not the job has such tasks. A source that
@@ -282,14 +286,22 @@ impl Ledger {
         self.release(stage)
     }
 
-    /// Lets go of the pairs of reduced groups. Those of the last stage are kept to the end, in
-    /// case a part has to be made again.
+    /// Lets go of the pairs of reduced groups, unless their stage may have to be reduced again.
     fn release(&mut self, stage: Stage) -> Vec<Manifest> {
-        if self.shape.is_last(stage) {
+        if self.shape.keeps_pairs_of(stage) {
             return Vec::new();
         }
         let consumed = self.consumed(stage);
         self.stage_mut(stage).remove(&consumed)
+    }
+
+    /// Forgets the pairs that some units have made for stage `from`, and all that has come of them.
+    fn undo(&mut self, from: Stage, mut units: RangeSet) {
+        for stage in self.shape.stages().filter(|&stage| stage >= from) {
+            self.forget(stage, &units);
+            units = self.shape.groups_fed_by(stage, &units);
+        }
+        self.restart_last_stage();
     }
 
     fn discard(&mut self, loss: &Loss) {
@@ -304,9 +316,12 @@ impl Ledger {
     /// Forgets the pairs of some units. A partly reduced group that was making them, or reading
     /// them, starts again.
     fn forget(&mut self, stage: Stage, units: &RangeSet) {
-        // A finished stage can do without its pairs, but the output cannot do without their group's files.
-        if self.shape.is_last(stage) && self.appended().any(|it| it.units.meets(units)) {
-            self.restart_last_stage();
+        // A reduced group can do without its pairs, but the output cannot do without their files.
+        if self.manifests(stage).iter().any(|it| it.has_appended && it.units.meets(units)) {
+            match self.shape.is_last(stage) {
+                true => self.restart_last_stage(),
+                false => self.undo(stage.next(), self.shape.groups_fed_by(stage, units)),
+            }
         }
         self.stage_mut(stage).remove(units);
         if let Some(previous) = stage.previous() {

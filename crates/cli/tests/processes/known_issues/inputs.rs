@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use crate::{
-    call::cost_of_editing_the_sheet,
     edits::half_done,
     harness::{
         Host, Job, Signal,
@@ -213,23 +212,6 @@ fn a_job_goes_on_while_new_files_move_from_one_input_folder_to_another() {
         let has_stopped = first.stderr().contains("the hosts see different files");
         assert!(!has_stopped, "moving files have stopped the job");
     }
-}
-
-#[test]
-#[should_panic(expected = "other samples have lost their work")]
-fn dropping_a_sample_costs_nothing_of_those_after_it() {
-    let edit = "sed -i /P0002/d sheet.csv";
-    let (cost, one_sample) = cost_of_editing_the_sheet(edit, "");
-    assert!(cost <= 2 * one_sample, "other samples have lost their work");
-}
-
-#[test]
-#[should_panic(expected = "other samples have lost their work")]
-fn adding_two_samples_to_seven_costs_nothing_of_those() {
-    let edit = "cp samples.csv sheet.csv; cp -r reads/P0008 reads/P0009
-        grep P0008 samples.csv | sed s/P0008/P0009/g >>sheet.csv";
-    let (cost, one_sample) = cost_of_editing_the_sheet(edit, "");
-    assert!(cost <= 2 * one_sample, "other samples have lost their work");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The files of evidence. Small samples share one, since each file costs storage several requests.
+//! The files of evidence. Each sample gets its own, though in older outputs small samples share one.
 //!
 //! A file is a magic line, and then a section for each of its samples. A section is frames, each a
 //! 32-bit length and that many bytes: the chunks in the genome's order, an empty frame, and the
@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, OutputFile};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 use super::{Contents, FOLDER};
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
 /// Where a sample's section is, and what it must be to count as the one that was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
-    /// A name in the folder.
+    /// A path within the folder.
     pub file: String,
     offset: u64,
     pub bytes: u64,
@@ -39,58 +39,29 @@ pub struct Receipt {
     contents_xxh64: u64,
 }
 
-/// Writes the samples of one reducer.
-#[derive(Default)]
-pub struct Packer {
-    open: Option<Pack>,
-}
-
-/// Takes one sample's chunks.
-pub struct Section<'p> {
-    pack: &'p mut Pack,
-    offset: u64,
-    checksum: Xxh3,
-}
-
-struct Pack {
+/// Writes one sample's file.
+pub struct Section {
     out: OutputFile,
-    name: String,
-    bytes: u64,
+    file: String,
+    checksum: Xxh3,
 }
 
 const MAGIC: &[u8] = b"logstep evidence\n";
 
-/// A file of this size takes no further sample. A whole genome has a file to itself.
-const FULL: u64 = 64 << 20;
-
-impl Packer {
-    pub fn start(&mut self, sample: u32, cx: &Context) -> Result<Section<'_>> {
-        if let Some(full) = self.open.take_if(|pack| pack.bytes >= FULL) {
-            full.out.finish()?;
-        }
-        let pack = match self.open.take() {
-            Some(pack) => pack,
-            None => {
-                let name = format!("{:05}.evidence", sample + 1);
-                let mut out = cx.create_output(&format!("{FOLDER}/{name}"))?;
-                out.write_all(MAGIC)?;
-                Pack { out, name, bytes: MAGIC.len() as u64 }
-            }
-        };
-        Ok(Section { offset: pack.bytes, pack: self.open.insert(pack), checksum: Xxh3::new() })
+impl Section {
+    /// Any name will do for the sample. Its hash names the file, and picks one of 256 subfolders.
+    pub fn create(sample: &str, cx: &Context) -> Result<Self> {
+        let mut file = format!("{:032x}.evidence", xxh3_128(sample.as_bytes()));
+        file.insert(2, '/');
+        let mut out = cx.appender(&format!("{FOLDER}/{file}"))?;
+        out.write_all(MAGIC)?;
+        Ok(Self { out, file, checksum: Xxh3::new() })
     }
 
-    pub fn finish(self) -> Result<()> {
-        self.open.map_or(Ok(()), |pack| pack.out.finish())
-    }
-}
-
-impl Section<'_> {
     pub fn push(&mut self, frame: &[u8]) -> Result<()> {
         for bytes in [&u32::try_from(frame.len())?.to_le_bytes(), frame] {
-            self.pack.bytes += bytes.len() as u64;
             self.checksum.update(bytes);
-            self.pack.out.write_all(bytes)?;
+            self.out.write_all(bytes)?;
         }
         Ok(())
     }
@@ -103,12 +74,12 @@ impl Section<'_> {
     ) -> Result<Receipt> {
         self.push(&[])?;
         self.push(&tally.encode()?)?;
-        let Self { pack, offset, checksum } = self;
-        let (file, xxh128) = (pack.name.clone(), format!("{:032x}", checksum.digest128()));
+        let Self { mut out, file, checksum } = self;
+        let (offset, xxh128) = (MAGIC.len() as u64, format!("{:032x}", checksum.digest128()));
         let receipt = Receipt {
             file,
             offset,
-            bytes: pack.bytes - offset,
+            bytes: out.bytes_written() - offset,
             xxh128,
             reads: tally.files,
             inventory_bytes: files.bytes().len() as u64,
@@ -116,10 +87,9 @@ impl Section<'_> {
             contents_bytes: contents.bytes().len() as u64,
             contents_xxh64: xxh3_64(contents.bytes()),
         };
-        pack.bytes += receipt.inventory_bytes + receipt.contents_bytes;
-        pack.out.write_all(files.bytes())?;
-        pack.out.write_all(contents.bytes())?;
-        Ok(receipt)
+        out.write_all(files.bytes())?;
+        out.write_all(contents.bytes())?;
+        out.finish().map(|()| receipt)
     }
 }
 

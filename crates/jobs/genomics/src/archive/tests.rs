@@ -1,15 +1,12 @@
 //! Notices a change to the folder's layout, if the format's version has stayed the same.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-};
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use logstep_api::{Context, FileSink, NamedOutputs, NodeContext};
+use logstep_api::{AppendSink, Context, NodeContext};
 use serde_json::{Value, json};
 
-use super::{Chunk, Contents, Manifest, Packer, manifest::FORMAT};
+use super::{Chunk, Contents, Manifest, Section, manifest::FORMAT};
 use crate::{qc::Tally, sheet::Inventory};
 
 const INVENTORY: &[u8] = b"version place   pattern path    ";
@@ -18,20 +15,12 @@ const CONTENTS: &[u8] = b"a piece ";
 const ADVICE: &str = "the encoding of evidence has changed: raise the format's version, FORMAT in \
                       archive/manifest.rs, and then bring this test up to date";
 
-struct Sink(File);
+#[derive(Default)]
+struct Sink(Mutex<Vec<u8>>);
 
-impl Write for Sink {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl FileSink for Sink {
-    fn finish(self: Box<Self>) -> Result<()> {
+impl AppendSink for Sink {
+    fn append(&self, _: &str, bytes: &[u8]) -> Result<()> {
+        self.0.lock().unwrap().extend_from_slice(bytes);
         Ok(())
     }
 }
@@ -78,19 +67,16 @@ fn the_layout_changes_only_with_the_formats_version() {
 }
 
 fn file_of_one_window(window: u32, evidence: &[u8]) -> Result<Vec<u8>> {
-    let file = tempfile::NamedTempFile::new()?;
-    let path = file.path().to_owned();
-    let outputs = NamedOutputs::new(move |_| Ok(Box::new(Sink(File::create(&path)?))));
-    let cx = Context::new(NodeContext::new([], "".into(), 1, 1 << 20)).with_outputs(outputs);
-    let (mut packer, mut chunk) = (Packer::default(), Chunk::default());
+    let (file, mut chunk) = (Arc::<Sink>::default(), Chunk::default());
+    let cx =
+        Context::new(NodeContext::new([], "".into(), 1, 1 << 20)).with_append_sink(file.clone());
     chunk.push(window, evidence)?;
-    let mut section = packer.start(0, &cx)?;
+    let mut section = Section::create("a", &cx)?;
     section.push(chunk.bytes())?;
     section.finish(
         &Tally::default(),
         &Inventory::from_bytes(INVENTORY),
         &Contents::from_bytes(CONTENTS),
     )?;
-    packer.finish()?;
-    Ok(fs::read(file.path())?)
+    Ok(file.0.lock().unwrap().clone())
 }

@@ -10,26 +10,33 @@ use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
-use super::relay;
 use crate::{
     Caller, Campaign, Options,
     annotation::Filter,
-    archive::{Manifest, Packer, Receipt},
+    archive::{Manifest, Receipt},
     bcftools,
-    cram::Checksums,
-    crew::Crew,
+    cram::{ArchivedCram, Checksums},
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
-    grid::{EvidenceKey, FileKey, FileKind},
-    qc::Summary,
+    grid::EvidenceKey,
+    qc::{Profile, Summary},
     study::Study,
-    vcf::{self, Gvcf, Tiles, cohort::Record},
+    vcf::{self, Tiles, cohort::Record},
 };
 
 pub struct Joint<'a> {
     pub genome: &'a Genome,
     pub study: &'a Study,
     pub options: &'a Options,
-    pub crew: &'a Crew,
+}
+
+/// What the stage before says of one sample.
+#[derive(Serialize, Deserialize)]
+pub enum SampleNote {
+    Evidence(Box<(Profile, Receipt)>),
+    /// This job has written its CRAM file.
+    Cram(Checksums),
+    /// That is yet to be taken from an earlier output.
+    ArchivedCram(ArchivedCram),
 }
 
 /// What a reducer tells whoever finishes the output. Notes are merged as they are collected, so the
@@ -66,13 +73,7 @@ impl Joint<'_> {
         vcf::cohort::header(self.genome, self.study, &source, self.filters())
     }
 
-    pub fn reduce(
-        &self,
-        pairs: &mut Pairs,
-        out: &mut Part,
-        index_cram: impl Fn(u32, &mut Values) -> Result<Checksums>,
-        cx: &Context,
-    ) -> Result<()> {
+    pub fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let model: Model = match self.options.caller {
             Caller::Builtin => genotype::call_builtin,
             Caller::Bcftools => bcftools::call,
@@ -81,22 +82,17 @@ impl Joint<'_> {
             Genotyper::new(self.genome, self.study, model, cx.scratch_bytes(), cx.shared_dir());
         let mut output =
             Output { joint: self, records: vcf::Writer::new(out), note: Note::default() };
-        let mut packer = Packer::default();
         while let Some(mut values) = pairs.next_key()? {
             match EvidenceKey::decode(values.key())? {
                 EvidenceKey::Block(block) => {
                     genotyper.genotype(block, &mut values, &mut output)?;
                     output.records.end_block()?;
                 }
-                EvidenceKey::File(FileKey { kind: FileKind::Cram, sample, .. }) => {
-                    output.note.crams.insert(sample, index_cram(sample, &mut values)?);
-                }
-                EvidenceKey::File(FileKey { kind: FileKind::Evidence, sample, .. }) => {
-                    self.write_sample(sample, &mut values, &mut packer, &mut output.note, cx)?;
+                EvidenceKey::Sample { column, .. } => {
+                    self.note_sample(column, &mut values, &mut output.note, cx)?
                 }
             }
         }
-        packer.finish()?;
         let (out, tiles) = output.records.finish()?;
         out.note = postcard::to_stdvec(&Note { tiles, ..output.note })?;
         Ok(())
@@ -118,23 +114,28 @@ impl Joint<'_> {
         })
     }
 
-    fn write_sample(
+    fn note_sample(
         &self,
-        sample: u32,
+        column: u32,
         values: &mut Values,
-        packer: &mut Packer,
         note: &mut Note,
         cx: &Context,
     ) -> Result<()> {
-        let column = self.study.samples.get(sample as usize).context("a key names no sample")?;
-        let gvcf =
-            self.options.gvcf.then(|| Gvcf::create(column, self.study, self.genome, self.crew, cx));
-        let section = packer.start(sample, cx)?;
-        let (profile, receipt, cram) =
-            relay::receive(&column.name, values, section, gvcf.transpose()?, cx)?;
-        note.summary.add_profile(sample, profile);
-        note.receipts.insert(sample, receipt);
-        note.crams.extend(cram.map(|checksums| (sample, checksums)));
+        let sample = self.study.samples.get(column as usize).context("a key names no sample")?;
+        while let Some(value) = values.next_value()? {
+            match postcard::from_bytes(value)? {
+                SampleNote::Evidence(both) => {
+                    let (profile, receipt) = *both;
+                    note.summary.add_profile(column, profile);
+                    note.receipts.insert(column, receipt);
+                }
+                SampleNote::Cram(checksums) => _ = note.crams.insert(column, checksums),
+                SampleNote::ArchivedCram(cram) => {
+                    cram.copy(&sample.name, cx)?;
+                    note.crams.insert(column, cram.checksums);
+                }
+            }
+        }
         Ok(())
     }
 

@@ -19,6 +19,7 @@ use crate::{
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let (mut plan, sheet, study) = without_sources(reference, sheet, options)?;
     plan.sources = sources(&sheet, &study, options)?;
+    plan.group_names.clone_from(&sheet.samples);
     let reused = if options.reuse.is_empty() { Vec::new() } else { sheet.row_sets() };
     let rows = reused.chunk_by(|a, b| a.sample() == b.sample()).map(postcard::to_stdvec);
     plan.data = postcard::to_stdvec(&(rows.collect::<Result<Vec<_>, _>>()?, &study))?;
@@ -120,10 +121,9 @@ fn without_sources(
     let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
     study.provenance = provenance(&inputs, &study, options)?;
     inputs.extend(study.shun_second_copies(unlisted)?);
-    inputs.push(Input::of_all_tasks("the number of samples, rounded up,", study.places()));
 
     let plan = Plan {
-        stages: 2,
+        stages: 3,
         inputs,
         shared: index::files(reference, manifest.kind()),
         checksums: manifest.checksums(reference),

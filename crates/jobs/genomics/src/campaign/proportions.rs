@@ -45,7 +45,7 @@ pub fn estimate(sources: &[Source], folders: &Folders, options: &Options) -> Res
     let mut lanes = Vec::new();
     for source in sources.iter().step_by(sources.len().div_ceil(LANES).max(1)) {
         let rows: Rows = postcard::from_bytes(&source.data)?;
-        let items = rows.list(folders, options.task_size)?;
+        let items = rows.list(0, folders, options.task_size)?;
         let bytes = items.iter().map(Item::bytes).sum::<u64>() as f64;
         if let Some(first) = items.into_iter().next() {
             lanes.push((bytes, of_item(first, folders.root(), options)?));
@@ -119,8 +119,7 @@ impl Reads {
         let (evidence, vcf) = (0.011 * bases, 0.002 * bases);
         let gvcf = if options.gvcf { 0.015 * bases } else { 0.0 };
         let [mapped, chained, appended, reduced] =
-            [mapped, 2.0 * evidence, cram, evidence + vcf + gvcf]
-                .map(|it| it / file_bytes.max(1.0));
+            [mapped, evidence, cram, evidence + vcf + gvcf].map(|it| it / file_bytes.max(1.0));
         Proportions { mapped, chained, appended, reduced }
     }
 }

@@ -1,11 +1,13 @@
-//! The first stage: from one sample's reads to its evidence.
+//! The first stage: from one sample's reads to its artefact.
 
-use std::path::Path;
-
+use anyhow::bail;
 use logstep_align::Genome;
-use logstep_api::{Emit, Result, Values};
+use logstep_api::{Context, Emit, Result, Values};
 
-use super::relay::Sender;
+use super::{
+    artefact::{self, Counts, Piece},
+    relay,
+};
 use crate::{
     Caller, Options, bcftools,
     evidence::Findings,
@@ -20,48 +22,62 @@ pub struct Weigher<'a> {
     genome: &'a Genome,
     study: &'a Study,
     caller: Caller,
-    shared_dir: &'a Path,
+    cx: &'a Context,
     sieve: Sieve<'a>,
     pileup: Pileup<'a>,
     findings: Findings,
     /// There is none until a key has told whose the range is.
-    sender: Option<Sender<'a>>,
+    artefact: Option<artefact::Writer>,
+    twins: Option<[String; 2]>,
 }
 
 impl<'a> Weigher<'a> {
-    pub fn new(
-        genome: &'a Genome,
-        study: &'a Study,
-        options: &Options,
-        shared_dir: &'a Path,
-    ) -> Self {
+    pub fn new(genome: &'a Genome, study: &'a Study, options: &Options, cx: &'a Context) -> Self {
         let (caller, regions) = (options.caller, options.caller.regions());
         let sieve = Sieve::new(study, caller, options.keep_duplicates);
         let (pileup, findings) = (Pileup::new(genome), Findings::new(regions.size));
-        Self { genome, study, caller, shared_dir, sieve, pileup, findings, sender: None }
+        Self { genome, study, caller, cx, sieve, pileup, findings, artefact: None, twins: None }
     }
 
     pub fn take(&mut self, values: &mut Values, out: &mut dyn Emit) -> Result<()> {
         let key = ReadKey::decode(values.key())?;
-        let sender =
-            self.sender.get_or_insert_with(|| Sender::new(key.sample(), self.study, self.genome));
+        let artefact = self.artefact.get_or_insert_with(|| artefact::Writer::new(key.sample()));
         match key {
             ReadKey::Region { sample, region } => {
                 self.weigh(region, values)?;
                 self.send(sample, region, out)
             }
-            ReadKey::Archived { .. } => sender.send_archived(values, out),
-            ReadKey::ArchivedCram { .. } => sender.send_archived_cram(values, out),
-            ReadKey::Tally { .. } => {
-                self.sieve.tally += sender.sum_tallies(values, out)?;
-                if self.sieve.keeps_duplicates() { sender.refuse_twins() } else { Ok(()) }
+            ReadKey::Archived { .. } => {
+                while let Some(chunk) = values.next_pair()? {
+                    artefact.add(Piece::of_order(chunk.order)?, chunk.value, out)?;
+                }
+                Ok(())
+            }
+            ReadKey::ArchivedCram { .. } => {
+                values.next_value()?.map_or(Ok(()), |it| artefact.add(Piece::ArchivedCram, it, out))
+            }
+            ReadKey::Tally { sample } => {
+                let sample = &self.study.in_slot(sample, self.cx)?.name;
+                let Counts { tally, twins } = relay::sum_tallies(sample, values, artefact, out)?;
+                // Otherwise the second copy of each read is dropped as a duplicate.
+                if let Some([one, other]) = twins.as_ref().filter(|_| self.sieve.keeps_duplicates())
+                {
+                    bail!(
+                        "sample {sample}: {one} and {other} have the same reads, or start with them, and \
+                         --keep-duplicates would count them twice. Take one of them out of the sheet, and \
+                         run again with --overwrite"
+                    );
+                }
+                self.sieve.tally += tally;
+                self.twins = twins;
+                Ok(())
             }
         }
     }
 
     /// Weighs a region's reads. [`send`](Self::send) must follow.
     pub fn weigh(&mut self, region: u32, reads: &mut (impl RegionReads + ?Sized)) -> Result<()> {
-        let Self { genome, study, caller, shared_dir, sieve, pileup, findings, .. } = self;
+        let Self { genome, study, caller, cx, sieve, pileup, findings, .. } = self;
         let span = caller.regions().span(region);
         match caller {
             // Its reads still count towards the sample's figures.
@@ -71,16 +87,18 @@ impl<'a> Weigher<'a> {
             Caller::Builtin => {
                 pileup.weigh(span.start, findings, |keep| sieve.sift(region, reads, keep))
             }
-            Caller::Bcftools => bcftools::weigh(genome, span.start, findings, shared_dir, |keep| {
-                sieve.sift(region, reads, keep)
-            }),
+            Caller::Bcftools => {
+                bcftools::weigh(genome, span.start, findings, cx.shared_dir(), |keep| {
+                    sieve.sift(region, reads, keep)
+                })
+            }
         }
     }
 
     /// Emits the evidence of the region that was weighed last.
     pub fn send(&mut self, sample: u32, region: u32, out: &mut dyn Emit) -> Result<()> {
-        let Self { genome, study, caller, sieve, findings, sender, .. } = self;
-        let sender = sender.get_or_insert_with(|| Sender::new(sample, study, genome));
+        let Self { study, caller, sieve, findings, artefact, .. } = self;
+        let artefact = artefact.get_or_insert_with(|| artefact::Writer::new(sample));
         let (span, mut bytes) = (caller.regions().span(region), Vec::new());
         if study.targeted(span.clone()) == 0 {
             return Ok(());
@@ -91,11 +109,12 @@ impl<'a> Weigher<'a> {
                 return Ok(());
             }
             evidence.encode(&mut bytes);
-            sender.send(window, evidence, &bytes, out)
+            artefact.add_window(window, &bytes, out)
         })
     }
 
     pub fn finish(self, out: &mut dyn Emit) -> Result<()> {
-        self.sender.map_or(Ok(()), |sender| sender.finish(self.sieve.tally, out))
+        let counts = Counts { tally: self.sieve.tally, twins: self.twins };
+        self.artefact.map_or(Ok(()), |artefact| artefact.finish(&counts, out))
     }
 }

@@ -66,13 +66,17 @@ impl Rows {
         self.sets.iter().try_for_each(|set| set.find_matches(folders, found))
     }
 
-    /// Finds the files. An item for the evidence takes their place, if it can.
-    pub fn list(self, folders: &Folders, task_size: Option<NonZeroU64>) -> Result<Vec<Item>> {
+    /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.
+    pub fn list(
+        self,
+        slot: u32,
+        folders: &Folders,
+        task_size: Option<NonZeroU64>,
+    ) -> Result<Vec<Item>> {
         let lanes = match archive::choose(&self.candidates, &self.sets, folders)? {
             Choice::Reads(lanes) => lanes,
             Choice::Evidence(archived) => {
-                let sample = self.sets.first().context("a sample has no rows")?.sample();
-                let data = postcard::to_stdvec(&(sample, &archived, ARCHIVED))?;
+                let data = postcard::to_stdvec(&(slot, &archived, ARCHIVED))?;
                 let mut item = Item { data, ..Item::file(archived.path())? };
                 // The task reads only its own sample's section of the file.
                 item.files[0].1.bytes = archived.receipt.bytes;
@@ -80,7 +84,7 @@ impl Rows {
             }
         };
         let item = |lane: Lane| {
-            let mut item = lane.into_item(task_size)?;
+            let mut item = Lane { sample: slot, ..lane }.into_item(task_size)?;
             item.data.push(LANE);
             Ok(item)
         };

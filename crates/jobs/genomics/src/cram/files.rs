@@ -41,7 +41,7 @@ impl ArchivedCram {
 }
 
 fn copy(path: &Path, name: &str, checksum: u32, cx: &Context) -> Result<()> {
-    let mut copy = SummedFile::create(name, cx)?;
+    let mut copy = SummedFile::new(cx.create_output(name)?);
     let copied = File::open(path)
         .and_then(|file| io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut copy));
     cx.count_read(copied.with_context(|| format!("cannot copy {}", path.display()))?);
@@ -54,8 +54,8 @@ fn copy(path: &Path, name: &str, checksum: u32, cx: &Context) -> Result<()> {
 }
 
 impl SummedFile {
-    pub fn create(name: &str, cx: &Context) -> Result<Self> {
-        Ok(Self { file: cx.create_output(name)?, sum: Hasher::new() })
+    pub fn new(file: OutputFile) -> Self {
+        Self { file, sum: Hasher::new() }
     }
 
     /// Gives the checksum.

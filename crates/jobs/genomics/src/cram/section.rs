@@ -1,5 +1,5 @@
 //! One bin's stretch of a sample's file. Its bytes go straight to the file, and only a summary goes
-//! on to the last stage, for the index.
+//! on to the next stage, for the index.
 
 use std::io::Write;
 
@@ -10,7 +10,7 @@ use logstep_cram::IndexEntry;
 use serde::{Deserialize, Serialize};
 
 use super::Bin;
-use crate::grid::{EvidenceKey, FileKey};
+use crate::grid::ArtefactKey;
 
 pub struct Section<'a> {
     file: String,
@@ -44,9 +44,9 @@ impl<'a> Section<'a> {
         self.cx.append_output(&self.file, bytes)
     }
 
-    pub fn finish(self, key: FileKey, bin: Bin, out: &mut dyn Emit) -> Result<()> {
+    pub fn finish(self, key: ArtefactKey, bin: Bin, out: &mut dyn Emit) -> Result<()> {
         let summary = postcard::to_stdvec(&self.summary)?;
-        out.emit_ordered(&EvidenceKey::File(key).encode(), bin.order(), &summary)
+        out.emit_ordered(&key.encode(), bin.order(), &summary)
     }
 }
 

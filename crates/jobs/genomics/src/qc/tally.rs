@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::pairs::PairCounts;
 use crate::sheet::Digest;
 
-/// Counts of some of one sample's reads. They ride through both shuffles, so each read counts once.
+/// Counts of some of one sample's reads. They ride through the shuffles, so each read counts once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub reads: u64,

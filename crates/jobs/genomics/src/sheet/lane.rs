@@ -17,7 +17,7 @@ use crate::{bam, slice::Slice};
 /// The files of one read group.
 #[derive(Clone, Debug)]
 pub struct Lane {
-    /// Its place in [`Sheet::samples`](super::Sheet::samples).
+    /// Its place in [`Sheet::samples`](super::Sheet::samples) or, in an item, its sample's slot.
     pub sample: u32,
     /// The `lane` of its row, which names its read group.
     pub name: String,

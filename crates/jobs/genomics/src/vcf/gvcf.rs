@@ -62,7 +62,7 @@ impl<'a> Gvcf<'a> {
         cx: &'a Context,
     ) -> Result<Self> {
         let name = format!("samples/{}.g.vcf.gz", sample.name);
-        let mut out = Writer::new(cx.create_output(&name)?);
+        let mut out = Writer::new(cx.appender(&name)?);
         let definitions = format!("{FIELDS}\n{}", block::definitions());
         out.header(genome, &definitions, [sample.name.as_str()].into_iter())?;
         let ((file, tiles), (complete, helpers, windows)) = (out.finish()?, Default::default());
@@ -91,7 +91,7 @@ impl<'a> Gvcf<'a> {
         self.file.write_all(&END_OF_FILE)?;
         self.file.finish()?;
         let (name, index) = self.tiles.index(&self.name, self.subject.genome)?;
-        let mut file = self.cx.create_output(&name)?;
+        let mut file = self.cx.appender(&name)?;
         file.write_all(&index)?;
         file.finish()
     }

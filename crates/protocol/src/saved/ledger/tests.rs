@@ -1,3 +1,5 @@
+use logstep_api::Plan;
+
 use super::{fixtures::*, *};
 
 const FIRST: Stage = Stage::FIRST;
@@ -62,4 +64,37 @@ fn work_lost_to_damage_does_not_come_back_under_another_numbering() {
     let lost = [mapped(1, 0..10), reduced(FIRST, 0..1, None, 2), discarded(SECOND, 0..1)];
     let ledger = ledger(shape(2), lost).resumed_by(2, shape(1));
     assert!(!ledger.has_work() && ledger.all_manifests().next().is_none());
+}
+
+/// Three named groups of three stages. The first has been through both of its own, and has appended to a
+/// file in each. The second has been through one.
+fn with_named_groups() -> Ledger {
+    let group_names = ["a", "b", "c"].map(String::from).into();
+    let plan = Plan { groups: vec![0, 10, 20], group_names, stages: 3, ..Plan::new(30) };
+    let waves = [(FIRST, 0..1, 1), (SECOND, 0..1, 2), (FIRST, 1..2, 3)];
+    let entries = waves.map(|(stage, groups, number)| {
+        let Entry::Reduced(mut wave) = reduced(stage, groups, None, number) else { unreachable!() };
+        wave.manifest.iter_mut().for_each(|manifest| manifest.has_appended = true);
+        Entry::Reduced(wave)
+    });
+    ledger(Shape::of(&plan).unwrap(), entries)
+}
+
+#[test]
+fn named_groups_keep_their_first_stage_when_the_later_ones_start_again() {
+    let mut ledger = with_named_groups();
+    assert_eq!(ledger.reduced(SECOND), 0.into());
+    ledger.restart_from_kept_pairs();
+    assert!(ledger.reduced(SECOND).is_empty());
+    assert_eq!((ledger.saved_tasks(), ledger.all_manifests().count()), ((0..20).into(), 2));
+}
+
+#[test]
+fn a_named_group_is_made_again_from_the_stage_whose_file_is_damaged() {
+    for (stage, saved) in [(SECOND, 10..20), (Stage(2), 0..20)] {
+        let mut ledger = with_named_groups();
+        ledger.apply(discarded(stage, 0..1));
+        assert!(ledger.reduced(SECOND).is_empty());
+        assert_eq!(ledger.saved_tasks(), saved.into());
+    }
 }

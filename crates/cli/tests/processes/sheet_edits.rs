@@ -1,0 +1,121 @@
+//! An edit of the sheet costs the samples that it changes, and the output is that of a run from scratch.
+
+use crate::harness::Job;
+
+const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv";
+
+/// A campaign on the first seven of eight patients, each in a few tasks.
+struct Campaign {
+    job: Job,
+    options: &'static str,
+}
+
+impl Campaign {
+    fn new(options: &'static str) -> Self {
+        let job = Job::new().args(CALL.split(' ')).args(options.split_whitespace());
+        job.sh("logstep simulate --output . --patients 8 --genome-size 50k --depth 12 --task-pairs 1000
+                logstep index ref.fa; grep -v P0008 samples.csv >sheet.csv");
+        Self { job, options }
+    }
+
+    /// It has saved all but the first task of P0004, and that one's file has been mended since.
+    fn unfinished(options: &'static str) -> Self {
+        let campaign = Self::new(options);
+        let job = &campaign.job;
+        job.sh("cp reads/P0004/00000_R2.fq.gz whole; truncate -s -8 reads/P0004/00000_R2.fq.gz");
+        job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+        assert_eq!(job.count("saved_tasks") + 1, job.count("total_tasks"));
+        job.sh("cp whole reads/P0004/00000_R2.fq.gz");
+        campaign
+    }
+
+    /// Runs it to its end, and checks the output against a serial run's from scratch.
+    #[track_caller]
+    fn finish(&self, options: &str) {
+        let job = &self.job;
+        job.sh(&format!("rm -rf fresh; {CALL} {} {options} --serial --output fresh", self.options));
+        job.run(&format!("--nodes 2 --threads 1 {options}")).assert_success();
+        job.sh("diff -r -x evidence -x checksums.tsv fresh out && logstep verify out");
+    }
+
+    fn tasks_of(&self, patient: &str) -> usize {
+        self.job.sh(&format!("ls reads/{patient}/*_R1*")).lines().count()
+    }
+
+    fn tasks_run(&self) -> usize {
+        self.job.reported("tasks_run") as usize
+    }
+}
+
+#[test]
+fn adding_and_reordering_samples_costs_no_saved_task_and_needs_no_overwrite() {
+    let campaign = Campaign::unfinished("--cram --gvcf");
+    campaign.job.sh("cp -r reads/P0008 reads/P0009
+         (head -1 samples.csv; grep P0008 samples.csv | sed s/P0008/P0009/g; sed 1d samples.csv | tac) >sheet.csv");
+    campaign.finish("");
+    assert_eq!(campaign.tasks_run(), 1 + 2 * campaign.tasks_of("P0008"));
+}
+
+#[test]
+fn dropping_a_finished_sample_takes_overwrite_and_costs_nothing_of_the_others() {
+    let campaign = Campaign::unfinished("--cram --gvcf");
+    campaign.job.sh("sed -i /P0002/d sheet.csv");
+    campaign.job.run("--nodes 1").assert_refused(&["P0002 is no longer an input", "--overwrite"]);
+    campaign.finish("--overwrite");
+    assert_eq!(campaign.tasks_run(), 1);
+    campaign.job.sh("! grep -r P0002 out && test $(find out -name '*.evidence' | wc -l) = 6");
+}
+
+#[test]
+fn dropping_a_sample_that_has_no_saved_work_needs_no_overwrite() {
+    let campaign = Campaign::new("--cram");
+    let job = &campaign.job;
+    job.sh("truncate -s -8 reads/P0001/*_R2.fq.gz");
+    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+    job.sh("sed -i /P0001/d sheet.csv; rm -r reads/P0001");
+    campaign.finish("");
+    assert_eq!(campaign.tasks_run(), 0);
+    // The finished job is still known for what it is.
+    job.run("--nodes 1").assert_success();
+}
+
+#[test]
+fn renaming_a_sample_or_giving_it_another_pattern_costs_that_sample() {
+    let pattern =
+        "echo 'P0002,P0002,more,reads/P0008/*_R1.fq.gz,reads/P0008/*_R2.fq.gz' >>sheet.csv";
+    for (edit, added) in [("sed -i s/^P0002,P0002/P0002,other/ sheet.csv", 0), (pattern, 1)] {
+        let campaign = Campaign::unfinished("--cram --gvcf");
+        campaign.job.sh(edit);
+        campaign.finish("--overwrite");
+        let own = campaign.tasks_of("P0002") + added * campaign.tasks_of("P0008");
+        assert_eq!(campaign.tasks_run(), 1 + own, "after `{edit}`");
+    }
+}
+
+#[test]
+fn a_lone_sample_keeps_its_work_when_others_join_it() {
+    let campaign = Campaign::new("");
+    let job = &campaign.job;
+    job.sh("sed -i '1b;/P0004/!d' sheet.csv; cp reads/P0004/00000_R2.fq.gz whole
+            truncate -s -8 reads/P0004/00000_R2.fq.gz");
+    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+    job.sh("cp whole reads/P0004/00000_R2.fq.gz; grep 'fastq\\|P000[14]' samples.csv >sheet.csv");
+    campaign.finish("");
+    assert_eq!(campaign.tasks_run(), 1 + campaign.tasks_of("P0001"));
+}
+
+#[test]
+fn a_new_sex_or_par_costs_no_alignment() {
+    let campaign = Campaign::new("");
+    let job = &campaign.job;
+    job.sh("sed -i s/chr3/chrX/ ref.fa; logstep index ref.fa
+            cp reads/P0004/00000_R2.fq.gz whole; truncate -s -8 reads/P0004/00000_R2.fq.gz");
+    job.run("--threads 1 --keep-going --gvcf").assert_refused(&["truncated"]);
+    job.sh("cp whole reads/P0004/00000_R2.fq.gz; sed -i '1s/$/,sex/;1!s/$/,XY/' sheet.csv");
+    job.write("par.bed", "chrX\t0\t2000\n");
+    campaign.finish("--gvcf --par par.bed");
+    assert_eq!(campaign.tasks_run(), 1);
+    let genotypes =
+        job.sh("gzip -dc out/samples/P0001.g.vcf.gz | grep ^chrX | cut -f 10 | cut -d: -f1");
+    assert!(genotypes.starts_with("0/0\n") && genotypes.ends_with("\n0\n"), "{genotypes}");
+}

@@ -1,0 +1,99 @@
+//! A sample's *artefact*: all that is kept of its reads once they are weighed.
+//!
+//! It is what the first stage emits, and all that the later stages know of the sample. Nothing in it
+//! depends on the other samples, on its place in the sheet, on its sex or on `--par`. The engine keeps
+//! it until the output is in place, so no change to those costs an alignment. The evidence of an earlier
+//! output becomes the same pairs. See `journal/sample-as-the-unit.md`.
+//!
+//! It has a key for each [`Kind`]. Any reducer of the first stage may add to both.
+
+use anyhow::{Result, bail};
+use logstep_api::Emit;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    archive::Chunk,
+    grid::{ArtefactKey, Kind},
+    qc::Tally,
+};
+
+/// What a value under the [`Kind::Evidence`] key is. They come in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Piece {
+    /// A [`Chunk`] that starts with this window.
+    Windows(u32),
+    /// Some [`Counts`].
+    Counts,
+    /// An [`ArchivedCram`](crate::cram::ArchivedCram).
+    ArchivedCram,
+    /// Some of the [`Inventory`](crate::sheet::Inventory) of the sample's files.
+    Inventory,
+    /// Some of the [`Contents`](crate::archive::Contents) of those files.
+    Contents,
+}
+
+/// What one reducer has found in the reads, apart from their evidence.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub tally: Tally,
+    /// The paths of two lanes that have the same reads, or start with them, if any do.
+    pub twins: Option<[String; 2]>,
+}
+
+/// Emits one reducer's share of an artefact.
+pub struct Writer {
+    key: Vec<u8>,
+    chunk: Chunk,
+}
+
+impl Piece {
+    /// Saved work has these numbers, so none may change.
+    const ORDERS: [(Self, u64); 4] = [
+        (Self::Counts, 1 << 32),
+        (Self::ArchivedCram, (1 << 32) + 1),
+        (Self::Inventory, (1 << 32) + 2),
+        (Self::Contents, (1 << 32) + 5),
+    ];
+
+    pub fn of_order(order: u64) -> Result<Self> {
+        match (u32::try_from(order), Self::ORDERS.iter().find(|(_, own)| *own == order)) {
+            (Ok(window), _) => Ok(Self::Windows(window)),
+            (_, Some(&(piece, _))) => Ok(piece),
+            _ => bail!("a saved sample has a piece that this build does not know"),
+        }
+    }
+
+    fn order(self) -> u64 {
+        match self {
+            Self::Windows(first) => first.into(),
+            _ => Self::ORDERS.iter().find(|(piece, _)| *piece == self).map_or(0, |it| it.1),
+        }
+    }
+}
+
+impl Writer {
+    pub fn new(slot: u32) -> Self {
+        Self { key: ArtefactKey { slot, kind: Kind::Evidence }.encode(), chunk: Chunk::default() }
+    }
+
+    /// Takes the encoded evidence of the windows that have reads, in the genome's order.
+    pub fn add_window(&mut self, window: u32, evidence: &[u8], out: &mut dyn Emit) -> Result<()> {
+        self.chunk.push(window, evidence)?;
+        if self.chunk.is_full() { self.flush(out) } else { Ok(()) }
+    }
+
+    pub fn add(&self, piece: Piece, bytes: &[u8], out: &mut dyn Emit) -> Result<()> {
+        out.emit_ordered(&self.key, piece.order(), bytes)
+    }
+
+    /// However the sample's keys were cut into ranges, their counts add up the same.
+    pub fn finish(mut self, counts: &Counts, out: &mut dyn Emit) -> Result<()> {
+        self.flush(out)?;
+        self.add(Piece::Counts, &postcard::to_stdvec(counts)?, out)
+    }
+
+    fn flush(&mut self, out: &mut dyn Emit) -> Result<()> {
+        let key = &self.key;
+        self.chunk.drain(|first, bytes| out.emit_ordered(key, Piece::Windows(first).order(), bytes))
+    }
+}

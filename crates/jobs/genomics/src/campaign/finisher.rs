@@ -1,0 +1,120 @@
+//! The second stage: from one sample's artefact to its own files, and to its share of the cohort's blocks.
+//!
+//! It runs as soon as the sample is weighed, and again if the cohort, a sex or `--par` changes. It
+//! cannot tell a sample that this launch has aligned from one that is resumed or reused.
+
+use anyhow::ensure;
+use logstep_align::Genome;
+use logstep_api::{Context, Emit, Pairs, Result, Values};
+
+use super::{
+    artefact::{Counts, Piece},
+    joint::SampleNote,
+};
+use crate::{
+    Options,
+    archive::{Chunk, Contents, Section},
+    baseline,
+    cram::Checksums,
+    crew::Crew,
+    evidence::Evidence,
+    grid::{ArtefactKey, Blocks, EvidenceKey, Kind, window_start},
+    qc::Profile,
+    sheet::Inventory,
+    study::Study,
+    vcf::Gvcf,
+};
+
+pub struct Finisher<'a> {
+    pub genome: &'a Genome,
+    pub study: &'a Study,
+    pub options: &'a Options,
+    pub crew: &'a Crew,
+    pub cx: &'a Context,
+}
+
+impl Finisher<'_> {
+    pub fn reduce(
+        &self,
+        pairs: &mut Pairs,
+        out: &mut dyn Emit,
+        index_cram: impl Fn(u32, &mut Values) -> Result<Checksums>,
+    ) -> Result<()> {
+        while let Some(mut values) = pairs.next_key()? {
+            let Some(ArtefactKey { slot, kind }) = ArtefactKey::decode(values.key()) else {
+                continue;
+            };
+            let column = self.cx.place_of_slot(slot)?;
+            match kind {
+                Kind::Cram => {
+                    self.tell(column, &SampleNote::Cram(index_cram(slot, &mut values)?), out)?
+                }
+                Kind::Evidence => self.take_evidence(column, &mut values, out)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the sample's file of evidence and its gVCF, while each window goes on to its block.
+    fn take_evidence(&self, column: u32, values: &mut Values, out: &mut dyn Emit) -> Result<()> {
+        let Self { genome, study, options, crew, cx } = *self;
+        let sample = &study.samples[column as usize];
+        let mut section = Section::create(&sample.name, cx)?;
+        let gvcf = options.gvcf.then(|| Gvcf::create(sample, study, genome, crew, cx));
+        let mut gvcf = gvcf.transpose()?;
+        let mut depths = baseline::Counter::new(column, study, genome.size());
+        let blocks = Blocks::new(study.samples.len());
+        let (mut profile, mut evidence) = (Profile::default(), Evidence::default());
+        let (mut inventory, mut contents) = (Vec::new(), Vec::new());
+        while let Some(pair) = values.next_pair()? {
+            match Piece::of_order(pair.order)? {
+                Piece::Windows(_) => {
+                    section.push(pair.value)?;
+                    for window in Chunk::windows(pair.value) {
+                        let (window, bytes) = window?;
+                        evidence.decode(bytes)?;
+                        ensure!(
+                            lies_within(genome, window, &evidence),
+                            "the evidence of {} reaches past the genome's end: it is damaged",
+                            sample.name
+                        );
+                        profile.add_window(window, &evidence, study);
+                        depths.add(window, &evidence, out)?;
+                        gvcf.iter_mut().try_for_each(|gvcf| gvcf.add(window, bytes))?;
+                        let (key, order) = blocks.place(window, column);
+                        out.emit_ordered(&key.encode(), order, bytes)?;
+                    }
+                }
+                Piece::Counts => {
+                    let Counts { tally, twins } = postcard::from_bytes(pair.value)?;
+                    profile.tally += tally;
+                    profile.twins = profile.twins.take().or(twins);
+                }
+                Piece::ArchivedCram => {
+                    let note = SampleNote::ArchivedCram(postcard::from_bytes(pair.value)?);
+                    self.tell(column, &note, out)?;
+                }
+                Piece::Inventory => inventory.extend_from_slice(pair.value),
+                Piece::Contents => contents.extend_from_slice(pair.value),
+            }
+        }
+        depths.finish(out)?;
+        gvcf.map_or(Ok(()), Gvcf::finish)?;
+        let receipt = section.finish(
+            &profile.tally,
+            &Inventory::from_bytes(&inventory),
+            &Contents::from_bytes(&contents),
+        )?;
+        self.tell(column, &SampleNote::Evidence(Box::new((profile, receipt))), out)
+    }
+
+    fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {
+        let key = EvidenceKey::of_sample(column, self.study.samples.len(), self.genome.size());
+        out.emit(&key.encode(), &postcard::to_stdvec(note)?)
+    }
+}
+
+fn lies_within(genome: &Genome, window: u32, evidence: &Evidence) -> bool {
+    let mut offsets = evidence.sites.iter().map(|site| site.offset).chain([0]);
+    offsets.all(|offset| window_start(window) + u64::from(offset) < genome.size())
+}

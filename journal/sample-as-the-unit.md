@@ -1,0 +1,48 @@
+# The sample as the unit of saved work
+
+## The problem
+At 74314151 one truncated FASTQ could cost nearly a whole campaign. Dropping its row from a sheet of 1,000 patients discarded 989 of
+999 saved tasks. There were two causes.
+
+- Tasks were numbered by their source's place in the plan, so every sample after an edit got other numbers.
+- The first stage emitted each window under the key of its block, in an order made from the sample's column and the size of the
+  cohort. So even a finished sample's work held only for one sheet.
+
+## Slots
+A plan may name its groups. The engine then rearranges the plan's sources before it numbers them (`launch/slots.rs`): a known name goes
+back where it was, a new one goes at the end, and vacant sources hold the numbers of one that has gone. A slot is never used twice.
+
+The other option was a table from slot to source, consulted wherever a source is named. That touches the listings, the planner, the
+scheduler and every check of a resume. Rearranging touches none of them: they see an ordinary plan with some empty sources, and the
+checks that were there say what a dropped sample costs. The job learns its slot from `Source::group`, and its column from `Context::place_of_slot`.
+
+A sample that gains a pattern no longer fits its slot, and starts again in a new one. Growing the last slot in place would save little, and
+would give `--overwrite` a second kind of renumbering to reason about.
+
+## The artefact
+`call` now has three stages.
+
+1. A sample's reads become its *artefact* (`campaign/artefact.rs`): chunks of evidence, counts, what its files held, and its CRAM file. It is keyed by
+   the slot, and knows nothing of the cohort, the sex or `--par`. The ledger keeps it until the output is in place.
+2. As soon as that is saved, the artefact becomes the sample's file of evidence, the index of its CRAM, its gVCF and its own QC. Its windows go on
+   to the cohort's blocks (`campaign/finisher.rs`).
+3. The blocks are genotyped.
+
+Any change to the cohort, a sex, `--par` or `--gvcf` restarts at 2. `--reuse` turns an earlier output's evidence into the same pairs, so stage 2 cannot tell a sample
+that was aligned from one that was resumed or reused.
+
+These options lost, on paper:
+
+| Option | Why not |
+| --- | --- |
+| The first stage appends the artefact to a file, and a source that waits for the group reads it back | It saves one write of the evidence, which is 2% of the input. But it needs tasks that the scheduler holds back, a way for a map task to find another group's files, and a second path by which damage undoes work. Kept pairs have all that already: checksums, repair, waves that fit in memory, and copies that spare the read. |
+| As before, but a changed cohort reloads the saved files as `--reuse` would | The plan would depend on the saved work, and the path for an edit would be another than the everyday one. |
+| Two stages, with blocks that do not depend on the cohort | A block must be wide to compress well for one sample, and narrow to fit for 100,000. Every sample would also have to be a witness of every block's depth. |
+
+Evidence is written three times, as before: it was twice among the last stage's pairs and once in the output, and is now once in each of two stages' pairs.
+
+Small samples no longer share a file of evidence, since each is written as its sample finishes. The files lie in 256 subfolders, by a hash of the name.
+
+**What is left for later.** One reducer takes a whole sample through stage 2, with its node's idle threads helping on the gVCF. The chunks are independent and ordered by
+window, so the key can be cut by stretches of the genome without a change to the engine. All of a sample's files are complete when its group of stage 2 is committed, which is
+where a delivery of each sample would start.

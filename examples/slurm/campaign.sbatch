@@ -14,7 +14,8 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
-# Five minutes before the time limit, logstep is told to save and stop.
+# Five minutes before the time limit, logstep is told to save and stop. SIGTERM only makes the host
+# that gets it save and leave, as when it is rebooted.
 #SBATCH --signal=USR1@300
 
 # It gives up once it has been requeued so many times in a row in vain, with nothing more saved.
@@ -54,7 +55,7 @@ fi
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none logstep "$@"
 status=$?
 
-# srun gives the worst status of its tasks, which for a lost host says nothing of the job. So ask.
+# srun gives the worst status of its tasks, which for a host that was lost or has left says nothing of the job. So ask.
 ((status == 75 || status > 128)) || finish $status
 after=$(logstep status --json "$state")
 # An ending counts only in a new epoch. Until a launch has begun, the status is the earlier job's.

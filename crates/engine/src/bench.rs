@@ -112,7 +112,7 @@ impl Benchmark {
         let opening = loop {
             match bootstrap.from_host.recv().await {
                 Some(ToNode::Epoch { opening, .. }) => break opening,
-                Some(ToNode::Stop) | None => bail!("the benchmark was stopped"),
+                Some(ToNode::Stop | ToNode::Leave) | None => bail!("the benchmark was stopped"),
                 Some(_) => {}
             }
         };
@@ -137,7 +137,7 @@ impl Benchmark {
                 match bootstrap.from_host.recv().await {
                     Some(ToNode::Loaded(loaded)) => drop(arrival.send(loaded)),
                     Some(ToNode::Epoch { .. }) => break "the benchmark lost a node or a link",
-                    Some(ToNode::Stop) | None => break "the benchmark was stopped",
+                    Some(ToNode::Stop | ToNode::Leave) | None => break "the benchmark was stopped",
                     Some(_) => {}
                 }
             }

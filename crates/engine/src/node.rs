@@ -125,6 +125,10 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             }
             Some(ToNode::Status(status)) => node_state.uplink.handle_host_status(status),
             Some(ToNode::Stop) => node_state.uplink.request_stop(),
+            Some(ToNode::Leave) => {
+                node_state.mapper.with_task_queue(|task_queue, now| task_queue.leave(now));
+                node_state.uplink.news.notify_one();
+            }
             Some(ToNode::Answer { request_id, answer }) => {
                 node_state.uplink.handle_answer(request_id, answer)
             }

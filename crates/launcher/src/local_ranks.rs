@@ -112,7 +112,8 @@ pub(super) fn stand_by(task: &LauncherRank, command: Command) -> Result<ExitCode
     let mut first = wait_for("this host's first task", RENDEZVOUS, || find_first(task))?;
     // Block stop signals. A launcher signals every task, and may end the job as soon as one exits,
     // before the first has had time to save. Until now it had nothing to save, and might never come.
-    let stops = [Signal::SIGINT, Signal::SIGTERM, Signal::SIGUSR1, Signal::SIGUSR2];
+    let stops =
+        [Signal::SIGINT, Signal::SIGTERM, Signal::SIGUSR1, Signal::SIGUSR2, Signal::SIGXCPU];
     SigSet::from_iter(stops).thread_block()?;
     _ = first.write_all(&command.0);
     // If the first task closes the socket without a status, it was killed.

@@ -82,6 +82,7 @@ impl NodeSide for Clockwork {
             | ToNode::Answer { .. }
             | ToNode::Status(_)
             | ToNode::History { .. }
+            | ToNode::Leave
             | ToNode::Trial { .. } => {}
         }
     }

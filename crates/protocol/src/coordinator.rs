@@ -48,7 +48,7 @@ pub use host_status::HostStatus;
 use logstep_api::Stage;
 use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{ADMISSIONS, CANCELLATION, CONGESTED};
+use logstep_timing::{ADMISSIONS, CANCELLATION, CONGESTED, OVERDUE};
 use map::Map;
 pub use memory::Memory;
 use pacing::Pacing;
@@ -60,9 +60,9 @@ use crate::{
     members::Members,
     message::{
         health::{Failure, Milestone},
-        orders::{Command, Orders, WriteId},
+        orders::{Command, Orders, Slice, WriteId},
         record::{BadTasks, Halt},
-        report::Report,
+        report::{Leavers, Report},
     },
     saved::{files::Change, ledger::Ledger, progress::Progress},
 };
@@ -88,6 +88,8 @@ pub struct Coordinator {
     commits: Commits,
     health: Health,
     course: Course,
+    /// Since when nodes have waited to leave.
+    leaving_since: Option<Duration>,
 
     levels: Levels,
     next: NextOrders,
@@ -122,6 +124,9 @@ struct Levels {
     silent: u64,
     /// How many lack the shared files.
     loading: u64,
+    leavers: Leavers,
+    /// Whether any is known not to be leaving.
+    has_one_that_stays: bool,
     /// How many tasks they have, running or queued.
     outstanding: u64,
     /// How full of unsaved pairs the fullest is, in percent.
@@ -143,7 +148,7 @@ struct NextOrders {
 impl Coordinator {
     /// Starts to lead, from what the log holds. Times are counted from now.
     pub fn new(vigil: Vigil, ledger: Ledger, settings: Settings) -> Self {
-        let Vigil { members, mut health, losses, second_attempts, .. } = vigil;
+        let Vigil { members, mut health, losses, wave_times, second_attempts, .. } = vigil;
         health.handle_start(settings.keep_going);
         let mut coordinator = Self {
             map: Map::new(&ledger, &members, second_attempts, settings.task_bytes),
@@ -151,12 +156,13 @@ impl Coordinator {
             ledger,
             announced: Progress::default(),
             activity: Activity::Idle,
-            pacing: Pacing::new(settings.save_every, losses),
+            pacing: Pacing::new(settings.save_every, losses, wave_times),
             saves: Saves::new(settings.save_every),
             repairs: Repairs::default(),
             commits: Commits::default(),
             health,
             course: Course::ToTheOutput,
+            leaving_since: None,
 
             levels: Levels::default(),
             next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
@@ -166,8 +172,10 @@ impl Coordinator {
     }
 
     /// Ends the epoch, and leaves what the next leader on this node is to know.
-    pub fn retire(self, memory: &mut Memory) {
+    pub fn retire(self, memory: &mut Memory, now: Duration) {
         self.health.retire(memory);
+        let load = if let Activity::Wave(wave) = &self.activity { wave.load() } else { None };
+        memory.wave_times = self.pacing.retire(load, now);
         memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
         if let Activity::Wave(wave) = self.activity
             && let Some((scope, splitters)) = wave.into_reducers()
@@ -195,11 +203,23 @@ impl Coordinator {
 
     /// Takes the sum of the reports that have come in time.
     pub fn handle_report(&mut self, report: Report, now: Duration) {
-        let Report { claims, seen, silent, save, saving, step, listed, fullest, .. } = report;
+        let asks_to_stop = report.asks_to_stop(self.members.nodes());
+        let has_one_that_stays = report.has_one_that_stays(self.members.nodes());
+        let Report { claims, seen, silent, save, saving, step, listed, fullest, leavers, .. } =
+            report;
+        self.leaving_since = self.leaving_since.or((leavers.nodes > 0).then_some(now));
         let (loading, outstanding) = (report.evidence.loading.len(), claims.outstanding);
         let is_checking_plan = report.is_checking_plan;
-        self.levels =
-            Levels { silent: silent.len(), loading, outstanding, fullest, seen, is_checking_plan };
+        self.levels = Levels {
+            silent: silent.len(),
+            loading,
+            leavers,
+            has_one_that_stays,
+            outstanding,
+            fullest,
+            seen,
+            is_checking_plan,
+        };
         self.repairs.handle_levels(self.levels);
         self.repairs.handle_loss(Stage::FIRST, &claims.lost);
 
@@ -227,8 +247,7 @@ impl Coordinator {
         // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
         // stopped and not as failed.
         let failure = || report.failure.or_else(|| self.health.fatal(&self.members, false));
-        if let Some(halt) = report
-            .stop
+        if let Some(halt) = asks_to_stop
             .then_some(Halt::Stopped)
             .or(unlisted.err())
             .or_else(|| self.objection())
@@ -270,6 +289,7 @@ impl Coordinator {
         let mut assignment =
             self.map.poll_assignment(&self.ledger, &self.members, self.is_stopping());
         assignment.pace.relief_due = self.is_relief_due() || self.is_catching_up();
+        assignment.pace.may_leave = self.may_leave(now);
         let sequence = self.next.sequence;
         self.next.sequence += 1;
         Orders { sequence, assignment, commands: mem::take(&mut self.next.commands) }
@@ -342,7 +362,7 @@ impl Coordinator {
 
     /// Whether the epoch is worth ending for hosts that wait to join.
     pub fn admission(&self, now: Duration) -> Admission {
-        if self.is_busy() {
+        if self.is_busy() || self.saves.is_under_way() {
             Admission::Closed
         } else if self.is_output_held() && self.health.host_status.has_unheard_applicant {
             Admission::Open
@@ -378,6 +398,18 @@ impl Coordinator {
     /// Whether a new epoch now would throw away costly work, such as a shuffle.
     fn is_busy(&self) -> bool {
         !matches!(self.activity, Activity::Idle) || !self.commits.is_settled()
+    }
+
+    /// Whether hosts are about to join or leave, which would destroy work that started now.
+    fn is_epoch_near(&self) -> bool {
+        self.health.host_status.is_epoch_due || self.leaving_since.is_some()
+    }
+
+    /// Whether nodes that are leaving may go. They wait a little for the work that they would destroy.
+    fn may_leave(&self, now: Duration) -> bool {
+        let has_waited = self.leaving_since.is_some_and(|since| now > since + OVERDUE);
+        let is_harmless = !self.is_busy() && !self.saves.is_under_way();
+        self.levels.has_one_that_stays && !self.is_stopping() && (is_harmless || has_waited)
     }
 
     fn is_stopping(&self) -> bool {
@@ -427,7 +459,7 @@ impl Coordinator {
         self.next.commands.push(Command::Settle { saved, consumed });
     }
 
-    /// Saves the map output that is held, if it is time. A launch that is stopping halts once there
+    /// Saves a slice of the map output that is held, if it is time. A launch that is stopping halts once there
     /// is none.
     fn start_save(&mut self, now: Duration) {
         let is_draining = matches!(self.course, Course::Stopping { deadline, .. }
@@ -443,10 +475,14 @@ impl Coordinator {
             && self.pacing.has_just_started_a_wave(now);
         let is_due = !is_spared && self.saves.is_due(scheduler.longest_wait(now));
         let is_needed = self.activity.needs_saved(held) || self.health.wants_a_save(now);
-        if !held.is_empty() && (is_due || is_needed || self.is_stopping()) {
+        // A wave that waits for its save keeps hosts from joining, so the save must not wait for those.
+        let is_wanted = (is_due || is_needed) && (self.is_busy() || !self.is_epoch_near());
+        let is_for_leavers = self.levels.leavers.hold_tasks && !self.is_stopping();
+        if !held.is_empty() && (is_wanted || is_for_leavers || self.is_stopping()) {
             let write_id = self.next.write_id.advance();
-            self.saves.start(write_id, self.next.sequence, held.clone());
-            self.next.commands.push(Command::Save(write_id));
+            let time = self.pacing.slice_time(is_for_leavers || self.is_stopping(), now);
+            self.saves.start(write_id, self.next.sequence, held.clone(), is_for_leavers);
+            self.next.commands.push(Command::Save(write_id, Slice { time, is_for_leavers }));
         } else if let Course::Stopping { halt, .. } = &self.course {
             self.halt(halt.clone());
         }

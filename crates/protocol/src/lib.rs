@@ -31,3 +31,4 @@ pub mod shape;
 pub mod snapshot;
 pub mod stored;
 pub mod task_queue;
+pub mod throughput;

@@ -56,6 +56,33 @@ impl RunSet<Piece, Arc<OwnedFile>> {
         self.pieces.extract_if(.., |piece| piece.run.in_memory()).collect()
     }
 
+    /// The size of the pieces that are in memory.
+    pub fn memory_bytes(&self) -> u64 {
+        self.pieces.iter().filter(|it| it.run.in_memory()).map(|it| it.run.bytes()).sum()
+    }
+
+    /// The units to leave for later, so that about `bytes` of the oldest pairs in memory remain.
+    ///
+    /// The units of one file stay together, since a file is deleted with the one phase that names it.
+    pub fn units_beyond(&self, bytes: u64) -> RangeSet {
+        let mut so_far = 0;
+        let (late, early): (Vec<_>, Vec<_>) = self.pieces.iter().partition(|piece| {
+            piece.run.in_memory() && {
+                let is_full = so_far >= bytes.max(1);
+                so_far += piece.run.bytes();
+                is_full
+            }
+        });
+        let units = |pieces: Vec<&Piece>| pieces.iter().map(|it| &it.units).collect::<RangeSet>();
+        let mut late = units(late).minus(&units(early));
+        while let Some((_, split)) =
+            self.large.iter().find(|(_, units)| late.meets(units) && !late.covers(units))
+        {
+            late.remove(split);
+        }
+        late
+    }
+
     /// The units whose pairs depend on any of these files.
     pub fn units_in(&self, files: &[String]) -> RangeSet {
         let spills = self.pieces.iter().filter_map(|piece| match &piece.run {

@@ -21,7 +21,7 @@ use crate::{
         evidence::Timed,
         health::{Mode, Retry, StandingOrders},
         orders::{Assignment, Pace, Supply},
-        report::{Claims, Demand},
+        report::{Claims, Demand, Leavers},
     },
 };
 
@@ -54,6 +54,8 @@ pub struct TaskQueue {
     last_assignment: Duration,
     tick: Duration,
     attempts: Attempts,
+    /// When its host was told to leave the job.
+    leaving_since: Option<Duration>,
 }
 
 /// How many attempts at a task may run at a time while no node is lost.
@@ -153,6 +155,7 @@ impl TaskQueue {
             last_assignment: Duration::ZERO,
             tick: Duration::ZERO,
             attempts: Attempts::default(),
+            leaving_since: None,
         }
     }
 
@@ -197,7 +200,33 @@ impl TaskQueue {
     /// Whether a running batch should stop.
     pub fn is_revoked(&self, batch: u64) -> bool {
         let revoked = |running: &Running| running.batch.id == batch && !running.revoked.is_empty();
-        self.pace.supply == Supply::Closed || self.running.iter().any(revoked)
+        self.pace.supply == Supply::Closed || self.is_leaving() || self.running.iter().any(revoked)
+    }
+
+    /// Cancels the running tasks, and gives back all that are not finished, now and from now on.
+    pub fn leave(&mut self, now: Duration) {
+        self.leaving_since.get_or_insert(now);
+    }
+
+    /// Whether [`Self::leave`] has been called.
+    pub fn is_leaving(&self) -> bool {
+        self.leaving_since.is_some()
+    }
+
+    /// For this node's next report.
+    pub fn as_leaver(&self) -> Leavers {
+        let is_leaving = self.is_leaving();
+        Leavers { nodes: is_leaving.into(), hold_tasks: is_leaving && !self.held.is_empty() }
+    }
+
+    /// Whether it is leaving, and has nothing left to save.
+    ///
+    /// That takes at least a round. A scheduler signals all hosts at about the same time, and they then
+    /// stop together, with no new epoch for the first that would have left.
+    pub fn is_ready_to_leave(&self, now: Duration) -> bool {
+        let patience = if self.running.is_empty() { ROUND } else { CANCELLATION };
+        self.leaving_since.is_some_and(|since| now >= since + patience)
+            && [&self.finished, &self.claimed, &self.held].iter().all(|tasks| tasks.is_empty())
     }
 
     /// Starts a new epoch. Its leader knows nothing of what was dealt or accepted, so the next
@@ -217,6 +246,11 @@ impl TaskQueue {
     /// The claims for this node's next report. It asks for more tasks only if it is `hungry`.
     pub fn poll_claims(&mut self, hungry: bool, now: Duration) -> Claims {
         self.claimed = mem::take(&mut self.finished);
+        if self.is_leaving() {
+            self.news.returned.add(&mem::take(&mut self.queue));
+            self.return_retries();
+            self.retries.clear();
+        }
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let waited = oldest.map_or(Duration::ZERO, |(_, waited)| waited);
@@ -227,13 +261,9 @@ impl TaskQueue {
         // leader, which will find it another node.
         let needs_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone);
         if self.overdue(now).next().is_some() && (needs_room || self.free_threads() == 0) {
-            let counting = self.retries.iter().filter(|retry| retry.mode != Mode::Trial);
-            self.news
-                .returned
-                .add(&counting.map(|retry| retry.task..retry.task.saturating_add(1)).collect());
-            self.retries.retain(|retry| retry.mode == Mode::Trial);
+            self.return_retries();
         }
-        let wanted = self.may_ask_for_tasks(now) && hungry;
+        let wanted = self.may_ask_for_tasks(now) && hungry && !self.is_leaving();
         let task_time = self.stopwatch.task_time().or(self.pace.task_time).unwrap_or(BATCH_TIME);
         Claims {
             finished: self.claimed.clone(),
@@ -356,7 +386,8 @@ impl TaskQueue {
         // for its next attempt.
         let waits_for_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone)
             && self.overdue(now).next().is_none();
-        if self.running.iter().any(|running| waits_for_room || running.batch.mode == Mode::Alone) {
+        let is_blocked = |running: &Running| waits_for_room || running.batch.mode == Mode::Alone;
+        if self.is_leaving() || self.running.iter().any(is_blocked) {
             return None;
         }
         if self.queue.is_empty() && self.retries.is_empty() && self.may_use_reserve() {
@@ -420,6 +451,14 @@ impl TaskQueue {
         self.finished.add(&kept);
         self.ages.add(&kept, Duration::ZERO, now);
         kept
+    }
+
+    /// Gives back the retries that are not trials.
+    fn return_retries(&mut self) {
+        let counting = self.retries.iter().filter(|retry| retry.mode != Mode::Trial);
+        let tasks = counting.map(|retry| retry.task..retry.task.saturating_add(1));
+        self.news.returned.add(&tasks.collect());
+        self.retries.retain(|retry| retry.mode == Mode::Trial);
     }
 
     /// The next retry to run. Trials run one at a time, since each is needed only if the one before

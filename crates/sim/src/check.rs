@@ -36,6 +36,7 @@ use crate::{
         Spec, attempts,
         reference::{self, Output},
     },
+    leaving,
     saved_work::SavedWork,
     trace,
     verdict::violation,
@@ -151,7 +152,9 @@ impl Checker {
     pub fn conclude(&self) {
         self.check_output_is_unchanged();
         trace::count("attempts at tasks", attempts::all().len() as u64);
-        self.saved_work.conclude(self.tasks, &Vec::from_iter(self.counted.values().copied()));
+        let counted = Vec::from_iter(self.counted.values().copied());
+        self.saved_work.conclude(self.tasks, &counted);
+        leaving::conclude(&counted);
     }
 
     fn stored(&mut self, call: Call, path: &Path) {
@@ -313,7 +316,9 @@ impl Checker {
                 self.check_output_is_unchanged();
                 self.check_output_shows_on(machine);
             }
-            (STOPPED, _) if excuses::allow_stop() => trace::count("commands that stopped", 1),
+            (STOPPED, _) if leaving::explains_stop(pid) || excuses::allow_stop() => {
+                trace::count("commands that stopped", 1)
+            }
             (1, Some(cause))
                 if excuses::allow_failure(pid, &cause) || names_an_unlucky_task(&cause) =>
             {

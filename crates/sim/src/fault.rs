@@ -24,6 +24,7 @@ use crate::{
         storage::{BadMount, Server, server},
     },
     job::attempts::{self, Mishap},
+    leaving,
     site::{self, Term, cure_after, site},
     trace::{self, note},
 };
@@ -48,8 +49,10 @@ pub enum Fault {
     PauseHost,
     /// Host after host is killed or paused, and comes back.
     Churn,
-    /// `SIGTERM` to a host's command.
+    /// `SIGUSR1` to a host's command.
     Stop,
+    /// `SIGTERM` to a host's command and its nodes, or to those of all hosts.
+    Leave,
     /// The same job is started on other machines too.
     SecondLaunch,
     /// A machine is cut off from all others.
@@ -169,8 +172,18 @@ impl Fault {
             Self::Stop => {
                 if let Some(command) = site::command_on(machine) {
                     Excuse::Stop.grant(Whom::Everyone, Term::For(Duration::ZERO));
-                    processes::signal(command, Signal::Terminate);
+                    processes::signal(command, Signal::Warning);
                 }
+            }
+            Self::Leave if chance::one_in(3) => {
+                for machine in everyone {
+                    let delay = chance::up_to(Duration::from_millis(chance::among([10, 3000])));
+                    cure_after(Term::For(delay), move || terminate(machine));
+                }
+            }
+            Self::Leave => {
+                terminate(machine);
+                lose_command(machine, term);
             }
             Self::SecondLaunch => launch_again(),
             Self::Isolate => cut_both_ways(vec![machine], others, term),
@@ -281,6 +294,15 @@ fn turn_off(machine: MachineId) {
     machines::change(machine, |health| health.is_off = true);
     network::forget(machine);
     processes::on(machine).into_iter().for_each(processes::kill);
+}
+
+/// Tells a host to leave. Only a host that has been told may exit for that, unless it is the last.
+fn terminate(machine: MachineId) {
+    let Some(command) = site::command_on(machine) else { return };
+    leaving::note_signal(command);
+    let all = processes::on(machine).into_iter();
+    let victims = if chance::one_in(2) { vec![command] } else { all.collect() };
+    victims.into_iter().for_each(|pid| processes::signal(pid, Signal::Terminate));
 }
 
 /// A batch system may start the command again. If it does not, no new epoch can hide a hang.

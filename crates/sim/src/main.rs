@@ -16,6 +16,7 @@ mod executor;
 mod fake;
 mod fault;
 mod job;
+mod leaving;
 mod run;
 mod saved_work;
 mod site;

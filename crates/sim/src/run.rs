@@ -26,6 +26,7 @@ use crate::{
     },
     fault::{self, schedule},
     job::{Spec, attempts, reference},
+    leaving,
     site::{self, Term, site},
     trace::{self, note},
     verdict::{self, violation},
@@ -64,6 +65,7 @@ pub fn seed(seed: u64) -> ! {
     event::observe(|event| {
         checker(|checker| checker.observe(event));
         blame::observe(event);
+        leaving::observe(event);
         excuses::observe(event);
         schedule::observe(event);
     });
@@ -98,6 +100,7 @@ fn edit(old: Spec) -> Spec {
     excuses::forget_the_past();
     fault::forget_the_past();
     blame::forget_the_past();
+    leaving::forget_the_past();
     site(|site| {
         site.clusters = vec![Cluster::draw(&job, 0, site.suspect_after)];
         (site.job, site.is_epidemic) = (job.clone(), false);

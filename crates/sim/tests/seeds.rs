@@ -28,6 +28,7 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
         "calls that failed but took effect",
         "writes that never returned",
         "commands that stopped",
+        "hosts that left",
         "outputs taken",
         "outputs replaced",
         "fault: LastingErrors",
@@ -41,6 +42,11 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
 #[test]
 fn most_hosts_finish_the_job_though_the_others_lack_a_mount() {
     assert!(simulate("seeds 200 --first 1000000000000").contains("mounts left out"));
+}
+
+#[test]
+fn hosts_that_are_told_to_leave_save_their_work_and_stop_no_other() {
+    assert!(simulate("seeds 100 --faults Leave").contains("hosts that left"));
 }
 
 #[test]

@@ -55,10 +55,6 @@ pub const DEFERENCE: Duration = seconds(10);
 /// How long a call into the job may take to return, once it has been cancelled.
 pub const CANCELLATION: Duration = seconds(3);
 
-/// No wave is planned to be shorter, since its fixed costs would then outweigh the work that the loss
-/// of a host destroys.
-pub const SHORTEST_WAVE: Duration = seconds(2);
-
 // ---- Storage ----
 
 /// An empty request that takes longer shows that the file server is congested.

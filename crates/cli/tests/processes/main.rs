@@ -28,6 +28,7 @@ mod harness;
 mod known_issues;
 mod large_files;
 mod launchers;
+mod leaving;
 mod listing;
 mod loading;
 mod memory;

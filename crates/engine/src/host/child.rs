@@ -22,7 +22,7 @@ use super::{
     failure,
     messages::{Ending, NodeConfig, ToHost, ToNode},
     pipe,
-    signals::StopSignals,
+    signals::{Stop, StopSignals},
     start::listen,
     watchdog::alive_period,
 };
@@ -104,11 +104,17 @@ pub(super) async fn run(
     task::spawn(speak(writer, outbox, alive_period(options.suspect_after)));
     // Pass stop signals on. The host usually gets them too, but Slurm may signal only some
     // processes.
-    let stop = inbox.clone();
+    let (to_self, to_parent) = (inbox.clone(), to_host.clone());
     task::spawn(async move {
         loop {
-            signals.next().await;
-            let _ = stop.send(ToNode::Stop);
+            let message = match signals.next().await {
+                Stop::Host => {
+                    to_parent.tell(ToHost::Terminated);
+                    ToNode::Leave
+                }
+                Stop::Job | Stop::CtrlC => ToNode::Stop,
+            };
+            let _ = to_self.send(message);
         }
     });
     task::spawn(async move {

@@ -113,7 +113,7 @@ pub(super) struct EventLoop {
     witness: Arc<Witness>,
     sender: Events,
     reap_lock: ReapLock,
-    /// Set once the job is to save and stop. It is [`Stop::CtrlC`] if that was pressed on this host.
+    /// Set once this host is to leave, or the job to stop.
     stop: Option<Stop>,
     /// How the leader would have ended an epoch, had storage not failed it.
     unrecorded: Option<(Epoch, Halt)>,
@@ -236,7 +236,8 @@ impl EventLoop {
                 self.console.say(format!("complete after {seconds:.1} s"));
             }
             Ok(Ending::Halted(Halt::Stopped))
-                if self.progress_reporter.is_leading() || !self.membership.is_member() =>
+                if self.progress_reporter.is_leading()
+                    || !self.membership.is_member() && self.stop != Some(Stop::Host) =>
             {
                 self.console.say("stopped; run the same command to go on".into());
             }
@@ -338,6 +339,11 @@ impl EventLoop {
                 if let Flow::Break(ending) = self.act(action)? {
                     return Ok(ending);
                 }
+            }
+            if self.has_left() {
+                self.progress_reporter.step_down();
+                self.console.say("this host has left the job".into());
+                return Ok(Ending::Halted(Halt::Stopped));
             }
         }
     }
@@ -612,6 +618,7 @@ impl EventLoop {
                 self.check_mount(Some(Stake::Turn(Ending::Halted(halt))), None);
             }
             ToHost::Log { task, text } => self.recorder.log(task, text),
+            ToHost::Terminated => self.heed(Stop::Host),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, admission, is_output_held } => {
                 if self.latecomers.handle_leader(is_output_held, self.started.elapsed()) {
@@ -699,9 +706,27 @@ impl EventLoop {
         if stop == Stop::CtrlC {
             self.console.say("saving, then stopping; press Ctrl-C again to quit at once".into());
         }
-        self.stop = self.stop.max(Some(stop));
-        self.tell(Local::Stop);
+        self.heed(stop);
+        if stop != Stop::Host {
+            self.tell(Local::Stop);
+        }
         Flow::Continue(())
+    }
+
+    /// Tells the nodes, which save what they have finished.
+    fn heed(&mut self, stop: Stop) {
+        self.stop = self.stop.max(Some(stop));
+        self.nodes.tell_all(if self.stop == Some(Stop::Host) {
+            &ToNode::Leave
+        } else {
+            &ToNode::Stop
+        });
+    }
+
+    /// Whether this host was to leave, and has nothing more to save. The others notice that it is gone
+    /// as they would a crash.
+    fn has_left(&self) -> bool {
+        self.stop == Some(Stop::Host) && (self.nodes.may_leave() || !self.membership.is_member())
     }
 
     fn act(&mut self, action: Action<LoggedEpoch, Ending>) -> Result<Flow> {
@@ -743,10 +768,7 @@ impl EventLoop {
                 self.stand_outside();
                 self.follow(&opened)?;
             }
-            Action::Stop => {
-                self.stop.get_or_insert(Stop::Other);
-                self.nodes.tell_all(&ToNode::Stop);
-            }
+            Action::Stop => self.heed(Stop::Job),
             Action::End(ending) => {
                 // An outsider may hear of the end of a launch that it never got to join.
                 if let (Ending::Complete, Some(epoch)) = (&ending, self.latest_epoch()) {
@@ -792,8 +814,8 @@ impl EventLoop {
             self.fitness.forget_stake();
         }
         self.follow(&opened)?;
-        if self.stop.is_some() {
-            self.nodes.tell_all(&ToNode::Stop);
+        if let Some(stop) = self.stop {
+            self.heed(stop);
         }
         self.fitness.handle_member(&opening);
         self.tell(Local::Probation(false));

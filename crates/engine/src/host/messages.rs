@@ -72,6 +72,8 @@ pub enum ToNode {
     Status(HostStatus),
     /// The user wants the job to save and stop.
     Stop,
+    /// The host is to leave the job. Take no more tasks, and answer with [`ToHost::MayLeave`].
+    Leave,
     /// Answers [`ToHost::Ask`].
     Answer {
         /// The id of the request that this answers.
@@ -102,6 +104,10 @@ pub enum ToHost {
     Listening(u16),
     /// The node's event loop is running.
     Alive,
+    /// The node has had SIGTERM, which counts for its whole host.
+    Terminated,
+    /// All that the node has finished is saved, and other hosts stay to go on with the job.
+    MayLeave,
     /// A link failed, so this epoch cannot go on.
     LinkBroken {
         /// The epoch.

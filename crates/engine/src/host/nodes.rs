@@ -88,6 +88,8 @@ struct Process {
     outbox: Option<UnboundedSender<Frame>>,
     lifecycle: Lifecycle,
     has_files: bool,
+    /// Whether it has said [`ToHost::MayLeave`].
+    may_leave: bool,
     /// Whether all that it wrote has been read.
     is_closed: bool,
     /// How it exited. It is kept until all its messages have been read.
@@ -180,6 +182,8 @@ impl Nodes {
                     self.write_coalescer.handle(path, request, Requester { request_id, outbox });
                 }
             }
+            (NodeEvent::Said(ToHost::Terminated), _) => return Ok(Some(ToHost::Terminated)),
+            (NodeEvent::Said(ToHost::MayLeave), _) => process.may_leave = true,
             (NodeEvent::Said(_), Lifecycle::Retired) => {}
             (NodeEvent::Said(ToHost::Tried(took)), Lifecycle::OnTrial { .. }) => {
                 self.handle_tried(serial, took)
@@ -264,6 +268,12 @@ impl Nodes {
         } else {
             self.kill(serial, Lifecycle::Silent);
         }
+    }
+
+    /// Whether some nodes work, and the job can do without all of them.
+    pub fn may_leave(&self) -> bool {
+        let mut working = self.processes.values().filter(|process| process.is_working()).peekable();
+        working.peek().is_some() && working.all(|process| process.may_leave)
     }
 
     pub fn has_changed(&self) -> bool {
@@ -414,6 +424,7 @@ impl Nodes {
             outbox: None,
             lifecycle: Lifecycle::Starting,
             has_files: false,
+            may_leave: false,
             is_closed: false,
             exit: None,
         };

@@ -156,8 +156,7 @@ impl Leader {
     /// Starts to read the log once the plan is here, or halts the launch if that will never be.
     fn recover(&self, vigil: Vigil, writer: EpochWriter) -> State {
         let (node_state, (done, result)) = (self.node_state.clone(), mpsc::channel());
-        let may_stop = node_state.uplink.is_stopping() && vigil.has_nothing_to_save();
-        let stopped = may_stop.then_some(Halt::Stopped);
+        let stopped = vigil.may_stop().then_some(Halt::Stopped);
         match (
             self.runtime.get().cloned(),
             node_state.uplink.failure().map(Halt::Failed).or(stopped),
@@ -286,7 +285,7 @@ impl Drop for Leader {
         let memory = &mut *self.node_state.memory.lock();
         match mem::replace(&mut self.state, State::Changing) {
             State::Loading(vigil, _) | State::Recovering(vigil, _) => vigil.retire(memory),
-            State::Leading(leading) => leading.coordinator.retire(memory),
+            State::Leading(leading) => leading.coordinator.retire(memory, self.started.elapsed()),
             State::Changing => {}
         }
     }

@@ -3,15 +3,38 @@
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
-    message::orders::WriteId,
+    message::orders::{Slice, WriteId},
     saved::{
         files::{SavedPiece, SavedRuns},
         manifest::ManifestId,
     },
 };
-use logstep_store::run::{Error, KeyRange, Piece, Run, StoredRun};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Error, KeyRange, Piece, Run, StoredRun},
+};
 
-use super::{map_output::LocalRuns, runtime::JobRuntime};
+use super::{map_output::LocalRuns, node_state::NodeState, runtime::JobRuntime};
+
+/// A slice has at least this much, unless the node's memory is small, since each costs a sync.
+const LEAST_SLICE_BYTES: usize = 4 << 20;
+
+/// It also has at least one in so many of the unsaved bytes, however slow that sync is.
+const MOST_SLICES: u64 = 64;
+
+/// The held tasks that this node is to save now, and whether it holds more.
+pub(super) fn tasks_of(slice: Slice, node_state: &NodeState) -> (RangeSet, bool) {
+    let (held, is_leaving) =
+        node_state.mapper.with_task_queue(|queue, _| (queue.held().clone(), queue.is_leaving()));
+    if slice.is_for_leavers && !is_leaving {
+        return (RangeSet::default(), !held.is_empty());
+    }
+    let runs = node_state.map_output.select(&held);
+    let least = LEAST_SLICE_BYTES.min(node_state.budget.map_output / 32) as u64;
+    let in_time = node_state.saving.lock().bytes_in(slice.time).unwrap_or(0);
+    let later = runs.units_beyond(in_time.max(least).max(runs.memory_bytes() / MOST_SLICES));
+    (held.minus(&later), !later.is_empty())
+}
 
 /// Makes the pairs durable. Those in memory are merged into one run in the host's pack for the
 /// phase, and a copy stays in memory while there is room. Spills are durable already, and are not

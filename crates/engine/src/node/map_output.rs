@@ -108,10 +108,8 @@ impl MapOutputStore {
 
     /// How much of the share is unsaved pairs, in percent.
     pub fn fullness(&self) -> u8 {
-        let unsaved = self.unsaved.lock();
-        let runs =
-            unsaved.local_runs.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
-        (runs.map(Run::bytes).sum::<u64>() * 100 / self.pool.limit() as u64).min(100) as u8
+        let bytes = self.unsaved.lock().local_runs.memory_bytes();
+        (bytes * 100 / self.pool.limit() as u64).min(100) as u8
     }
 
     /// Remembers that these pieces hold the records of a saved one.

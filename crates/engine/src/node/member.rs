@@ -15,7 +15,7 @@ use logstep_protocol::{
     message::{
         answer::{Answer, Answers, SaveAnswers},
         health::{HealthOrders, Work},
-        orders::{Command, Orders, Step, ToChild, WriteId},
+        orders::{Command, Orders, Slice, Step, ToChild, WriteId},
         record::EpochRecord,
         report::Report,
         usage::{Usage, add_counters},
@@ -83,6 +83,7 @@ pub async fn take_part(
         lister: Lister::new(opening.launch.id),
         seen: 0,
         not_before: Duration::ZERO,
+        has_said_it_leaves: false,
         orders,
         steps: Awaited::on(answered),
         save: Awaited::new().1,
@@ -136,6 +137,8 @@ struct Member<'a> {
     seen: u64,
     /// Keeps the ticks of an idle cluster from spinning.
     not_before: Duration,
+    /// Whether its last report said that it is leaving.
+    has_said_it_leaves: bool,
     orders: UnboundedSender<Order>,
     steps: Awaited<Answer>,
     /// The latest save. The leader has given up on any before it.
@@ -209,9 +212,13 @@ impl Member<'_> {
         let (sequence, commands) = match own {
             Some(ToChild::Orders(Orders { sequence, assignment, commands })) => {
                 let NodeState { mapper, map_output, .. } = &**self.node_state;
-                mapper.with_task_queue(|task_queue, now| {
+                let is_ready_to_leave = mapper.with_task_queue(|task_queue, now| {
                     map_output.release(&task_queue.handle_assignment(&assignment, now));
+                    task_queue.is_ready_to_leave(now)
                 });
+                if is_ready_to_leave && self.has_said_it_leaves && assignment.pace.may_leave {
+                    self.node_state.uplink.tell_host(ToHost::MayLeave);
+                }
                 mapper.note_assignment();
                 (sequence, commands)
             }
@@ -250,14 +257,15 @@ impl Member<'_> {
             let percent = node_state.uplink.host_status().loaded_percent;
             evidence.loaded_percent.extend(percent.map(|percent| (self.me, percent)));
         }
-        let claims = node_state.mapper.with_task_queue(|task_queue, now| {
+        let (claims, leavers) = node_state.mapper.with_task_queue(|task_queue, now| {
             if task_queue.is_wedged(now) {
                 node_state.uplink.tell_host(ToHost::Stuck);
             }
             let hungry = loaded && !(fullest >= FULL && task_queue.pace().relief_due);
             evidence.tasks.extend(task_queue.poll_sample(now).map(|timed| (self.me, timed)));
-            task_queue.poll_claims(hungry, now)
+            (task_queue.poll_claims(hungry, now), task_queue.as_leaver())
         });
+        self.has_said_it_leaves = leavers.nodes > 0;
         if !claims.finished.is_empty() {
             node_state.uplink.measure_memory();
         }
@@ -275,6 +283,7 @@ impl Member<'_> {
             is_checking_plan: node_state.uplink.host_status().is_checking_plan,
             evidence,
             stop: node_state.uplink.is_stopping(),
+            leavers,
             failure: node_state.uplink.failure(),
             // Taken last, so that the leader never hears of a returned task or a failed step before
             // the failure that caused it.
@@ -315,7 +324,7 @@ impl Member<'_> {
                     task_queue.handle_lost(&tasks);
                     map_output.release(&tasks);
                 }),
-                Command::Save(write_id) => self.save(write_id),
+                Command::Save(write_id, slice) => self.save(write_id, slice),
                 Command::Health(orders) => self.obey_health(orders),
                 Command::Remember(failures) => {
                     for (_, failure) in failures {
@@ -358,16 +367,18 @@ impl Member<'_> {
         });
     }
 
-    fn save(&mut self, write_id: WriteId) {
+    fn save(&mut self, write_id: WriteId, slice: Slice) {
         let runtime = self.runtime.clone();
         let (node_state, epoch, (answers, awaited)) =
             (self.node_state.clone(), self.view.epoch, Awaited::new());
-        let tasks = node_state.mapper.held();
+        let (tasks, has_more) = local_runs::tasks_of(slice, &node_state);
         let local_runs = node_state.map_output.select(&tasks);
+        let bytes = local_runs.memory_bytes();
         let tasks = runtime.get().map(|it| it.used(tasks.clone())).unwrap_or_else(|| tasks.into());
         self.save = Awaited { under_way: true, ..awaited };
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
+            let began = Instant::now();
             // A node without the plan has run no task.
             let saved = runtime.get().map(|runtime| {
                 local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
@@ -375,6 +386,7 @@ impl Member<'_> {
             let saved = match saved.transpose() {
                 Ok(saved_runs) => {
                     drop(watched);
+                    node_state.saving.lock().add(bytes, began.elapsed(), has_more);
                     Ok((tasks, saved_runs.unwrap_or_default()))
                 }
                 Err(error) => {
@@ -384,7 +396,7 @@ impl Member<'_> {
                     Err(message)
                 }
             };
-            let _ = answers.send(SaveAnswers { id: write_id, nodes: 1, saved });
+            let _ = answers.send(SaveAnswers { id: write_id, nodes: 1, has_more, saved });
             node_state.uplink.news.notify_one();
         }));
     }

@@ -108,10 +108,11 @@ impl Members {
         for command in commands {
             match command {
                 Command::Settle { saved, .. } => self.held.remove(&saved),
-                Command::Save(id) => {
+                Command::Save(id, _) => {
                     let runs = self.write_pairs(id, self.held.first().unwrap())?;
                     let saved = Ok((self.held.clone().into(), runs));
-                    self.next.save = Some(SaveAnswers { id, nodes: self.nodes, saved });
+                    self.next.save =
+                        Some(SaveAnswers { id, nodes: self.nodes, has_more: false, saved });
                 }
                 Command::Step(step) => {
                     self.next.step = Some(Answers { nodes: self.nodes, sum: self.take(step)? });

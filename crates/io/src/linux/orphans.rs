@@ -24,7 +24,7 @@ pub(super) const MARK_VARIABLE: &str = "LOGSTEP_RUN";
 /// it kills any member, since a dead parent's children could no longer be found.
 const SCRIPT: &str = r#"exec 3<&0
 {
-    trap '' HUP INT TERM
+    trap '' HUP INT TERM USR1 USR2 XCPU
     read -r _ <&3 && exit
     matching() { grep -ls "$@" | cut -d / -f 3; }
     for _ in 1 2 3; do

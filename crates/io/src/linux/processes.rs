@@ -50,17 +50,20 @@ impl Processes for Linux {
     }
 
     fn catch(&self, signal: Signal) -> io::Result<Box<dyn Signals>> {
-        let kind = match signal {
-            Signal::Interrupt => SignalKind::interrupt(),
-            Signal::Terminate => SignalKind::terminate(),
-            Signal::Warning => SignalKind::user_defined1(),
-            Signal::ChildExited => SignalKind::child(),
+        let numbers: &[signal::Signal] = match signal {
+            Signal::Interrupt => &[signal::SIGINT],
+            Signal::Terminate => &[signal::SIGTERM],
+            Signal::Warning => &[signal::SIGUSR1, signal::SIGUSR2, signal::SIGXCPU],
+            Signal::ChildExited => &[signal::SIGCHLD],
         };
-        let signals = unix::signal(kind)?;
-        if kind != SignalKind::child() {
-            stop_signals::listen_for(kind.as_raw_value())?;
+        let mut streams = Vec::new();
+        for &number in numbers {
+            streams.push(unix::signal(SignalKind::from_raw(number as i32))?);
+            if signal != Signal::ChildExited {
+                stop_signals::listen_for(number as i32)?;
+            }
         }
-        Ok(Box::new(signals))
+        Ok(Box::new(streams))
     }
 
     fn vitals(&self, pid: u32) -> Option<Vitals> {
@@ -107,8 +110,9 @@ pub fn keep_exit_statuses() {
     let _ = unsafe { signal::signal(signal::SIGCHLD, signal::SigHandler::SigDfl) };
 }
 
-impl Signals for unix::Signal {
+impl Signals for Vec<unix::Signal> {
     fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        self.poll_recv(cx).map(drop)
+        let has_come = self.iter_mut().any(|stream| stream.poll_recv(cx).is_ready());
+        if has_come { Poll::Ready(()) } else { Poll::Pending }
     }
 }

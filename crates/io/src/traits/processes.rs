@@ -108,7 +108,7 @@ pub enum Signal {
     Interrupt,
     /// `SIGTERM`: a scheduler's notice to quit.
     Terminate,
-    /// `SIGUSR1`: a scheduler's warning.
+    /// `SIGUSR1`, `SIGUSR2` or `SIGXCPU`: a scheduler's warning of the time limit.
     Warning,
     /// `SIGCHLD`: a child has exited.
     ChildExited,

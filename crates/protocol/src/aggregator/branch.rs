@@ -123,7 +123,7 @@ impl Branch {
             Command::Remember(failures) => Command::Remember(addressed(&self.ranks, failures)),
             Command::Count(tasks) => Command::Count(self.tasks.within(tasks)),
             Command::List(batches) => Command::List(addressed(&self.ranks, batches)),
-            Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(_) => {
+            Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(..) => {
                 command.clone()
             }
         }

@@ -123,7 +123,7 @@ impl Coordinator {
                 self.commits.request(Effect::PrepareOutput { write_id });
                 self.activity = Activity::Staging(write_id);
             }
-            Activity::Idle if self.is_stopping() || self.health.host_status.is_epoch_due => {}
+            Activity::Idle if self.is_stopping() || self.is_epoch_near() => {}
             Activity::Idle if self.levels.silent == 0 => self.start_wave(now),
             unchanged => self.activity = unchanged,
         }
@@ -213,7 +213,7 @@ impl Coordinator {
         if let Some((stage, groups)) = self.ripe_groups(is_due) {
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
-            let wave = wave.limited_to(self.pacing.limit(stage, now), self.ledger.shape());
+            let wave = wave.limited_to(self.pacing.limit(stage, now));
             self.pacing.handle_wave_start(now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if is_map_over && let Some(failure) = self.health.fatal(&self.members, true) {
@@ -233,7 +233,9 @@ impl Coordinator {
                 if reduced.until.is_none() {
                     self.health.suspicion = Default::default();
                 }
-                self.pacing.handle_wave_end(reduced.stage, reduced.measures.bytes, now);
+                if let Some(load) = wave.load() {
+                    self.pacing.handle_wave_end(load, reduced.measures.planning, now);
+                }
                 let change = Change::Reduced(reduced);
                 match wave.is_partial() {
                     true => self.activity = Activity::AwaitingSave(change, wave.unsaved().clone()),

@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 use logstep_collective::view::{HostId, View};
 
 use super::{
-    health::Orphans, lost_reducers::LostReducers, pacing::Losses, second_attempts::SecondAttempts,
+    health::Orphans,
+    lost_reducers::LostReducers,
+    pacing::{Losses, WaveTimes},
+    second_attempts::SecondAttempts,
 };
 use crate::judge::Speeds;
 
@@ -19,6 +22,7 @@ pub struct Memory {
     first_epoch: Option<Duration>,
 
     pub(super) losses: Losses,
+    pub(super) wave_times: WaveTimes,
     pub(super) speeds: Speeds,
     pub(super) orphans: Orphans,
     pub(super) lost_reducers: LostReducers,

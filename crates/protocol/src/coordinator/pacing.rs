@@ -1,28 +1,33 @@
-//! How often waves start, and how much they take.
+//! How often waves start, and how much a wave or a save takes.
 //!
-//! Large waves are cheapest, since each wave writes a file on every host. But losing a host
-//! destroys the wave under way and that host's unsaved tasks, and a wave that lasts longer than the
-//! time between two losses would never end. So where hosts are lost often, waves are kept much
-//! shorter than that time.
+//! Large ones are cheapest, since each writes a file on every host. But losing a host destroys the
+//! one under way, and one that lasts longer than the time between two losses would never end. So where
+//! hosts are lost often, both are kept much shorter than that time.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
     time::Duration,
 };
 
 use logstep_api::Stage;
-use logstep_timing::SHORTEST_WAVE;
+use logstep_timing::{EPOCH_COST, ROUND};
+
+use crate::throughput::Throughput;
 
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
 
 /// About this many waves should fit in the mean time between two losses of a host.
-const WAVES_A_LOSS: u32 = 10;
+const WAVES_A_LOSS: u32 = 5;
 
 /// Until a wave of a stage has been timed, a limited wave takes one in this many of the bytes that
 /// are left.
 const FIRST_SHARE: u64 = 8;
+
+/// No wave is planned to take less than this many times its planning. That stands for its fixed costs,
+/// which grow with the cluster and would otherwise have waves shrink without end.
+const PLANNINGS_A_WAVE: u32 = 4;
 
 /// When the last few epochs that lost a host began, by a node's own clock, and which they lost.
 #[derive(Clone, Debug, Default)]
@@ -33,14 +38,21 @@ pub struct Losses(VecDeque<(Duration, BTreeSet<SocketAddr>)>);
 #[derive(Clone, Copy, Debug)]
 pub struct RecentLosses(u32, Duration);
 
-/// Decides when waves are due and how large they may be, for one epoch.
+/// How this node's waves have gone, in this epoch and earlier ones.
+#[derive(Debug, Default)]
+pub struct WaveTimes {
+    by_stage: BTreeMap<Stage, Throughput>,
+    /// Of the last that ended.
+    planning: Duration,
+}
+
+/// Decides when waves are due, and how large they and saves may be, for one epoch.
 pub struct Pacing {
     save_every: Duration,
     losses: Option<RecentLosses>,
     /// When this epoch's last wave started.
     last_wave: Option<Duration>,
-    /// The stage of the last wave, and the bytes that it reduced in a second.
-    rate: Option<(Stage, f64)>,
+    times: WaveTimes,
 }
 
 /// The most that a wave is to take, though memory would hold more.
@@ -49,6 +61,15 @@ pub enum Limit {
     Bytes(u64),
     /// One in this many of the bytes that are left.
     OneIn(u64),
+}
+
+/// What a wave has taken on.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub stage: Stage,
+    pub bytes: u64,
+    /// Whether it would have taken more but for its [`Limit`].
+    pub is_limited: bool,
 }
 
 impl Losses {
@@ -73,8 +94,19 @@ impl Losses {
 }
 
 impl Pacing {
-    pub fn new(save_every: Duration, losses: Option<RecentLosses>) -> Self {
-        Self { save_every, losses, last_wave: None, rate: None }
+    pub fn new(save_every: Duration, losses: Option<RecentLosses>, times: WaveTimes) -> Self {
+        Self { save_every, losses, last_wave: None, times }
+    }
+
+    /// Ends the epoch, and with it any wave that is `under_way`.
+    pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> WaveTimes {
+        let lasted = now.saturating_sub(self.last_wave.unwrap_or_default());
+        let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
+        if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
+            // On average, a wave that is cut off is half done.
+            self.times.by_stage.entry(stage).or_default().add(bytes / 2, lasted, true);
+        }
+        self.times
     }
 
     pub fn handle_wave_start(&mut self, now: Duration) {
@@ -85,10 +117,11 @@ impl Pacing {
         self.last_wave.is_some_and(|start| now - start < self.save_every / 2)
     }
 
-    /// Takes what a wave has reduced.
-    pub fn handle_wave_end(&mut self, stage: Stage, bytes: u64, now: Duration) {
+    /// Takes a wave that has ended, and how long its planning took.
+    pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
         let took = now - self.last_wave.unwrap_or_default();
-        self.rate = Some((stage, bytes as f64 / took.as_secs_f64().max(1e-3)));
+        self.times.by_stage.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
+        self.times.planning = planning;
     }
 
     /// Whether complete groups are to be reduced now. Waves come more often than saves, since map
@@ -97,25 +130,27 @@ impl Pacing {
     pub fn is_wave_due(&self, waited: Option<Duration>, fullest: u8, now: Duration) -> bool {
         let since_the_last =
             self.last_wave.map_or(now.max(waited.unwrap_or_default()), |start| now - start);
-        let period = (self.save_every / 4).min(self.wave_time(now).unwrap_or(Duration::MAX));
-        fullest >= CROWDED || since_the_last >= period
+        fullest >= CROWDED || since_the_last >= self.period(now)
+    }
+
+    /// How long a save should take. One that `is_hurried` is for hosts that may be killed at any moment.
+    pub fn slice_time(&self, is_hurried: bool, now: Duration) -> Duration {
+        if is_hurried { EPOCH_COST } else { self.period(now).max(EPOCH_COST) }
     }
 
     pub fn limit(&self, stage: Stage, now: Duration) -> Option<Limit> {
-        let time = self.wave_time(now)?;
-        Some(match self.rate {
-            // A small wave's rate is held down by its fixed costs. Doubling it lets successive
-            // waves grow.
-            Some((timed, rate)) if timed == stage => {
-                Limit::Bytes((2.0 * rate * time.as_secs_f64()) as u64)
-            }
-            _ => Limit::OneIn(FIRST_SHARE),
-        })
+        let time = self.wave_time(now)?.max(PLANNINGS_A_WAVE * self.times.planning);
+        let bytes = self.times.by_stage.get(&stage).and_then(|it| it.bytes_in(time));
+        Some(bytes.map_or(Limit::OneIn(FIRST_SHARE), Limit::Bytes))
+    }
+
+    fn period(&self, now: Duration) -> Duration {
+        (self.save_every / 4).min(self.wave_time(now).unwrap_or(Duration::MAX))
     }
 
     fn wave_time(&self, now: Duration) -> Option<Duration> {
         let RecentLosses(gaps, before) = self.losses?;
-        Some(((before + now) / gaps / WAVES_A_LOSS).max(SHORTEST_WAVE))
+        Some(((before + now) / gaps / WAVES_A_LOSS).max(ROUND))
     }
 }
 
@@ -129,28 +164,55 @@ impl Limit {
         };
         if bytes >= left - left / 4 { u64::MAX } else { bytes }
     }
+
+    /// Whether it is worth cutting a group of so many `bytes` that could be reduced whole. Its tasks
+    /// then have to be saved, and its files joined from several waves' sections.
+    pub fn cuts_a_group_of(self, bytes: u64) -> bool {
+        matches!(self, Self::Bytes(limit) if bytes / 3 > limit)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const STAGE: Stage = Stage::FIRST;
+
+    fn seconds(seconds: u64) -> Duration {
+        Duration::from_secs(seconds)
+    }
+
+    /// That of an epoch which follows a loss, half a minute after the one before.
+    fn after_two_losses(times: WaveTimes) -> Pacing {
+        Pacing::new(seconds(60), Some(RecentLosses(1, seconds(30))), times)
+    }
+
     #[test]
-    fn waves_are_short_only_while_hosts_are_lost_often() {
-        let (seconds, stage) = (Duration::from_secs, Stage::FIRST.next());
+    fn waves_and_saves_are_short_only_while_hosts_are_lost_often() {
         let host = SocketAddr::from(([10, 0, 0, 1], 1));
-        let (mut pacing, mut losses) = (Pacing::new(seconds(60), None), Losses::default());
-        for (at, limit) in [(100, None), (130, Some(Limit::OneIn(8)))] {
+        let mut losses = Losses::default();
+        for (at, limit, slice) in [(100, None, 15), (130, Some(Limit::OneIn(8)), 6)] {
             losses.add(seconds(at), [host].into());
-            pacing = Pacing::new(seconds(60), losses.recent(seconds(at)));
-            assert_eq!(pacing.limit(stage, Duration::ZERO), limit);
-            assert_eq!(pacing.is_wave_due(Some(seconds(3)), 0, Duration::ZERO), limit.is_some());
+            let pacing = Pacing::new(seconds(60), losses.recent(seconds(at)), WaveTimes::default());
+            assert_eq!(pacing.limit(STAGE, Duration::ZERO), limit);
+            assert_eq!(pacing.is_wave_due(Some(seconds(6)), 0, Duration::ZERO), limit.is_some());
+            assert_eq!(pacing.slice_time(false, Duration::ZERO), seconds(slice));
         }
-        pacing.handle_wave_end(stage, 1000, seconds(2));
-        assert_eq!(pacing.limit(stage, Duration::ZERO), Some(Limit::Bytes(3000)));
+        let mut pacing = after_two_losses(WaveTimes::default());
         pacing.handle_wave_start(seconds(3600 - 14));
         assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
         losses.handle_exclusions(&[host].into());
         assert!(losses.recent(seconds(130)).is_none());
+    }
+
+    #[test]
+    fn the_next_epoch_sizes_its_waves_by_those_that_ended_or_were_cut_off() {
+        let load = Load { stage: STAGE, bytes: 1000, is_limited: false };
+        let mut pacing = after_two_losses(WaveTimes::default());
+        pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
+        let pacing = after_two_losses(pacing.retire(None, seconds(2)));
+        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(3000)));
+        let pacing = after_two_losses(pacing.retire(Some(load), seconds(24)));
+        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(125)));
     }
 }

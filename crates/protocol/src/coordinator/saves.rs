@@ -1,4 +1,7 @@
-//! Saves: every node writes the pairs of the tasks that it holds, and answers.
+//! Saves: every node writes the pairs of tasks that it holds, and answers.
+//!
+//! A new epoch destroys the save that is under way. So each takes only a slice of the tasks, and is
+//! committed before the next begins.
 
 use std::{mem, time::Duration};
 
@@ -20,6 +23,8 @@ pub struct Saves {
 enum State {
     Idle,
     UnderWay(Save),
+    /// The last one has left tasks for the next.
+    HasMore,
     /// The last one ended at this time, without the silent nodes.
     EndedShort(Duration),
     /// The next is left to the next epoch.
@@ -32,6 +37,7 @@ struct Save {
     sequence: u64,
     /// The tasks that nodes held when it was ordered.
     tasks: RangeSet,
+    is_for_leavers: bool,
     answers: Option<SaveAnswers>,
     is_void: bool,
 }
@@ -61,20 +67,29 @@ impl Saves {
     /// interval must follow a save without them, or they would set off one save after another.
     pub fn is_free(&self, levels: Levels, now: Duration) -> bool {
         match self.state {
-            State::Idle => true,
+            State::Idle | State::HasMore => true,
             State::UnderWay(_) | State::Closed => false,
-            State::EndedShort(end) => levels.silent == 0 || now >= end + self.every,
+            State::EndedShort(end) => {
+                levels.silent == 0 || levels.leavers.hold_tasks || now >= end + self.every
+            }
         }
     }
 
     /// Whether one is due, if the oldest unsaved task has `waited` so long.
     pub fn is_due(&self, waited: Option<Duration>) -> bool {
-        waited.is_some_and(|waited| waited >= self.every)
+        matches!(self.state, State::HasMore) || waited.is_some_and(|waited| waited >= self.every)
     }
 
-    pub fn start(&mut self, id: WriteId, sequence: u64, tasks: RangeSet) {
+    pub fn start(&mut self, id: WriteId, sequence: u64, tasks: RangeSet, is_for_leavers: bool) {
         assert!(!self.is_under_way(), "two saves at once");
-        self.state = State::UnderWay(Save { id, sequence, tasks, answers: None, is_void: false });
+        self.state = State::UnderWay(Save {
+            id,
+            sequence,
+            tasks,
+            is_for_leavers,
+            answers: None,
+            is_void: false,
+        });
     }
 
     /// Lets no more start in this epoch.
@@ -108,27 +123,32 @@ impl Saves {
         if !is_whole && !lacks_only_the_silent {
             return None;
         }
-        let saved = save.conclude(is_whole);
-        self.state = if is_whole { State::Idle } else { State::EndedShort(now) };
+        let has_more = save.answers.as_ref().is_some_and(|it| it.has_more);
+        let saved = save.conclude(is_whole, has_more);
+        self.state = match (has_more && !save.is_for_leavers, is_whole) {
+            (true, _) => State::HasMore,
+            (false, true) => State::Idle,
+            (false, false) => State::EndedShort(now),
+        };
         Some(saved)
     }
 }
 
 impl Save {
-    fn conclude(&mut self, is_whole: bool) -> Saved {
+    fn conclude(&mut self, is_whole: bool, has_more: bool) -> Saved {
         let (used, saved_runs) = match self.answers.take().map(|answers| answers.saved) {
             Some(Ok(saved)) => saved,
             Some(Err(failure)) => return Saved::Failed(failure),
             None => return Saved::Nothing,
         };
         let ordered = mem::take(&mut self.tasks);
-        let due = if is_whole { ordered.clone() } else { ordered.within(&used.set) };
+        let due = if is_whole && !has_more { ordered.clone() } else { ordered.within(&used.set) };
         if !used.are_exactly(&due) {
             Saved::AuditFailed
         } else if self.is_void || due.is_empty() {
             Saved::Nothing
         } else {
-            let left_out = ordered.minus(&due);
+            let left_out = if is_whole { RangeSet::default() } else { ordered.minus(&due) };
             Saved::Durable(Change::Mapped {
                 write_id: self.id,
                 tasks: due,

@@ -61,7 +61,7 @@ impl Bench {
         let report = Report { seen: self.coordinator.next.sequence - 1, ..report };
         let orders = self.tick_as_it_is(report);
         for command in &orders.commands {
-            if let Command::Save(write_id) = command {
+            if let Command::Save(write_id, _) = command {
                 self.last_save = *write_id;
             }
         }
@@ -136,7 +136,7 @@ impl Bench {
 }
 
 fn orders_a_save(orders: &Orders) -> bool {
-    orders.commands.iter().any(|command| matches!(command, Command::Save(_)))
+    orders.commands.iter().any(|command| matches!(command, Command::Save(..)))
 }
 
 fn asking(now: u64) -> Claims {
@@ -180,7 +180,12 @@ fn sampled() -> Answer {
 }
 
 fn saved(id: WriteId, runs: SavedRuns, tasks: Range<u64>) -> Option<SaveAnswers> {
-    Some(SaveAnswers { id, nodes: 1, saved: Ok((RangeSet::from(tasks).into(), runs)) })
+    Some(SaveAnswers {
+        id,
+        nodes: 1,
+        has_more: false,
+        saved: Ok((RangeSet::from(tasks).into(), runs)),
+    })
 }
 
 #[test]
@@ -307,7 +312,12 @@ fn a_stop_whose_save_fails_saves_again_in_a_new_epoch_unless_it_fails_on_every_h
         assert!(orders_a_save(&bench.tick(Report { stop: true, ..Report::default() })));
         let failures = (1..=failing).map(|host| error(host, Work::Save)).collect();
         let health = HealthReport { failures, ..HealthReport::default() };
-        let save = Some(SaveAnswers { id: bench.last_save, nodes: 2, saved: Err("broke".into()) });
+        let save = Some(SaveAnswers {
+            id: bench.last_save,
+            nodes: 2,
+            has_more: false,
+            saved: Err("broke".into()),
+        });
         assert!(!orders_a_save(&bench.tick(Report { save, health, ..Report::default() })));
         if failing == 2 {
             assert_eq!(bench.failure(), "broke");

@@ -10,7 +10,9 @@ use logstep_collective::view::View;
 use logstep_timing::LONGEST_TICK;
 
 use super::{
-    HostStatus, Memory, Renewal, health::Health, pacing::RecentLosses,
+    HostStatus, Memory, Renewal,
+    health::Health,
+    pacing::{RecentLosses, WaveTimes},
     second_attempts::SecondAttempts,
 };
 use crate::{
@@ -28,8 +30,10 @@ pub struct Vigil {
     pub(super) members: Members,
     pub(super) health: Health,
     pub(super) losses: Option<RecentLosses>,
+    pub(super) wave_times: WaveTimes,
     pub(super) second_attempts: SecondAttempts,
     unsaved: Unsaved,
+    is_asked_to_stop: bool,
 }
 
 /// Whether any node has finished tasks that are not saved.
@@ -52,15 +56,17 @@ impl Vigil {
             members,
             health,
             losses: memory.losses.recent(now),
+            wave_times: mem::take(&mut memory.wave_times),
             second_attempts,
             unsaved: Unsaved::Unknown,
+            is_asked_to_stop: false,
         }
     }
 
     /// Ends the epoch, and leaves what the next leader on this node is to know.
     pub fn retire(self, memory: &mut Memory) {
         self.health.retire(memory);
-        memory.second_attempts = self.second_attempts;
+        (memory.wave_times, memory.second_attempts) = (self.wave_times, self.second_attempts);
     }
 
     /// Takes the status of the leader's host.
@@ -70,6 +76,8 @@ impl Vigil {
 
     /// Takes a sum of reports. Gives its answer, and perhaps a request for a new epoch.
     pub fn handle_report(&mut self, report: Report, now: Duration) -> (Orders, Option<Renewal>) {
+        self.is_asked_to_stop |= report.asks_to_stop(self.members.nodes());
+        let may_leave = report.has_one_that_stays(self.members.nodes());
         let Report { claims, evidence, health, silent, .. } = report;
         if !claims.finished.is_empty() {
             self.unsaved = Unsaved::Something;
@@ -85,7 +93,8 @@ impl Vigil {
         };
         self.health.handle_evidence(evidence, &holdup, &self.members, now);
         let renewal = self.health.handle_early_report(health, &self.members, now);
-        let pace = Pace { pause: LONGEST_TICK, supply: Supply::Unknown, ..Pace::default() };
+        let pace =
+            Pace { pause: LONGEST_TICK, supply: Supply::Unknown, may_leave, ..Pace::default() };
         let assignment = Assignment { pace, ..Assignment::default() };
         let commands = self.health.poll_copies(&self.members).into_iter().collect();
         (Orders { assignment, commands, ..Orders::default() }, renewal)
@@ -96,8 +105,8 @@ impl Vigil {
         self.health.poll_findings()
     }
 
-    /// Whether every node has reported, and none has a finished task.
-    pub fn has_nothing_to_save(&self) -> bool {
-        self.unsaved == Unsaved::Nothing
+    /// Whether the job is to stop, every node has reported, and none has a finished task.
+    pub fn may_stop(&self) -> bool {
+        self.is_asked_to_stop && self.unsaved == Unsaved::Nothing
     }
 }

@@ -13,7 +13,10 @@ use std::{iter, mem, time::Duration};
 use logstep_api::Stage;
 use logstep_store::{ranges::RangeSet, run::Resolution};
 
-use super::{pacing::Limit, splitters};
+use super::{
+    pacing::{Limit, Load},
+    splitters,
+};
 use crate::{
     appended::{Layout, STRIPE_BYTES, Writing},
     members::Members,
@@ -28,7 +31,6 @@ use crate::{
         ledger::Ledger,
         manifest::{Manifest, Scan},
     },
-    shape::Shape,
 };
 
 /// About how many samples the leader's sketch has. With n samples for each range, the ranges are
@@ -51,6 +53,8 @@ pub struct Wave {
     /// Whether it covers only part of a group. That may be the group's last part.
     partial: bool,
     limit: Option<Limit>,
+    /// Once the survey has told.
+    load: Option<Load>,
     /// The key at which the next wave goes on, if this one ends within a group.
     until: Option<Vec<u8>>,
     unsaved: RangeSet,
@@ -118,6 +122,7 @@ impl Wave {
                 scope,
                 partial: false,
                 limit: None,
+                load: None,
                 until: None,
                 unsaved,
                 intake: Intake::default(),
@@ -129,12 +134,13 @@ impl Wave {
         )
     }
 
-    /// Limits the wave to less than memory allows. The limit applies only to a stage with a single
-    /// group, all of whose pairs are saved: elsewhere a partial wave would force an extra save, or
-    /// the groups already keep waves small.
-    pub fn limited_to(self, limit: Option<Limit>, shape: &Shape) -> Self {
-        let is_one_stored_group = self.unsaved.is_empty() && !shape.has_prefix(self.scope.stage);
-        Self { limit: limit.filter(|_| is_one_stored_group), ..self }
+    /// Limits the wave to less than memory allows.
+    pub fn limited_to(self, limit: Option<Limit>) -> Self {
+        Self { limit, ..self }
+    }
+
+    pub fn load(&self) -> Option<Load> {
+        self.load
     }
 
     pub fn is_partial(&self) -> bool {
@@ -282,7 +288,7 @@ impl Wave {
         let threads: u64 = reducers.iter().map(|&(_, threads)| u64::from(threads)).sum();
         let reducers = reducers.len() as u64;
         let (capacity, heavy) = (threads * members.bytes_a_reducer(), members.inbox_bytes());
-        let limit = self.limit.map_or(u64::MAX, |limit| limit.of(survey.sketch.weight()));
+        let limit = self.bytes_allowed(survey, ledger);
         if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(capacity), heavy) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
@@ -296,11 +302,25 @@ impl Wave {
             self.unsaved = self.unsaved.within(&shape.units_of(stage, &self.scope.groups));
         }
         let bytes = survey.sketch.filter(|key| self.scope.keys.contains(key)).weight();
+        let is_limited = limit < capacity.min(survey.sketch.weight());
+        self.load = Some(Load { stage, bytes, is_limited });
         let stride = bytes / (reducers * (SAMPLES / reducers).clamp(32, 512));
         Step::Sample(
             self.scope.clone(),
             Resolution { stride, max_bytes: (members.plan_bytes() / 2) as u32 },
         )
+    }
+
+    /// What its limit comes to. That cuts a group only if it is begun, is the whole stage, or is far too large.
+    fn bytes_allowed(&self, survey: &Survey, ledger: &Ledger) -> u64 {
+        let Some(limit) = self.limit else { return u64::MAX };
+        let (shape, stage) = (ledger.shape(), self.scope.stage);
+        let first = shape.keys_of(stage, &self.scope.groups.clone().take(1));
+        let first = survey.sketch.filter(|key| first.contains(key)).weight();
+        let is_stored_stage = self.unsaved.is_empty() && !shape.has_prefix(stage);
+        let may_cut =
+            is_stored_stage || ledger.open(stage).is_some() || limit.cuts_a_group_of(first);
+        limit.of(survey.sketch.weight()).max(if may_cut { 0 } else { first })
     }
 
     fn measure(&mut self, mut loads: Vec<u64>) {

@@ -99,6 +99,8 @@ pub struct SaveAnswers {
     pub id: WriteId,
     /// How many nodes they are.
     pub nodes: u32,
+    /// Whether any of them has left tasks for a later save.
+    pub has_more: bool,
     /// The tasks that they saved and their pairs, or why one of the nodes could not.
     pub saved: Result<(UsedTasks, SavedRuns), String>,
 }
@@ -231,7 +233,9 @@ impl SaveAnswers {
             runs.append(more_runs);
             Ok((tasks.plus(&more_tasks), runs))
         });
-        Self { id: self.id, nodes: self.nodes.saturating_add(other.nodes), saved }
+        let (nodes, has_more) =
+            (self.nodes.saturating_add(other.nodes), self.has_more || other.has_more);
+        Self { id: self.id, nodes, has_more, saved }
     }
 }
 

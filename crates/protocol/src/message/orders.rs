@@ -86,6 +86,17 @@ pub struct Pace {
     pub relief_due: bool,
     /// Whether threads are kept idle to spare storage.
     pub throttled: bool,
+    /// Whether a node that is leaving may go, once it has nothing to save.
+    pub may_leave: bool,
+}
+
+/// How much of their unsaved work nodes are to write in one save.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    /// Each writes its oldest tasks, as many as should take this long.
+    pub time: Duration,
+    /// Whether only those that are leaving write anything.
+    pub is_for_leavers: bool,
 }
 
 /// How many tasks are left to deal.
@@ -122,8 +133,8 @@ pub enum Command {
     Release(Vec<ManifestId>),
     /// Let go of unsaved tasks whose pairs lie in these damaged files.
     Forget(Vec<String>),
-    /// Write the pairs of all accepted, unsaved tasks to storage, and answer.
-    Save(WriteId),
+    /// Write the pairs of accepted, unsaved tasks to storage, and answer.
+    Save(WriteId, Slice),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
     /// Report what the job counted in these tasks, which are about to be saved.

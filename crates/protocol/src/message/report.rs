@@ -40,6 +40,8 @@ pub struct Report {
     pub is_checking_plan: bool,
     /// Whether the user wants the job to stop.
     pub stop: bool,
+    /// Those whose hosts have been told to leave.
+    pub leavers: Leavers,
     /// Why the job cannot go on.
     pub failure: Option<String>,
     /// What has failed, and what takes long.
@@ -78,6 +80,15 @@ pub struct Claims {
     pub timed: (u64, Duration),
 }
 
+/// Nodes that are to leave the job once their work is saved.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Leavers {
+    /// How many they are.
+    pub nodes: u32,
+    /// Whether any of them holds unsaved tasks.
+    pub hold_tasks: bool,
+}
+
 /// A number of tasks asked for.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Demand {
@@ -92,7 +103,7 @@ impl Report {
     /// the next report is late.
     #[must_use]
     pub fn levels(&self) -> Self {
-        let Self { seen, saving, fullest, is_checking_plan, .. } = *self;
+        let Self { seen, saving, leavers, fullest, is_checking_plan, .. } = *self;
         let Claims { outstanding, stuck, reserve, .. } = self.claims;
         let claims = Claims { outstanding, stuck, reserve, ..Claims::default() };
         let silent = self.silent.clone();
@@ -105,10 +116,22 @@ impl Report {
             seen,
             silent,
             saving,
+            leavers,
             fullest,
             is_checking_plan,
             ..Self::default()
         }
+    }
+
+    /// Whether the job is to stop: the user says so, or all of its `nodes` are leaving.
+    pub fn asks_to_stop(&self, nodes: u32) -> bool {
+        self.stop || self.leavers.nodes >= nodes
+    }
+
+    /// Whether one of the job's `nodes` is known not to be leaving. Only then may others go, so that
+    /// the last of them is there to record that the job has stopped.
+    pub fn has_one_that_stays(&self, nodes: u32) -> bool {
+        u64::from(self.leavers.nodes).saturating_add(self.silent.len()) < nodes.into()
     }
 
     /// Takes in the report of other nodes.
@@ -123,6 +146,8 @@ impl Report {
         self.fullest = self.fullest.max(other.fullest);
         self.is_checking_plan |= other.is_checking_plan;
         self.stop |= other.stop;
+        self.leavers.nodes = self.leavers.nodes.saturating_add(other.leavers.nodes);
+        self.leavers.hold_tasks |= other.leavers.hold_tasks;
         self.failure = self.failure.take().or(other.failure);
         self.health.add(other.health);
         self.evidence.add(other.evidence);

@@ -121,10 +121,10 @@ impl Worker {
                 Command::List(batches) => {
                     self.next.listed = batches.iter().map(|(_, batch)| self.list(batch)).collect();
                 }
-                Command::Save(id) => {
+                Command::Save(id, _) => {
                     let held = self.queue.held().clone();
                     let saved = Ok((held.clone().into(), self.save(held, id)));
-                    self.next.save = Some(SaveAnswers { id, nodes: 1, saved });
+                    self.next.save = Some(SaveAnswers { id, nodes: 1, has_more: false, saved });
                 }
                 Command::Step(step) => {
                     let is_slow = matches!(

@@ -29,6 +29,7 @@ const WEIGHTS: &[(Fault, u32)] = &[
     (Fault::PauseHost, 6),
     (Fault::Churn, 3),
     (Fault::Stop, 2),
+    (Fault::Leave, 4),
     (Fault::SecondLaunch, 2),
     (Fault::Isolate, 3),
     (Fault::Partition, 2),

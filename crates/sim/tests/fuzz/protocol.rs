@@ -142,11 +142,12 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
         let sketch = (0..20u8).map(|key| ([key], 100)).collect();
         match command {
             Command::Settle { saved, .. } => drop(task_queue.handle_saved(saved)),
-            Command::Save(write_id) => {
+            Command::Save(write_id, _) => {
                 let saved_runs = saved_runs("pack", held.ranges()[0].clone());
                 report.save = Some(SaveAnswers {
                     id: *write_id,
                     nodes: 1,
+                    has_more: false,
                     saved: Ok((held.into(), saved_runs)),
                 });
             }

@@ -23,6 +23,7 @@
 mod bits;
 mod config;
 mod evictions;
+mod haste;
 mod interface;
 mod links;
 mod member;
@@ -45,6 +46,7 @@ pub use message::Message;
 use self::{
     config::Timing,
     evictions::Evictions,
+    haste::Haste,
     links::Links,
     member::{Member, Tenure},
     message::{Author, Body, Header},
@@ -108,6 +110,7 @@ struct HostState {
     roll: RollCall,
     probe: Probe,
     evictions: Evictions,
+    haste: Haste,
 }
 
 #[derive(Debug)]
@@ -153,6 +156,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             roll: RollCall::new(view, &config.roster, Duration::ZERO),
             probe: Probe::default(),
             evictions: Evictions::default(),
+            haste: Haste::default(),
             config,
         };
         Self {
@@ -443,6 +447,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         if !log_requests.under_way {
             log_requests.last_start = host_state.now;
         }
+        host_state.haste.step(&host_state.roll, host_state.now);
         let may_propose =
             !log_requests.under_way && host_state.now >= log_requests.no_proposal_before;
         let (intent, look_every, probe_every) = match (&mut self.role, view) {
@@ -525,7 +530,11 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             self.is_member() || (view.epoch > self.epoch().next() && self.host_state.has_applied());
         let host_state = &mut self.host_state;
         let before = self.opening.as_ref().map(AsRef::as_ref);
-        before.inspect(|before| host_state.evictions.handle_view(before, view, host_state.now));
+        if let Some(before) = before {
+            let HostState { evictions, haste, roll, timing, now, .. } = host_state;
+            evictions.handle_view(before, view, *now);
+            haste.handle_view((before, view), roll, timing, *now);
+        }
         host_state.evictions.handle_applicants(host_state.roll.able_applicants().map(|it| it.1));
         let index = view.hosts.iter().position(|host| host.id == host_state.entry.id);
         self.role = match (&mut self.role, before, index) {

@@ -290,6 +290,70 @@ fn hosts_that_are_short_of_a_core_are_not_dropped_when_another_dies() {
 }
 
 #[test]
+fn work_goes_on_while_host_after_host_falls_silent() {
+    for period in [1, 3, 7, 10, 20].map(Duration::from_secs) {
+        let mut world = working(64, period.as_secs());
+        let start = world.now();
+        for (count, victim) in (0..20).map(|count| (count, count * 3)) {
+            world.inject(Fault::Pause(victim));
+            world.run_for(period);
+            let so_far = world.now() - start;
+            assert!(so_far < 2 * SUSPECT_AFTER || !members(&world).contains(&0), "{period:?}");
+            // From now on they go so soon that work is done in between.
+            if period >= SOON && count > 2 && so_far > 3 * SUSPECT_AFTER {
+                assert_eq!(members(&world).len() as u32, 63 - count, "{period:?}");
+            }
+        }
+        expect_work(&mut world, 44, SUSPECT_AFTER + SOON);
+        world.check_safety().expect("safety");
+    }
+}
+
+#[test]
+fn short_pauses_are_waited_out_again_once_the_long_ones_have_ended() {
+    let mut world = working(32, 0);
+    for (victim, left) in [(3, 31), (6, 30)] {
+        world.inject(Fault::Pause(victim));
+        expect_work(&mut world, left, SUSPECT_AFTER + SOON);
+    }
+    let pause_in_turn = |world: &mut World<Clockwork>| {
+        for victim in 10..30 {
+            world.inject(Fault::Pause(victim));
+            world.run_for(SUSPECT_AFTER / 2);
+            world.inject(Fault::Wake(victim));
+            world.run_for(SUSPECT_AFTER / 2);
+        }
+    };
+    pause_in_turn(&mut world);
+    let before = epochs(&world);
+    pause_in_turn(&mut world);
+    assert_eq!((epochs(&world), members(&world).len()), (before, 30));
+}
+
+#[test]
+fn a_dead_host_is_dropped_without_waiting_for_a_silent_one() {
+    let mut world = working(16, 0);
+    world.inject(Fault::Pause(9));
+    world.inject(Fault::Kill(4));
+    world.run_for(SOON);
+    assert!(!members(&world).contains(&4) && members(&world).contains(&9));
+    expect_work(&mut world, 14, SUSPECT_AFTER);
+}
+
+#[test]
+fn the_first_of_a_long_series_of_hosts_does_not_wait_for_the_last() {
+    let (mut world, command) =
+        (World::new(Setup::default(), Clockwork::default()), Command::new(0..128));
+    (0..8).for_each(|machine| world.start(&command, machine));
+    expect_work(&mut world, 8, LONG);
+    for machine in 8..128 {
+        world.start(&command, machine);
+        world.run_for(Duration::from_millis(250));
+    }
+    assert!(members(&world).len() > 64, "{:?}", members(&world));
+}
+
+#[test]
 fn a_job_that_was_killed_resumes_at_once_even_on_other_machines() {
     for machines in [0..8, 0..3, 20..25] {
         let mut world = working(8, 0);

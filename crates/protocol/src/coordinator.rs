@@ -148,7 +148,7 @@ struct NextOrders {
 impl Coordinator {
     /// Starts to lead, from what the log holds. Times are counted from now.
     pub fn new(vigil: Vigil, ledger: Ledger, settings: Settings) -> Self {
-        let Vigil { members, mut health, losses, wave_times, second_attempts, .. } = vigil;
+        let Vigil { members, mut health, losses, timings, second_attempts, .. } = vigil;
         health.handle_start(settings.keep_going);
         let mut coordinator = Self {
             map: Map::new(&ledger, &members, second_attempts, settings.task_bytes),
@@ -156,7 +156,7 @@ impl Coordinator {
             ledger,
             announced: Progress::default(),
             activity: Activity::Idle,
-            pacing: Pacing::new(settings.save_every, losses, wave_times),
+            pacing: Pacing::new(settings.save_every, losses, timings),
             saves: Saves::new(settings.save_every),
             repairs: Repairs::default(),
             commits: Commits::default(),
@@ -175,7 +175,7 @@ impl Coordinator {
     pub fn retire(self, memory: &mut Memory, now: Duration) {
         self.health.retire(memory);
         let load = if let Activity::Wave(wave) = &self.activity { wave.load() } else { None };
-        memory.wave_times = self.pacing.retire(load, now);
+        memory.timings = self.pacing.retire(load, now);
         memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
         if let Activity::Wave(wave) = self.activity
             && let Some((scope, splitters)) = wave.into_reducers()
@@ -225,7 +225,9 @@ impl Coordinator {
 
         // Deal nothing until a discard is committed. The tasks that nodes lost may be part of a save
         // that is being committed ahead of it.
-        let may_deal = !self.commits.has_discard() && !self.health.is_swamped(&self.members);
+        let may_deal = !self.commits.has_discard()
+            && !self.health.is_swamped(&self.members)
+            && !self.are_waves_behind();
         self.map.handle_claims(claims, may_deal, now);
         let unlisted = self.map.handle_listings(listed, &self.members, now).map(|outvoted| {
             outvoted.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
@@ -416,6 +418,13 @@ impl Coordinator {
         matches!(self.course, Course::Stopping { .. })
     }
 
+    /// Whether the wave under way has had to leave work for the next, to be short. The map then waits,
+    /// or it would take storage from the waves, and make more than they can reduce before it must be saved.
+    fn are_waves_behind(&self) -> bool {
+        self.levels.silent == 0
+            && matches!(&self.activity, Activity::Wave(it) if it.load().is_some_and(|it| it.is_limited))
+    }
+
     /// Whether a wave will soon free memory. One that has a silent member will not.
     fn is_relief_due(&self) -> bool {
         self.levels.silent == 0 && matches!(&self.activity, Activity::Wave(it) if it.frees_memory())
@@ -480,15 +489,17 @@ impl Coordinator {
         let is_for_leavers = self.levels.leavers.hold_tasks && !self.is_stopping();
         if !held.is_empty() && (is_wanted || is_for_leavers || self.is_stopping()) {
             let write_id = self.next.write_id.advance();
-            let time = self.pacing.slice_time(is_for_leavers || self.is_stopping(), now);
+            let is_hurried = is_for_leavers || self.is_stopping();
+            let bytes = self.pacing.start_slice(is_hurried, self.members.inbox_bytes(), now);
             self.saves.start(write_id, self.next.sequence, held.clone(), is_for_leavers);
-            self.next.commands.push(Command::Save(write_id, Slice { time, is_for_leavers }));
+            self.next.commands.push(Command::Save(write_id, Slice { bytes, is_for_leavers }));
         } else if let Course::Stopping { halt, .. } = &self.course {
             self.halt(halt.clone());
         }
     }
 
     fn handle_saved(&mut self, saved: Saved, now: Duration) {
+        self.pacing.handle_slice_end(saved.most_written(), self.saves.has_more(), now);
         match (saved, &self.course) {
             (Saved::Durable(change), _) => self.commits.push(change),
             (Saved::Nothing, _) => {}

@@ -31,4 +31,3 @@ pub mod shape;
 pub mod snapshot;
 pub mod stored;
 pub mod task_queue;
-pub mod throughput;

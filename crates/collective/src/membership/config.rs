@@ -52,6 +52,8 @@ pub struct Seat(pub u32);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Timing {
     pub suspect_after: Duration,
+    /// What stands in for that while hosts keep falling silent.
+    pub haste: Duration,
     /// Between heartbeats.
     pub beat: Duration,
     /// Between steps while inputs arrive, and so the delay of gossip at each hop.
@@ -143,6 +145,7 @@ impl Timing {
         let quiet = 3 * LONGEST_TICK + hosts.min(1000) * ROLL_CALL_PER_HOST;
         Self {
             suspect_after,
+            haste: (suspect_after / 8).max(quiet + HEARTBEAT),
             beat,
             batch: (SHORTEST_TICK / 2 + hosts.min(1000) / 16 * IDLE_TICK).min(idle),
             idle,

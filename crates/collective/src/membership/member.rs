@@ -68,6 +68,8 @@ struct Watched {
     seat: Seat,
     id: HostId,
     since: Duration,
+    /// When it had last been heard, as of the last step.
+    heard: Option<Duration>,
 }
 
 /// Whether a member wants to be in the next view.
@@ -122,6 +124,12 @@ impl Member {
     ) -> Self {
         let mut next = Self::new(host_state, view, index, take(&mut self.past));
         next.joined = self.joined;
+        // A silence goes on counting, or frequent epochs would keep it from ever being too long.
+        for neighbour in &mut next.neighbours {
+            if let Some(&known) = self.neighbours.iter().find(|it| it.id == neighbour.id) {
+                *neighbour = Watched { index: neighbour.index, ..known };
+            }
+        }
         // The leader has yet to say more, and until then one latecomer must not end the new epoch.
         next.admission = Admission::OnlyMany;
         for (id, doubt) in take(&mut self.doubted) {
@@ -199,6 +207,16 @@ impl Member {
         for neighbour in self.neighbours.iter().filter(|_| beat) {
             host_state.links.beat(neighbour.seat, keep_until);
         }
+        for neighbour in &mut self.neighbours {
+            let heard = Some(neighbour.last_heard(host_state)).filter(|&at| at > neighbour.since);
+            if let Some((earlier, latest)) = replace(&mut neighbour.heard, heard).zip(heard) {
+                host_state.haste.handle_return(
+                    latest - earlier,
+                    &host_state.timing,
+                    host_state.now,
+                );
+            }
+        }
         self.doubted.retain(|_, doubt| doubt.last_heard(host_state) == doubt.since);
         for doubt in self.doubted.values() {
             host_state.links.ping(doubt.seat, keep_until);
@@ -211,8 +229,10 @@ impl Member {
         }
         self.count_the_wait(host_state);
         let turn = self.turn(host_state);
-        let verdict =
-            |admission| ViewPlanner::new(host_state, view).verdict(self.index, turn, admission);
+        let is_overdue = self.called_for > host_state.timing.inquiry;
+        let verdict = |admission| {
+            ViewPlanner::new(host_state, view, is_overdue).verdict(self.index, turn, admission)
+        };
         self.is_epoch_due = self.index == 0 && verdict(self.between_waves).is_some();
         let proposal = may_propose.then(|| verdict(self.admission)).flatten();
         if proposal.is_some() && self.tenure == Tenure::StepsDown {
@@ -360,8 +380,16 @@ impl Member {
                 suspicions.insert(doubt.index, Suspicion::Unreachable);
             }
         }
+        let HostState { haste, roll, timing, now, .. } = host_state;
         for neighbour in &self.neighbours {
-            if host_state.now > neighbour.last_heard(host_state) + host_state.timing.suspect_after {
+            let is_accused = roll.accusations().any(|(by, whom, why)| {
+                by != self.index && (whom, why) == (neighbour.index, Suspicion::Silent)
+            });
+            let patience = match is_accused {
+                true => haste.least_patience(timing, *now),
+                false => haste.patience(timing, *now),
+            };
+            if *now > neighbour.last_heard(host_state) + patience {
                 suspicions.insert(neighbour.index, Suspicion::Silent);
             }
             let speaker = host_state.links.heard(neighbour.seat);
@@ -393,6 +421,7 @@ impl Watched {
             seat: host_state.config.roster.seat_of(host)?,
             id: host.id,
             since: host_state.now,
+            heard: None,
         })
     }
 

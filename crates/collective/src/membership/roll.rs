@@ -41,6 +41,8 @@ pub(super) struct LastNews {
     /// A call, or an applicant's answer.
     pub of_applicants: Duration,
     pub application: Duration,
+    /// The epoch's first application of a host that is ready to join.
+    pub first_ready: Option<Duration>,
     /// A member's notice that storage has stopped answering it.
     pub stall: Duration,
     /// The epoch's first accusation that a host is silent or gone, which is the first sign of a
@@ -67,6 +69,7 @@ impl RollCall {
                 of_members: now,
                 of_applicants: now,
                 application: now,
+                first_ready: None,
                 stall: now,
                 first_sign: now,
             },
@@ -275,6 +278,7 @@ impl RollCall {
                 self.applications.resize(self.roster_size, None);
                 self.applications[seat.index()] = Some(Arc::clone(&notice));
                 self.last.application = now;
+                self.last.first_ready = self.last.first_ready.or(notice.says.ready.then_some(now));
             }
             _ => return,
         }

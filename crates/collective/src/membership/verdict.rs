@@ -19,6 +19,16 @@ pub(super) struct ViewPlanner<'a> {
     view: &'a View,
     /// The members that are to be excluded, or that step down, by their places in the view.
     unfit: BTreeMap<usize, Option<&'a Exclusion>>,
+    /// Whether the next view has been called for so long that it waits for no more answers.
+    is_overdue: bool,
+}
+
+/// What to do about the members that have not answered.
+struct Absence {
+    /// How long the roll call must bring no news first.
+    wait: Duration,
+    /// Those that may only be busy, and so stay. The next epoch goes on watching them.
+    doubtful: BTreeSet<usize>,
 }
 
 /// The two members that watch the one at `index`, and that it watches.
@@ -62,8 +72,8 @@ fn is_replaced(host_state: &HostState, view: &View, index: usize) -> bool {
 }
 
 impl<'a> ViewPlanner<'a> {
-    pub fn new(host_state: &'a HostState, view: &'a View) -> Self {
-        Self { host_state, view, unfit: unfit_members(host_state, view) }
+    pub fn new(host_state: &'a HostState, view: &'a View, is_overdue: bool) -> Self {
+        Self { host_state, view, unfit: unfit_members(host_state, view), is_overdue }
     }
 
     /// The next view, if it is time for one and the member at `me` is the one to propose it.
@@ -78,7 +88,11 @@ impl<'a> ViewPlanner<'a> {
         }
         let size = self.view.hosts.len();
         let mut stay: BTreeSet<usize> = (0..size).filter(|&index| self.is_here(index)).collect();
-        let mut wait = self.wait_for_absent(&stay)?;
+        let Absence { mut wait, doubtful } = self.absence(&stay);
+        // An epoch is of no use if its leader is in doubt.
+        if doubtful.first().is_some_and(|&first| !self.is_overdue || first < me) {
+            return None;
+        }
 
         for (index, says) in roll.member_statements().filter(|&(index, _)| self.is_here(index)) {
             let alone_in_stall = || probe.refutes_complaint(*now, timing.suspect_after, *woke_at);
@@ -110,6 +124,7 @@ impl<'a> ViewPlanner<'a> {
         if !is_my_turn || *now < roll.last.of_members + wait {
             return None;
         }
+        stay.extend(doubtful.iter().filter(|&&index| !self.entry(index).nodes.is_empty()));
         let urgent = stay.len() < size || lost_nodes || roll.renew();
         let passed_over = stay.extract_if(..me, |_| urgent).collect();
 
@@ -117,7 +132,7 @@ impl<'a> ViewPlanner<'a> {
         let hosts = stay.iter().map(|&index| self.entry(index));
         let hosts: Vec<&Host> = hosts.chain(joiners.map(|(_, says)| &says.host)).collect();
         let grows = || match admission {
-            _ if me > 0 => false,
+            _ if me > 0 || !doubtful.is_empty() => false,
             Admission::Open => !hosts.iter().copied().eq(&self.view.hosts),
             Admission::OnlyMany => {
                 4 * hosts.len() >= 5 * size
@@ -125,9 +140,11 @@ impl<'a> ViewPlanner<'a> {
             }
             Admission::Closed => false,
         };
-        // Hosts tend to come back together, and one epoch can take them all.
+        // Hosts tend to come back together, and one epoch can take them all. But a long series of
+        // them is not waited out.
         let gathered = hosts.len() == self.host_state.config.roster.size()
-            || *now >= roll.last.application + timing.quiet;
+            || *now >= roll.last.application + timing.quiet
+            || roll.last.first_ready.is_some_and(|first| *now >= first + timing.stale);
         (urgent || (gathered && grows())).then(|| View {
             epoch: self.view.epoch.next(),
             excluded: self.exclusions(&stay, &passed_over, &hosts),
@@ -195,17 +212,16 @@ impl<'a> ViewPlanner<'a> {
             || self.accusations().any(|(_, whom, why)| (whom, why) == (index, Suspicion::Gone))
     }
 
-    /// How long the roll call must bring no news before going on without the members that have not
-    /// answered. `None` while one of them has a neighbour that does not accuse it: a host that is
-    /// merely busy gets the full `suspect_after` to answer.
-    fn wait_for_absent(&self, here: &BTreeSet<usize>) -> Option<Duration> {
+    /// A member is in doubt while it has a neighbour that does not accuse it: a host that is merely
+    /// busy gets its full time to answer. While one is, so are all that nobody has accused.
+    fn absence(&self, here: &BTreeSet<usize>) -> Absence {
         let (size, timing) = (self.view.hosts.len(), &self.host_state.timing);
         let mut suspicions = BTreeMap::new();
         for (_, accused, suspicion) in self.accusations().filter(|(by, ..)| here.contains(by)) {
             let strongest = suspicions.entry(accused).or_insert(suspicion);
             *strongest = suspicion.max(*strongest);
         }
-        let (mut wait, mut gone) = (Duration::ZERO, 0);
+        let (mut doubtful, mut unaccused, mut gone) = (BTreeSet::new(), BTreeSet::new(), 0);
         for absent in (0..size).filter(|index| !here.contains(index)) {
             if is_replaced(self.host_state, self.view, absent) || self.unfit.contains_key(&absent) {
                 gone += 1;
@@ -213,24 +229,29 @@ impl<'a> ViewPlanner<'a> {
             }
             let vouches = |by| !self.accuses(by, absent) && !self.accuses(absent, by);
             if ring(absent, size).any(|by| here.contains(&by) && vouches(by)) {
-                return None;
+                doubtful.insert(absent);
+                continue;
             }
             match suspicions.get(&absent) {
                 Some(Suspicion::Gone) => gone += 1,
                 Some(Suspicion::Silent | Suspicion::Unreachable) => {}
-                Some(Suspicion::Flaky) | None => wait = timing.quiet,
+                Some(Suspicion::Flaky) | None => _ = unaccused.insert(absent),
             }
         }
+        if !doubtful.is_empty() {
+            doubtful.append(&mut unaccused);
+        }
         let outnumbers = |whole| 2 * here.len() + usize::from(here.contains(&0)) > whole;
-        Some(if outnumbers(size) {
-            wait
+        let wait = if outnumbers(size) {
+            if unaccused.is_empty() { Duration::ZERO } else { timing.quiet }
         } else if here.len() > size - gone - here.len() {
             // This side is a majority only of the hosts that do not seem dead. Wait a little, since
             // a firewall that rejects connections makes each side look dead to the other.
             timing.quiet * 3 / 2
         } else {
             timing.handicap(here.len(), size)
-        })
+        };
+        Absence { wait, doubtful }
     }
 
     /// Evicts the member that is party to the most accusations. Among equals that is the one with the

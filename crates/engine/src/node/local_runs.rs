@@ -16,10 +16,7 @@ use logstep_store::{
 
 use super::{map_output::LocalRuns, node_state::NodeState, runtime::JobRuntime};
 
-/// A slice has at least this much, unless the node's memory is small, since each costs a sync.
-const LEAST_SLICE_BYTES: usize = 4 << 20;
-
-/// It also has at least one in so many of the unsaved bytes, however slow that sync is.
+/// A slice has at least one in so many of the unsaved bytes, however slow a sync is.
 const MOST_SLICES: u64 = 64;
 
 /// The held tasks that this node is to save now, and whether it holds more.
@@ -30,9 +27,7 @@ pub(super) fn tasks_of(slice: Slice, node_state: &NodeState) -> (RangeSet, bool)
         return (RangeSet::default(), !held.is_empty());
     }
     let runs = node_state.map_output.select(&held);
-    let least = LEAST_SLICE_BYTES.min(node_state.budget.map_output / 32) as u64;
-    let in_time = node_state.saving.lock().bytes_in(slice.time).unwrap_or(0);
-    let later = runs.units_beyond(in_time.max(least).max(runs.memory_bytes() / MOST_SLICES));
+    let later = runs.units_beyond(slice.bytes.max(runs.memory_bytes() / MOST_SLICES));
     (held.minus(&later), !later.is_empty())
 }
 

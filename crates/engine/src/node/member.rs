@@ -373,12 +373,10 @@ impl Member<'_> {
             (self.node_state.clone(), self.view.epoch, Awaited::new());
         let (tasks, has_more) = local_runs::tasks_of(slice, &node_state);
         let local_runs = node_state.map_output.select(&tasks);
-        let bytes = local_runs.memory_bytes();
         let tasks = runtime.get().map(|it| it.used(tasks.clone())).unwrap_or_else(|| tasks.into());
         self.save = Awaited { under_way: true, ..awaited };
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
-            let began = Instant::now();
             // A node without the plan has run no task.
             let saved = runtime.get().map(|runtime| {
                 local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
@@ -386,7 +384,6 @@ impl Member<'_> {
             let saved = match saved.transpose() {
                 Ok(saved_runs) => {
                     drop(watched);
-                    node_state.saving.lock().add(bytes, began.elapsed(), has_more);
                     Ok((tasks, saved_runs.unwrap_or_default()))
                 }
                 Err(error) => {

@@ -11,7 +11,6 @@ use logstep_io::sync::Mutex;
 use logstep_net::Endpoint;
 use logstep_protocol::{
     budget::Budget, coordinator::Memory, message::usage::Usage, task_queue::Attempts,
-    throughput::Throughput,
 };
 
 use super::{
@@ -37,8 +36,6 @@ pub struct NodeState {
     pub handovers: HandoverService,
     pub map_output: MapOutputStore,
     pub meter: Meter,
-    /// How fast its saves go.
-    pub saving: Mutex<Throughput>,
     /// What it needs to know of earlier epochs if it leads.
     pub memory: Mutex<Memory>,
     /// Whether a commit has failed here, on the only member, since a phase last earned it another try.
@@ -75,7 +72,6 @@ impl NodeState {
             ),
             map_output: MapOutputStore::new(budget.map_output),
             meter: Meter::default(),
-            saving: Mutex::default(),
             memory: Mutex::default(),
             has_failed_a_commit: AtomicBool::new(false),
             has_discarded_work: AtomicBool::new(false),

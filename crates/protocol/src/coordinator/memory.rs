@@ -9,7 +9,7 @@ use logstep_collective::view::{HostId, View};
 use super::{
     health::Orphans,
     lost_reducers::LostReducers,
-    pacing::{Losses, WaveTimes},
+    pacing::{Losses, Timings},
     second_attempts::SecondAttempts,
 };
 use crate::judge::Speeds;
@@ -22,7 +22,7 @@ pub struct Memory {
     first_epoch: Option<Duration>,
 
     pub(super) losses: Losses,
-    pub(super) wave_times: WaveTimes,
+    pub(super) timings: Timings,
     pub(super) speeds: Speeds,
     pub(super) orphans: Orphans,
     pub(super) lost_reducers: LostReducers,

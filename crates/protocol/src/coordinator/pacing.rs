@@ -13,13 +13,20 @@ use std::{
 use logstep_api::Stage;
 use logstep_timing::{EPOCH_COST, ROUND};
 
-use crate::throughput::Throughput;
-
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
 
 /// About this many waves should fit in the mean time between two losses of a host.
-const WAVES_A_LOSS: u32 = 5;
+const WAVES_A_LOSS: u32 = 3;
+
+/// The same for slices of a save, whose fixed costs are smaller.
+const SLICES_A_LOSS: u32 = 10;
+
+/// Until a slice has been timed, each node writes one in this many of the bytes that it can reduce.
+const FIRST_SLICE: u64 = 64;
+
+/// But no more than this.
+const FIRST_SLICE_BYTES: u64 = 4 << 20;
 
 /// Until a wave of a stage has been timed, a limited wave takes one in this many of the bytes that
 /// are left.
@@ -38,12 +45,21 @@ pub struct Losses(VecDeque<(Duration, BTreeSet<SocketAddr>)>);
 #[derive(Clone, Copy, Debug)]
 pub struct RecentLosses(u32, Duration);
 
-/// How this node's waves have gone, in this epoch and earlier ones.
+/// How the waves and saves that this node has led have gone, in this epoch and earlier ones.
 #[derive(Debug, Default)]
-pub struct WaveTimes {
-    by_stage: BTreeMap<Stage, Throughput>,
-    /// Of the last that ended.
+pub struct Timings {
+    waves: BTreeMap<Stage, Timing>,
+    /// Of the last wave that ended.
     planning: Duration,
+    /// By the bytes of the node that wrote most.
+    slices: Timing,
+}
+
+/// The most telling of the recent pieces of some kind of work.
+#[derive(Clone, Copy, Debug, Default)]
+struct Timing {
+    bytes: u64,
+    took: Duration,
 }
 
 /// Decides when waves are due, and how large they and saves may be, for one epoch.
@@ -52,7 +68,11 @@ pub struct Pacing {
     losses: Option<RecentLosses>,
     /// When this epoch's last wave started.
     last_wave: Option<Duration>,
-    times: WaveTimes,
+    /// Whether it has left work for the next.
+    is_behind: bool,
+    /// When the slice that is under way began, and what each node may write in it.
+    slice: Option<(Duration, u64)>,
+    times: Timings,
 }
 
 /// The most that a wave is to take, though memory would hold more.
@@ -94,17 +114,19 @@ impl Losses {
 }
 
 impl Pacing {
-    pub fn new(save_every: Duration, losses: Option<RecentLosses>, times: WaveTimes) -> Self {
-        Self { save_every, losses, last_wave: None, times }
+    pub fn new(save_every: Duration, losses: Option<RecentLosses>, times: Timings) -> Self {
+        Self { save_every, losses, last_wave: None, is_behind: false, slice: None, times }
     }
 
-    /// Ends the epoch, and with it any wave that is `under_way`.
-    pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> WaveTimes {
+    /// Ends the epoch, and with it any slice, and any wave that is `under_way`.
+    pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> Timings {
         let lasted = now.saturating_sub(self.last_wave.unwrap_or_default());
         let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
         if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
-            // On average, a wave that is cut off is half done.
-            self.times.by_stage.entry(stage).or_default().add(bytes / 2, lasted, true);
+            self.times.waves.entry(stage).or_default().add_unfinished(bytes, lasted);
+        }
+        if let Some((start, bytes)) = self.slice.filter(|it| now - it.0 > self.slice_time(now)) {
+            self.times.slices.add_unfinished(bytes, now - start);
         }
         self.times
     }
@@ -120,8 +142,8 @@ impl Pacing {
     /// Takes a wave that has ended, and how long its planning took.
     pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
         let took = now - self.last_wave.unwrap_or_default();
-        self.times.by_stage.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
-        self.times.planning = planning;
+        self.times.waves.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
+        (self.times.planning, self.is_behind) = (planning, load.is_limited);
     }
 
     /// Whether complete groups are to be reduced now. Waves come more often than saves, since map
@@ -130,17 +152,29 @@ impl Pacing {
     pub fn is_wave_due(&self, waited: Option<Duration>, fullest: u8, now: Duration) -> bool {
         let since_the_last =
             self.last_wave.map_or(now.max(waited.unwrap_or_default()), |start| now - start);
-        fullest >= CROWDED || since_the_last >= self.period(now)
+        self.is_behind || fullest >= CROWDED || since_the_last >= self.period(now)
     }
 
-    /// How long a save should take. One that `is_hurried` is for hosts that may be killed at any moment.
-    pub fn slice_time(&self, is_hurried: bool, now: Duration) -> Duration {
-        if is_hurried { EPOCH_COST } else { self.period(now).max(EPOCH_COST) }
+    /// Gives how much each node is to write in a slice that starts now, among nodes that can each reduce
+    /// `inbox_bytes`. One that `is_hurried` is for hosts that may be killed at any moment.
+    pub fn start_slice(&mut self, is_hurried: bool, inbox_bytes: u64, now: Duration) -> u64 {
+        let time = if is_hurried { EPOCH_COST } else { self.slice_time(now) };
+        let first = FIRST_SLICE_BYTES.min(inbox_bytes / FIRST_SLICE);
+        let bytes = self.times.slices.bytes_in(time).unwrap_or(first);
+        self.slice = Some((now, bytes));
+        bytes
+    }
+
+    /// Takes the most that any node has written in it, and whether some node has more.
+    pub fn handle_slice_end(&mut self, bytes: u64, has_more: bool, now: Duration) {
+        if let Some((start, _)) = self.slice.take() {
+            self.times.slices.add(bytes, now - start, has_more);
+        }
     }
 
     pub fn limit(&self, stage: Stage, now: Duration) -> Option<Limit> {
         let time = self.wave_time(now)?.max(PLANNINGS_A_WAVE * self.times.planning);
-        let bytes = self.times.by_stage.get(&stage).and_then(|it| it.bytes_in(time));
+        let bytes = self.times.waves.get(&stage).and_then(|it| it.bytes_in(time));
         Some(bytes.map_or(Limit::OneIn(FIRST_SHARE), Limit::Bytes))
     }
 
@@ -149,8 +183,38 @@ impl Pacing {
     }
 
     fn wave_time(&self, now: Duration) -> Option<Duration> {
+        self.share_of_a_gap(WAVES_A_LOSS, now)
+    }
+
+    fn slice_time(&self, now: Duration) -> Duration {
+        let in_calm = (self.save_every / 4).max(EPOCH_COST);
+        self.share_of_a_gap(SLICES_A_LOSS, now).map_or(in_calm, |time| time.min(in_calm))
+    }
+
+    /// One of so many `parts` of the mean time between losses.
+    fn share_of_a_gap(&self, parts: u32, now: Duration) -> Option<Duration> {
         let RecentLosses(gaps, before) = self.losses?;
-        Some(((before + now) / gaps / WAVES_A_LOSS).max(ROUND))
+        Some(((before + now) / gaps / parts).max(ROUND))
+    }
+}
+
+impl Timing {
+    /// Fixed costs make small work seem slow. So work that was both smaller and quicker than the last
+    /// counts only if it `was_limited` by [`Self::bytes_in`].
+    fn add(&mut self, bytes: u64, took: Duration, was_limited: bool) {
+        if bytes > 0 && (was_limited || bytes >= self.bytes || took >= self.took) {
+            *self = Self { bytes, took };
+        }
+    }
+
+    /// On average, work that is cut off is half done.
+    fn add_unfinished(&mut self, bytes: u64, lasted: Duration) {
+        self.add(bytes / 2, lasted, true);
+    }
+
+    /// How many bytes should take this long, if any have been timed.
+    fn bytes_in(self, time: Duration) -> Option<u64> {
+        (self.bytes > 0).then(|| (self.bytes as f64 * time.div_duration_f64(self.took)) as u64)
     }
 }
 
@@ -183,7 +247,7 @@ mod tests {
     }
 
     /// That of an epoch which follows a loss, half a minute after the one before.
-    fn after_two_losses(times: WaveTimes) -> Pacing {
+    fn after_two_losses(times: Timings) -> Pacing {
         Pacing::new(seconds(60), Some(RecentLosses(1, seconds(30))), times)
     }
 
@@ -191,14 +255,14 @@ mod tests {
     fn waves_and_saves_are_short_only_while_hosts_are_lost_often() {
         let host = SocketAddr::from(([10, 0, 0, 1], 1));
         let mut losses = Losses::default();
-        for (at, limit, slice) in [(100, None, 15), (130, Some(Limit::OneIn(8)), 6)] {
+        for (at, limit, slice) in [(100, None, 15), (130, Some(Limit::OneIn(8)), 3)] {
             losses.add(seconds(at), [host].into());
-            let pacing = Pacing::new(seconds(60), losses.recent(seconds(at)), WaveTimes::default());
+            let pacing = Pacing::new(seconds(60), losses.recent(seconds(at)), Timings::default());
             assert_eq!(pacing.limit(STAGE, Duration::ZERO), limit);
-            assert_eq!(pacing.is_wave_due(Some(seconds(6)), 0, Duration::ZERO), limit.is_some());
-            assert_eq!(pacing.slice_time(false, Duration::ZERO), seconds(slice));
+            assert_eq!(pacing.is_wave_due(Some(seconds(10)), 0, Duration::ZERO), limit.is_some());
+            assert_eq!(pacing.slice_time(Duration::ZERO), seconds(slice));
         }
-        let mut pacing = after_two_losses(WaveTimes::default());
+        let mut pacing = after_two_losses(Timings::default());
         pacing.handle_wave_start(seconds(3600 - 14));
         assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
         losses.handle_exclusions(&[host].into());
@@ -208,11 +272,22 @@ mod tests {
     #[test]
     fn the_next_epoch_sizes_its_waves_by_those_that_ended_or_were_cut_off() {
         let load = Load { stage: STAGE, bytes: 1000, is_limited: false };
-        let mut pacing = after_two_losses(WaveTimes::default());
+        let mut pacing = after_two_losses(Timings::default());
         pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
         let pacing = after_two_losses(pacing.retire(None, seconds(2)));
-        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(3000)));
-        let pacing = after_two_losses(pacing.retire(Some(load), seconds(24)));
-        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(125)));
+        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(5000)));
+        let pacing = after_two_losses(pacing.retire(Some(load), seconds(20)));
+        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(250)));
+    }
+
+    #[test]
+    fn so_it_does_its_slices() {
+        let mut pacing = after_two_losses(Timings::default());
+        assert_eq!(pacing.start_slice(false, 6400, Duration::ZERO), 100);
+        pacing.handle_slice_end(100, true, seconds(1));
+        let mut pacing = after_two_losses(pacing.retire(None, seconds(1)));
+        assert_eq!(pacing.start_slice(false, 6400, Duration::ZERO), 300);
+        let mut pacing = after_two_losses(pacing.retire(None, seconds(6)));
+        assert_eq!(pacing.start_slice(false, 6400, Duration::ZERO), 75);
     }
 }

@@ -9,6 +9,7 @@ use logstep_store::ranges::RangeSet;
 
 use super::Levels;
 use crate::{
+    file_names::is_pack,
     members::Members,
     message::{answer::SaveAnswers, orders::WriteId},
     saved::files::Change,
@@ -54,6 +55,15 @@ pub enum Saved {
     AuditFailed,
 }
 
+impl Saved {
+    /// The most that one node has written for it. Spills were on storage before.
+    pub fn most_written(&self) -> u64 {
+        let Self::Durable(Change::Mapped { saved_runs, .. }) = self else { return 0 };
+        let written = saved_runs.pieces.iter().filter(|piece| is_pack(&piece.run.file));
+        written.map(|piece| piece.run.bytes).max().unwrap_or(0)
+    }
+}
+
 impl Saves {
     pub fn new(every: Duration) -> Self {
         Self { every, state: State::Idle }
@@ -61,6 +71,11 @@ impl Saves {
 
     pub fn is_under_way(&self) -> bool {
         matches!(self.state, State::UnderWay(_))
+    }
+
+    /// Whether the last one has left tasks for the next.
+    pub fn has_more(&self) -> bool {
+        matches!(self.state, State::HasMore)
     }
 
     /// Whether a save may start. Silent nodes cannot save, so their tasks stay overdue. A full
@@ -77,7 +92,7 @@ impl Saves {
 
     /// Whether one is due, if the oldest unsaved task has `waited` so long.
     pub fn is_due(&self, waited: Option<Duration>) -> bool {
-        matches!(self.state, State::HasMore) || waited.is_some_and(|waited| waited >= self.every)
+        self.has_more() || waited.is_some_and(|waited| waited >= self.every)
     }
 
     pub fn start(&mut self, id: WriteId, sequence: u64, tasks: RangeSet, is_for_leavers: bool) {

@@ -12,7 +12,7 @@ use logstep_timing::LONGEST_TICK;
 use super::{
     HostStatus, Memory, Renewal,
     health::Health,
-    pacing::{RecentLosses, WaveTimes},
+    pacing::{RecentLosses, Timings},
     second_attempts::SecondAttempts,
 };
 use crate::{
@@ -30,7 +30,7 @@ pub struct Vigil {
     pub(super) members: Members,
     pub(super) health: Health,
     pub(super) losses: Option<RecentLosses>,
-    pub(super) wave_times: WaveTimes,
+    pub(super) timings: Timings,
     pub(super) second_attempts: SecondAttempts,
     unsaved: Unsaved,
     is_asked_to_stop: bool,
@@ -56,7 +56,7 @@ impl Vigil {
             members,
             health,
             losses: memory.losses.recent(now),
-            wave_times: mem::take(&mut memory.wave_times),
+            timings: mem::take(&mut memory.timings),
             second_attempts,
             unsaved: Unsaved::Unknown,
             is_asked_to_stop: false,
@@ -66,7 +66,7 @@ impl Vigil {
     /// Ends the epoch, and leaves what the next leader on this node is to know.
     pub fn retire(self, memory: &mut Memory) {
         self.health.retire(memory);
-        (memory.wave_times, memory.second_attempts) = (self.wave_times, self.second_attempts);
+        (memory.timings, memory.second_attempts) = (self.timings, self.second_attempts);
     }
 
     /// Takes the status of the leader's host.

@@ -93,8 +93,8 @@ pub struct Pace {
 /// How much of their unsaved work nodes are to write in one save.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Slice {
-    /// Each writes its oldest tasks, as many as should take this long.
-    pub time: Duration,
+    /// Each writes about this much of its oldest tasks' pairs.
+    pub bytes: u64,
     /// Whether only those that are leaving write anything.
     pub is_for_leavers: bool,
 }

@@ -119,7 +119,8 @@ pub fn prepare(
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
     }
 
-    let Planned { plan, dependencies, mut shared, distrusts_cursors, keeps_work, .. } = planned;
+    let Planned { plan, dependencies, mut shared, distrusts_cursors, keeps_work, review, .. } =
+        planned;
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
     }
@@ -144,7 +145,9 @@ pub fn prepare(
         witness,
         data_bytes: plan.data.len(),
         places: dependencies.slots.places(),
+        launch: id,
     };
+    review.map_or(Ok(()), |review| review.write(spec, anchor, id, records))?;
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
     disputes::forget(anchor)?;

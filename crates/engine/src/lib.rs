@@ -28,6 +28,7 @@ pub mod serial;
 mod shared;
 mod state;
 pub mod status;
+pub mod used;
 
 /// The parts that the model checker and the simulators drive directly. They are not for jobs.
 #[doc(hidden)]

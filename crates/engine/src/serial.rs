@@ -36,6 +36,7 @@ use crate::{
     output::{self, checksums::LIST},
     panics, report,
     state::{files, ownership},
+    used,
 };
 
 /// Runs a job in this process, and commits its output.
@@ -55,6 +56,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
 
     let (staging, grave) = (scratch.join("output"), scratch.join("replaced"));
     let done = Serial::new(job.as_ref(), plan, &scratch, options).and_then(|serial| {
+        used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
         let warnings = serial.write(&staging)?;
         commit(spec, &staging, &grave)?;
         report::warn(&warnings);

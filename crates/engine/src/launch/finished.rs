@@ -30,6 +30,7 @@ use crate::{
         plans::{self},
         refusal::refuse,
     },
+    used,
 };
 
 /// Refuses to call a finished `launch` this command's, if the inputs have changed since it was planned.
@@ -192,6 +193,7 @@ pub fn finish(
         }
         if let Ok(Fate::Published) = fate.insert(publish()) {
             shared::sweep(state, &commit_log, &[]);
+            used::sweep(spec, &commit_log, launch.id);
         }
         Ok(())
     };
@@ -217,6 +219,7 @@ fn check_is_unchanged(
 ) -> Result<()> {
     match plan(spec) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
+            refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
             check_sources(spec, commit_log, &planned.plan, excuses)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned, excuses),
@@ -237,6 +240,7 @@ pub(super) fn check_finished(
     excuses: Excuses,
 ) -> Result<()> {
     resume::check_finished(&spec.state, launch, &planned.dependencies, excuses)?;
+    refuse(&spec.state, used::changes_since_finished(spec, launch)?)?;
     if !planned.dependencies.identities.is_empty() {
         let work =
             Work { commit_log, records: commit_log.count()?, launch, tasks: (0..u64::MAX).into() };

@@ -29,6 +29,7 @@ use crate::{
         plans,
         refusal::{differences_in, listed},
     },
+    used::Review,
 };
 
 /// What a launch has to give up.
@@ -146,6 +147,11 @@ fn assess_unfinished(
         tasks = enough.unwrap_or_else(|| (0..u64::MAX).into());
     }
     let kept = without(&tasks)?;
+    if let Some(review) = Review::of(spec, Some(&mut kept.clone()))? {
+        let found = review.reasons_to_overwrite();
+        tasks.add(&(0..if found.is_empty() { 0 } else { u64::MAX }).into());
+        reasons.extend(found);
+    }
     for (source_tasks, differences) in checks::changed(&*spec.job, &plan.sources, &kept, state)? {
         tasks.add(&source_tasks.into());
         reasons.extend(differences);

@@ -33,6 +33,7 @@ use crate::{
         plans::{self, Dependencies},
         refusal::refuse,
     },
+    used::Review,
 };
 
 /// A job as one host has planned it.
@@ -47,6 +48,8 @@ pub(crate) struct Planned {
     pub(super) keeps_work: bool,
     /// It gives up parts of the output that are saved.
     pub(super) drops_parts: bool,
+    /// For a job that is watching.
+    pub(super) review: Option<Review>,
 }
 
 impl Planned {
@@ -93,15 +96,25 @@ impl Planned {
         let repairs = repairs::find(&**job, sources, ledger.as_ref(), &bad, state)?;
         (self.dependencies.repaired, self.distrusts_cursors) =
             (repairs.tasks, repairs.distrusts_cursors);
-        let Some(ledger) = ledger else { return Ok(None) };
-        let parts = ledger.parts().len();
-        let ledger = resume::check(state, ledger, &self.dependencies)?;
+        let parts = ledger.as_ref().map_or(0, |it| it.parts().len());
+        let ledger = ledger.map(|it| resume::check(state, it, &self.dependencies)).transpose()?;
+        let Some(ledger) = self.review_uses(spec, ledger)? else { return Ok(None) };
         self.drops_parts = ledger.parts().len() < parts;
         let (launch, tasks) = (ledger.launch(), ledger.settled_tasks());
         let edits = edits::find(spec, &Work { commit_log, records, launch, tasks }, self)?;
         refuse(state, edits.differences)?;
         self.keeps_work = ledger.has_work();
         Ok(Some(ledger))
+    }
+
+    /// Gives what is left of the saved work by what it has [used](crate::used), or refuses the plan.
+    fn review_uses(&mut self, spec: &JobSpec, mut saved: Option<Ledger>) -> Result<Option<Ledger>> {
+        if let Some(review) = Review::of(spec, saved.as_mut())? {
+            refuse(&spec.state, review.differences.clone())?;
+            self.dependencies.watched_tasks = Some(review.tasks.clone());
+            self.review = Some(review);
+        }
+        Ok(saved)
     }
 }
 
@@ -156,7 +169,8 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         shared.push(SharedFile { name: name.to_owned(), path, stamp, changed_ns, checksum });
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
-    let dependencies = Dependencies { shape, settings, inputs, identities, repaired, slots };
+    let dependencies =
+        Dependencies { shape, settings, inputs, identities, repaired, slots, watched_tasks: None };
     Ok(Planned {
         plan,
         dependencies,
@@ -164,5 +178,6 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         distrusts_cursors: false,
         keeps_work: false,
         drops_parts: false,
+        review: None,
     })
 }

@@ -31,6 +31,9 @@ pub fn check(state: &Path, mut ledger: Ledger, new: &Dependencies) -> Result<Led
     }
     let old = plans::read_dependencies(state, ledger.launch())?;
     ledger.redo(&new.repaired);
+    if let Some(watched) = &new.watched_tasks {
+        ledger.overwrite(&RangeSet::from(0..u64::MAX).minus(watched));
+    }
     check_against(state, ledger, &old, new)
 }
 

@@ -23,6 +23,7 @@ use crate::{
         files::{self, Folders},
         plans::{self, NodePlan, Section},
     },
+    used,
 };
 
 /// All that a node needs to run the job. It exists once the host has loaded the shared files.
@@ -35,6 +36,8 @@ pub struct JobRuntime {
     pub sources: Section,
     /// See [`Loaded::crcs`].
     pub shared_crcs: Vec<u32>,
+    /// For a job that is watching.
+    pub use_table: Option<Arc<used::Table>>,
 }
 
 /// Where the runtime appears, once the host has the shared files.
@@ -141,6 +144,7 @@ impl JobRuntime {
             Folders::with_witness(&files.anchor, &plan.out, witness, files.traffic.clone());
         folders.settle();
         let runtime = Arc::new(Self {
+            use_table: used::Table::of(&node_state.spec, Some((files.anchor.clone(), plan.launch))),
             node_state: node_state.clone(),
             node_context: logstep_api::NodeContext::in_cluster(
                 data,
@@ -158,6 +162,7 @@ impl JobRuntime {
         runtime.node_context.set_items(node_state.items.clone());
         runtime.node_context.set_trust(node_state.spec.options.trust());
         runtime.node_context.set_places(runtime.plan.places.clone());
+        runtime.use_table.iter().for_each(|it| runtime.node_context.set_use_table(it.clone()));
         let logger = node_state.clone();
         runtime.node_context.set_log(move |task, text| {
             logger

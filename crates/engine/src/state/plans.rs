@@ -48,6 +48,9 @@ pub struct NodePlan {
     /// See [`Slots::places`].
     #[serde(default)]
     pub places: Vec<Option<u32>>,
+    /// The launch that it is of.
+    #[serde(default)]
+    pub launch: u64,
 }
 
 /// What the saved work of a launch depends on. Its first leader reads it, and so does a later launch.
@@ -62,6 +65,10 @@ pub struct Dependencies {
     pub repaired: RangeSet,
     #[serde(default)]
     pub slots: Slots,
+    /// Set if it keeps a [table](crate::used) of what its work has used: the tasks whose entries it has
+    /// taken over. It drops any other work, and the output's parts unless these are all numbers.
+    #[serde(default)]
+    pub watched_tasks: Option<RangeSet>,
 }
 
 logstep_protocol::stored!(NodePlan, Dependencies);

@@ -26,6 +26,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
         inputs,
         identities: BTreeMap::new(),
         repaired: RangeSet::default(),
+        watched_tasks: None,
     }
 }
 

@@ -38,6 +38,7 @@ use crate::{
     output::{self, Fate, Filled, Round, Staged, Staging},
     shared,
     state::{cleanup, files, manifests, plans},
+    used,
 };
 
 /// Writes the records of one epoch.
@@ -167,6 +168,7 @@ impl Committer {
 
     fn stage(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {
         let (runtime, view) = (&self.runtime, &self.writer.opening.view);
+        used::check_agreement(&runtime.node_state.spec, self.writer.opening.launch.id)?;
         let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
         let staging = Staging {
             job: runtime.job(),

@@ -1,0 +1,124 @@
+//! The paths that the job's own processes have changed: caches, logs, and files that tasks write.
+//!
+//! A change is written down before it is made. So another node that finds it can tell it from an edit, and
+//! so can a resume, even if the attempt was killed. A path is known by a digest of its real name.
+
+use std::{
+    collections::HashMap,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use logstep_api::Change;
+use logstep_io::{fs, sync::Mutex};
+use logstep_store::storage::refresh;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::journal::{self, Journal};
+use crate::state::files;
+
+pub const EXTENSION: &str = ".changes";
+
+/// A file whose changes weigh so much may have been removed or cut short by the job itself.
+const UNSETTLED: u8 = 2;
+
+/// A node that has no need of others' changes remembers so many of its own.
+const MOST_REMEMBERED: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    path: [u8; 8],
+    change: Change,
+}
+
+logstep_protocol::stored!(Mark);
+
+pub struct Changes {
+    /// Where all nodes write them down. The serial run has no such folder.
+    folder: Option<PathBuf>,
+    working: PathBuf,
+    /// What the known changes of each path weigh together.
+    weights: Mutex<HashMap<[u8; 8], u8>>,
+}
+
+impl Changes {
+    /// It knows of none until it is [refreshed](Self::refresh).
+    pub fn new(folder: Option<PathBuf>, working: &Path) -> Self {
+        Self { folder, working: working.to_owned(), weights: Mutex::default() }
+    }
+
+    /// Notes a change of a real path, and writes it down unless that would say nothing new.
+    pub fn add(&self, real: &Path, change: Change, journal: Option<&mut Journal>) -> Result<()> {
+        let mark = Mark { path: self.digest_of(real), change };
+        let known = self.weights.lock().get(&mark.path).copied();
+        if known.is_some_and(|weight| weight >= UNSETTLED || mark.weight() == 0) {
+            return Ok(());
+        }
+        journal.map_or(Ok(()), |journal| journal.append(&[&mark], false))?;
+        let mut weights = self.weights.lock();
+        if weights.len() >= MOST_REMEMBERED && self.folder.is_some() {
+            weights.clear();
+        }
+        mark.add_to(&mut weights);
+        Ok(())
+    }
+
+    /// Reads what all nodes have written down.
+    pub fn refresh(&self) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        refresh(folder);
+        let paths = files::list(folder, |name| name.ends_with(EXTENSION))
+            .with_context(|| format!("cannot read {}", folder.display()))?;
+        let mut weights = HashMap::new();
+        journal::read_all(&paths, |marks: Vec<Mark>| {
+            marks.iter().for_each(|mark| mark.add_to(&mut weights));
+            Ok(())
+        })?;
+        *self.weights.lock() = weights;
+        Ok(())
+    }
+
+    /// Whether the job has changed a path, what it leads to, or a folder that holds either.
+    pub fn hold(&self, path: &Path) -> bool {
+        self.greatest_weight(path).is_some()
+    }
+
+    /// Whether a file that the job has written may rightly be gone, or shorter.
+    pub fn may_have_undone(&self, path: &Path) -> bool {
+        self.greatest_weight(path).is_some_and(|weight| weight >= UNSETTLED)
+    }
+
+    fn greatest_weight(&self, path: &Path) -> Option<u8> {
+        if self.weights.lock().is_empty() {
+            return None;
+        }
+        let path = self.working.join(path);
+        let name = || Some(fs::resolve(path.parent()?).ok()?.join(path.file_name()?));
+        let (reals, weights) = ([name(), fs::resolve(&path).ok()], self.weights.lock());
+        let holders = reals.iter().flatten().flat_map(|real| real.ancestors());
+        holders.filter_map(|it| weights.get(&self.digest_of(it)).copied()).max()
+    }
+
+    /// It stays the same if the working folder is moved.
+    fn digest_of(&self, real: &Path) -> [u8; 8] {
+        xxh3_64(real.strip_prefix(&self.working).unwrap_or(real).as_os_str().as_bytes())
+            .to_le_bytes()
+    }
+}
+
+impl Mark {
+    fn weight(&self) -> u8 {
+        match self.change {
+            Change::Append => 0,
+            Change::Write => 1,
+            Change::Update | Change::Remove => UNSETTLED,
+        }
+    }
+
+    fn add_to(&self, weights: &mut HashMap<[u8; 8], u8>) {
+        let weight = weights.entry(self.path).or_default();
+        *weight = weight.saturating_add(self.weight());
+    }
+}

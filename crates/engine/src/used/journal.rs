@@ -1,0 +1,164 @@
+//! Files that one process appends to, and that others read at any time.
+//!
+//! Each append is a frame: a length, a checksum of that and of the bytes, and the bytes. A frame that a
+//! crash has cut short is the last of its file, and no saved work depends on it.
+
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail};
+use logstep_api::parallel;
+use logstep_io::fs::{self, File};
+use logstep_protocol::stored::{self, Stored};
+use logstep_store::{anchor::Anchor, storage::patiently};
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+const HEADER_BYTES: usize = 16;
+
+/// A node goes on in a new file after so much, which bounds the memory of those who read.
+const FILE_BYTES: u64 = 8 << 20;
+const FILES_AT_ONCE: usize = 16;
+
+/// The files of one node in a folder. It makes none until it has something to say.
+pub struct Journal {
+    anchor: Anchor,
+    folder: PathBuf,
+    extension: &'static str,
+    /// The one that is being appended to, with its size.
+    current: Option<(PathBuf, u64)>,
+    unsynced: Vec<PathBuf>,
+    has_unsynced_name: bool,
+}
+
+impl Journal {
+    pub fn new(anchor: Anchor, folder: PathBuf, extension: &'static str) -> Self {
+        Self {
+            anchor,
+            folder,
+            extension,
+            current: None,
+            unsynced: Vec::new(),
+            has_unsynced_name: false,
+        }
+    }
+
+    /// Other hosts can read it on return, since the file is closed. It is durable if it `syncs`, and so
+    /// is all before it.
+    pub fn append(&mut self, values: &[impl Serialize], syncs: bool) -> Result<()> {
+        if !values.is_empty() {
+            let frame = frame(values)?;
+            self.write(&frame, syncs)
+                .with_context(|| format!("cannot write in {}", self.folder.display()))?;
+        }
+        if syncs {
+            self.sync().with_context(|| format!("cannot write in {}", self.folder.display()))?;
+        }
+        Ok(())
+    }
+
+    /// After a failure nothing is known of the file's end, so the next write starts another.
+    fn write(&mut self, frame: &[u8], syncs: bool) -> io::Result<()> {
+        let (file, path, bytes) = match self.current.take().filter(|it| it.1 < FILE_BYTES) {
+            Some((path, bytes)) => (File::options().write(true).open(&path)?, path, bytes),
+            None => {
+                let path =
+                    self.folder.join(format!("{:016x}{}", fastrand::u64(..), self.extension));
+                self.has_unsynced_name = true;
+                (self.anchor.create_new(&path)?, path, 0)
+            }
+        };
+        file.write_all_at(frame, bytes)?;
+        self.unsynced.retain(|it| *it != path);
+        match syncs {
+            true => file.sync_all()?,
+            false => self.unsynced.push(path.clone()),
+        }
+        self.current = Some((path, bytes + frame.len() as u64));
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        while let Some(path) = self.unsynced.pop() {
+            File::options().write(true).open(path)?.sync_all()?;
+        }
+        if self.has_unsynced_name {
+            self.anchor.sync_dir(&self.folder)?;
+            self.has_unsynced_name = false;
+        }
+        Ok(())
+    }
+}
+
+pub fn frame(value: &(impl Serialize + ?Sized)) -> Result<Vec<u8>> {
+    let bytes = stored::encode(value)?;
+    let length = (bytes.len() as u32).to_le_bytes();
+    let sums =
+        [&crc32fast::hash(&length).to_le_bytes()[..], &xxh3_64(&bytes).to_le_bytes()].concat();
+    Ok([&length[..], &sums, &bytes].concat())
+}
+
+/// Makes a whole file appear at once, and durably, unless another has come first.
+pub fn create(anchor: &Anchor, path: &Path, bytes: &[u8]) -> Result<()> {
+    let create = || {
+        let draft = path.with_added_extension(format!("{:016x}", fastrand::u64(..)));
+        let file = anchor.create_new(&draft)?;
+        // The head has digests of variables, from which a short secret could be guessed.
+        _ = file.set_mode(0o600);
+        let written = file.write_all_at(bytes, 0).and_then(|()| file.sync_all());
+        drop(file);
+        let linked = written.and_then(|()| fs::hard_link(&draft, path));
+        _ = fs::remove_file(&draft);
+        match linked {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => path.parent().map_or(Ok(()), |folder| anchor.sync_dir(folder)),
+        }
+    };
+    patiently(create).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The frames of a file, if it is there.
+pub fn read(path: &Path) -> Result<Option<Vec<Vec<u8>>>> {
+    let bytes = match patiently(|| fs::read(path)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let (mut frames, mut rest) = (Vec::new(), &bytes[..]);
+    while let Some((header, after)) = rest.split_first_chunk::<HEADER_BYTES>() {
+        let [length, length_sum, ..] = *header.as_chunks::<4>().0 else { break };
+        let has_length = crc32fast::hash(&length).to_le_bytes() == length_sum;
+        match after.split_at_checked(u32::from_le_bytes(length) as usize) {
+            None if has_length => break,
+            Some((frame, next)) if has_length && xxh3_64(frame).to_le_bytes() == header[8..] => {
+                frames.push(frame.to_vec());
+                rest = next;
+            }
+            // After a crash, a file may have its new size and zeros for its last bytes.
+            _ if rest.ends_with(&[0; HEADER_BYTES]) => break,
+            _ => bail!(Damaged(path.to_owned())),
+        }
+    }
+    Ok(Some(frames))
+}
+
+/// Gives `take` the values of each frame of some files, in order.
+pub fn read_all<T: Stored>(
+    paths: &[PathBuf],
+    mut take: impl FnMut(Vec<T>) -> Result<()>,
+) -> Result<()> {
+    for some in paths.chunks(FILES_AT_ONCE) {
+        for (path, frames) in some.iter().zip(parallel::map(some, |path| read(path))) {
+            let frames = frames?.ok_or(io::Error::from(ErrorKind::NotFound));
+            let frames = frames.with_context(|| format!("cannot read {}", path.display()))?;
+            frames.iter().try_for_each(|frame| take(stored::decode(frame)?))?;
+        }
+    }
+    Ok(())
+}
+
+/// What the saved work has used is then no longer known.
+#[derive(Debug, thiserror::Error)]
+#[error("{}, which says what the job's tasks have used, is damaged", .0.display())]
+pub struct Damaged(PathBuf);

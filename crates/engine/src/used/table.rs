@@ -1,0 +1,221 @@
+//! One node's part of the table.
+
+use std::{
+    collections::HashMap,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::{Aspect, Change, Environment, Use, UseTable, Version};
+use logstep_io::{fs, sync::Mutex};
+use logstep_protocol::stored;
+use logstep_store::{anchor::Anchor, storage::until_seen};
+
+use super::{
+    Comparer, ENVIRONMENT, Entry, MOST_COMMON_ENTRIES, USES, changes, first_path, is_closer_look,
+    journal::{self, Journal},
+    launch_folder, read_head, work_folder,
+};
+use crate::JobSpec;
+
+type Key = (PathBuf, Aspect);
+
+/// Holds a node's attempts to one version of each path. It touches no storage before the first call.
+pub(crate) struct Table {
+    spec: JobSpec,
+    /// The serial run has no state folder, and keeps its table in memory.
+    launch: Option<(Anchor, u64)>,
+    opened: Mutex<Option<Arc<Opened>>>,
+}
+
+struct Opened {
+    comparer: Comparer,
+    environment: Option<Arc<Environment>>,
+    entries: Mutex<Entries>,
+    /// It has a lock of its own, since a process waits while its change is written down.
+    changes: Mutex<Option<Journal>>,
+}
+
+#[derive(Default)]
+struct Entries {
+    known: HashMap<Key, Entry>,
+    unsynced: Vec<Entry>,
+    journal: Option<Journal>,
+    /// Whether those of the first mapper are known, and those of the first reducer.
+    has_first: [bool; 2],
+}
+
+impl Table {
+    /// That of a job that is watching.
+    pub fn of(spec: &JobSpec, launch: Option<(Anchor, u64)>) -> Option<Arc<Self>> {
+        spec.job.watching()?;
+        Some(Arc::new(Self { spec: spec.clone(), launch, opened: Mutex::default() }))
+    }
+
+    /// Makes all that has been noted durable. No work may be saved before that.
+    pub fn sync(&self) -> Result<()> {
+        let Some(opened) = self.opened.lock().clone() else { return Ok(()) };
+        if let Some(journal) = &mut *opened.changes.lock() {
+            journal.append(&[(); 0], true)?;
+        }
+        let Entries { unsynced, journal, .. } = &mut *opened.entries.lock();
+        journal.as_mut().map_or(Ok(()), |journal| journal.append(unsynced, true))?;
+        unsynced.clear();
+        Ok(())
+    }
+
+    fn open(&self) -> Result<Arc<Opened>> {
+        let mut slot = self.opened.lock();
+        if let Some(opened) = &*slot {
+            return Ok(opened.clone());
+        }
+        let (spec, trust) = (&self.spec, self.spec.options.trust().for_later_changes());
+        let own = spec.job.watching().and_then(|it| it.environment);
+        let Some((anchor, launch)) = &self.launch else {
+            let (comparer, environment) = (Comparer::new(spec, trust, None)?, own.map(Arc::new));
+            let opened =
+                Opened { comparer, environment, entries: <_>::default(), changes: <_>::default() };
+            return Ok(slot.insert(Arc::new(opened)).clone());
+        };
+        let work = read_head(&spec.state, *launch)?.work;
+        let path = work_folder(&spec.state, work).join(ENVIRONMENT);
+        let load = |_| {
+            let found = until_seen(|| Environment::load(&path))?.map(Arc::new);
+            let found = found.ok_or(io::Error::from(io::ErrorKind::NotFound));
+            found.with_context(|| format!("cannot read {}", path.display()))
+        };
+        let journal = |folder, extension| Some(Journal::new(anchor.clone(), folder, extension));
+        let entries = journal(launch_folder(&spec.state, *launch), USES);
+        let opened = Opened {
+            comparer: Comparer::new(spec, trust, Some(work))?,
+            environment: own.map(load).transpose()?,
+            entries: Mutex::new(Entries { journal: entries, ..Entries::default() }),
+            changes: Mutex::new(journal(work_folder(&spec.state, work), changes::EXTENSION)),
+        };
+        Ok(slot.insert(Arc::new(opened)).clone())
+    }
+
+    /// The entries of the launch's first attempt to succeed. They are these `own` if that is this one.
+    fn first_entries(&self, own: &[Entry], is_of_reducer: bool) -> Result<Vec<Entry>> {
+        let Some((anchor, launch)) = &self.launch else { return Ok(Vec::new()) };
+        let path = first_path(&launch_folder(&self.spec.state, *launch), is_of_reducer);
+        let frames = match journal::read(&path)? {
+            Some(frames) => frames,
+            None => {
+                journal::create(
+                    anchor,
+                    &path,
+                    &journal::frame(&own[..own.len().min(MOST_COMMON_ENTRIES)])?,
+                )?;
+                let found = until_seen(|| journal::read(&path))?;
+                found.with_context(|| format!("{} has vanished", path.display()))?
+            }
+        };
+        Ok(frames.iter().map(|it| stored::decode(it)).collect::<Result<Vec<Vec<_>>>>()?.concat())
+    }
+}
+
+impl UseTable for Table {
+    fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
+        let opened = self.open()?;
+        let mut entries = opened.entries.lock();
+        let mut new = opened.select_new(&entries.known, uses, is_of_reducer)?;
+        if !entries.has_first[usize::from(is_of_reducer)] {
+            for first in self.first_entries(&new, is_of_reducer)? {
+                entries.known.entry(key_of(&first.used)).or_insert(first);
+            }
+            entries.has_first[usize::from(is_of_reducer)] = true;
+            let uses = new.into_iter().map(|it| it.used).collect();
+            new = opened.select_new(&entries.known, uses, is_of_reducer)?;
+        }
+        // What is forgotten is on storage, where the leader will compare it.
+        if entries.known.len() > 2 * MOST_COMMON_ENTRIES && entries.journal.is_some() {
+            (entries.known, entries.has_first) = <_>::default();
+        }
+        entries.known.extend(new.iter().map(|entry| (key_of(&entry.used), entry.clone())));
+        if entries.journal.is_some() {
+            entries.unsynced.extend(new);
+        }
+        drop(entries);
+        // Mappers sync once for a batch of tasks.
+        if is_of_reducer { self.sync() } else { Ok(()) }
+    }
+
+    fn note_change(&self, path: &Path, change: Change) -> Result<()> {
+        if change == Change::Update { Ok(()) } else { self.open()?.add_change(path, change) }
+    }
+
+    fn environment(&self) -> Result<Option<Arc<Environment>>> {
+        Ok(self.open()?.environment.clone())
+    }
+}
+
+impl Opened {
+    /// The entries that one attempt's uses add to the `known` ones, unless they contradict those or each other.
+    fn select_new(
+        &self,
+        known: &HashMap<Key, Entry>,
+        uses: Vec<Use>,
+        is_of_reducer: bool,
+    ) -> Result<Vec<Entry>> {
+        let mut new = HashMap::<Key, Entry>::new();
+        for used in uses {
+            let key = key_of(&used);
+            let Some(earlier) = new.get(&key).or_else(|| known.get(&key)) else {
+                if self.is_to_be_compared(&used)? {
+                    new.insert(key, Entry { used, is_of_reducer });
+                }
+                continue;
+            };
+            if !self.comparer.is_listing_of_working_folder(&used)
+                && let Some(difference) = self.comparer.difference(&earlier.used, &used.version)?
+            {
+                bail!(
+                    "{difference}. It has changed while the job ran, or it differs between hosts. If the \
+                     answer does not depend on it, give --host-path"
+                );
+            }
+            let was_of_reducer = earlier.is_of_reducer;
+            let says_more =
+                is_closer_look(&used, &earlier.used) || was_of_reducer && !is_of_reducer;
+            if says_more && self.is_to_be_compared(&used)? {
+                new.insert(key, Entry { used, is_of_reducer: is_of_reducer && was_of_reducer });
+            }
+        }
+        Ok(new.into_values().collect())
+    }
+
+    /// For a use that is not yet in the table.
+    fn is_to_be_compared(&self, used @ Use { path, version }: &Use) -> Result<bool> {
+        let Comparer { output, working, .. } = &self.comparer;
+        if *version == Version::Updated {
+            // No attempt has left it alone, so it is for the tasks to write.
+            let real = fs::resolve(working.join(path))
+                .with_context(|| format!("cannot read {}", used.name()))?;
+            return self.add_change(&real, Change::Update).map(|()| false);
+        }
+        // A look at what is absent may have been for the output, but it costs a resume nothing.
+        if *version == Version::Absent || !self.comparer.is_output(path) {
+            return Ok(true);
+        }
+        let is_old = fs::resolve(working.join(path)).is_ok_and(|real| real.starts_with(output));
+        ensure!(
+            !(is_old && matches!(version, Version::File { is_read: true, .. })),
+            "--overwrite would delete the input {} with the old output {}: copy it elsewhere first, or \
+             choose another --output",
+            used.name(),
+            output.display()
+        );
+        Ok(false)
+    }
+
+    fn add_change(&self, real: &Path, change: Change) -> Result<()> {
+        self.comparer.changes.add(real, change, self.changes.lock().as_mut())
+    }
+}
+
+fn key_of(used: &Use) -> Key {
+    (used.path.clone(), used.version.aspect())
+}

@@ -1,0 +1,135 @@
+//! Nodes' tables on one state folder. The tests on real processes cover resumes.
+
+use std::{fs, sync::Arc};
+
+use clap::{Args, Command, FromArgMatches};
+use logstep_api::{
+    Change, Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId, UseTable, Watching,
+};
+use logstep_launcher::options::ClusterOptions;
+use logstep_store::anchor::Anchor;
+use tempfile::TempDir;
+
+use super::*;
+
+const LAUNCH: u64 = 7;
+
+struct Watched;
+
+impl Job for Watched {
+    fn settings(&self) -> Vec<Setting> {
+        Vec::new()
+    }
+
+    fn watching(&self) -> Option<Watching> {
+        Some(Watching { is_watched: true, ..Watching::default() })
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        Ok(Plan::new(0))
+    }
+
+    fn map(&self, _: TaskId, _: &mut dyn Emit, _: &Context) -> Result<()> {
+        Ok(())
+    }
+
+    fn reduce(&self, _: &mut Pairs, _: &mut Part, _: &Context) -> Result<()> {
+        Ok(())
+    }
+}
+
+struct Cluster {
+    folder: TempDir,
+    spec: JobSpec,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let matches = ClusterOptions::augment_args(Command::new("job")).get_matches_from(["job"]);
+        let options = ClusterOptions::from_arg_matches(&matches).unwrap();
+        let spec = JobSpec::new(Arc::new(Watched), &folder.path().join("out"), &options).unwrap();
+        fs::create_dir(&spec.state).unwrap();
+        Review::default().write(&spec, &Anchor::new(&spec.state), LAUNCH, 0).unwrap();
+        Self { folder, spec }
+    }
+
+    fn node(&self) -> Arc<Table> {
+        Table::of(&self.spec, Some((Anchor::new(&self.spec.state), LAUNCH))).unwrap()
+    }
+
+    /// Has a node note an attempt that has found some paths as they are paired.
+    fn attempt(&self, node: &Table, found: &[(&str, Version)]) -> Result<()> {
+        let used = |(name, version): &(&str, Version)| Use {
+            path: self.folder.path().join(name),
+            version: version.clone(),
+        };
+        node.note_uses(found.iter().map(used).collect(), false).and_then(|()| node.sync())
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        files::list(&launch_folder(&self.spec.state, LAUNCH), |name| name.ends_with(USES)).unwrap()
+    }
+}
+
+#[test]
+fn nodes_that_use_what_the_first_has_used_write_nothing_and_must_agree_with_it() {
+    let cluster = Cluster::new();
+    for _ in 0..5 {
+        cluster.attempt(&cluster.node(), &[("a", Version::Absent)]).unwrap();
+    }
+    assert_eq!(cluster.files().len(), 1);
+    let odd = cluster.node();
+    let error =
+        cluster.attempt(&odd, &[("b", Version::Absent), ("a", Version::Folder)]).unwrap_err();
+    assert!(error.to_string().contains("/a was absent, and is now a folder"), "{error}");
+    cluster.attempt(&odd, &[("b", Version::Folder)]).expect("the failed attempt has added nothing");
+    check_agreement(&cluster.spec, LAUNCH).unwrap();
+}
+
+#[test]
+fn two_versions_that_no_node_has_both_seen_are_found_before_the_output_is_made() {
+    let cluster = Cluster::new();
+    cluster.attempt(&cluster.node(), &[("a", Version::Absent)]).unwrap();
+    cluster.attempt(&cluster.node(), &[("rare", Version::Absent)]).unwrap();
+    cluster.attempt(&cluster.node(), &[("rare", Version::Folder)]).unwrap();
+    let error = check_agreement(&cluster.spec, LAUNCH).unwrap_err();
+    assert!(error.to_string().contains("/rare was"), "{error}");
+}
+
+#[test]
+fn what_another_node_has_changed_is_not_compared() {
+    let (cluster, listing) = (Cluster::new(), |names: &[&str]| {
+        Version::Listing(names.iter().map(OsString::from).collect())
+    });
+    let reader = cluster.node();
+    cluster.attempt(&reader, &[("d/cache/f", Version::Absent), ("d", listing(&[]))]).unwrap();
+    let cache = fs::canonicalize(&cluster.folder).unwrap().join("d/cache");
+    cluster.node().note_change(&cache, Change::Append).unwrap();
+    cluster
+        .attempt(&reader, &[("d/cache/f", Version::Folder), ("d", listing(&["cache"]))])
+        .unwrap();
+    let error = cluster.attempt(&reader, &[("d", listing(&["cache", "new"]))]).unwrap_err();
+    assert!(error.to_string().contains("/d now has the entry new"), "{error}");
+}
+
+#[test]
+fn a_file_that_is_cut_short_keeps_its_whole_frames_and_any_other_damage_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, [first, second]) =
+        (folder.path().join("f"), ["a", "b"].map(|it| journal::frame(it).unwrap()));
+    let whole = [&first[..], &second].concat();
+    let read = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        journal::read(&path).map(|frames| frames.unwrap().len())
+    };
+    for end in first.len()..whole.len() {
+        assert_eq!(read(&whole[..end]).unwrap(), 1);
+    }
+    assert_eq!(read(&[first.clone(), vec![0; second.len()]].concat()).unwrap(), 1);
+    for place in 0..whole.len() {
+        let mut damaged = whole.clone();
+        damaged[place] ^= 4;
+        assert!(read(&damaged).is_err(), "{place}");
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use crate::{
     allele::Kind,
-    genotype::{Variant, Verdict},
+    genotype::{Call, Class, Variant, Verdict},
     study::Ploidy,
 };
 
@@ -37,17 +37,25 @@ pub struct Filter {
 
 impl Filter {
     /// For the built-in caller.
-    pub const ALL: &[Self] = &[Self::LOW_QUAL, Self::LOW_MQ, Self::STRAND_BIAS, Self::LOW_QD];
+    pub const ALL: &[Self] = &[
+        Self::LOW_QUAL,
+        Self::LOW_MQ,
+        Self::STRAND_BIAS,
+        Self::LOW_QD,
+        Self::IMPRECISE,
+        Self::HETEROPLASMY,
+    ];
 
     /// For bcftools, whose qualities stop growing with depth.
-    pub const WITHOUT_QD: &[Self] = &[Self::LOW_QUAL, Self::LOW_MQ, Self::STRAND_BIAS];
+    pub const WITHOUT_QD: &[Self] =
+        &[Self::LOW_QUAL, Self::LOW_MQ, Self::STRAND_BIAS, Self::HETEROPLASMY];
 
     const LOW_QUAL: Self = Self {
         name: "LowQual",
         description: "QUAL < 5, or a SNP that only one read shows",
         fails: |variant, figures| {
             let is_lone = variant.locus.kind == Kind::Snp && figures.alternate_reads < 2;
-            variant.quality.round() < 5.0 || is_lone
+            variant.has_carriers() && (variant.quality.round() < 5.0 || is_lone)
         },
     };
     const LOW_MQ: Self = Self {
@@ -73,7 +81,19 @@ impl Filter {
     const LOW_QD: Self = Self {
         name: "LowQD",
         description: "QD < 1, where the carriers have 50 reads or more",
-        fails: |_, figures| figures.quality_by_depth < 1.0 && figures.reads >= 50,
+        fails: |variant, figures| {
+            variant.has_carriers() && figures.quality_by_depth < 1.0 && figures.reads >= 50
+        },
+    };
+    const IMPRECISE: Self = Self {
+        name: "Imprecise",
+        description: "No read spans any alternate allele with the repeat that it lies in, so its length is inferred",
+        fails: |variant, _| variant.imprecise_alleles().all(|is_imprecise| is_imprecise),
+    };
+    const HETEROPLASMY: Self = Self {
+        name: "Heteroplasmy",
+        description: "A mitochondrial allele that is in a minority of the reads of every sample that has it: see AD",
+        fails: |variant, _| !variant.has_carriers(),
     };
 
     pub fn rejects(&self, variant: &Variant, figures: &Annotations) -> bool {
@@ -86,7 +106,12 @@ impl Annotations {
     pub fn of(variant: &Variant, verdict: &Verdict) -> Self {
         let (mut reads, mut alternate_reads, mut squares, mut strands) = (0, 0, 0, [[0; 2]; 2]);
         let (mut any_has_reference, mut any_is_haploid) = (false, false);
-        for (class, call) in variant.classes.iter().filter(|(_, call)| call.is_carrier()) {
+        let has_carriers = variant.has_carriers();
+        let counts = |(class, call): &&(Class, Call)| match has_carriers {
+            true => call.is_carrier(),
+            false => class.reads.notable_alleles().next().is_some(),
+        };
+        for (class, call) in variant.classes.iter().filter(counts) {
             any_has_reference |= call.copies().contains(&0);
             any_is_haploid |= call.ploidy != Ploidy::Diploid;
             let of_all = |count: u32| u64::from(count) * u64::from(class.samples);

@@ -59,7 +59,7 @@ pub fn weigh(
     let mut sam = BufWriter::with_capacity(64 << 10, input);
 
     let (fed, parsed) = thread::scope(|scope| {
-        let parser = scope.spawn(|| likelihoods::parse(output, &slice, findings));
+        let parser = scope.spawn(|| likelihoods::parse(output, &slice, origin, findings));
         let feed = || {
             writeln!(sam, "@SQ\tSN:{CONTIG}\tLN:{}", slice.bases.len())?;
             let thinning = sift(&mut |read| {

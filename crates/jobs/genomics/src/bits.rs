@@ -73,6 +73,10 @@ impl<'a> Reader<'a> {
         Ok(value as u32)
     }
 
+    pub fn is_at_end(&self) -> bool {
+        self.position == self.bytes.len() * 8
+    }
+
     #[inline]
     pub fn flag(&mut self) -> Result<bool> {
         Ok(self.fixed(1)? == 1)

@@ -7,10 +7,12 @@ mod codec;
 mod coverage;
 pub mod doubt;
 mod findings;
+pub mod heteroplasmy;
 mod imbalance;
 mod observation;
 mod site;
 mod thinning;
+mod unknown_bases;
 pub mod weight;
 
 use std::ops::Range;
@@ -19,7 +21,7 @@ pub use self::{
     coverage::Coverage,
     findings::Findings,
     observation::{Locus, Observation, Plain},
-    site::{Site, Support, genotype_index, genotypes},
+    site::{Phase, Sighting, Site, Support, genotype_index, genotypes},
     thinning::Thinning,
     weight::Weight,
 };

@@ -5,6 +5,7 @@
 
 mod candidate;
 mod census;
+mod heteroplasmy;
 mod model;
 mod spool;
 mod unreliable;
@@ -25,7 +26,7 @@ pub use self::{
 use self::{census::Census, spool::Spool, unreliable::Judge};
 use crate::{
     allele::{Allele, Kind},
-    evidence::{Evidence, Locus},
+    evidence::{Evidence, Locus, Site},
     grid::{self, Blocks},
     study::Study,
 };
@@ -114,9 +115,14 @@ impl<'a> Genotyper<'a> {
 
     fn load(&mut self, window: u32, sample: usize, bytes: &[u8]) -> Result<()> {
         self.evidence.decode_sites(bytes)?;
-        for (site, allele, decibels) in self.evidence.suggestions() {
-            let position = grid::window_start(window) + u64::from(site.offset);
-            let alleles = self.suggestions.entry((position, site.kind)).or_default();
+        self.evidence.ignore_deleted_unknown_bases(self.genome, window);
+        let position = |site: &Site| grid::window_start(window) + u64::from(site.offset);
+        let mitochondrion = self.study.karyotype.mitochondrion();
+        let sites = self.evidence.sites.iter();
+        let minor = sites.filter(|site| mitochondrion.contains(&position(site)));
+        let minor = minor.flat_map(heteroplasmy::suggestions);
+        for (site, allele, decibels) in self.evidence.suggestions().chain(minor) {
+            let alleles = self.suggestions.entry((position(site), site.kind)).or_default();
             let sum = alleles.entry(allele.clone()).or_default();
             *sum = sum.saturating_add(decibels);
         }
@@ -148,17 +154,17 @@ impl<'a> Genotyper<'a> {
     /// The locus with every allele that is worth genotyping, strongest first, if any is.
     fn shortlist(&self, position: u64, kind: Kind, all: BTreeMap<Allele, u32>) -> Option<Locus> {
         let mut strong: Vec<_> = all.into_iter().filter(|&(_, sum)| sum >= WORTH_A_LOOK).collect();
-        if strong.is_empty() || self.study.targeted(position..position + 1) == 0 {
+        if strong.is_empty() {
             return None;
         }
         strong.sort_by_key(|&(_, sum)| Reverse(sum));
         let decibels: f64 = strong.iter().map(|&(_, sum)| f64::from(sum)).sum();
         let alternates = strong.into_iter().map(|(allele, _)| allele);
         let alleles = [Allele::Reference].into_iter().chain(alternates).collect();
-        let end = self.genome.contig_at(position).span.end.min(position + Locus::CONTEXT);
-        let mut reference = Vec::new();
-        self.genome.fetch(position..end, &mut reference);
-        let locus = Locus::new(position, kind, alleles, reference);
+        let locus = Locus::in_genome(self.genome, position, kind, alleles);
+        if self.study.targeted(locus.extent()) == 0 {
+            return None;
+        }
 
         // Samples that suggest nothing can only speak against it. In a large cohort, most loci are
         // errors that fail this test before any sample has to be asked.
@@ -178,8 +184,9 @@ impl<'a> Genotyper<'a> {
             return Ok(());
         }
         self.spool.for_each(values, |number, bytes| {
-            let (_, sample) = self.spooled[number];
+            let (window, sample) = self.spooled[number];
             self.evidence.decode(bytes)?;
+            self.evidence.ignore_deleted_unknown_bases(self.genome, window);
             censuses.iter_mut().for_each(|census| census.count(sample, &self.evidence, origin));
             Ok(())
         })?;
@@ -189,8 +196,15 @@ impl<'a> Genotyper<'a> {
 
     fn call_batch(&mut self, take: &mut impl FnMut(Variant) -> Result<()>) -> Result<()> {
         let settled = (self.model)(&self.batch, self.study)?;
-        let variants = self.batch.drain(..).zip(settled);
-        variants.filter_map(|(site, genotypes)| Variant::new(site, genotypes?)).try_for_each(take)
+        let mitochondrion = self.study.karyotype.mitochondrion();
+        let variants = self.batch.drain(..).zip(settled).filter_map(|(candidate, genotypes)| {
+            match mitochondrion.contains(&candidate.locus.position) {
+                true => heteroplasmy::variant(candidate, genotypes),
+                false => Variant::new(candidate, genotypes?, &[]),
+            }
+        });
+        // The allele that reached a target may have been dropped.
+        variants.filter(|it| self.study.targeted(it.locus.extent()) > 0).try_for_each(take)
     }
 }
 

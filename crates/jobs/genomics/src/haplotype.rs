@@ -7,7 +7,7 @@
 //!    If several reads fit neither of the best pair, they are assembled too (`divergence`).
 //! 3. The neighbours of the best pair join the haplotypes, and step 2 is repeated. They differ from
 //!    it by one known event, or by one gap that a misfitting read needs (`realignment`).
-//! 4. The pairs are projected onto single sites (`sites`).
+//! 4. The pairs are projected onto single sites (`sites`), whose reads are counted (`support`).
 
 mod alignment;
 mod assembly;
@@ -20,6 +20,7 @@ mod event;
 mod proposals;
 mod realignment;
 mod sites;
+mod support;
 
 use std::ops::Range;
 
@@ -32,7 +33,11 @@ use self::{
     candidates::{Candidates, Excerpt},
     diplotypes::Diplotypes,
 };
-use crate::{errors::ErrorModel, evidence::Site, pile::Pile};
+use crate::{
+    errors::ErrorModel,
+    evidence::{Sighting, Site},
+    pile::Pile,
+};
 
 /// A stretch of the reference whose variants must be weighed together.
 #[derive(Debug, Default)]
@@ -47,12 +52,14 @@ pub struct Window {
     pub assembled: Vec<Vec<Event>>,
     /// Those whose reads may reach into it.
     pub breakpoints: Vec<Breakpoint>,
+    /// Whether a minor allele needs a site even if no genotype may have it.
+    pub is_mitochondrial: bool,
 }
 
 /// What a window's reads came to.
 pub struct Verdict {
-    /// By position.
-    pub sites: Vec<(i32, Site)>,
+    /// By position, each with the reads that tell of its phase.
+    pub sites: Vec<(Site, Vec<Sighting>)>,
     /// The indexes of the reads that best fit a haplotype with a gap, whose mismatches mean nothing.
     pub realigned: Vec<usize>,
     /// Those of them that fit it well.
@@ -114,8 +121,10 @@ impl Window {
             }
             diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
         }
+        let posteriors = diplotypes.posteriors(&candidates.haplotypes);
+        duplication::expose_snps(&mut candidates, &posteriors);
         Verdict {
-            sites: sites::sites(&candidates, &diplotypes, pile, &model.slippage),
+            sites: sites::sites(self, &candidates, &posteriors, pile, &model.slippage),
             realigned: realigned(&candidates, u32::MAX),
             explained: realigned(&candidates, candidates::MISFIT),
         }

@@ -24,7 +24,7 @@ pub struct Options {
     // Gains a VCF without the thinly covered calls outside a panel; no gain in time was measured.
     // Off, because only the user knows the intervals. Give it for exomes and panels. It has no
     // journal entry of its own: see docs/calling.md.
-    /// Call only the variants whose position is in these intervals, with no padding
+    /// Call only the variants that overlap these intervals, with no padding
     #[arg(long, value_name = "BED")]
     pub targets: Option<PathBuf>,
 
@@ -51,8 +51,15 @@ pub struct Options {
     // measured. Turn it on to join samples that were called elsewhere. See journal/reuse.md and
     // journal/cram.md.
     /// Also write each sample's gVCF, in GATK's conventions, to samples/NAME.g.vcf.gz
-    #[arg(long)]
+    #[arg(long, default_value_if("diploid_gvcf", "true", "true"))]
     pub gvcf: bool,
+
+    // Gains gVCFs from which GLnexus keeps the variants of Y, the mitochondrion and men's X. Off,
+    // because VCF gives a haploid site one allele, and GATK and Hail read that. Turn it on for GLnexus.
+    // See journal/gvcf-records.md.
+    /// As --gvcf, but with haploid genotypes written as diploid homozygotes, which GLnexus needs
+    #[arg(long)]
+    pub diploid_gvcf: bool,
 
     // Gains nearly all the CPU time of the old samples: 2.4 to 2.7 s against 35 to 43, for 1,001
     // patients over 100 kb. Off, because only the user can name an earlier output, and vouch for
@@ -69,6 +76,7 @@ impl Options {
         let outputs = [
             Setting::new("--cram", self.cram),
             Setting::new("--gvcf", self.gvcf).for_last_reduce(),
+            Setting::new("--diploid-gvcf", self.diploid_gvcf).for_last_reduce(),
         ];
         self.evidence_settings().into_iter().chain(outputs).collect()
     }

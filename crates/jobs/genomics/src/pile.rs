@@ -29,6 +29,8 @@ pub struct Pile {
     depths: Vec<i16>,
     /// The most that any read reaches to the left of its start, and to the right.
     reach: [i32; 2],
+    /// The reads that it has ever been given.
+    added: u32,
 }
 
 /// One read, or two mates merged.
@@ -48,6 +50,10 @@ pub struct Read {
     /// That of a matching base which is not poor.
     pub quality: u8,
     pub probe: u8,
+    /// [The number](crate::read::Molecule::fragment) that it shares with its mate, and with any duplicates.
+    pub fragment: u32,
+    /// Tells it from every other read near by, even once its index has changed.
+    pub serial: u32,
     /// That of its first poor match.
     poor_quality: u8,
     turn: u16,
@@ -85,6 +91,7 @@ impl Pile {
         }
         let right = span.len() as i32 + i32::from(clips[1]);
         self.reach = [self.reach[0].max(clips[0].into()), self.reach[1].max(right)];
+        self.added = self.added.wrapping_add(1);
         Ok(self.reads.push_mut(Read {
             span,
             clips,
@@ -95,6 +102,8 @@ impl Pile {
             stands_for,
             quality: body.quality,
             probe: body.probe,
+            fragment: envelope.molecule.fragment(),
+            serial: self.added,
             poor_quality: body.poor_matches.quality,
             turn: body.turn,
             parts,
@@ -205,6 +214,23 @@ impl Pile {
         read.place(Marks::new(self.part(read, 1)))
     }
 
+    /// A read's base at `position` unless that is the reference's, and its reported quality. Nothing
+    /// if it has no base there.
+    pub fn base_at(&self, read: &Read, position: i32) -> Option<(Option<u8>, u8)> {
+        let mut deletions =
+            self.gaps(read).map(|(start, gap)| start..start + i32::from(gap.deleted));
+        if !read.span.contains(&position) || deletions.any(|span| span.contains(&position)) {
+            return None;
+        }
+        Some(match self.mismatches(read).find(|it| it.0 == position) {
+            Some((_, call)) => (Some(call.base()), call.quality()),
+            None => {
+                let poor = self.poor_matches(read).find(|it| it.0 == position);
+                (None, poor.map_or(read.quality, |(_, quality)| quality))
+            }
+        })
+    }
+
     /// The positions and the qualities of a read's poor matches.
     pub fn poor_matches(&self, read: &Read) -> impl Iterator<Item = (i32, u8)> + use<'_> {
         read.place(PoorMatches::new(self.part(read, 2), read.poor_quality))
@@ -237,6 +263,12 @@ impl Read {
         let turn = (start + i32::from(self.turn)).min(end);
         let other_end = start + end - turn;
         turn.min(other_end)..turn.max(other_end)
+    }
+
+    /// About how long each of its mates is, if they were merged.
+    pub fn mate_length(&self) -> Option<usize> {
+        let turn = usize::from(self.turn);
+        (self.mate == Mate::Merged).then(|| turn.max(self.span.len().saturating_sub(turn)))
     }
 
     /// Whether its base at `position` counts as read backwards.

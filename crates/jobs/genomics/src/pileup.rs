@@ -4,9 +4,10 @@
 //! from their differences. The error rates are learnt from those differences (`training`). Then a
 //! SNP that stands alone is weighed in its column (`snp`), and anything harder in a window of
 //! haplotypes (`windows`). What is left is saved as strays. Last come the stretches where a
-//! chromosome may be unseen (`shadows`).
+//! chromosome may be unseen (`shadows`), and the links between heterozygotes (`phasing`).
 
 mod indel;
+mod phasing;
 mod shadows;
 mod snp;
 mod training;
@@ -19,6 +20,7 @@ use logstep_align::Genome;
 
 use self::{
     indel::Indel,
+    phasing::Phasing,
     shadows::Shadows,
     snp::{Column, Columns},
     training::Training,
@@ -26,7 +28,7 @@ use self::{
 use crate::{
     allele::{Allele, BASES, Kind},
     errors::ErrorModel,
-    evidence::{Findings, Stray, StrayGap, Thinning},
+    evidence::{Findings, Sighting, Site, Stray, StrayGap, Thinning},
     grid::Regions,
     haplotype::{Event, Verdict},
     pile::Pile,
@@ -48,12 +50,13 @@ pub struct Pileup<'a> {
     training: Training,
     columns: Columns,
     shadows: Shadows,
+    phasing: Phasing,
 }
 
 impl<'a> Pileup<'a> {
     pub fn new(genome: &'a Genome) -> Self {
-        let (origin, pile, done, training, columns, shadows) = Default::default();
-        Self { genome, origin, pile, done, training, columns, shadows }
+        let (origin, pile, done, training, columns, shadows, phasing) = Default::default();
+        Self { genome, origin, pile, done, training, columns, shadows, phasing }
     }
 
     /// Weighs the region at `origin`, whose reads `sift` hands over.
@@ -67,6 +70,7 @@ impl<'a> Pileup<'a> {
         let thinning = sift(&mut |read| self.add(read, findings))?;
         self.weigh_until(REGIONS.size as i32, findings);
         self.pile.drop_before(i32::MAX);
+        self.phasing.finish(&mut findings.sites);
         findings.coverage.settle(thinning);
         findings.doubts = self.shadows.doubts(&findings.coverage);
         Ok(())
@@ -100,9 +104,17 @@ impl<'a> Pileup<'a> {
         let is_new = |start| {
             (span.start == 0 || span.start <= start) && (start < end || end == REGIONS.size as i32)
         };
-        let batch =
-            Batch { pile: &self.pile, columns: &self.columns, indels, model, span: span.clone() };
-        let explained = batch.weigh(findings);
+        // The sites just beyond the region are weighed for their phase alone.
+        let beyond = if end == REGIONS.size as i32 { PADDING } else { 0 };
+        let batch = Batch {
+            pile: &self.pile,
+            columns: &self.columns,
+            indels,
+            model,
+            span: span.start..end + beyond,
+            mitochondrion: findings.mitochondrion_from(self.origin),
+        };
+        let explained = batch.weigh(&mut Results { findings, phasing: &mut self.phasing });
         for (index, read) in
             self.pile.reads.iter().enumerate().filter(|(_, it)| is_new(it.span.start))
         {
@@ -128,25 +140,40 @@ struct Batch<'a> {
     indels: Vec<Indel>,
     model: ErrorModel,
     span: Range<i32>,
+    mitochondrion: Range<i32>,
+}
+
+/// Where a batch's results go.
+struct Results<'a> {
+    findings: &'a mut Findings,
+    phasing: &'a mut Phasing,
+}
+
+impl Results<'_> {
+    fn add_site(&mut self, (site, sightings): (Site, Vec<Sighting>), pile: &Pile) {
+        self.phasing.add(self.findings.sites.len(), &site, &sightings, pile);
+        self.findings.sites.push(site);
+    }
 }
 
 impl Batch<'_> {
     /// Also says of each read whether it fits a haplotype with a gap, which explains any clip.
-    fn weigh(&self, findings: &mut Findings) -> Vec<bool> {
+    fn weigh(&self, results: &mut Results) -> Vec<bool> {
         let mut explained = vec![false; self.pile.reads.len()];
         let snps = self.plausible_snps();
         let mut done = self.span.start;
-        for window in windows::find(self.pile, &self.indels, &snps, &self.model.slippage) {
+        let slippage = &self.model.slippage;
+        for window in windows::find(self.pile, &self.indels, &snps, slippage, &self.mitochondrion) {
             let own = window.span.start.max(done)..window.span.end.min(self.span.end);
             if !own.is_empty() {
-                self.weigh_columns(done..own.start, &snps, findings);
+                self.weigh_columns(done..own.start, &snps, results);
                 let verdict = window.weigh(self.pile, &self.model);
                 verdict.explained.iter().for_each(|&read| explained[read] = true);
-                self.report(verdict, own.clone(), findings);
+                self.report(verdict, own.clone(), results);
                 done = own.end;
             }
         }
-        self.weigh_columns(done..self.span.end, &snps, findings);
+        self.weigh_columns(done..self.span.end, &snps, results);
         explained
     }
 
@@ -154,32 +181,35 @@ impl Batch<'_> {
         let mut snps = Vec::new();
         for column in self.columns.within(self.span.start - PADDING..self.span.end + PADDING) {
             let strengths = column.strengths(self.pile, &self.model.calibration).into_iter();
-            let plausible = strengths.zip(BASES).filter(|&(strength, _)| strength >= PLAUSIBLE);
             let position = column.position();
+            let plausible = strengths.zip(BASES).filter(|&(strength, base)| {
+                strength >= PLAUSIBLE
+                    || (self.mitochondrion.contains(&position)
+                        && column.is_notable(base, self.pile))
+            });
             snps.extend(plausible.map(|(_, base)| Event { position, allele: Allele::Base(base) }));
         }
         snps
     }
 
     /// Weighs a stretch that lies in no window.
-    fn weigh_columns(&self, span: Range<i32>, snps: &[Event], findings: &mut Findings) {
+    fn weigh_columns(&self, span: Range<i32>, snps: &[Event], results: &mut Results) {
         let mut snps = &snps[snps.partition_point(|snp| snp.position < span.start)..];
         for column in self.columns.within(span.clone()) {
             let here = snps.iter().take_while(|snp| snp.position == column.position()).count();
             snps = &snps[here..];
             match here {
-                0 => self.add_strays(column, &[], findings),
-                _ => findings.sites.push(snp::weigh(
-                    self.pile,
-                    column.position(),
-                    &self.model.calibration,
-                )),
+                0 => self.add_strays(column, &[], results.findings),
+                _ => {
+                    let weighed = snp::weigh(self.pile, column.position(), &self.model.calibration);
+                    results.add_site(weighed, self.pile);
+                }
             }
         }
         let first = self.indels.partition_point(|indel| indel.event.position < span.start);
         for indel in self.indels[first..].iter().take_while(|indel| indel.event.position < span.end)
         {
-            findings.stray_gaps.push(StrayGap {
+            results.findings.stray_gaps.push(StrayGap {
                 offset: indel.event.position as u32,
                 change: indel.event.change(),
                 reads: indel.reads,
@@ -189,15 +219,41 @@ impl Batch<'_> {
     }
 
     /// Reports the part of a window that is `own`.
-    fn report(&self, verdict: Verdict, own: Range<i32>, findings: &mut Findings) {
+    fn report(&self, verdict: Verdict, own: Range<i32>, results: &mut Results) {
         let Verdict { sites, realigned, .. } = verdict;
         for column in self.columns.within(own.clone()) {
-            if !sites.iter().any(|(at, site)| (*at, site.kind) == (column.position(), Kind::Snp)) {
-                self.add_strays(column, &realigned, findings);
+            let place = (column.position() as u32, Kind::Snp);
+            if !sites.iter().any(|(site, _)| (site.offset, site.kind) == place) {
+                self.add_strays(column, &realigned, results.findings);
             }
         }
-        let sites = sites.into_iter().filter(|(position, _)| own.contains(position));
-        findings.sites.extend(sites.map(|(_, site)| site));
+        for (site, sightings) in sites {
+            self.uncover_deleted_bases(&site, &sightings, &own, results.findings);
+            if own.contains(&(site.offset as i32)) {
+                results.add_site((site, sightings), self.pile);
+            }
+        }
+    }
+
+    /// A read that ends just past a deletion is aligned into it, without a gap. Its depth there would
+    /// pass for the reference's allele wherever another sample has a variant.
+    fn uncover_deleted_bases(
+        &self,
+        site: &Site,
+        sightings: &[Sighting],
+        own: &Range<i32>,
+        findings: &mut Findings,
+    ) {
+        let (first, genotype) = (site.offset as i32 + 1, site.likeliest().unwrap_or_default());
+        for sighting in sightings.iter().filter(|it| genotype.contains(&it.allele)) {
+            let (read, length) =
+                (&self.pile.reads[sighting.read], site.alleles[sighting.allele].0.deleted());
+            let start = first.max(read.span.start).max(own.start);
+            let end = (first + length as i32).min(read.span.end).min(own.end);
+            if start < end && self.pile.gaps(read).all(|(_, gap)| gap.deleted == 0) {
+                findings.coverage.add(start..end, read.sure, -1);
+            }
+        }
     }
 
     fn add_strays(&self, column: Column, realigned: &[usize], findings: &mut Findings) {

@@ -4,6 +4,7 @@
 //! marking needs, then a body in the format of the caller.
 
 mod adapter;
+mod circle;
 mod envelope;
 mod fragment;
 mod mates;
@@ -18,12 +19,14 @@ use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    circle::Circle,
     envelope::{Envelope, Mate, Molecule},
     fragment::{Fragment, Recipe},
 };
 use crate::fastq;
 
 /// A read as the aligner left it.
+#[derive(Clone, Copy)]
 pub struct Aligned<'a> {
     pub read: fastq::Read<'a>,
     pub hit: Hit<'a>,

@@ -62,6 +62,21 @@ impl Repeat {
     }
 }
 
+/// The length of the best run of matches, if a mismatch cancels three.
+pub fn resemblance(matches: impl Fn(i32) -> bool) -> i32 {
+    const FARTHEST: i32 = 100;
+    let (mut score, mut best, mut length) = (0, 0, 0);
+    for step in 0..FARTHEST {
+        score += if matches(step) { 1 } else { -3 };
+        if score > best {
+            (best, length) = (score, step + 1);
+        } else if score < best - 9 {
+            break;
+        }
+    }
+    length
+}
+
 fn shortest_tract(unit: usize) -> usize {
     if unit == 1 { 6 } else { unit + 7 }
 }

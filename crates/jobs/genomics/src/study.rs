@@ -123,6 +123,11 @@ impl Study {
         self.targets.as_ref().map_or(span.end - span.start, |targets| targets.overlap(span))
     }
 
+    /// Whether a variant whose position is in `span` may reach a target.
+    pub fn needs_evidence(&self, span: Range<u64>) -> bool {
+        self.targeted(span.start..span.end + crate::haplotype::Window::LONGEST as u64) > 0
+    }
+
     /// The parts of `span` that are to be called.
     pub fn targets_within(&self, span: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let whole = self.targets.is_none().then(|| span.clone());

@@ -1,5 +1,7 @@
 //! Turns aligned reads into the pairs of the first shuffle.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use logstep_align::{Alignments, Genome, Simd};
 use logstep_api::{Context, Emit};
@@ -10,7 +12,7 @@ use crate::{
     fastq::Batch,
     grid::{ReadKey, Regions},
     qc::Tally,
-    read::{Aligned, Fragment, Recipe, Written, packed::Packer, plain},
+    read::{Aligned, Circle, Fragment, Recipe, Written, packed::Packer, plain},
 };
 
 /// Emits one lane's reads.
@@ -20,6 +22,7 @@ pub struct Router<'a> {
     genome: &'a Genome,
     simd: Simd,
     fragment: Fragment,
+    circle: Circle<'a>,
     packer: Packer<'a>,
     tally: Tally,
     outlet: Outlet<'a>,
@@ -43,6 +46,7 @@ impl<'a> Router<'a> {
         paired: bool,
         caller: Caller,
         genome: &'a Genome,
+        mitochondrion: Range<u64>,
         out: &'a mut dyn Emit,
     ) -> Self {
         let outlet =
@@ -54,6 +58,7 @@ impl<'a> Router<'a> {
             genome,
             simd: Simd::detect(),
             fragment,
+            circle: Circle::new(genome, mitochondrion),
             packer: Packer::new(genome),
             tally,
             outlet,
@@ -143,6 +148,13 @@ impl<'a> Router<'a> {
 
     #[inline(always)]
     fn emit_packed(&mut self, reads: [Option<&Aligned>; 2]) -> Result<()> {
+        if self.circle.is_near_origin(reads) {
+            for (mut segment, envelope) in self.circle.segments(reads, &mut self.fragment) {
+                let written = self.packer.pack(&mut segment, envelope, &mut self.outlet.value)?;
+                self.outlet.emit(written, None)?;
+            }
+            return Ok(());
+        }
         let sources = self.fragment.sources(reads);
         let segments = match reads {
             [Some(first), Some(second)] => self.fragment.pair([first, second]),

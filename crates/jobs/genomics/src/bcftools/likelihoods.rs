@@ -16,7 +16,8 @@ use crate::{
 };
 
 /// Reads VCF to its end, and keeps what lies in the slice's region once it is left-aligned.
-pub fn parse(vcf: impl Read, slice: &Slice, findings: &mut Findings) -> Result<()> {
+pub fn parse(vcf: impl Read, slice: &Slice, origin: u64, findings: &mut Findings) -> Result<()> {
+    let mitochondrion = findings.mitochondrion_from(origin);
     let (mut vcf, mut line) = (BufReader::with_capacity(64 << 10, vcf), String::new());
     let mut indels: BTreeMap<u32, Vec<Site>> = BTreeMap::new();
     while vcf.read_line(&mut line)? > 0 {
@@ -28,9 +29,13 @@ pub fn parse(vcf: impl Read, slice: &Slice, findings: &mut Findings) -> Result<(
                 findings.coverage.add(offset..offset + 1, true, record.depth as i16);
             }
             for site in record.sites(slice).with_context(unclear)? {
+                let is_heteroplasmic =
+                    mitochondrion.contains(&offset) && site.notable_alleles().next().is_some();
                 match site.kind {
                     Kind::Indel => indels.entry(site.offset).or_default().push(site),
-                    Kind::Snp if strength(&site) < STRAY => findings.strays.extend(strays(&site)),
+                    Kind::Snp if strength(&site) < STRAY && !is_heteroplasmic => {
+                        findings.strays.extend(strays(&site));
+                    }
                     Kind::Snp => findings.sites.push(site),
                 }
             }
@@ -122,7 +127,7 @@ impl<'a> Record<'a> {
                     halved.min(WORST_LIKELIHOOD.into()) as u16;
             }
         }
-        Some(Site { offset, kind, alleles, depth: self.depth, likelihoods, is_lopsided: false })
+        Some(Site { depth: self.depth, ..Site::new(offset, kind, alleles, likelihoods) })
     }
 
     /// One for each allele. INFO's I16 has the reads of the reference's allele and of all others, by
@@ -135,7 +140,7 @@ impl<'a> Record<'a> {
         let support = |(number, (forward, reverse))| {
             let reads = forward + reverse;
             let mapq_squares = (mean_squares[usize::from(number > 0)] * f64::from(reads)) as u32;
-            Support { reads, forward, reverse, mapq_squares }
+            Support { reads, forward, reverse, mapq_squares, is_imprecise: false }
         };
         Some(forward?.into_iter().zip(reverse?).enumerate().map(support).collect())
     }

@@ -60,7 +60,9 @@ impl Finisher<'_> {
         let Self { genome, study, options, crew, cx } = *self;
         let sample = &study.samples[column as usize];
         let mut section = Section::create(&sample.name, cx)?;
-        let gvcf = options.gvcf.then(|| Gvcf::create(sample, study, genome, crew, cx));
+        let gvcf = options
+            .gvcf
+            .then(|| Gvcf::create(sample, study, genome, options.diploid_gvcf, crew, cx));
         let mut gvcf = gvcf.transpose()?;
         let mut depths = baseline::Counter::new(column, study, genome.size());
         let blocks = Blocks::new(study.samples.len());

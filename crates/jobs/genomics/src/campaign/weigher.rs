@@ -35,7 +35,8 @@ impl<'a> Weigher<'a> {
     pub fn new(genome: &'a Genome, study: &'a Study, options: &Options, cx: &'a Context) -> Self {
         let (caller, regions) = (options.caller, options.caller.regions());
         let sieve = Sieve::new(study, caller, options.keep_duplicates);
-        let (pileup, findings) = (Pileup::new(genome), Findings::new(regions.size));
+        let (pileup, findings) =
+            (Pileup::new(genome), Findings::new(regions.size, study.karyotype.mitochondrion()));
         Self { genome, study, caller, cx, sieve, pileup, findings, artefact: None, twins: None }
     }
 
@@ -81,7 +82,7 @@ impl<'a> Weigher<'a> {
         let span = caller.regions().span(region);
         match caller {
             // Its reads still count towards the sample's figures.
-            _ if study.targeted(span.clone()) == 0 => {
+            _ if !study.needs_evidence(span.clone()) => {
                 sieve.sift(region, reads, |_| Ok(())).map(drop)
             }
             Caller::Builtin => {
@@ -100,12 +101,12 @@ impl<'a> Weigher<'a> {
         let Self { study, caller, sieve, findings, artefact, .. } = self;
         let artefact = artefact.get_or_insert_with(|| artefact::Writer::new(sample));
         let (span, mut bytes) = (caller.regions().span(region), Vec::new());
-        if study.targeted(span.clone()) == 0 {
+        if !study.needs_evidence(span.clone()) {
             return Ok(());
         }
         findings.emit(span.start, &sieve.arrivals, |window, evidence| {
             let start = grid::window_start(window);
-            if study.targeted(start..start + WINDOW as u64) == 0 {
+            if !study.needs_evidence(start..start + WINDOW as u64) {
                 return Ok(());
             }
             evidence.encode(&mut bytes);

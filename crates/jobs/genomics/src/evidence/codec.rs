@@ -1,8 +1,11 @@
 //! Evidence as bits: one to two bytes a read, and under two more for each mismatch.
+//!
+//! Saved evidence must decode for good. So what a later version adds goes in a tail, behind a bit that
+//! is 1. A window without a tail ends in bits that are 0, or in none.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-use super::{Evidence, Site, Step, Stray, StrayGap, Support, genotypes, thinning::Level};
+use super::{Evidence, Phase, Site, Step, Stray, StrayGap, Support, genotypes, thinning::Level};
 use crate::{
     allele::{self, Allele, BASES, Kind},
     bits::{Reader, Writer},
@@ -42,12 +45,35 @@ impl Evidence {
                 },
             );
         }
+        if self.sites.iter().any(has_tail) {
+            out.flag(true);
+            self.sites.iter().for_each(|site| write_tail(&mut out, site));
+        }
         out.finish();
     }
 
     /// Becomes the evidence in `bytes`.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<()> {
-        let mut bits = self.decode_head(bytes)?;
+        let bits = self.decode_head(bytes, Layout::Current)?;
+        self.decode_rest(bits)
+    }
+
+    /// As [`decode`](Self::decode), but stops after the sites, which are a small part. They then
+    /// have no phase, and no allele is imprecise.
+    pub fn decode_sites(&mut self, bytes: &[u8]) -> Result<()> {
+        self.decode_head(bytes, Layout::Current).map(drop)
+    }
+
+    /// The evidence in a window of evidence format 1.
+    #[allow(dead_code, reason = "for the archive, once it opens that format")]
+    pub fn from_format_1(bytes: &[u8]) -> Result<Self> {
+        let mut evidence = Self::default();
+        let bits = evidence.decode_head(bytes, Layout::Format1)?;
+        evidence.decode_rest(bits)?;
+        Ok(evidence)
+    }
+
+    fn decode_rest(&mut self, mut bits: Reader) -> Result<()> {
         read_list(&mut bits, &mut self.strays, |bits, offset| {
             let both = bits.fixed(6)? as u8;
             Ok(Stray { offset, base: BASES[usize::from(both & 3)], quality: both & !3 })
@@ -63,21 +89,29 @@ impl Evidence {
                     depth.wrapping_add(if change & 1 == 0 { size.wrapping_add(1) } else { !size });
                 Ok(Step { offset: offset as u16, depth })
             })
-        })
+        })?;
+        if !bits.is_at_end() && bits.flag()? {
+            self.sites.iter_mut().try_for_each(|site| read_tail(&mut bits, site))?;
+        }
+        Ok(())
     }
 
-    /// As [`decode`](Self::decode), but stops after the sites, which are a small part.
-    pub fn decode_sites(&mut self, bytes: &[u8]) -> Result<()> {
-        self.decode_head(bytes).map(drop)
-    }
-
-    fn decode_head<'b>(&mut self, bytes: &'b [u8]) -> Result<Reader<'b>> {
+    fn decode_head<'b>(&mut self, bytes: &'b [u8], layout: Layout) -> Result<Reader<'b>> {
         let mut bits = Reader::new(bytes);
         self.arrivals = bits.number(6)?;
-        read_levels(&mut bits, &mut self.thinning.0)?;
-        read_list(&mut bits, &mut self.sites, read_site)?;
+        if layout == Layout::Current {
+            read_levels(&mut bits, &mut self.thinning.0)?;
+        }
+        read_list(&mut bits, &mut self.sites, |bits, offset| read_site(bits, offset, layout))?;
         Ok(bits)
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Layout {
+    /// Without the levels of thinning, and without a site's `is_lopsided`.
+    Format1,
+    Current,
 }
 
 /// The size of the usual gap between `count` items of a window, as a power of 2.
@@ -150,9 +184,9 @@ fn write_site(out: &mut Writer, site: &Site) {
     site.likelihoods.iter().for_each(|&likelihood| out.number(likelihood.into(), 8));
 }
 
-fn read_site(bits: &mut Reader, offset: u32) -> Result<Site> {
+fn read_site(bits: &mut Reader, offset: u32, layout: Layout) -> Result<Site> {
     let kind = if bits.fixed(1)? == 0 { Kind::Snp } else { Kind::Indel };
-    let is_lopsided = bits.fixed(1)? == 1;
+    let is_lopsided = layout == Layout::Current && bits.flag()?;
     let mut alleles = vec![(Allele::Reference, Support::default())];
     for _ in 0..bits.number(1)? {
         alleles.push((read_allele(bits)?, Support::default()));
@@ -165,8 +199,8 @@ fn read_site(bits: &mut Reader, offset: u32) -> Result<Site> {
         support.mapq_squares =
             (support.known() * BEST_MAPQ_SQUARED).saturating_sub(bits.number(0)?);
     }
-    let mut site = Site { offset, kind, alleles, depth: 0, likelihoods: Vec::new(), is_lopsided };
-    site.depth = site.reads().saturating_add(count(bits, 0)?);
+    let mut site = Site { is_lopsided, ..Site::new(offset, kind, alleles, Vec::new()) };
+    site.depth = site.depth.saturating_add(count(bits, 0)?);
     for _ in genotypes(site.alleles.len() + 1) {
         site.likelihoods.push(count(bits, 8)? as u16);
     }
@@ -175,15 +209,52 @@ fn read_site(bits: &mut Reader, offset: u32) -> Result<Site> {
 
 const BEST_MAPQ_SQUARED: u32 = 60 * 60;
 
+fn has_tail(site: &Site) -> bool {
+    site.phase.is_some() || site.alleles.iter().any(|(_, support)| support.is_imprecise)
+}
+
+fn write_tail(out: &mut Writer, site: &Site) {
+    out.flag(site.phase.is_some());
+    if let Some(Phase { set, alleles }) = site.phase {
+        write_signed(out, set, 8);
+        alleles.iter().for_each(|&allele| out.number(allele, 1));
+    }
+    if site.kind == Kind::Indel {
+        site.alleles[1..].iter().for_each(|(_, support)| out.flag(support.is_imprecise));
+    }
+}
+
+fn read_tail(bits: &mut Reader, site: &mut Site) -> Result<()> {
+    if bits.flag()? {
+        let (set, alleles) = (read_signed(bits, 8)?, [bits.number(1)?, bits.number(1)?]);
+        ensure!(alleles.iter().all(|&it| (it as usize) < site.alleles.len()), "a phase is damaged");
+        site.phase = Some(Phase { set, alleles });
+    }
+    if site.kind == Kind::Indel {
+        for (_, support) in &mut site.alleles[1..] {
+            support.is_imprecise = bits.flag()?;
+        }
+    }
+    Ok(())
+}
+
+fn write_signed(out: &mut Writer, number: i32, order: u32) {
+    out.number(number.unsigned_abs() << 1 | u32::from(number < 0), order);
+}
+
+fn read_signed(bits: &mut Reader, order: u32) -> Result<i32> {
+    let signed = bits.number(order)?;
+    Ok((signed >> 1) as i32 * if signed & 1 == 0 { 1 } else { -1 })
+}
+
 fn write_stray_gap(out: &mut Writer, gap: &StrayGap) {
-    out.number(gap.change.unsigned_abs() << 1 | u32::from(gap.change < 0), 2);
+    write_signed(out, gap.change, 2);
     out.number(gap.reads, 1);
     out.fixed(gap.quality.min(63).into(), 6);
 }
 
 fn read_stray_gap(bits: &mut Reader, offset: u32) -> Result<StrayGap> {
-    let signed = bits.number(2)?;
-    let change = (signed >> 1) as i32 * if signed & 1 == 0 { 1 } else { -1 };
+    let change = read_signed(bits, 2)?;
     let reads = bits.number(1)?.min(0xffff);
     Ok(StrayGap { offset, change, reads, quality: bits.fixed(6)? as u8 })
 }

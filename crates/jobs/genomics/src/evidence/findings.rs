@@ -19,13 +19,24 @@ pub struct Findings {
     pub stray_gaps: Vec<StrayGap>,
     /// Where one chromosome may be unseen. In order, and apart.
     pub doubts: Vec<Range<u32>>,
+    /// In the genome.
+    mitochondrion: Range<u64>,
     evidence: Evidence,
 }
 
 impl Findings {
-    pub fn new(region_size: u64) -> Self {
+    pub fn new(region_size: u64, mitochondrion: Range<u64>) -> Self {
         let (sites, strays, stray_gaps, doubts, evidence) = Default::default();
-        Self { coverage: Coverage::new(region_size), sites, strays, stray_gaps, doubts, evidence }
+        let coverage = Coverage::new(region_size);
+        Self { coverage, sites, strays, stray_gaps, doubts, mitochondrion, evidence }
+    }
+
+    /// The positions, counted from `origin`, at which any [notable](super::heteroplasmy) allele must
+    /// get a site.
+    pub fn mitochondrion_from(&self, origin: u64) -> Range<i32> {
+        let [start, end] = [self.mitochondrion.start, self.mitochondrion.end]
+            .map(|it| (it as i64 - origin as i64).clamp(i32::MIN.into(), i32::MAX.into()) as i32);
+        start..end
     }
 
     /// Hands `emit` each window that has reads, with its number, and makes ready for the next region.

@@ -1,8 +1,13 @@
 //! What a sample's evidence says about the alleles of a whole cohort, at any position.
 
+use std::ops::Range;
+
+use logstep_align::Genome;
 use smallvec::SmallVec;
 
-use super::{Depth, Evidence, Site, Support, Weight, doubt, genotype_index, genotypes, weight};
+use super::{
+    Depth, Evidence, Phase, Site, Support, Weight, doubt, genotype_index, genotypes, weight,
+};
 use crate::{
     allele::{Allele, Kind},
     errors::chance,
@@ -33,6 +38,8 @@ pub struct Observation {
     pub alleles: SmallVec<[(u32, Support); 2]>,
     /// As [`Site::likelihoods`], over the local alleles and one that stands for all the rest.
     pub likelihoods: SmallVec<[u16; 6]>,
+    /// By the alleles' numbers. It holds only if the sample is given that genotype.
+    pub phase: Option<Phase>,
 }
 
 /// All that decides the [`Observation`] of a sample whose reads show only the reference.
@@ -53,6 +60,22 @@ impl Locus {
         let reach = |allele| Repeat::of(allele, after).tract.saturating_sub(allele.deleted()) + 3;
         let reach = indels.map(reach).max().unwrap_or(0) as u32;
         Self { position, kind, alleles, reference, reach }
+    }
+
+    /// The same, with the reference fetched from `genome`.
+    pub fn in_genome(genome: &Genome, position: u64, kind: Kind, alleles: Vec<Allele>) -> Self {
+        let end = genome.contig_at(position).span.end.min(position + Self::CONTEXT);
+        let mut reference = Vec::new();
+        genome.fetch(position..end, &mut reference);
+        Self::new(position, kind, alleles, reference)
+    }
+
+    /// Its position, those that its alleles delete, and the rest of any repeat whose length they change.
+    pub fn extent(&self) -> Range<u64> {
+        let after = self.reference.get(1..).unwrap_or_default();
+        let indels = self.alleles.iter().filter(|allele| allele.change() != 0);
+        let lengths = indels.map(|allele| Repeat::of(allele, after).tract.max(allele.deleted()));
+        self.position..self.position + 1 + lengths.max().unwrap_or(0) as u64
     }
 
     /// Keeps the alleles that have these numbers.
@@ -102,7 +125,8 @@ impl Observation {
     /// The same reads at a locus whose alleles have new numbers, or are gone.
     pub fn renumbered(&self, number: impl Fn(u32) -> Option<u32>) -> Self {
         let alleles = self.alleles.iter().map(|&(old, support)| (number(old), support));
-        Self::new(self.depth, alleles, &self.likelihoods)
+        let phase = self.phase.and_then(|phase| phase.renumbered(&number));
+        Self { phase, ..Self::new(self.depth, alleles, &self.likelihoods) }
     }
 
     /// Keeps those `alleles` that have a number, and their share of `likelihoods`.
@@ -123,7 +147,7 @@ impl Observation {
         let best = likelihoods.iter().copied().min().unwrap_or(0);
         likelihoods.iter_mut().for_each(|likelihood: &mut u16| *likelihood -= best);
         let alleles = kept.iter().map(|&(number, support, _)| (number, support)).collect();
-        Self { depth, alleles, likelihoods }
+        Self { depth, alleles, likelihoods, phase: None }
     }
 }
 
@@ -142,9 +166,11 @@ impl Evidence {
     /// What this sample's reads say about `locus`, which lies at `offset` of this window.
     pub fn observe(&self, offset: u32, locus: &Locus) -> Observation {
         match self.site(offset, locus.kind) {
-            Some(Site { alleles, depth, likelihoods, .. }) => {
+            Some(Site { alleles, depth, likelihoods, phase, .. }) => {
+                let number = |index: u32| locus.number(&alleles[index as usize].0);
+                let phase = phase.and_then(|phase| phase.renumbered(number));
                 let alleles = alleles.iter().map(|(allele, reads)| (locus.number(allele), *reads));
-                Observation::new(*depth, alleles, likelihoods)
+                Observation { phase, ..Observation::new(*depth, alleles, likelihoods) }
             }
             None => self.infer(offset, locus),
         }

@@ -24,6 +24,27 @@ pub struct Site {
     pub likelihoods: Vec<u16>,
     /// Whether the reads would make a heterozygote, but for [one allele's small share](imbalance).
     pub is_lopsided: bool,
+    /// That of its likeliest genotype, if reads link it to another heterozygote.
+    pub phase: Option<Phase>,
+}
+
+/// Which chromosome has which allele of a heterozygote, as against the others of its phase set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Phase {
+    /// The position that names the set, counted from the heterozygote's.
+    pub set: i32,
+    /// The allele of the set's first chromosome, and that of its second.
+    pub alleles: [u32; 2],
+}
+
+/// One read that shows one of a site's alleles.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    /// Its index in the pile.
+    pub read: usize,
+    pub allele: usize,
+    /// How seldom such a read comes from another allele, as a Phred score.
+    pub quality: u8,
 }
 
 /// The reads of one sample that show one allele.
@@ -35,6 +56,9 @@ pub struct Support {
     pub reverse: u32,
     /// The sum of those reads' squared mapping qualities.
     pub mapq_squares: u32,
+    /// Whether the allele is an indel that none of them spans, with the repeat that it lies in.
+    /// Its length is then inferred, and may be wrong.
+    pub is_imprecise: bool,
 }
 
 impl Site {
@@ -47,7 +71,18 @@ impl Site {
         let (alleles, weights): (Vec<_>, Vec<_>) =
             alleles.map(|(allele, support, weight)| ((allele, support), weight)).unzip();
         let likelihoods = weight::likelihoods(&weights).collect();
-        let site = Self { offset, kind, alleles, depth: 0, likelihoods, is_lopsided: false };
+        Self::new(offset, kind, alleles, likelihoods)
+    }
+
+    /// A site without phase, all of whose reads show one of the `alleles`.
+    pub fn new(
+        offset: u32,
+        kind: Kind,
+        alleles: Vec<(Allele, Support)>,
+        likelihoods: Vec<u16>,
+    ) -> Self {
+        let (depth, is_lopsided, phase) = Default::default();
+        let site = Self { offset, kind, alleles, depth, likelihoods, is_lopsided, phase };
         Self { depth: site.reads(), ..site }
     }
 
@@ -79,7 +114,7 @@ impl Site {
     }
 
     /// The best genotype of its own alleles.
-    fn likeliest(&self) -> Option<[usize; 2]> {
+    pub fn likeliest(&self) -> Option<[usize; 2]> {
         let all = genotypes(self.alleles.len()).zip(&self.likelihoods);
         all.min_by_key(|&(_, likelihood)| likelihood).map(|(pair, _)| pair)
     }
@@ -132,7 +167,23 @@ impl Site {
     }
 }
 
+impl Phase {
+    /// The same phase once the alleles have new numbers, if it is still a heterozygote's.
+    pub fn renumbered(self, number: impl Fn(u32) -> Option<u32>) -> Option<Self> {
+        let alleles = [number(self.alleles[0])?, number(self.alleles[1])?];
+        (alleles[0] != alleles[1]).then_some(Self { alleles, ..self })
+    }
+}
+
 impl Support {
+    /// Counts the reads of `other` too.
+    pub fn add(&mut self, other: Self) {
+        self.reads += other.reads;
+        self.forward += other.forward;
+        self.reverse += other.reverse;
+        self.mapq_squares += other.mapq_squares;
+    }
+
     pub fn add_read(&mut self, reverse: bool, mapping_quality: u8) {
         self.reads += 1;
         self.forward += u32::from(!reverse);
@@ -164,7 +215,8 @@ mod tests {
     /// What speaks for a SNP whose reads have `quality`, given each strand's reads of each allele.
     fn evidence(reference: [u32; 2], snp: [u32; 2], quality: u8) -> i32 {
         let allele = |allele, [forward, reverse]: [u32; 2], quality| {
-            let support = Support { reads: forward + reverse, forward, reverse, mapq_squares: 0 };
+            let support =
+                Support { reads: forward + reverse, forward, reverse, ..Support::default() };
             (allele, support, Weight::of(support.reads, quality))
         };
         let both =

@@ -1,7 +1,7 @@
 //! What a model of genotypes takes, and what it gives.
 
 use crate::{
-    evidence::{Locus, Observation},
+    evidence::{Locus, Observation, Phase},
     study::Ploidy,
 };
 
@@ -59,6 +59,13 @@ impl Call {
     /// The allele on each of its chromosomes, or none if it is missing.
     pub fn copies(&self) -> &[u32] {
         self.alleles.as_ref().map_or(&[], |alleles| &alleles[..self.ploidy.copies()])
+    }
+
+    /// The phase of the sample's `reads`, if that is of this genotype.
+    pub fn phase(&self, reads: &Observation) -> Option<Phase> {
+        reads
+            .phase
+            .filter(|&Phase { alleles: [a, b], .. }| self.alleles == Some([a.min(b), a.max(b)]))
     }
 
     /// Whether it has an alternate allele.

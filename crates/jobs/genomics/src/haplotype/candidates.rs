@@ -42,7 +42,7 @@ pub struct Excerpt {
     bases: Range<usize>,
     diagonals: SmallVec<[i32; 4]>,
     /// The indexes of the bases that both its mates have, if neither has all.
-    overlap: Option<Range<usize>>,
+    pub overlap: Option<Range<usize>>,
 }
 
 /// One version of the window.
@@ -52,7 +52,7 @@ pub struct Haplotype {
     pub events: Vec<Event>,
     /// The same, [as a VCF has them](Event::as_records).
     pub records: Vec<Event>,
-    /// The odds against each, in decibels.
+    /// The odds against each event, in decibels.
     pub priors: SmallVec<[f64; 4]>,
     /// For each read, the decibels of the errors that it must have if it is a copy of this.
     pub misfits: Vec<u16>,
@@ -191,14 +191,15 @@ impl<'a> Candidates<'a> {
         host.bases.iter().zip(votes).map(elect).collect()
     }
 
-    /// Whether `read`, laid on `haplotype`, overlaps what stands there for `site` of the reference.
-    pub fn reaches(&self, read: &Excerpt, haplotype: &Haplotype, site: Range<i32>) -> bool {
-        let earlier = haplotype.events.iter().filter(|event| event.position < site.start);
+    /// The positions that `read` covers when laid on `haplotype`, counted so that `position` is where
+    /// the reference has it.
+    pub fn lay(&self, read: &Excerpt, haplotype: &Haplotype, position: i32) -> Range<i32> {
+        let earlier = haplotype.events.iter().filter(|event| event.position < position);
         let origin = self.span.start - earlier.map(Event::change).sum::<i32>();
         let offset =
             self.place(read, &haplotype.bases, &shifts(&haplotype.events, self.reference)).1;
         let start = origin + offset as i32;
-        start < site.end && site.start < start + read.bases.len() as i32
+        start..start + read.bases.len() as i32
     }
 
     /// The least misfit of a read on a haplotype, and the offset at which it has that.

@@ -113,6 +113,54 @@ pub fn respellings(events: &[Event], snps: &[Event], reference: &Reference) -> V
     all
 }
 
+/// Gives a difference between a duplication's copies a record of its own, as a SNP beside an exact copy,
+/// unless the reads prove that it is in the added copy alone.
+///
+/// Without a read from the junction to the SNP, it may as well be in the other copy or on the other
+/// chromosome. Those spellings would compete, though all agree that there is a duplication and a SNP.
+pub fn expose_snps(candidates: &mut Candidates, posteriors: &[([usize; 2], f64)]) {
+    /// More decibels than one read's error can give.
+    const PROOF: f64 = 50.0;
+    let Candidates { haplotypes, reference, .. } = candidates;
+    if haplotypes.iter().all(|haplotype| haplotype.duplicated == 0) {
+        return;
+    }
+    let respelt: Vec<_> =
+        haplotypes.iter().map(|it| with_exact_copy(&it.records, reference)).collect();
+    let Some(&([a, b], best)) = posteriors.iter().min_by(|a, b| a.1.total_cmp(&b.1)) else {
+        return;
+    };
+    let is_in_doubt = posteriors.iter().any(|(pair, posterior)| {
+        *posterior < best + PROOF && pair.iter().all(|&index| respelt[index].is_none())
+    });
+    // One site cannot hold two spellings, so a difference between those would be lost.
+    let has_two_spellings = haplotypes[a].duplicated == haplotypes[b].duplicated
+        && respelt[a].is_some() != respelt[b].is_some();
+    if is_in_doubt || has_two_spellings {
+        for (haplotype, records) in haplotypes.iter_mut().zip(respelt) {
+            if let Some(records) = records {
+                haplotype.priors = records.iter().map(|it| it.prior(reference)).collect();
+                haplotype.records = records;
+            }
+        }
+    }
+}
+
+/// `records` with an inexact copy made exact, and a SNP for each of its few differences.
+fn with_exact_copy(records: &[Event], reference: &Reference) -> Option<Vec<Event>> {
+    let copy = records.iter().find(|event| unlike_copies(event, reference) == Some(1))?;
+    let (source, inserted) = (source(copy, reference)?, copy.allele.inserted());
+    let faced = (copy.position + 1..source.end).chain(source.start..=copy.position);
+    let differing = faced.zip(inserted).filter(|&(position, &base)| reference.at(position) != base);
+    let mut added: Vec<_> =
+        differing.map(|(position, &base)| Event { position, allele: Allele::Base(base) }).collect();
+    let allele = Allele::Insertion(reference.get(source.clone()).to_vec());
+    added.push(Event { position: source.start - 1, allele }.left_aligned(reference)?);
+    let others = records.iter().filter(|&other| other != copy);
+    let clashes = others.clone().any(|other| added.iter().any(|event| event.excludes(other)));
+    (added.len() <= 1 + MOST_SNPS && !clashes).then(|| others.cloned().chain(added).collect())
+}
+
 /// The odds in decibels against the differences between `event`'s copies and their source, if any.
 pub fn odds_against_difference(event: &Event, reference: &Reference) -> f64 {
     let Some(count) = unlike_copies(event, reference) else { return 0.0 };

@@ -10,6 +10,7 @@ use crate::{
     allele::{self, Allele, Kind},
     pile::Reference,
     prior,
+    repeat::{Repeat, resemblance},
 };
 
 /// A SNP, or an indel by its anchor, as far left as the haplotype's other events let it go.
@@ -108,6 +109,24 @@ impl Event {
             Allele::Base(_) => self.position..self.position + 1,
             _ => self.position + 1..self.position + 1 + self.allele.deleted() as i32,
         }
+    }
+
+    /// An indel's repeat, from its anchor to the first position beyond.
+    pub fn repeat(&self, reference: &Reference) -> Range<i32> {
+        let Range { start, end } = self.replaced();
+        let tract = Repeat::of(&self.allele, reference.from(start)).tract as i32;
+        self.position..end.max(start + tract) + 1
+    }
+
+    /// The same with its impure ends: as far as the reference resembles itself when shifted by the
+    /// indel's length.
+    pub fn impure_repeat(&self, reference: &Reference) -> Range<i32> {
+        let (shift, Range { start, end }) = (self.change().abs(), self.repeat(reference));
+        let is_repeated =
+            |position: i32, by: i32| reference.at(position) == reference.at(position + by);
+        let left = resemblance(|step| is_repeated(start - step, shift));
+        let right = resemblance(|step| is_repeated(end - 1 + step, -shift));
+        start - left..end + right
     }
 
     /// How many bases longer it makes a haplotype.

@@ -6,52 +6,69 @@
 use std::collections::BTreeSet;
 
 use super::{
-    candidates::{CLEAR, Candidates, Haplotype},
-    diplotypes::{Diplotypes, ORDINARY, SECOND_COPY},
+    Window,
+    candidates::{Candidates, Haplotype},
+    diplotypes::{ORDINARY, SECOND_COPY},
     duplication,
+    support::{Counter, Counts},
 };
 use crate::{
     allele::{Allele, Kind},
     errors::{Slippage, phred},
-    evidence::{Site, Support, genotype_index, genotypes},
+    evidence::{Sighting, Site, genotype_index, genotypes},
     pile::Pile,
     repeat::Repeat,
 };
 
 /// Each site at which a haplotype differs from the reference and the reads leave it a chance.
 pub fn sites(
+    window: &Window,
     candidates: &Candidates,
-    diplotypes: &Diplotypes,
+    posteriors: &[([usize; 2], f64)],
     pile: &Pile,
     slippage: &Slippage,
-) -> Vec<(i32, Site)> {
-    let posteriors = diplotypes.posteriors(&candidates.haplotypes);
+) -> Vec<(Site, Vec<Sighting>)> {
     let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.records);
     let mut places: Vec<_> = events.map(|event| event.site()).collect();
     places.sort_unstable();
     places.dedup();
-    let order = duplication::likeliest_first(&candidates.haplotypes, &posteriors);
+    let order = duplication::likeliest_first(&candidates.haplotypes, posteriors);
     let best = posteriors.iter().min_by(|a, b| a.1.total_cmp(&b.1)).map_or([0, 0], |it| it.0);
-    let contenders = contenders(&candidates.haplotypes, &posteriors);
-    let best = best.map(|index| &candidates.haplotypes[index].records);
+    let best = best.map(|index| &candidates.haplotypes[index]);
+    let contenders = contenders(&candidates.haplotypes, posteriors);
+    let counter = Counter { candidates, pile, best, contenders };
+    let best = best.map(|haplotype| &haplotype.records);
     let divergent = best.into_iter().filter(|events| events.len() > ORDINARY).flatten();
     let is_long =
         |allele: &Allele| allele.change().unsigned_abs() as usize >= duplication::SHORTEST;
     let long_gaps = best.into_iter().flatten().filter(|event| is_long(&event.allele));
     let weigh = |(position, kind)| {
         let locus = Locus::new(candidates, &order, position, kind, slippage);
-        let mut site =
-            locus.site(&locus.likelihoods(&posteriors), &contenders, candidates, pile)?;
+        let table = locus.likelihoods(posteriors);
+        let is_hopeless = kind == Kind::Snp && locus.is_hopeless(&table);
+        if is_hopeless && !window.is_mitochondrial {
+            return None;
+        }
+        let mut counts = counter.count(&locus);
+        let mut site = locus.site(&table, &mut counts)?;
         // A sequencer's artefact would not come with the other events of a divergent haplotype.
         if !divergent.clone().any(|event| event.site() == (position, kind)) {
             site.allow_for_strand_artefacts();
         }
-        // A long gap itself changes the number of a chromosome's reads, also at the sites that it deletes.
+        // A long gap itself changes the number of a chromosome's reads, also at the sites that it
+        // deletes or copies.
         let is_deleted = long_gaps.clone().any(|gap| gap.replaced().contains(&position));
-        if !is_deleted && !site.alleles.iter().any(|(allele, _)| is_long(allele)) {
+        if !is_deleted
+            && !counter.is_copied(&locus)
+            && !site.alleles.iter().any(|it| is_long(&it.0))
+        {
             site.allow_for_imbalance();
         }
-        Some((position, site))
+        // So far the reads of a chromosome that lacks the site have stood for its allele, which is 0.
+        site.depth -= site.alleles[0].1.reads - counts.reference.reads;
+        site.alleles[0].1 = counts.reference;
+        (!is_hopeless || site.notable_alleles().next().is_some())
+            .then_some((site, counts.sightings))
     };
     places.into_iter().filter_map(weigh).collect()
 }
@@ -75,15 +92,15 @@ fn contenders(haplotypes: &[Haplotype], posteriors: &[([usize; 2], f64)]) -> Vec
 const HOPELESS: f64 = 20.0;
 
 /// One site's alleles among the haplotypes.
-struct Locus<'a> {
-    position: i32,
-    kind: Kind,
+pub struct Locus<'a> {
+    pub position: i32,
+    pub kind: Kind,
     /// The reference's first, each with its prior.
-    alleles: Vec<(&'a Allele, f64)>,
+    pub alleles: Vec<(&'a Allele, f64)>,
     /// The index of each haplotype's allele.
-    carried: Vec<usize>,
+    pub carried: Vec<usize>,
     /// How seldom a read loses one unit here, as a Phred score.
-    slip: f64,
+    pub slip: f64,
 }
 
 impl<'a> Locus<'a> {
@@ -135,26 +152,21 @@ impl<'a> Locus<'a> {
         table.iter().map(|likelihood| likelihood - best).collect()
     }
 
-    fn site(
-        &self,
-        table: &[f64],
-        contenders: &[bool],
-        candidates: &Candidates,
-        pile: &Pile,
-    ) -> Option<Site> {
-        let best_with = |allele: usize| {
-            let others = 0..self.alleles.len();
-            others.map(|other| table[genotype_index([allele, other])]).fold(f64::MAX, f64::min)
-        };
-        let is_possible = |allele: usize| best_with(allele) < HOPELESS;
-        if self.kind == Kind::Snp && !(1..self.alleles.len()).any(is_possible) {
-            return None;
-        }
-        let (supports, depth) = self.supports(contenders, candidates, pile);
+    /// Whether no genotype with an alternate allele has a chance.
+    fn is_hopeless(&self, table: &[f64]) -> bool {
+        table[1..].iter().all(|&likelihood| likelihood >= HOPELESS)
+    }
+
+    /// The site of the alleles that some read shows. The sightings in `counts` get their indexes there.
+    fn site(&self, table: &[f64], counts: &mut Counts) -> Option<Site> {
+        let Counts { supports, sightings, depth, .. } = counts;
         let is_shown = |&allele: &usize| allele == 0 || supports[allele].reads > 0;
         let kept: Vec<usize> = (0..self.alleles.len()).filter(is_shown).collect();
         if kept.len() == 1 && self.kind == Kind::Snp {
             return None;
+        }
+        for sighting in sightings {
+            sighting.allele = kept.partition_point(|&allele| allele < sighting.allele);
         }
 
         // An allele that no read shows halves the chance of each read of its partner. But in a
@@ -177,65 +189,11 @@ impl<'a> Locus<'a> {
         };
         let likelihoods = genotypes(kept.len() + 1).map(likelihood);
         let best = likelihoods.clone().fold(f64::MAX, f64::min);
+        let alleles = kept.iter().map(|&a| (self.alleles[a].0.clone(), supports[a])).collect();
+        let likelihoods = likelihoods.map(|it| (it - best).round() as u16).collect();
         Some(Site {
-            offset: self.position as u32,
-            kind: self.kind,
-            alleles: kept.iter().map(|&a| (self.alleles[a].0.clone(), supports[a])).collect(),
-            depth,
-            likelihoods: likelihoods.map(|it| (it - best).round() as u16).collect(),
-            is_lopsided: false,
+            depth: *depth,
+            ..Site::new(self.position as u32, self.kind, alleles, likelihoods)
         })
-    }
-
-    /// The reads that show each allele, and the number that show one or cover the site.
-    fn supports(
-        &self,
-        contenders: &[bool],
-        candidates: &Candidates,
-        pile: &Pile,
-    ) -> (Vec<Support>, u32) {
-        let (mut supports, mut depth) = (vec![Support::default(); self.alleles.len()], 0);
-        // The same duplication may be spelt at another site, which does not make its reads unclear.
-        let is_long =
-            |(allele, _): &(&Allele, f64)| allele.inserted().len() >= duplication::SHORTEST;
-        let has_long = self.alleles.iter().any(is_long);
-        let is_rival = |&(haplotype, &allele): &(&Haplotype, &usize)| {
-            !has_long || haplotype.duplicated == 0 || allele != 0
-        };
-        let longest = self.alleles.iter().map(|(it, _)| it.change().abs()).max().unwrap_or(0);
-        let site = self.position..self.position + 1 + longest;
-        let all = candidates.haplotypes.iter().zip(&self.carried);
-        let likely = all.clone().zip(contenders).filter(|it| *it.1).map(|it| it.0);
-        let likely: Vec<_> = likely.filter(is_rival).collect();
-        let all: Vec<_> = all.filter(is_rival).collect();
-        let is_contested = likely.iter().any(|it| *it.1 != 0);
-        for (index, excerpt) in candidates.reads.iter().enumerate() {
-            // A read that a contender explains need only tell the contenders apart.
-            let least = |among: &[(&Haplotype, &usize)]| {
-                among.iter().map(|it| it.0.misfits[index]).min().unwrap_or(u16::MAX)
-            };
-            let is_explained = is_contested && least(&likely) - least(&all) < CLEAR;
-            let each = if is_explained { &likely } else { &all }.iter().copied();
-            let fit =
-                |&(haplotype, &allele): &(&Haplotype, &usize)| (haplotype.misfits[index], allele);
-            let Some((best, &allele)) = each.clone().min_by_key(fit) else { continue };
-            let least = best.misfits[index];
-            // Few reads tell one further copy from two. The rest count for the likelier, which comes first.
-            let is_sibling = |other: &Haplotype| {
-                has_long && allele != 0 && best.duplicated > 0 && other.duplicated > 0
-            };
-            let mut others =
-                each.filter(|it| !is_sibling(it.0)).map(|it| fit(&it)).filter(|it| it.1 != allele);
-            let read = &pile.reads[excerpt.read];
-            let covers = read.span.contains(&self.position);
-            // A read may tell the haplotypes apart by their other events, and never reach this one.
-            let is_clear = others.all(|(misfit, _)| misfit - least >= CLEAR)
-                && (covers || has_long || candidates.reaches(excerpt, best, site.clone()));
-            if is_clear {
-                supports[allele].add_read(read.is_reverse_at(self.position), read.mapping_quality);
-            }
-            depth += u32::from(is_clear || covers);
-        }
-        (supports, depth)
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     haplotype::{Event, duplication},
     pile::{Pile, Reference},
     read::packed::{Call, Gap},
-    repeat::Repeat,
+    repeat::{Repeat, resemblance},
 };
 
 /// One gap, and the reads that have it.
@@ -46,18 +46,8 @@ impl Indel {
 }
 
 /// The positions over which an aligner may have put `event`, or mismatches in its place.
-///
-/// That is as far as the reference resembles itself when shifted by the gap's length, so it takes
-/// in the impure ends of a repeat.
 pub fn ambit(event: &Event, reference: &Reference) -> Range<i32> {
-    let (shift, Range { start, end }) = (event.change().abs(), event.replaced());
-    let tract = Repeat::of(&event.allele, reference.from(start)).tract as i32;
-    let end = end.max(start + tract);
-    let left = resemblance(|step| {
-        reference.at(start - 1 - step) == reference.at(start - 1 - step + shift)
-    });
-    let right = resemblance(|step| reference.at(end + step) == reference.at(end + step - shift));
-    let (start, end) = (event.position - left, end + right + 1);
+    let (shift, Range { start, end }) = (event.change().abs(), event.impure_repeat(reference));
     // Only what a read has beyond the second copy can tell whether there is a third. No read has enough
     // beyond a longer one.
     let beyond = if shift < duplication::UNCROSSED as i32 { shift.min(60) } else { 0 };
@@ -74,21 +64,6 @@ pub fn ambit(event: &Event, reference: &Reference) -> Range<i32> {
         lengths.max().filter(|&length| length >= 10).unwrap_or(0)
     };
     start - repeat_beyond(start, -1)..end + repeat_beyond(end, 1)
-}
-
-/// The length of the best run of matches, if a mismatch cancels three.
-fn resemblance(matches: impl Fn(i32) -> bool) -> i32 {
-    const FARTHEST: i32 = 100;
-    let (mut score, mut best, mut length) = (0, 0, 0);
-    for step in 0..FARTHEST {
-        score += if matches(step) { 1 } else { -3 };
-        if score > best {
-            (best, length) = (score, step + 1);
-        } else if score < best - 9 {
-            break;
-        }
-    }
-    length
 }
 
 fn left_aligned(reference: &Reference, position: i32, gap: Gap) -> Option<Event> {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use crate::{
     allele::{self, Allele, BASES, Kind},
     errors::Calibration,
-    evidence::{Site, Support, Weight},
-    pile::{Pile, Read},
-    read::packed::Call,
+    evidence::{Sighting, Site, Support, Weight, heteroplasmy},
+    pile::Pile,
+    read::packed::{Call, POOR_QUALITY},
 };
 
 /// A pile's mismatches by position.
@@ -64,6 +64,14 @@ impl Column<'_> {
         self.0[0].position()
     }
 
+    /// Whether so many reads show `base` that it is [notable](heteroplasmy) on the mitochondrion. Poor
+    /// bases count for half, since some motifs give them in a few percent of all reads.
+    pub fn is_notable(self, base: u8, pile: &Pile) -> bool {
+        let calls = self.0.iter().map(|it| it.call()).filter(|call| call.base() == base);
+        let halves: u32 = calls.map(|call| 1 + u32::from(call.quality() >= POOR_QUALITY)).sum();
+        heteroplasmy::is_notable(halves / 2, pile.depth(self.position()))
+    }
+
     /// For each of [`BASES`], about how many decibels speak for the sample's having it.
     pub fn strengths(self, pile: &Pile, calibration: &Calibration) -> [i32; 4] {
         let mut weights = [Weight::default(); 4];
@@ -80,35 +88,29 @@ impl Column<'_> {
 }
 
 /// Weighs the reads at `position` one by one.
-pub fn weigh(pile: &Pile, position: i32, calibration: &Calibration) -> Site {
-    // The four bases and then the reference.
+pub fn weigh(pile: &Pile, position: i32, calibration: &Calibration) -> (Site, Vec<Sighting>) {
+    // The reference, and then the four bases.
     let mut alleles = [(Support::default(), Weight::default()); 5];
-    for (_, read) in pile.over(position..position + 1) {
-        let Some((allele, quality)) = shown(pile, read, position) else { continue };
+    let mut sightings = Vec::with_capacity(pile.depth(position) as usize);
+    for (index, read) in pile.over(position..position + 1) {
+        let Some((base, quality)) = pile.base_at(read, position) else { continue };
+        let allele = base.map_or(0, |base| 1 + usize::from(allele::code(base)));
+        let quality = calibration.quality(quality).min(read.mapping_quality);
         let (support, weight) = &mut alleles[allele];
         support.add_read(read.is_reverse_at(position), read.mapping_quality);
-        *weight += Weight::of(1, calibration.quality(quality).min(read.mapping_quality));
+        *weight += Weight::of(1, quality);
+        sightings.push(Sighting { read: index, allele, quality });
     }
-    let seen = BASES.map(Allele::Base).into_iter().zip(alleles).filter(|(_, (it, _))| it.reads > 0);
-    let all = [(Allele::Reference, alleles[4])].into_iter().chain(seen);
-    let all = all.map(|(allele, (support, weight))| (allele, support, weight));
-    let mut site = Site::from_weights(position as u32, Kind::Snp, all);
+    let is_listed = |&allele: &usize| allele == 0 || alleles[allele].0.reads > 0;
+    for sighting in &mut sightings {
+        sighting.allele = (0..sighting.allele).filter(is_listed).count();
+    }
+    let listed = (0..alleles.len()).filter(is_listed).map(|index| {
+        let allele = index.checked_sub(1).map_or(Allele::Reference, |it| Allele::Base(BASES[it]));
+        (allele, alleles[index].0, alleles[index].1)
+    });
+    let mut site = Site::from_weights(position as u32, Kind::Snp, listed);
     site.allow_for_strand_artefacts();
     site.allow_for_imbalance();
-    site
-}
-
-/// The code of a read's base at `position`, or 4 for the reference's, and its reported quality.
-fn shown(pile: &Pile, read: &Read, position: i32) -> Option<(usize, u8)> {
-    let mut deletions = pile.gaps(read).map(|(start, gap)| start..start + i32::from(gap.deleted));
-    if !read.span.contains(&position) || deletions.any(|span| span.contains(&position)) {
-        return None;
-    }
-    Some(match pile.mismatches(read).find(|it| it.0 == position) {
-        Some((_, call)) => (allele::code(call.base()).into(), call.quality()),
-        None => {
-            let poor = pile.poor_matches(read).find(|it| it.0 == position);
-            (4, poor.map_or(read.quality, |(_, quality)| quality))
-        }
-    })
+    (site, sightings)
 }

@@ -6,13 +6,20 @@ use std::{cmp::Reverse, ops::Range};
 use super::indel::{self, Indel};
 use crate::{
     errors::Slippage,
+    evidence::heteroplasmy,
     haplotype::{self, Assembled, Breakpoint, Event, Window},
     pile::{Pile, Read, Side},
 };
 
 /// The windows of a pile, in order. `snps` are its plausible ones, in order.
-pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) -> Vec<Window> {
-    let mut seeds = around_gaps(pile, indels, slippage);
+pub fn find(
+    pile: &Pile,
+    indels: &[Indel],
+    snps: &[Event],
+    slippage: &Slippage,
+    mitochondrion: &Range<i32>,
+) -> Vec<Window> {
+    let mut seeds = around_gaps(pile, indels, slippage, mitochondrion);
     let mut breakpoints = Vec::new();
     for found in [Side::Left, Side::Right].into_iter().flat_map(|side| behind_clips(pile, side)) {
         match found {
@@ -48,6 +55,8 @@ pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) 
         }
     }
     for window in &mut windows {
+        window.is_mitochondrial =
+            mitochondrion.contains(&window.span.start.midpoint(window.span.end));
         window.snps = within(window.span.clone(), snps).to_vec();
         let is_near = |it: &&Breakpoint| {
             it.beyond().start < window.span.end && window.span.start < it.beyond().end
@@ -84,7 +93,12 @@ fn seed(span: Range<i32>, longest_gap: i32) -> Window {
 }
 
 /// One indel may come as several gaps in different reads, so gaps that touch are judged together.
-fn around_gaps(pile: &Pile, indels: &[Indel], slippage: &Slippage) -> Vec<Window> {
+fn around_gaps(
+    pile: &Pile,
+    indels: &[Indel],
+    slippage: &Slippage,
+    mitochondrion: &Range<i32>,
+) -> Vec<Window> {
     let mut seeds = Vec::new();
     let mut rest = indels;
     while let Some(first) = rest.first() {
@@ -95,7 +109,11 @@ fn around_gaps(pile: &Pile, indels: &[Indel], slippage: &Slippage) -> Vec<Window
         }
         let cluster;
         (cluster, rest) = rest.split_at(count);
-        if may_be_variant(pile, cluster, end, slippage) {
+        let is_heteroplasmic = |Indel { event, reads, .. }: &Indel| {
+            mitochondrion.contains(&event.position)
+                && heteroplasmy::is_notable(*reads, pile.depth(event.position))
+        };
+        if may_be_variant(pile, cluster, end, slippage) || cluster.iter().any(is_heteroplasmic) {
             // Among many reads, a gap that only one has need not widen the window.
             let most = cluster.iter().map(|indel| indel.reads).max().unwrap_or(0);
             let events =

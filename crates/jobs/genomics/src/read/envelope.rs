@@ -146,6 +146,21 @@ impl Molecule {
         Self { own: Origin::of(own), mate: mate.map(Origin::of), library }
     }
 
+    /// A number that both mates have, and hardly any molecule with other ends or of another library.
+    #[inline]
+    pub fn fragment(self) -> u32 {
+        let number = |origin: Origin| (origin.position as u32) << 1 | u32::from(origin.is_reverse);
+        let (own, mate) = (number(self.own), self.mate.map_or(u32::MAX, number));
+        own.min(mate).wrapping_mul(0x9e37_79b9).wrapping_add(own.max(mate)) ^ self.library.0
+    }
+
+    /// The same molecule, so many positions further on.
+    pub fn moved(mut self, by: i64) -> Self {
+        let moved = |origin: Origin| origin.moved(by, origin.is_reverse);
+        (self.own, self.mate) = (moved(self.own), self.mate.map(moved));
+        self
+    }
+
     /// A number that no other molecule of its library has whose read begins within a million bases.
     pub fn id(self) -> u64 {
         let number = |origin: Origin| (origin.position as u64) << 1 | u64::from(origin.is_reverse);

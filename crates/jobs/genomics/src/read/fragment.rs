@@ -72,12 +72,15 @@ impl Fragment {
         if overlap(reads) {
             if b.end - a.start <= LONGEST_SPAN && mates::merge([forward, reverse], &mut self.merged)
             {
-                // Where both mates have bases, the strand of the first counts. Mates that stay
-                // apart may disagree, so each of those keeps its own.
+                // Where both mates have bases, the strand of the first counts.
                 self.merged.turn = reach(reads[0]);
                 let mapping_quality = a.quality.max(b.quality);
                 let envelope = Envelope { mapping_quality, mate: Mate::Merged, ..envelope(left) };
                 return [Some((&mut self.merged, envelope)), None];
+            }
+            // So it does for mates that stay apart, unless they disagree.
+            if mates::corroborate(forward, reverse) {
+                forward.turn = reach(reads[0]);
             }
             mates::separate(forward, reverse);
         }

@@ -38,6 +38,31 @@ pub fn merge(mates: [&Segment; 2], merged: &mut Segment) -> bool {
     true
 }
 
+/// Whether mates that stay apart have read their overlap alike. If so, each base of the forward one
+/// there speaks for both strands, and one that the other has read otherwise is doubted.
+pub fn corroborate(forward: &mut Segment, reverse: &Segment) -> bool {
+    let Some(joint) = Joint::by_blocks(forward, reverse) else { return false };
+    let (ours, theirs) = joint.overlap(forward, reverse);
+    let differing: Vec<_> =
+        ours.zip(theirs).filter(|&(a, b)| forward.bases[a] != reverse.bases[b]).collect();
+    let is_misread = |&(ours, theirs): &(usize, usize)| {
+        forward.qualities[ours].min(reverse.qualities[theirs]) < b'!' + TRUSTED_QUALITY
+    };
+    let agree = differing.iter().all(is_misread);
+    for (ours, theirs) in differing.into_iter().filter(|_| agree) {
+        doubt(&mut forward.qualities[ours], reverse.qualities[theirs]);
+    }
+    agree
+}
+
+/// Lowers the `quality` of a base that the other mate has read otherwise, with the quality `against`.
+fn doubt(quality: &mut u8, against: u8) {
+    *quality = b'!' + quality.saturating_sub(against);
+}
+
+/// Two bases this good do not differ by a misreading.
+const TRUSTED_QUALITY: u8 = 20;
+
 /// Trims mates that stay apart, so that no position has both and neither runs into an adapter.
 pub fn separate(forward: &mut Segment, reverse: &mut Segment) {
     doubt_lone_difference(forward, reverse);
@@ -68,8 +93,7 @@ fn doubt_lone_difference(forward: &mut Segment, reverse: &Segment) {
         for (ours, theirs) in
             ours.zip(theirs).filter(|&(a, b)| forward.bases[a] != reverse.bases[b])
         {
-            let quality = &mut forward.qualities[ours];
-            *quality = b'!' + quality.saturating_sub(reverse.qualities[theirs]);
+            doubt(&mut forward.qualities[ours], reverse.qualities[theirs]);
         }
     }
 }
@@ -99,8 +123,19 @@ struct Joint {
 }
 
 impl Joint {
+    /// The one [by their blocks](Self::by_blocks), unless another may be as good.
     #[inline(always)]
     fn best(forward: &Segment, reverse: &Segment) -> Option<Self> {
+        let joint = Self::by_blocks(forward, reverse)?;
+        // In a tandem repeat, mates agree at several shifts, and the aligner's is the reference's.
+        let runs_through = joint.shift <= 0;
+        let overlap = &forward.bases[joint.overlap(forward, reverse).0];
+        (runs_through || !is_periodic(overlap)).then_some(joint)
+    }
+
+    /// Of the shifts that their alignments suggest, the one at which the mates agree best.
+    #[inline(always)]
+    fn by_blocks(forward: &Segment, reverse: &Segment) -> Option<Self> {
         let mut best: Option<(u32, Self)> = None;
         for (i, left) in forward.blocks.iter().enumerate() {
             for (j, right) in reverse.blocks.iter().enumerate() {
@@ -116,11 +151,7 @@ impl Joint {
                 }
             }
         }
-        let (_, joint) = best?;
-        // In a tandem repeat, mates agree at several shifts, and the aligner's is the reference's.
-        let runs_through = joint.shift <= 0;
-        let overlap = &forward.bases[joint.overlap(forward, reverse).0];
-        (runs_through || !is_periodic(overlap)).then_some(joint)
+        best.map(|(_, joint)| joint)
     }
 
     /// The only shift at which the mates agree, whatever their alignments. Near the end of a read,

@@ -105,6 +105,11 @@ impl Karyotype {
         parts.map(|part| (part.clone(), self.at(part.start)))
     }
 
+    /// Empty if the reference has none.
+    pub fn mitochondrion(&self) -> Range<u64> {
+        self.mitochondrion.clone()
+    }
+
     pub fn at(&self, position: u64) -> Inheritance {
         if self.x.contains(&position) && !self.par.contains(position) {
             Inheritance::X

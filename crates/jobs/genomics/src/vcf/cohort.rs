@@ -64,12 +64,22 @@ impl<'a> Record<'a> {
 
             let is_local = self.needs_local_alleles();
             fields.text(if is_local { "\tGT:LAA:DP:AD:GQ:LPL" } else { "\tGT:DP:AD:GQ:PL" });
-            self.samples(fields, is_local, out)
+            let place = locus.position - genome.contig_at(locus.position).span.start;
+            let phased_at = self.variant.is_phased().then_some(place);
+            fields.text(if phased_at.is_some() { ":PS" } else { "" });
+            self.samples(fields, is_local, phased_at, out)
         })
     }
 
     /// Writes `line`, and each sample's column after it. A long record is never held whole.
-    fn samples(&self, mut line: Fields, is_local: bool, out: &mut dyn Write) -> io::Result<()> {
+    /// If it has phase sets, `phased_at` is its position in its contig.
+    fn samples(
+        &self,
+        mut line: Fields,
+        is_local: bool,
+        phased_at: Option<u64>,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
         let Variant { classes, class_of, .. } = self.variant;
         // Each class's column is made once, as long as they are small enough to keep.
         let (mut made, mut places) = (Vec::new(), vec![0..0; classes.len()]);
@@ -79,6 +89,9 @@ impl<'a> Record<'a> {
             if place.end == 0 {
                 let (class, call) = &classes[class as usize];
                 self.sample(&mut line, &class.reads, call, is_local, &mut indexes);
+                if let Some(place) = phased_at {
+                    line.text(":").phase_set(call.phase(&class.reads), place);
+                }
                 if class.samples > 1 && made.len() < 64 << 10 {
                     *place = made.len()..made.len() + line.0.len() - start;
                     made.extend_from_slice(&line.0[start..]);
@@ -123,6 +136,9 @@ impl<'a> Record<'a> {
         for (name, figure) in figures.into_iter().filter_map(|(name, it)| Some((name, it?))) {
             write!(fields.0, ";{name}={}", rounded(figure))?;
         }
+        if self.variant.imprecise_alleles().any(|is_imprecise| is_imprecise) {
+            fields.text(";IMPRECISE");
+        }
         Ok(())
     }
 
@@ -135,7 +151,7 @@ impl<'a> Record<'a> {
         indexes: &mut Vec<usize>,
     ) {
         let numbers = 0..self.variant.locus.alleles.len() as u32;
-        fields.text("\t").genotype(call).text(":");
+        fields.text("\t").genotype(call, call.phase(reads)).text(":");
         if is_local {
             fields.numbers(reads.alleles[1..].iter().map(|&(number, _)| number)).text(":");
         }
@@ -168,10 +184,12 @@ const FIELDS: &str = r#"##INFO=<ID=AC,Number=A,Type=Integer,Description="Copies 
 ##INFO=<ID=ExcessHet,Number=1,Type=Float,Description="Phred-scaled p-value of the exact test for excess heterozygosity">
 ##INFO=<ID=HD,Number=1,Type=Float,Description="Heterozygous SNPs per kilobase in a sample, where they are deep enough and many enough to be a paralogue's">
 ##INFO=<ID=RD,Number=1,Type=Float,Description="Relative depth: the reads of up to 16 samples, over their own median depths within a megabase">
+##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="No read spans one of the alternate alleles, so its length is inferred">
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype, or missing where there are no reads">
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads that show each allele">
 ##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="Phred-scaled chance that the genotype is wrong">
 ##FORMAT=<ID=PL,Number=G,Type=Integer,Description="Phred-scaled likelihood of each genotype">
+##FORMAT=<ID=PS,Number=1,Type=Integer,Description="Phase set: the sample's phased genotypes that share it list their chromosomes in one order">
 ##FORMAT=<ID=LAA,Number=.,Type=Integer,Description="At sites with too many alleles for PL: the alternate alleles that the sample's reads show">
 ##FORMAT=<ID=LPL,Number=.,Type=Integer,Description="At sites with too many alleles for PL: PL over the reference's allele and those of LAA">"#;

@@ -2,7 +2,7 @@
 
 use crate::{
     allele::Allele,
-    evidence::{Observation, genotypes},
+    evidence::{Observation, Phase, genotypes},
     genotype::Call,
     study::Ploidy,
 };
@@ -37,16 +37,32 @@ impl Fields {
     pub fn alleles(&mut self, reference: &[u8], alternates: &[Allele]) -> &mut Self {
         self.0.extend_from_slice(reference);
         for (index, allele) in alternates.iter().enumerate() {
-            self.0.push(if index == 0 { b'\t' } else { b',' });
-            self.0.push(if let Allele::Base(base) = allele { *base } else { reference[0] });
-            self.0.extend_from_slice(allele.inserted());
-            self.0.extend_from_slice(&reference[1 + allele.deleted()..]);
+            self.text(if index == 0 { "\t" } else { "," }).allele(reference, [allele, allele]);
         }
         self
     }
 
+    /// One allele of ALT, whose first base is as `snp` has it, and the rest as `indel` has them.
+    pub fn allele(&mut self, reference: &[u8], [snp, indel]: [&Allele; 2]) -> &mut Self {
+        self.0.push(if let Allele::Base(base) = snp { *base } else { reference[0] });
+        self.0.extend_from_slice(indel.inserted());
+        self.0.extend_from_slice(&reference[1 + indel.deleted()..]);
+        self
+    }
+
+    /// PS, for a record at `place` of its contig, counted from 0.
+    pub fn phase_set(&mut self, phase: Option<Phase>, place: u64) -> &mut Self {
+        match phase {
+            Some(phase) => self.number((place + 1).saturating_add_signed(phase.set.into())),
+            None => self.text("."),
+        }
+    }
+
     /// GT
-    pub fn genotype(&mut self, call: &Call) -> &mut Self {
+    pub fn genotype(&mut self, call: &Call, phase: Option<Phase>) -> &mut Self {
+        if let Some(Phase { alleles: [first, second], .. }) = phase {
+            return self.number(first).text("|").number(second);
+        }
         match (call.ploidy, call.alleles) {
             (Ploidy::Diploid, Some([low, high])) => self.number(low).text("/").number(high),
             (Ploidy::Diploid, None) => self.text("./."),

@@ -7,6 +7,7 @@
 //! depend on the evidence alone.
 
 mod block;
+mod merge;
 mod record;
 mod segment;
 
@@ -22,7 +23,7 @@ use crate::{
     crew::{Crew, Place},
     evidence::{Evidence, Site},
     grid::{self, WINDOW},
-    study::{Sample, Study},
+    study::{Ploidy, Sample, Study},
 };
 
 /// A segment has about this much evidence: half a megabase at 30x.
@@ -51,6 +52,15 @@ struct Subject<'a> {
     sample: &'a Sample,
     study: &'a Study,
     genome: &'a Genome,
+    /// Whether a haploid genotype is written as a diploid homozygote.
+    is_diploid: bool,
+}
+
+impl Subject<'_> {
+    /// The ploidy with which a genotype of this `ploidy` is written.
+    fn written(self, ploidy: Ploidy) -> Ploidy {
+        if self.is_diploid && ploidy == Ploidy::Haploid { Ploidy::Diploid } else { ploidy }
+    }
 }
 
 impl<'a> Gvcf<'a> {
@@ -58,6 +68,7 @@ impl<'a> Gvcf<'a> {
         sample: &'a Sample,
         study: &'a Study,
         genome: &'a Genome,
+        is_diploid: bool,
         crew: &'a Crew,
         cx: &'a Context,
     ) -> Result<Self> {
@@ -66,8 +77,8 @@ impl<'a> Gvcf<'a> {
         let definitions = format!("{FIELDS}\n{}", block::definitions());
         out.header(genome, &definitions, [sample.name.as_str()].into_iter())?;
         let ((file, tiles), (complete, helpers, windows)) = (out.finish()?, Default::default());
-        let (subject, open) =
-            (Subject { sample, study, genome }, Segment { span: 0..genome.size(), windows });
+        let subject = Subject { sample, study, genome, is_diploid };
+        let open = Segment { span: 0..genome.size(), windows };
         Ok(Self { subject, crew, cx, name, file, tiles, complete, helpers, open })
     }
 
@@ -117,7 +128,7 @@ impl<'a> Gvcf<'a> {
 /// Whether a deletion may run past the end of a window. No block starts within one, so no segment can.
 fn reaches_next_window(bytes: &[u8]) -> Result<bool> {
     let mut evidence = Evidence::default();
-    evidence.decode(bytes)?;
+    evidence.decode_sites(bytes)?;
     Ok(evidence.sites.iter().any(|Site { offset, alleles, .. }| {
         let alleles: Vec<_> = alleles.iter().map(|(allele, _)| allele.clone()).collect();
         fields::reference_span((*offset).into(), &alleles).end > WINDOW as u64
@@ -128,6 +139,7 @@ const FIELDS: &str = r#"##source=logstep call --gvcf
 ##ALT=<ID=NON_REF,Description="Any allele that is not listed">
 ##INFO=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="The last position of the block">
+##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="No read spans one of the genotype's alleles, so its length is inferred">
 ##INFO=<ID=RAW_MQandDP,Number=2,Type=Integer,Description="The sum of the reads' squared mapping qualities, and their number">
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="The likeliest genotype">
 ##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads that show each allele">
@@ -135,4 +147,5 @@ const FIELDS: &str = r#"##source=logstep call --gvcf
 ##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="The second lowest PL, or in a block its least">
 ##FORMAT=<ID=MIN_DP,Number=1,Type=Integer,Description="The fewest reads at any position of the block">
 ##FORMAT=<ID=PL,Number=G,Type=Integer,Description="Phred-scaled likelihood of each genotype">
+##FORMAT=<ID=PS,Number=1,Type=Integer,Description="Phase set: the phased genotypes that share it list their chromosomes in one order">
 ##FORMAT=<ID=SB,Number=4,Type=Integer,Description="Forward and reverse reads of the reference's allele, then of the others">"#;

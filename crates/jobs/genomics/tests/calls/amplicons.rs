@@ -90,7 +90,6 @@ fn a_base_that_only_forward_mates_misread_is_not_called_at_30x() {
 
 /// The SNP breaks a repeat that fills the overlap, so only its own mates are merged.
 #[test]
-#[should_panic(expected = "a true SNP is lost")]
 fn mates_that_stay_apart_do_not_put_the_alleles_on_different_strands() {
     let mut cohort = Cohort::new(&[SPACING], &[(145, &"GATTCCGTCA".repeat(6))]);
     let mut fragments = Vec::new();

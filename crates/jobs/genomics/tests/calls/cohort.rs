@@ -82,6 +82,23 @@ impl Cohort {
         self.add_lane(sample, &[first.collect(), second.collect()]);
     }
 
+    /// Adds a lane of pairs from random fragments of 150 to 450 bases, so that `bases` are about so deep.
+    pub fn shear(&mut self, sample: &str, bases: &str, depth: usize) {
+        let mut rng = fastrand::Rng::with_seed(self.lanes as u64);
+        let mut fragment = |_| {
+            let length = rng.usize(150..450);
+            let fragment = &bases[rng.usize(..=bases.len() - length)..][..length];
+            if rng.bool() { reverse_complement(fragment) } else { fragment.to_owned() }
+        };
+        let fragments: Vec<_> = (0..bases.len() * depth / (2 * READ)).map(&mut fragment).collect();
+        self.sequence(sample, &fragments.iter().map(String::as_str).collect::<Vec<_>>());
+    }
+
+    /// The edit that gives `position` another base.
+    pub fn snp(&self, position: usize) -> Edit<'static> {
+        (position, 1, self.other_base(position))
+    }
+
     /// A sample whose name starts with `man` or `woman` has that sex in the sheet.
     pub fn add_lane(&mut self, sample: &str, files: &[Vec<String>]) {
         self.lanes += 1;
@@ -100,8 +117,20 @@ impl Cohort {
         self.rows.push('\n');
     }
 
-    /// Runs the campaign serially into `out`, and gives the records' fields.
+    /// As [`call_with_phase`](Self::call_with_phase), but each genotype is unphased.
     pub fn call(&self, caller: Caller, options: &str) -> Vec<Vec<String>> {
+        let mut records = self.call_with_phase(caller, options);
+        for column in records.iter_mut().flat_map(|record| &mut record[9..]) {
+            let (genotype, rest) = column.split_once(':').unwrap();
+            let mut alleles: Vec<_> = genotype.split('|').collect();
+            alleles.sort_unstable_by_key(|allele| (allele.len(), *allele));
+            *column = format!("{}:{rest}", alleles.join("/"));
+        }
+        records
+    }
+
+    /// Runs the campaign serially into `out`, and gives the records' fields.
+    pub fn call_with_phase(&self, caller: Caller, options: &str) -> Vec<Vec<String>> {
         #[derive(Parser)]
         struct Command {
             #[command(flatten)]
@@ -146,6 +175,19 @@ impl Cohort {
         };
         self.call(caller, options).into_iter().map(brief).collect()
     }
+}
+
+/// The value that the sample in this `column` has for a key of FORMAT, or `.` if there is none.
+pub fn value<'a>(record: &'a [String], column: usize, key: &str) -> &'a str {
+    let mut pairs = record[8].split(':').zip(record[9 + column].split(':'));
+    pairs.find(|pair| pair.0 == key).map_or(".", |pair| pair.1)
+}
+
+/// The record whose POS is `position`, counted from 0.
+#[track_caller]
+pub fn record_at(records: &[Vec<String>], position: usize) -> &[String] {
+    let found = records.iter().find(|record| record[1] == (position + 1).to_string());
+    found.unwrap_or_else(|| panic!("no record at {position}: {records:?}"))
 }
 
 pub fn reverse_complement(bases: &str) -> String {

@@ -4,7 +4,10 @@ use std::fs;
 
 use logstep_genomics::Caller::Builtin;
 
-use crate::{callers, cohort::Cohort};
+use crate::{
+    callers,
+    cohort::{Cohort, Edit, record_at, value},
+};
 
 /// Each record as `CHROM POS-END ALT GT`, with `+` if it has reads, and with runs of alike blocks joined.
 fn outline(cohort: &Cohort, sample: &str) -> Vec<String> {
@@ -129,4 +132,62 @@ fn the_reference_is_not_sure_where_an_eighth_of_a_deep_pile_shows_a_variant() {
     let records = cohort.records("out/samples/a.g.vcf.gz");
     let block = records.iter().find(|record| record[1] == "1501").unwrap();
     assert!(block[9].starts_with("0/0:160:10:"), "{block:?}");
+}
+
+#[test]
+fn a_snp_and_an_indel_at_one_position_share_a_record() {
+    let (snp, insertion, deletion) = ((1500, 1, "T"), (1501, 0, "GGA"), (1501, 2, ""));
+    let cases: [([&[Edit]; 2], _); 5] = [
+        ([&[snp], &[insertion]], "C T,CGGA,<NON_REF> 1|2 0,R,R,0"),
+        ([&[snp], &[deletion]], "CAT TAT,C,<NON_REF> 1|2 0,R,R,0"),
+        ([&[snp, insertion], &[]], "C TGGA,<NON_REF> 0|1 R,R,0"),
+        ([&[snp, insertion], &[snp]], "C T,TGGA,<NON_REF> 1/2 0,R,R,0"),
+        ([&[snp, insertion], &[snp, insertion]], "C TGGA,<NON_REF> 1/1 0,R,0"),
+    ];
+    for (chromosomes, expected) in cases {
+        let mut cohort = Cohort::new(&[3000], &[(1498, "AACATCC")]);
+        chromosomes.iter().for_each(|edits| cohort.tile("a", 1000..2000, edits));
+        cohort.call(Builtin, "--gvcf");
+        let records = cohort.records("out/samples/a.g.vcf.gz");
+        assert!(records.array_windows().all(|[a, b]| a[1] != b[1]), "{records:?}");
+        let record = record_at(&records, 1500);
+        let rough = |reads: &str| match reads.parse().unwrap() {
+            0 => "0",
+            17..=42 => "R",
+            _ => "?",
+        };
+        let depths: Vec<_> = value(record, 0, "AD").split(',').map(rough).collect();
+        let genotype = value(record, 0, "GT").replace("2|1", "1|2");
+        assert_eq!(
+            format!("{} {} {genotype} {}", record[3], record[4], depths.join(",")),
+            expected
+        );
+        let likelihoods: Vec<_> = value(record, 0, "PL").split(',').collect();
+        assert_eq!(likelihoods.len(), depths.len() * (depths.len() + 1) / 2);
+        assert_eq!(likelihoods.iter().filter(|it| **it == "0").count(), 1, "{record:?}");
+    }
+}
+
+#[test]
+fn haploid_genotypes_can_be_written_as_diploid_ones() {
+    let mut cohort = Cohort::with_names(&["1", "Y"], &[1000, 4000], &[(2500, "T")]);
+    cohort.tile("man", 2000..3000, &[(2500, 1, "G")]);
+    let haploid = cohort.call(Builtin, "--gvcf");
+    assert_eq!(cohort.call(Builtin, "--diploid-gvcf"), haploid);
+    let records = cohort.records("out/samples/man.g.vcf.gz");
+    for record in &records {
+        let expected = if record[4] == "<NON_REF>" { ("0/0", 3) } else { ("1/1", 6) };
+        assert_eq!((value(record, 0, "GT"), value(record, 0, "PL").split(',').count()), expected);
+    }
+    assert_eq!(value(record_at(&records, 1500), 0, "GQ"), "60");
+}
+
+#[test]
+fn mixed_reads_do_not_prove_a_haploid_reference() {
+    let mut cohort = Cohort::with_names(&["1", "Y"], &[1000, 4000], &[(2500, "T")]);
+    for edits in [&[][..], &[], &[(2500, 1, "G")]] {
+        cohort.tile("man", 2000..3000, edits);
+    }
+    cohort.call(Builtin, "--gvcf --keep-duplicates");
+    assert_eq!(value(record_at(&cohort.records("out/samples/man.g.vcf.gz"), 1500), 0, "GQ"), "0");
 }

@@ -48,13 +48,18 @@ fn short_fragments(cohort: &mut Cohort, chromosomes: [&[Edit]; 2], depth: usize)
     cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>());
 }
 
-/// Each passing record of the one sample as its change in length and its genotype.
+/// Each record of the one sample that passes, or is only imprecise, as its change in length and its
+/// genotype.
 fn passing_changes(cohort: &Cohort) -> Vec<String> {
+    changes_with_filter(cohort, &["PASS", "Imprecise"])
+}
+
+fn changes_with_filter(cohort: &Cohort, filters: &[&str]) -> Vec<String> {
     let records = cohort.call(Builtin, "--keep-duplicates");
     let brief = |fields: &Vec<String>| {
         format!("{} {}", fields[4].len() as isize - fields[3].len() as isize, &fields[9][..3])
     };
-    records.iter().filter(|fields| fields[6] == "PASS").map(brief).collect()
+    records.iter().filter(|fields| filters.contains(&&*fields[6])).map(brief).collect()
 }
 
 #[test]
@@ -415,7 +420,6 @@ fn two_further_copies_that_no_read_reaches_across_are_both_called() {
 }
 
 #[test]
-#[should_panic(expected = "an insertion is misspelt")]
 fn a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x() {
     const LOCI: usize = 100;
     let mut cohort = Cohort::new(&[1000 * LOCI], &[]);
@@ -433,8 +437,11 @@ fn a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x() {
         }
     }
     cohort.add_lane("a", &[reads]);
-    for record in cohort.call(Builtin, "").iter().filter(|it| it[6] == "PASS" && it[4].len() > 150)
-    {
+    let mut records = cohort.call(Builtin, "");
+    records.retain(|record| record[4].len() > 150);
+    let right = records.iter().filter(|it| longer.contains(&it[4])).count();
+    assert!(right > LOCI / 2, "{right} of {} are right", records.len());
+    for record in records.iter().filter(|it| it[6] == "PASS") {
         assert!(longer.contains(&record[4]), "an insertion is misspelt: {record:?}");
     }
 }
@@ -563,9 +570,7 @@ fn a_triplication_of_over_half_a_reads_length_gets_no_shorter_allele() {
     assert_triplications_are_homozygous(55);
 }
 
-/// An open bug: see `journal/bugs/new-call-snp-within-a-long-duplication.md`.
 #[test]
-#[should_panic(expected = "a SNP is lost")]
 fn a_snp_is_called_under_a_duplication_that_is_longer_than_a_read() {
     let mut cohort = Cohort::new(&[11_000], &[]);
     let genome = cohort.genome.clone();
@@ -575,4 +580,49 @@ fn a_snp_is_called_under_a_duplication_that_is_longer_than_a_read() {
     let copies: Vec<Edit> = places.map(|at| (at, 0, &genome[at..][..230])).collect();
     shotgun(&mut cohort, [&snps, &copies], 300);
     assert_eq!(passing_changes(&cohort), ["230 0/1", "0 0/1"].repeat(10), "a SNP is lost");
+}
+
+#[test]
+fn a_snp_in_one_copy_of_a_homozygous_duplication_is_called() {
+    let mut cohort = Cohort::new(&[11_000], &[]);
+    let copy = |step: usize, has_snp: bool| {
+        let (at, snp) = (1000 * step, cohort.snp(1000 * step + 30 + step));
+        (at, cohort.chromosome(at..at + 50 + 15 * step, has_snp.then_some(snp).as_slice()))
+    };
+    let copies = [false, true].map(|has_snp| Vec::from_iter((1..=10).map(|it| copy(it, has_snp))));
+    let [exact, inexact] = copies.each_ref().map(|all| insertions(all));
+    shotgun(&mut cohort, [&exact, &inexact], 100);
+    let expected = exact.iter().flat_map(|it| [format!("{} 1/1", it.2.len()), "0 0/1".into()]);
+    assert_eq!(passing_changes(&cohort), Vec::from_iter(expected));
+}
+
+#[test]
+fn a_duplication_passes_plainly_only_if_a_read_spans_both_copies() {
+    let mut cohort = Cohort::new(&[5000], &[]);
+    let copies = [(1000, 45), (2000, 60), (3000, 80), (4000, 120)];
+    let copies = copies.map(|(at, length)| (at, cohort.genome[at..][..length].to_owned()));
+    shotgun(&mut cohort, [&insertions(&copies), &[]], 100);
+    assert_eq!(changes_with_filter(&cohort, &["PASS"]), ["45 0/1", "60 0/1"]);
+    assert_eq!(changes_with_filter(&cohort, &["Imprecise"]), ["80 0/1", "120 0/1"]);
+    cohort.call(Builtin, "--gvcf");
+    let records = cohort.records("out/samples/a.g.vcf.gz");
+    assert_eq!(records.iter().filter(|record| record[7].contains(";IMPRECISE")).count(), 2);
+}
+
+#[test]
+fn no_length_that_is_too_long_to_be_got_right_passes_plainly() {
+    let mut single = Cohort::new(&[3000], &[]);
+    let copies = single.genome[1500..1680].repeat(2);
+    shotgun(&mut single, [&[(1500, 0, &copies)], &[]], 300);
+    let (mut grown, added) = repeats_of_long_units(60, 3, 3);
+    shotgun(&mut grown, [&insertions(&added), &[]], 300);
+    let mut paired = Cohort::new(&[9000], &[]);
+    let copies = |step: usize| (1000 * step, paired.genome[1000 * step..][..55 + step].repeat(2));
+    let copies: Vec<_> = (1..=8).map(copies).collect();
+    short_fragments(&mut paired, [&insertions(&copies); 2], 300);
+    for cohort in [single, grown, paired] {
+        let mut changes = changes_with_filter(&cohort, &["PASS"]);
+        changes.retain(|change| !change.starts_with("0 "));
+        assert_eq!(changes, [""; 0]);
+    }
 }

@@ -9,8 +9,11 @@ mod cohort;
 mod gvcf;
 mod haplotypes;
 mod joint;
+mod mitochondrion;
+mod phase;
 mod qc;
 mod references;
+mod targets;
 mod unreliable;
 
 use std::process::Command;
@@ -206,9 +209,7 @@ fn the_few_reads_of_a_deep_amplicon_that_have_a_deletion_are_not_favoured() {
     }
 }
 
-/// An open bug: see `journal/bugs/new-call-unknown-base-deleted.md`.
 #[test]
-#[should_panic(expected = "an N is deleted")]
 fn to_lack_an_unknown_base_of_the_reference_is_no_variant() {
     let mut cohort = Cohort::new(&[3000], &[(1499, "GNT"), (1700, "GTCAGA")]);
     cohort.tile("a", 1000..2000, &[(1500, 1, ""), (1702, 3, "")]);
@@ -216,6 +217,18 @@ fn to_lack_an_unknown_base_of_the_reference_is_no_variant() {
     assert_eq!(calls.last().unwrap(), "c0 1702 TCAG T 1/1");
     assert_eq!(calls.len(), 1, "an N is deleted: {calls:?}");
     assert!(cohort.records("out/samples/a.g.vcf.gz").iter().all(|record| record[3] != "GN"));
+}
+
+#[test]
+fn an_unknown_base_gives_no_deletion_in_any_context_and_hides_no_other_indel() {
+    let contexts = ["TCTACNTTC", "GAAAANAAG", "GCACNCACG", "TGCNNNATG"].repeat(5);
+    let planted: Vec<_> = (1..).zip(contexts).map(|(step, it)| (500 * step, it)).collect();
+    let mut cohort = Cohort::new(&[11_500], &[&planted[..], &[(10_700, "GNTCAG")]].concat());
+    for edits in [&[][..], &[(10_702, 3, "")]] {
+        cohort.shear("a", &cohort.chromosome(0..11_500, edits).replace('N', ""), 20);
+    }
+    let expected = ["c0 10701 GNTCA G 0/1"];
+    assert_eq!(cohort.genotypes(Builtin), expected);
 }
 
 #[test]

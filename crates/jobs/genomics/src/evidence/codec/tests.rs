@@ -18,11 +18,22 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
         ];
         let (forward, reverse) = (rng.u32(..300), rng.u32(..300));
         let (reads, mapq_squares) = (forward + reverse + 2, rng.u32(..=3600 * forward));
-        let support = Support { reads, forward, reverse, mapq_squares };
-        let alleles = alleles.map(|allele| (allele, support)).into();
+        let support = Support { reads, forward, reverse, mapq_squares, is_imprecise: false };
+        let mut alleles: Vec<_> = alleles.map(|allele| (allele, support)).into();
+        alleles[3].1.is_imprecise = rng.u8(..9) == 0;
+        let phase = Phase { set: rng.i32(-70_000..70_000), alleles: [rng.u32(..2), rng.u32(2..4)] };
+        let phase = (rng.u8(..9) == 0).then_some(phase);
         let likelihoods = genotypes(5).map(|_| rng.u16(..)).collect();
         let depth = 4 * reads + rng.u32(..9);
-        Site { offset, kind: Kind::Indel, alleles, depth, likelihoods, is_lopsided: rng.bool() }
+        Site {
+            offset,
+            kind: Kind::Indel,
+            alleles,
+            depth,
+            likelihoods,
+            is_lopsided: rng.bool(),
+            phase,
+        }
     };
     let steps = |rng: &mut Rng| {
         let mut depth = 0;

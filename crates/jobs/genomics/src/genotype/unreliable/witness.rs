@@ -11,6 +11,7 @@ use crate::{
     baseline::Histogram,
     evidence::{Site, Thinning},
     grid::WINDOW,
+    haplotype::duplication,
     study::{Inheritance, Ploidy},
 };
 
@@ -23,6 +24,8 @@ pub struct Witness {
     /// By their first positions, the windows that were thinned.
     thinned: BTreeMap<u64, Thinning>,
     hets: Vec<Het>,
+    /// Where the stretch ends that its last long insertion may have copied.
+    copied_until: u64,
     stretches: Vec<Stretch>,
 }
 
@@ -105,7 +108,15 @@ impl Witness {
         inheritance: Inheritance,
         ploidy: Ploidy,
     ) {
-        if let Some(baseline) = self.baselines.get(&inheritance) {
+        // A SNP within its own duplication is deep and out of balance, with no paralogue to blame.
+        let alleles = site.likeliest().into_iter().flatten();
+        let inserted = alleles.map(|index| site.alleles[index].0.inserted().len()).max();
+        if let Some(length @ duplication::SHORTEST..) = inserted {
+            self.copied_until = self.copied_until.max(position + 1 + length as u64);
+        }
+        if let Some(baseline) =
+            self.baselines.get(&inheritance).filter(|_| position >= self.copied_until)
+        {
             let stands_for = self.before_thinning(position, 1);
             self.hets.extend(Het::new(position, site, stands_for, *baseline, ploidy));
         }

@@ -57,13 +57,18 @@ impl Confidence {
     }
 
     /// Where some read does not.
-    pub fn at(evidence: &Evidence, offset: u32) -> Self {
+    pub fn at(evidence: &Evidence, offset: u32, ploidy: Ploidy) -> Self {
         let alleles = [Allele::Reference].into_iter().chain(BASES.map(Allele::Base)).collect();
         let any_snp = Locus::new(0, Kind::Snp, alleles, Vec::new());
         let reads = evidence.observe(offset, &any_snp);
         let mut least = Self::of_table(reads.depth, reads.alleles.len(), &reads.likelihoods);
         if let Some(site) = evidence.site(offset, Kind::Indel) {
             least = least.min(Self::of_table(reads.depth, site.alleles.len(), &site.likelihoods));
+        }
+        // Mixed reads fit no haploid genotype, however far they favour the reference's over another.
+        let is_mixed = evidence.sites_at(offset).iter().any(|site| site.mixed_reads().is_some());
+        if ploidy == Ploidy::Haploid && is_mixed {
+            least.against[1] = least.against[0];
         }
         least
     }
@@ -122,7 +127,7 @@ impl Block {
             .text("\t<NON_REF>\t.\t.\tEND=")
             .number(span.end - genome.contig_at(span.start).span.start);
         fields.text("\tGT:DP:GQ:MIN_DP:PL\t");
-        fields.genotype(&Call { ploidy: *ploidy, alleles: Some([0, 0]), quality: 0 });
+        fields.genotype(&Call { ploidy: *ploidy, alleles: Some([0, 0]), quality: 0 }, None);
         let length = span.end - span.start;
         fields.text(":").number((bases + length / 2) / length);
         fields.text(":").number(least.quality(*ploidy)).text(":").number(least.depth);

@@ -4,72 +4,127 @@ use std::io::{self, Write};
 
 use logstep_align::Genome;
 
-use super::{
-    Writer,
-    fields::{self, Fields},
-};
+use super::{Writer, fields::Fields};
 use crate::{
-    evidence::{Site, Support, genotypes},
+    allele::{Allele, Kind},
+    evidence::{Locus, Phase, Site, Support, genotype_index, genotypes},
     genotype::Call,
     study::Ploidy,
 };
 
-/// Whether the likeliest genotype has an alternate allele. As in GATK, no prior counts, but a hint
-/// too slight to matter only brings the quality of a block down to 0.
-pub fn is_variant(site: &Site, ploidy: Ploidy) -> bool {
-    site.likelihoods[0] - likeliest(site, ploidy).1 >= 10
+/// What a sample has at one position.
+pub struct Record<'a> {
+    /// Each is an allele of the SNP there and one of the indel. The reference's comes first.
+    pub alleles: Vec<([&'a Allele; 2], Support)>,
+    pub depth: u32,
+    /// As [`Site::likelihoods`], with the genotype's at 0.
+    pub likelihoods: Vec<u16>,
+    /// In the order of its phase set, if it has one, and otherwise ascending.
+    pub genotype: [usize; 2],
+    /// As [`Phase::set`].
+    pub phase_set: Option<i32>,
 }
 
-/// Returns the position after the record's last.
-pub fn write(
-    site: &Site,
-    position: u64,
-    ploidy: Ploidy,
-    genome: &Genome,
-    out: &mut Writer<impl Write>,
-) -> io::Result<u64> {
-    let (alleles, supports): (Vec<_>, Vec<Support>) = site.alleles.iter().cloned().unzip();
-    let (span, mut reference) = (fields::reference_span(position, &alleles), Vec::new());
-    genome.fetch(span.clone(), &mut reference);
-    let (pair, best) = likeliest(site, ploidy);
-    let all = || {
-        possible(site, ploidy)
-            .map(|(pair, likelihood)| (pair, u32::from(likelihood.saturating_sub(best))))
-    };
-    let rivals = all().filter(|(other, _)| *other != pair).map(|(_, likelihood)| likelihood);
-    let quality = rivals.fold(Call::BEST_QUALITY.into(), u32::min);
-    let sum = |supports: &[Support], figure: fn(&Support) -> u32| {
-        supports.iter().map(figure).sum::<u32>()
-    };
-
-    let mut fields = Fields::default();
-    fields.alleles(&reference, &alleles[1..]).text(",<NON_REF>\t");
-    fields.number((site.likelihoods[0] - best).saturating_sub(PRIOR));
-    fields.text("\t.\tDP=").number(site.depth).text(";RAW_MQandDP=");
-    fields.numbers(
-        [sum(&supports, |it| it.mapq_squares), sum(&supports, |it| it.known())].into_iter(),
-    );
-    fields.text("\tGT:AD:DP:GQ:PL:SB\t");
-    fields.genotype(&Call { ploidy, alleles: Some(pair.map(|index| index as u32)), quality: 0 });
-    fields.text(":").numbers(supports.iter().map(|support| support.reads).chain([0]));
-    fields.text(":").number(site.depth).text(":").number(quality);
-    fields.text(":").numbers(all().map(|(_, likelihood)| likelihood));
-    let strands = |side| [sum(side, |it| it.forward), sum(side, |it| it.reverse)];
-    fields.text(":").numbers([&supports[..1], &supports[1..]].into_iter().flat_map(strands));
-    out.record(genome, span.clone(), |out| out.write_all(&fields.0))?;
-    Ok(span.end)
-}
+/// As in GATK, no prior counts. But a hint of fewer decibels than this only brings the quality of a
+/// block down to 0.
+const LEAST_HINT: u16 = 10;
 
 /// The decibels against a variant at any one position, which only QUAL allows for.
 const PRIOR: u16 = 30;
 
-/// The genotypes over the site's alleles and `<NON_REF>`, each with its likelihood.
-fn possible(site: &Site, ploidy: Ploidy) -> impl Iterator<Item = ([usize; 2], u16)> {
-    let all = genotypes(site.alleles.len() + 1).zip(site.likelihoods.iter().copied());
-    all.filter(move |([a, b], _)| ploidy == Ploidy::Diploid || a == b)
+impl<'a> Record<'a> {
+    /// That of a site whose likeliest genotype has an alternate allele, or that is heteroplasmic.
+    pub fn of(site: &'a Site, ploidy: Ploidy, is_mitochondrial: bool) -> Option<Self> {
+        let all = possible(&site.likelihoods, site.alleles.len(), ploidy);
+        let seen = all.filter(|([_, high], _)| *high < site.alleles.len());
+        let (genotype, best) = seen.min_by_key(|&(_, likelihood)| likelihood)?;
+        let notable = || site.notable_alleles().filter(|_| is_mitochondrial);
+        if site.likelihoods[0] - best < LEAST_HINT && notable().next().is_none() {
+            return None;
+        }
+        let mut likelihoods: Vec<_> =
+            site.likelihoods.iter().map(|likelihood| likelihood.saturating_sub(best)).collect();
+        // Other tools genotype anew from PL, so that must not vouch for the reference either.
+        for minor in notable().filter(|_| genotype == [0, 0]) {
+            likelihoods[genotype_index([0, minor])] = 0;
+            likelihoods[genotype_index([minor, minor])] = 0;
+        }
+        let alleles = site.alleles.iter().map(|(allele, support)| match site.kind {
+            Kind::Snp => ([allele, &Allele::Reference], *support),
+            Kind::Indel => ([&Allele::Reference, allele], *support),
+        });
+        let order = |phase: &Phase| phase.alleles.map(|allele| allele as usize);
+        let phase = site.phase.filter(|it| genotype_index(order(it)) == genotype_index(genotype));
+        Some(Self {
+            alleles: alleles.collect(),
+            depth: site.depth,
+            likelihoods,
+            genotype: phase.as_ref().map_or(genotype, order),
+            phase_set: phase.map(|phase| phase.set),
+        })
+    }
+
+    /// The locus of its genotype's indels.
+    pub fn locus(&self, genome: &Genome, position: u64) -> Locus {
+        let indels = self.genotype.iter().map(|&index| self.alleles[index].0[1].clone());
+        Locus::in_genome(genome, position, Kind::Indel, indels.collect())
+    }
+
+    /// Returns the position after the record's last.
+    pub fn write(
+        &self,
+        position: u64,
+        ploidy: Ploidy,
+        genome: &Genome,
+        out: &mut Writer<impl Write>,
+    ) -> io::Result<u64> {
+        let Self { alleles, depth, likelihoods, genotype, phase_set } = self;
+        let deleted = alleles.iter().map(|([_, indel], _)| indel.deleted()).max().unwrap_or(0);
+        let (span, mut reference) = (position..position + 1 + deleted as u64, Vec::new());
+        genome.fetch(span.clone(), &mut reference);
+        let mut fields = Fields::default();
+        fields.0.extend_from_slice(&reference);
+        fields.text("\t");
+        let mut alternates = Support::default();
+        for &(allele, support) in &alleles[1..] {
+            fields.allele(&reference, allele).text(",");
+            alternates.add(support);
+        }
+        fields.text("<NON_REF>\t").number(likelihoods[0].saturating_sub(PRIOR));
+
+        let sides = [alleles[0].1, alternates];
+        fields.text("\t.\tDP=").number(*depth);
+        if genotype.iter().any(|&index| alleles[index].1.is_imprecise) {
+            fields.text(";IMPRECISE");
+        }
+        fields.text(";RAW_MQandDP=").number(sides[0].mapq_squares + sides[1].mapq_squares);
+        fields.text(",").number(sides[0].known() + sides[1].known());
+
+        let numbers = genotype.map(|index| index as u32);
+        let phase = phase_set.map(|set| Phase { set, alleles: numbers });
+        let all = || possible(likelihoods, alleles.len(), ploidy);
+        let rivals = all().filter(|&(pair, _)| genotype_index(pair) != genotype_index(*genotype));
+        let quality = rivals.map(|it| it.1).fold(Call::BEST_QUALITY.into(), u16::min);
+        fields.text("\tGT:AD:DP:GQ:PL:SB").text(if phase.is_some() { ":PS\t" } else { "\t" });
+        fields.genotype(&Call { ploidy, alleles: Some(numbers), quality: 0 }, phase);
+        fields.text(":").numbers(alleles.iter().map(|(_, support)| support.reads).chain([0]));
+        fields.text(":").number(*depth).text(":").number(quality);
+        fields.text(":").numbers(all().map(|(_, likelihood)| likelihood.into()));
+        fields.text(":").numbers(sides.iter().flat_map(|it| [it.forward, it.reverse]));
+        if phase.is_some() {
+            fields.text(":").phase_set(phase, position - genome.contig_at(position).span.start);
+        }
+        out.record(genome, span.clone(), |out| out.write_all(&fields.0))?;
+        Ok(span.end)
+    }
 }
 
-fn likeliest(site: &Site, ploidy: Ploidy) -> ([usize; 2], u16) {
-    let seen = possible(site, ploidy).filter(|([_, high], _)| *high < site.alleles.len());
-    seen.min_by_key(|&(_, likelihood)| likelihood).unwrap_or_default()
+/// The genotypes over so many `alleles` and `<NON_REF>`, each with its likelihood.
+fn possible(
+    likelihoods: &[u16],
+    alleles: usize,
+    ploidy: Ploidy,
+) -> impl Iterator<Item = ([usize; 2], u16)> {
+    let all = genotypes(alleles + 1).zip(likelihoods.iter().copied());
+    all.filter(move |([a, b], _)| ploidy == Ploidy::Diploid || a == b)
 }

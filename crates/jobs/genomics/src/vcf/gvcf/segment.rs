@@ -3,18 +3,17 @@
 use std::{iter::Peekable, ops::Range};
 
 use anyhow::Result;
-use logstep_align::Genome;
 
 use super::{
     Subject,
     block::{Block, Confidence},
-    record,
+    record::Record,
 };
 use crate::{
     archive::Chunk,
-    evidence::{Evidence, Site},
+    evidence::Evidence,
     grid::{self, WINDOW},
-    study::Ploidy,
+    study::{Inheritance, Ploidy},
     vcf::{Tiles, Writer},
 };
 
@@ -25,9 +24,9 @@ pub struct Segment {
 }
 
 struct Records<'a> {
-    genome: &'a Genome,
+    subject: Subject<'a>,
     out: Writer<Vec<u8>>,
-    /// What is left of the positions that the file covers, in spans of one contig and one ploidy.
+    /// What is left of the positions that the file covers, in spans of one contig and one written ploidy.
     stretches: Peekable<Box<dyn Iterator<Item = (Range<u64>, Ploidy)> + 'a>>,
     /// All positions before this one are in a record or in `block`.
     done: u64,
@@ -36,7 +35,8 @@ struct Records<'a> {
 
 impl Segment {
     /// Gives whole BGZF blocks, and where the records lie in them.
-    pub fn compress(&self, Subject { sample, study, genome }: Subject) -> Result<(Vec<u8>, Tiles)> {
+    pub fn compress(&self, subject: Subject) -> Result<(Vec<u8>, Tiles)> {
+        let Subject { sample, study, genome, .. } = subject;
         let Range { start, end } = self.span;
         let numbers = (start < end)
             .then(|| genome.contig_at(start).number..=genome.contig_at(end - 1).number);
@@ -44,16 +44,18 @@ impl Segment {
         let spans =
             contigs.flat_map(|it| study.targets_within(it.start.max(start)..it.end.min(end)));
         let spans = spans.flat_map(|span| study.karyotype.split(span));
-        let stretches = spans.map(|(span, inheritance)| (span, inheritance.ploidy(sample.sex)));
+        let stretches = spans
+            .map(|(span, inheritance)| (span, subject.written(inheritance.ploidy(sample.sex))));
         let stretches: Box<dyn Iterator<Item = _>> =
             Box::new(stretches.filter(|&(_, ploidy)| ploidy != Ploidy::Absent));
         let (out, stretches) = (Writer::new(Vec::new()), stretches.peekable());
 
-        let mut records = Records { genome, out, stretches, done: start, block: None };
+        let mut records = Records { subject, out, stretches, done: start, block: None };
         let mut evidence = Evidence::default();
         for window in Chunk::windows(self.windows.bytes()) {
             let (window, bytes) = window?;
             evidence.decode(bytes)?;
+            evidence.ignore_deleted_unknown_bases(genome, window);
             records.add(window, &evidence)?;
         }
         records.extend(end, Confidence::default())?;
@@ -91,18 +93,24 @@ impl Records<'_> {
     /// Takes a position where some read differs from the reference, or where doubt starts or ends.
     fn add_position(&mut self, origin: u64, offset: u32, evidence: &Evidence) -> Result<()> {
         let position = origin + u64::from(offset);
-        let Some((_, ploidy)) = self.stretch(position).filter(|(span, _)| span.contains(&position))
-        else {
-            return Ok(());
+        let Subject { sample, study, genome, .. } = self.subject;
+        let inheritance = study.karyotype.at(position);
+        let ploidy = inheritance.ploidy(sample.sex);
+        let is_mitochondrial = inheritance == Inheritance::Mitochondrial;
+        let sites = evidence.sites_at(offset).iter().filter(|_| ploidy != Ploidy::Absent);
+        let records = sites.filter_map(|site| Record::of(site, ploidy, is_mitochondrial));
+        let is_targeted = |record: &Record| {
+            study.targeted(position..position + 1) > 0
+                || study.targeted(record.locus(genome, position).extent()) > 0
         };
-        let is_variant = |site: &&Site| record::is_variant(site, ploidy);
-        for site in evidence.sites_at(offset).iter().filter(is_variant) {
+        let ploidy = self.subject.written(ploidy);
+        if let Some(record) = records.reduce(Record::merge).filter(is_targeted) {
             self.end_block()?;
-            let end = record::write(site, position, ploidy, self.genome, &mut self.out)?;
+            let end = record.write(position, ploidy, genome, &mut self.out)?;
             // As in GATK, no block starts within a deletion.
             self.done = self.done.max(end);
         }
-        self.extend(position + 1, Confidence::at(evidence, offset))
+        self.extend(position + 1, Confidence::at(evidence, offset, ploidy))
     }
 
     /// Puts the positions that are not done, up to `end`, into blocks.
@@ -129,6 +137,9 @@ impl Records<'_> {
     }
 
     fn end_block(&mut self) -> Result<()> {
-        Ok(self.block.take().map_or(Ok(()), |block| block.write(self.genome, &mut self.out))?)
+        Ok(self
+            .block
+            .take()
+            .map_or(Ok(()), |block| block.write(self.subject.genome, &mut self.out))?)
     }
 }

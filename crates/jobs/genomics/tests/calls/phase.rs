@@ -1,0 +1,107 @@
+//! Which chromosome has which allele.
+
+use logstep_genomics::Caller::Builtin;
+
+use crate::{
+    BORDER,
+    cohort::{Cohort, Edit, record_at, value},
+};
+
+/// Adds the reads of two chromosomes over `span`, each 20 deep.
+fn add_person(cohort: &mut Cohort, name: &str, span: [usize; 2], chromosomes: [&[Edit]; 2]) {
+    for edits in chromosomes {
+        cohort.shear(name, &cohort.chromosome(span[0]..span[1], edits), 20);
+    }
+}
+
+/// Each record's `GT:PS` for the sample in this `column`.
+fn phases(records: &[Vec<String>], column: usize) -> Vec<String> {
+    let variants = records.iter().filter(|record| record[4] != "<NON_REF>");
+    variants.map(|it| format!("{}:{}", value(it, column, "GT"), value(it, column, "PS"))).collect()
+}
+
+#[test]
+fn heterozygotes_that_reads_or_mates_connect_are_phased() {
+    let mut cohort = Cohort::new(&[6000], &[(1059, "GTCAG"), (1299, "GT")]);
+    let [a, b, c, d, lone, both] = [1000, 1001, 1030, 1500, 3000, 1100].map(|it| cohort.snp(it));
+    let first = [a, b, (1060, 3, ""), both, d];
+    add_person(&mut cohort, "a", [0, 6000], [&first, &[c, both, (1300, 0, "CC"), lone]]);
+    add_person(&mut cohort, "b", [0, 6000], [&[b], &[c, d]]);
+    let records = cohort.call_with_phase(Builtin, "--gvcf");
+    let expected =
+        ["0|1:1001", "0|1:1001", "1|0:1001", "0|1:1001", "1/1:.", "1|0:1001", "0|1:1001", "0/1:."];
+    assert_eq!(phases(&records, 0), expected);
+    assert_eq!(phases(&cohort.records("out/samples/a.g.vcf.gz"), 0), expected);
+    assert_eq!(phases(&records, 1)[..4], ["0/0:.", "0|1:1002", "1|0:1002", "0/0:."]);
+    // No fragment is long enough to link these.
+    assert_eq!(phases(&records, 1)[6], "0/1:.");
+}
+
+#[test]
+fn a_phase_set_crosses_the_border_of_two_regions() {
+    let mut cohort = Cohort::new(&[BORDER + 2000], &[]);
+    let [a, b, c, d] = [BORDER - 200, BORDER - 1, BORDER, BORDER + 150].map(|it| cohort.snp(it));
+    add_person(&mut cohort, "a", [BORDER - 2000, BORDER + 2000], [&[a, d], &[b, c]]);
+    add_person(&mut cohort, "b", [BORDER - 2000, BORDER + 2000], [&[b], &[d]]);
+    let records = cohort.call_with_phase(Builtin, "");
+    assert_eq!(phases(&records, 0), ["1|0:262145", "0|1:262145", "0|1:262145", "1|0:262145"]);
+    assert_eq!(phases(&records, 1), ["0/0:.", "1|0:262295", "0/0:.", "0|1:262295"]);
+}
+
+#[test]
+fn a_deep_pile_is_phased_across_its_batches_and_alike_on_any_threads() {
+    let mut cohort = Cohort::new(&[30_000], &[]);
+    let snps: Vec<_> = (1000..29_000).step_by(200).map(|it| cohort.snp(it)).collect();
+    for side in 0..2 {
+        let edits: Vec<_> = snps.iter().copied().skip(side).step_by(2).collect();
+        cohort.shear("a", &cohort.chromosome(0..30_000, &edits), 100);
+    }
+    let records = cohort.call_with_phase(Builtin, "--threads 1");
+    assert_eq!(phases(&records, 0), ["0|1:1001", "1|0:1001"].repeat(70));
+    assert_eq!(cohort.call_with_phase(Builtin, "--threads 5 --memory 32MiB"), records);
+}
+
+#[test]
+fn amplicons_are_phased_by_their_reads_and_never_by_a_strangers_mate() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    let [a, b, c] = [1020, 1080, 1350].map(|it| cohort.snp(it));
+    for edits in [&[a, c][..], &[b]] {
+        cohort.sequence("a", &[cohort.chromosome(1000..1400, edits).as_str(); 50]);
+    }
+    let records = cohort.call_with_phase(Builtin, "--keep-duplicates");
+    assert_eq!(phases(&records, 0), ["0|1:1021", "1|0:1021", "0/1:."]);
+}
+
+#[test]
+fn a_snp_opposite_a_deletion_has_no_reads_of_the_reference_and_lies_on_the_other_chromosome() {
+    let mut cohort = Cohort::new(&[12_000], &[]);
+    let places = (1..).map(|step| 2000 * step).zip([4, 12, 30, 60, 120]);
+    let deletions: Vec<Edit> = places.clone().map(|(at, it)| (at - it / 2, it, "")).collect();
+    let snps: Vec<Edit> = places.map(|(at, _)| cohort.snp(at)).collect();
+    add_person(&mut cohort, "a", [0, 12_000], [&deletions, &snps]);
+    for records in
+        [cohort.call_with_phase(Builtin, "--gvcf"), cohort.records("out/samples/a.g.vcf.gz")]
+    {
+        let records: Vec<_> = records.into_iter().filter(|it| it[4] != "<NON_REF>").collect();
+        assert_eq!(records.len(), 10, "{records:?}");
+        for [deletion, snp] in records.as_chunks().0 {
+            let calls = [deletion, snp].map(|record| value(record, 0, "GT"));
+            assert_eq!(calls, ["0|1", "1|0"], "{deletion:?} {snp:?}");
+            assert_eq!(value(deletion, 0, "PS"), value(snp, 0, "PS"));
+            let depths = format!("0,{}", value(snp, 0, "DP"));
+            assert!(value(snp, 0, "AD").starts_with(&depths), "{snp:?}");
+        }
+    }
+}
+
+#[test]
+fn reads_that_end_in_a_homozygous_deletion_show_no_allele_of_another_samples_snp() {
+    let mut cohort = Cohort::new(&[3000], &[(1499, "GTCAGGATTCCAGTACGGTCATG")]);
+    let snps = [cohort.snp(1502), cohort.snp(1517)];
+    add_person(&mut cohort, "deleted", [0, 3000], [&[(1500, 20, "")]; 2]);
+    add_person(&mut cohort, "other", [0, 3000], [&snps; 2]);
+    let records = cohort.call(Builtin, "");
+    for position in [1502, 1517] {
+        assert_eq!(record_at(&records, position)[9], "./.:0:0,0:0:.");
+    }
+}

@@ -11,6 +11,7 @@ mod tests;
 
 use std::{
     ffi::CStr,
+    mem,
     num::Wrapping,
     ops::Range,
     path::{Path, PathBuf},
@@ -35,6 +36,7 @@ pub(crate) trait Reads: Send {
 /// Reads one file of single reads, or two of mates.
 pub struct Reader<'a> {
     files: Vec<File<'a>>,
+    has_ended: bool,
 }
 
 /// Some reads, mate after mate if they are paired.
@@ -86,7 +88,7 @@ impl<'a> Reader<'a> {
             source,
             text: Buffer::new(TEXT_BYTES),
         };
-        Ok(Self { files: sources.into_iter().map(file).collect() })
+        Ok(Self { files: sources.into_iter().map(file).collect(), has_ended: false })
     }
 
     /// A hash of where the slice ends and of the text up to there, less the same for its start. Over a
@@ -111,7 +113,10 @@ impl<'a> Reader<'a> {
                 }
             }
             if !more {
-                if batch.is_empty() && others.is_empty() && first.source.lacks_end() {
+                if !mem::replace(&mut self.has_ended, true)
+                    && others.is_empty()
+                    && first.source.lacks_end()
+                {
                     print_line(&format!(
                         "logstep: warning: {} has no BGZF end-of-file block, as is usual from \
                          bcl2fastq. Its last read is whole, but no mates show that none is missing",

@@ -25,7 +25,12 @@ const LONGEST_CONTIG: u64 = i32::MAX as u64;
 const PIECE_BYTES: u64 = 1 << 20;
 
 pub fn open(path: &Path) -> Result<impl BufRead> {
-    Ok(Reader::open(path)?.into_stream())
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    let mut file = Reader::open(path)?;
+    if file.fill()?.starts_with(BYTE_ORDER_MARK) {
+        file.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(file.into_stream())
 }
 
 fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Roles)> {
@@ -34,13 +39,13 @@ fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Roles)> {
     }
     let (mut genome, mut names, mut seen) = (GenomeWriter::default(), Vec::new(), HashSet::new());
     let (mut buffer, mut number, mut roles) = (Vec::new(), 0u64, Roles::default());
-    let mut starts_line = true;
+    let (mut starts_line, mut follows_space) = (true, false);
     while file.by_ref().take(PIECE_BYTES).read_until(b'\n', &mut buffer)? > 0 {
         number += u64::from(starts_line);
-        let line = buffer.strip_suffix(b"\n").unwrap_or(&buffer);
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        let line = buffer.trim_ascii_end();
         if let Some(title) = line.strip_prefix(b">").filter(|_| starts_line) {
             ensure!(buffer.len() < PIECE_BYTES as usize, "line {number}: its title has no end");
+            ensure!(!title.contains(&b'\r'), "its lines end in bare CRs: convert them to LFs");
             let name = title.split(u8::is_ascii_whitespace).next().unwrap_or_default();
             let name = String::from_utf8_lossy(name).into_owned();
             ensure!(fits_vcf(&name), "line {number}: a VCF cannot name a contig `{name}`");
@@ -52,10 +57,11 @@ fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Roles)> {
             ensure!(!names.is_empty(), "it does not start with a `>` line");
             // A fold has no early exit, so it compiles to vector code.
             let letters = line.iter().fold(true, |ok, byte| ok & byte.is_ascii_alphabetic());
-            ensure!(letters, "line {number} is not all letters");
+            ensure!(letters && !follows_space, "line {number} is not all letters");
             genome.extend(line);
         }
         starts_line = buffer.ends_with(b"\n");
+        follows_space = !starts_line && line.len() < buffer.len();
         buffer.clear();
     }
     ensure!(!names.is_empty(), "it is empty");

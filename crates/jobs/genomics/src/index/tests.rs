@@ -104,12 +104,20 @@ fn what_is_not_a_reference_is_refused() {
         (">a\nAC\n>a\nGT\n", "line 3: a second contig"),
         (">a\n>b\nAC\n", "contig a is empty"),
         (">a,b\nAC\n", "a VCF cannot name"),
+        (">a\rAC\r", "bare CRs"),
         ("BZh91AY&SY", "it is in bzip2 format"),
         (">a\nAC-GT\n", "line 2 is not all letters"),
     ];
     for (text, words) in cases {
         assert_refused(build(&reference(text).1), words);
     }
+}
+
+#[test]
+fn an_editors_marks_and_spaces_change_nothing() {
+    let edited = format!("\u{feff}{} \n", FASTA.replace('\n', " \t\r\n"));
+    let [plain, edited] = [FASTA, &edited].map(|text| build(&reference(text).1).unwrap());
+    assert_eq!(plain.digest_of_files(), edited.digest_of_files());
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Headings {
         self.find(heading).with_context(|| {
             format!(
                 "line 1 has no column `{heading}`: it should be patient,sample,lane,fastq_1,fastq_2, \
-                 with commas, tabs or semicolons"
+                 with commas, tabs or semicolons, and with no title above it"
             )
         })
     }

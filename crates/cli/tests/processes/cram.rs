@@ -123,6 +123,11 @@ cmp <(records sheet) <(records bam)
 share() { awk 'NR == 1 { while ($++c != "duplicate_fraction"); next } { print $c }' $1/qc.tsv; }
 test $(share sheet) = $(share bam) && [[ $(share sheet) = 0.3[0-3]* ]]
 
+# Evidence stands for a sample only with the libraries that it was made with.
+sed 's/,B,/,A,/' sheet.csv >one.csv
+logstep call --reference ref.fa --samples one.csv --output one --reuse sheet --serial
+[[ $(share one) = 0.6* ]]
+
 for quality in '!' '"' '#'; do
     sed -i "0~4s/./$quality/g" b_?.fq
     rm -rf sheet sheet.state

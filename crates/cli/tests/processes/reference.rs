@@ -39,6 +39,19 @@ fn alt_contigs_are_known_by_name_or_by_a_list_and_a_finished_job_notices_a_new_o
 }
 
 #[test]
+fn sexes_with_no_x_and_single_reads_with_no_end_block_get_one_warning_each() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 40k && logstep index ref.fa &&
+        zcat reads/*/*_R1.fq.gz | bgzip | head -c -28 >cut.fq.gz &&
+        printf 'patient,sex,sample,fastq_1,fastq_2\\np,XX,s,cut.fq.gz,\\n' >sheet.csv");
+    let run = job.run("--serial");
+    run.assert_success();
+    for warning in ["no X chromosome is found", "cut.fq.gz has no BGZF end-of-file block"] {
+        assert_eq!(run.stderr.matches(warning).count(), 1, "{}", run.stderr);
+    }
+}
+
+#[test]
 fn a_full_disk_under_the_messages_fails_nothing() {
     let data = TempDir::new().unwrap();
     let job = Job::call(data.path(), "--patients 1 --genome-size 40k");

@@ -47,6 +47,8 @@ pub struct Sample {
     pub patient: String,
     pub sex: Sex,
     pub paths: Paths,
+    /// See [`Sheet::digest_of_libraries`].
+    pub libraries: Option<u64>,
     /// The names of its lanes, ascending. Only `--cram` needs them.
     pub lanes: Vec<String>,
 }
@@ -72,6 +74,7 @@ impl Study {
             patient: sheet.patients[index].clone(),
             sex: sheet.sexes[index],
             paths,
+            libraries: sheet.digest_of_libraries(index as u32),
             lanes: Vec::new(),
         };
         let samples = sheet.paths()?.into_iter().enumerate().map(sample).collect();

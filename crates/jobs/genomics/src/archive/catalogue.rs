@@ -42,6 +42,8 @@ pub struct Candidate {
     pub(super) likeness: Likeness,
     /// Whether its sheet had the sample's rows letter for letter.
     pub(super) is_spelt_alike: bool,
+    /// Whether its sheet put the same rows in the same libraries.
+    pub(super) has_same_libraries: bool,
 }
 
 /// What a sample has in common with one of an earlier sheet.
@@ -105,7 +107,8 @@ impl<'a> Catalogue<'a> {
     ) -> Vec<Candidate> {
         let Paths { absolute, as_written } = sample.paths;
         let candidate = |index: usize| {
-            let (output, Entry { sample: name, paths, cram, receipt }) = &self.entries[index];
+            let (output, Entry { sample: name, paths, libraries, cram, receipt }) =
+                &self.entries[index];
             let rows = [(absolute, paths.absolute), (as_written, paths.as_written)];
             let likeness = match rows.into_iter().find(|(now, then)| now.files == then.files) {
                 Some((now, then)) => Likeness::Rows { has_same_lanes: now == then },
@@ -123,6 +126,7 @@ impl<'a> Catalogue<'a> {
                 lacks_cram: needs_cram && cram.is_none(),
                 likeness,
                 is_spelt_alike,
+                has_same_libraries: *libraries == sample.libraries,
             }
         };
         indexes.into_iter().map(candidate).collect()

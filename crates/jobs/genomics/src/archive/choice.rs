@@ -39,6 +39,12 @@ pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> R
         choose_by_files(&of_same_rows, &left()?, &sample)?
     };
     if let Some(candidate) = evidence {
+        if !candidate.has_same_libraries {
+            let why = format!("{} was made with other libraries for {sample}", candidate.output());
+            ensure!(is_unchanged(&candidate), "{why}: restore its files, or its `library` cells");
+            print_line(&format!("logstep: warning: {why}, so it is aligned again"));
+            return lanes.map(Choice::Reads);
+        }
         let mut archived = candidate.archived.clone();
         // The next reuse must know the patterns as they are spelt now, to see if they lose files.
         if !candidate.is_spelt_alike && is_unchanged(&candidate) {

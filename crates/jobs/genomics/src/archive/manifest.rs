@@ -24,6 +24,8 @@ pub struct Manifest {
 pub(super) struct Entry {
     pub sample: String,
     pub paths: Paths,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub libraries: Option<u64>,
     pub cram: Option<CramEntry>,
     #[serde(flatten)]
     pub receipt: Receipt,
@@ -57,6 +59,7 @@ impl Manifest {
             samples.push(Entry {
                 sample: sample.name.clone(),
                 paths: sample.paths,
+                libraries: sample.libraries,
                 cram: crams.get(&number).map(|&checksums| CramEntry {
                     read_groups: sample.lanes.clone(),
                     checksums,

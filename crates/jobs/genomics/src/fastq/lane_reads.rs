@@ -36,7 +36,7 @@ impl<'a> LaneReads<'a> {
         ensure!(
             batch.equal_signs < MANY_BASES / 2,
             "cannot use {path}: many of its bases are `=`, which stands for those of a reference. \
-             Give the aligned BAM file that it was made from"
+             Give the reads as an aligned BAM file"
         );
         let [least, best] = &mut self.qualities;
         if *best >= USABLE_QUALITY {

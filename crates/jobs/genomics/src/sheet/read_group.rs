@@ -3,7 +3,9 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{Format, Row, Sheet};
 
 /// A row's `lane`, `library` and `platform`, any of which may be empty.
 ///
@@ -94,5 +96,22 @@ impl Library {
     /// Whether it is other than the default.
     pub fn is_named(self) -> bool {
         self.0 != 0
+    }
+}
+
+impl Sheet {
+    /// A hash of which rows of a `sample` have which library, unless that changes no duplicate.
+    pub fn digest_of_libraries(&self, sample: u32) -> Option<u64> {
+        let rows = &self.rows[self.rows.partition_point(|row| row.sample < sample)..];
+        let rows = &rows[..rows.partition_point(|row| row.sample == sample)];
+        let library = |row: &Row| Library::named(ReadGroup::parse(&row.lane).library.as_bytes());
+        if rows.iter().all(|row| row.format == Format::Fastq && library(row) == library(&rows[0])) {
+            return None;
+        }
+        let hash = |row: &Row| {
+            let file = row.first_path().file_name().unwrap_or_default();
+            xxh3_64_with_seed(file.as_encoded_bytes(), library(row).0.into())
+        };
+        rows.iter().filter(|row| library(row).is_named()).map(hash).reduce(u64::wrapping_add)
     }
 }

@@ -126,7 +126,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
 /// Makes the checks that a launch would, and gives the saved work, and the launch that has finished it, if that stands.
 fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, Option<u64>)> {
     let commit_log = CommitLog::open(&spec.state, "dry-run");
-    let history = History::read(&commit_log, commit_log.count()?)?;
+    let history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
     let discard = spec.options.overwrite.then(|| overwrite::assess(spec, &history, planned));
     let discards = match (discard.transpose()?.flatten(), &history.finished) {
         (Some(Discard { tasks, account }), _) => {

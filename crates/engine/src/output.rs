@@ -37,7 +37,7 @@ use logstep_store::{
     storage::sync_dir,
     sum::Sum,
 };
-pub use publish::{Fate, check_is_no_copy, finish_for_leader, publish, remove_work};
+pub use publish::{Fate, check_is_no_copy, finish_for_leader, publish, remove_work, sync_rename};
 use read_back::Bookmarks;
 pub use replacement::{
     check_has_only_its_own, check_output_is_free, empty_grave, is_output, take_over_access,

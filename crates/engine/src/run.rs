@@ -22,7 +22,7 @@ use crate::{
         panel::{Finding, Panel, Question},
     },
     node, serial,
-    state::last_check,
+    state::{last_check, relocation::seal_of},
 };
 
 /// Runs a job as the options say, and reports any failure on stderr.
@@ -116,7 +116,7 @@ impl Workload for JobSpec {
     }
 
     fn runs_again(&self, last: &EpochRecord, sealed: &Sealed) -> Result<bool> {
-        launch::again::is_wanted(self, last, sealed)
+        launch::again::is_wanted(self, last, &seal_of(sealed, &self.state, Some(&self.output)))
     }
 
     fn warn_of_earlier_output(&self) {
@@ -124,8 +124,9 @@ impl Workload for JobSpec {
     }
 
     fn finish(&self, launch: &Launch, sealed: &Sealed, has_taken_part: bool) -> Result<bool> {
+        let sealed = seal_of(sealed, &self.state, Some(&self.output));
         last_check::showing(&self.state, |traffic| {
-            launch::finish(self, launch, sealed, has_taken_part, traffic)
+            launch::finish(self, launch, &sealed, has_taken_part, traffic)
         })
     }
 }

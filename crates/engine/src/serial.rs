@@ -96,7 +96,7 @@ fn commit(spec: &JobSpec, staging: &Path, grave: &Path) -> Result<()> {
             rename(output, grave)?;
         }
         rename(staging, output)?;
-        output.parent().map_or(Ok(()), sync_dir)
+        output::sync_rename(output)
     };
     let swapped = swap().with_context(|| format!("cannot create {}", output.display()));
     swapped.map_err(|error| match rename(grave, output) {

@@ -14,4 +14,5 @@ pub(crate) mod pinned;
 pub mod plans;
 pub mod presence;
 pub mod refusal;
+pub mod relocation;
 pub mod waiting;

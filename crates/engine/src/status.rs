@@ -8,7 +8,7 @@ mod tests;
 
 use std::{
     fmt,
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
@@ -31,6 +31,7 @@ use crate::{
     state::{
         commit_log::CommitLog,
         heartbeat::{Heartbeat, HeartbeatReader},
+        relocation,
     },
 };
 
@@ -197,12 +198,15 @@ impl LogTail {
         let folder = Folder::new(state.join("log"), Purpose::Report);
         let mut epoch_log = EpochLog::new(Protocol::new(folder, "status", 0));
         block_on(epoch_log.look(heartbeat.as_ref()))?;
-        if let Some(sealed) = epoch_log.sealed()
-            && output::is_withdrawn(&Anchor::new(state), sealed)?
+        let state = &path::absolute(state)?.components().collect::<PathBuf>();
+        let mut sealed = epoch_log.sealed().map(|sealed| relocation::seal_of(sealed, state, None));
+        if let Some(own) = &sealed
+            && output::is_withdrawn(&Anchor::new(state), own)?
         {
             epoch_log.void_seal();
+            sealed = None;
         }
-        let (opened, sealed) = (epoch_log.opened(), epoch_log.sealed().cloned());
+        let opened = epoch_log.opened();
         let saved = match &sealed {
             Some(sealed) => sealed.progress.clone(),
             None => CommitLog::open(state, "status").last_progress()?,

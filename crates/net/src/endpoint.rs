@@ -10,6 +10,7 @@ use std::{
     collections::VecDeque,
     fmt, io,
     net::SocketAddr,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -161,6 +162,14 @@ impl Secret {
     /// Takes random bytes.
     pub const fn new(bytes: [u8; 32]) -> Self {
         Self(bytes)
+    }
+
+    /// The secret of those who have found this one at the same `path`. A copy of a job's folder has
+    /// the same file, but must be a stranger to the original.
+    #[must_use]
+    pub fn found_at(self, path: &Path) -> Self {
+        let tidy = PathBuf::from_iter(path.components());
+        Self(blake3::keyed_hash(&self.0, tidy.as_os_str().as_encoded_bytes()).into())
     }
 
     /// Gives them back, for the file that keeps them.

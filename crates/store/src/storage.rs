@@ -82,6 +82,15 @@ pub fn sync_dir(path: &Path) -> io::Result<()> {
     sync(&File::open(path)?)
 }
 
+/// Has the server of a file's metadata commit what it holds, a new name of the file or of its folder
+/// included. Since 2.16, Lustre ignores fsync on a folder, and passes it on for a file only if that
+/// file's metadata has just changed.
+pub fn sync_metadata(file: &File) -> io::Result<()> {
+    // A reader may lack the right to change it.
+    let _ = file.set_mode(file.metadata()?.mode);
+    sync(file)
+}
+
 /// Creates a folder and its parents, and makes their names durable. They are synced even if they
 /// exist, since whoever made them may not have got that far.
 pub fn create_dir_durably(path: &Path) -> io::Result<()> {
@@ -155,11 +164,7 @@ impl Folder {
     }
 
     fn sync_up_from(&self, name: &str) -> io::Result<()> {
-        // Since 2.16, Lustre ignores fsync on a folder. Syncing a file whose metadata has just
-        // changed does reach the metadata server. A reader may lack the right to change it.
-        let file = self.anchor.open(&self.path(name))?;
-        let _ = file.set_mode(file.metadata()?.mode);
-        sync(&file)?;
+        sync_metadata(&self.anchor.open(&self.path(name))?)?;
         if let Some((subfolder, _)) = name.split_once('/') {
             self.anchor.sync_dir(&self.path(subfolder))?;
         }

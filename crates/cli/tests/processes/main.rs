@@ -36,6 +36,7 @@ mod mounts;
 mod named_outputs;
 mod old_bugs;
 mod overwrite;
+mod places;
 mod publishing;
 mod python;
 mod reference;

@@ -508,8 +508,11 @@ fn one_failed_look_at_a_folder_that_another_host_has_made_does_not_end_an_overwr
 fn an_overwrite_in_a_copy_of_a_sealed_project_publishes_nothing_in_the_original() {
     let job = job("old");
     kill_before_the_rename(&job, ONE);
-    let said = job.sh("mkdir copy; cp -a in out.state copy; cd copy
-         ! logstep stream --input in --map cat --output out --overwrite 2>&1");
+    let said = job.sh("set -e; mkdir copy; cp -a in out.state copy; cd copy
+         logstep stream --input in --map cat --output out --overwrite
+         cat out/part-* | cmp - in
+         rm -r out out.state; cp -a ../out.state .
+         ! logstep stream --input in --map cat --output other --state out.state --overwrite 2>&1");
     job.assert_no_output();
     assert!(said.contains("is a copy"), "{said}");
     job.finish([job.start(ONE)]);

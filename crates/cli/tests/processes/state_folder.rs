@@ -316,13 +316,13 @@ fn a_state_folder_that_has_been_moved_deletes_nothing_where_it_was() {
 }
 
 #[test]
-fn one_that_is_moved_between_the_seal_and_the_rename_is_asked_back() {
+fn one_that_is_moved_between_the_seal_and_the_rename_publishes_from_there() {
     let (job, rename) = (job("old"), Calls::first("rename", "*.staging"));
     let _ = job.start_faulty(rename, Fault::Kill, "--state work").wait();
     job.sh("mv work out.state");
-    job.run(ONE).assert_refused(&["work", "move it back"]);
-    job.sh("mv out.state work");
-    job.finish([job.start("--state work")]);
+    job.finish([job.start(ONE)]);
+    assert_eq!(job.attempts().len(), 1);
+    assert!(!job.path("work").exists());
 }
 
 #[test]

@@ -79,6 +79,7 @@ async fn take_part(
 ) -> Result<Ending> {
     let Findings { log_client, log_status, placement, absent, secret } = findings;
     check_room(&placement)?;
+    let secret = secret.found_at(workload.meeting_place());
     let origin = xxh3_64(workload.meeting_place().as_os_str().as_encoded_bytes());
     let endpoint = listen(placement.address(), id.0, secret, Some(origin)).await?;
     let config = configure(workload, &placement, absent, id, endpoint.port());

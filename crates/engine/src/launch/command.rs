@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::resume;
 use crate::{
     JobSpec,
-    state::{commit_log::CommitLog, refusal::refuse},
+    state::{commit_log::CommitLog, refusal::refuse, relocation},
 };
 
 pub(super) fn command_of(spec: &JobSpec) -> Result<u64> {
@@ -32,23 +32,25 @@ pub fn check_input_options(spec: &JobSpec, launch: &Launch) -> Result<()> {
 
 /// Refuses to join a launch that was started with another command.
 pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
-    check_build(spec, &launch.settings, |it| it.is_maker)?;
-    check_is_same_job(spec, launch)
+    check_build(spec, &launch.settings, |_| true)?;
+    refuse(&spec.state, resume::changed_settings(&launch.settings, &settings(spec), |_| true))
 }
 
-/// As [`check_settings`], but any build of logstep will do.
+/// The same for a launch that has finished. Any build of logstep will do, and the project may have moved.
 pub(super) fn check_is_same_job(spec: &JobSpec, launch: &Launch) -> Result<()> {
     check_build(spec, &launch.settings, |it| !it.is_maker)?;
-    refuse(&spec.state, resume::changed_settings(&launch.settings, &settings(spec), |_| true))
+    let ours = settings(spec);
+    let theirs = relocation::settings_of(launch, &spec.state, &ours);
+    refuse(&spec.state, resume::changed_settings(&theirs, &ours, |_| true))
 }
 
 /// Refuses a command that could not resume the work saved by `launch`. Planning would refuse it
 /// too, but that would end the launch on every host, when this host may be the only one with the
 /// wrong command.
 pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
-    let ours = settings(spec);
-    let changed = resume::changed_settings(&launch.settings, &ours, |it| !it.last_reduce_only);
-    let state = &spec.state;
+    let (ours, state) = (settings(spec), &spec.state);
+    let theirs = relocation::settings_of(launch, state, &ours);
+    let changed = resume::changed_settings(&theirs, &ours, |it| !it.last_reduce_only);
     if changed.is_empty() || CommitLog::open(state, "checker").last_progress()?.saved_tasks == 0 {
         return Ok(());
     }
@@ -82,6 +84,6 @@ pub(super) fn check_build(
 }
 
 pub(super) fn settings(spec: &JobSpec) -> Vec<Setting> {
-    let output = Setting::new("--output", spec.output.display());
+    let output = Setting::new(relocation::OUTPUT, spec.output.display());
     spec.job.settings().into_iter().chain([output]).collect()
 }

@@ -15,10 +15,7 @@ use logstep_store::{
 
 use crate::{
     JobSpec, report,
-    state::{
-        files::out_beside,
-        plans::{self},
-    },
+    state::{files::out_beside, ownership, plans},
 };
 
 /// Refuses to make `out` afresh if parts are saved on another file system than the state folder's.
@@ -28,7 +25,7 @@ pub(super) fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> R
         return Ok(());
     }
     let saved_in = plans::read_node_plan(state, ledger.launch())?.out;
-    if out.starts_with(state) && saved_in == out {
+    if out.starts_with(state) && saved_in.file_name() == out.file_name() {
         return Ok(());
     }
     Err(io::Error::from(io::ErrorKind::NotFound)).with_context(|| {
@@ -52,19 +49,38 @@ pub(super) fn inherit_from_outputs_folder(JobSpec { output, state, .. }: &JobSpe
     }
 }
 
-/// The folder in which the output is assembled. It is in the state folder if that is on the
-/// output's file system, so that a rename works, and otherwise it is a hidden folder beside the
-/// output.
+/// The folder in which the output is assembled. It is in the state folder if a folder can be renamed from
+/// there to the output, and otherwise it is a hidden folder beside the output.
 pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
     let (parent, state) = (output.parent().unwrap_or(output), anchor.home());
     let volume = |dir: &Path| {
         let volume = create_dir_durably(dir).and_then(|()| fs::volume(dir));
         volume.with_context(|| format!("cannot create {}", dir.display()))
     };
-    if volume(parent)? == volume(state)? {
-        return Ok(state.join("out"));
-    }
+    let is_one_mount = volume(parent)? == volume(state)?;
     // A wrong mount over the state folder looks like another file system too.
     anchor.find(state)?;
-    Ok(out_beside(output, state))
+    let (hidden, probe) = (out_beside(output, state), ownership::draft_in(state));
+    patiently(|| fs::create_dir_all(&probe))
+        .with_context(|| format!("cannot write in {}", state.display()))?;
+    let is_within_reach = ownership::check_is_outside(output, &probe).and_then(|()| {
+        Ok(is_one_mount && can_rename(&probe, &hidden.with_added_extension("probe"))?)
+    });
+    let _ = patiently(|| fs::remove_dir(&probe));
+    Ok(if is_within_reach? { state.join("out") } else { hidden })
+}
+
+/// Tries it with an empty folder. One mount may refuse too, as between project quotas or filesets.
+///
+/// Every host uses the same name `to`, so that the next try removes whatever a killed one has left.
+fn can_rename(from: &Path, to: &Path) -> Result<bool> {
+    // After an error it may have been renamed all the same.
+    let renamed = patiently(|| fs::create_dir_all(from).and_then(|()| fs::rename(from, to)));
+    let _ = patiently(|| fs::remove_dir(to));
+    match renamed {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => Ok(false),
+        renamed => {
+            renamed.map(|()| true).with_context(|| format!("cannot create {}", to.display()))
+        }
+    }
 }

@@ -4,6 +4,8 @@
 //! launch is fenced like any other, and a kill leaves the work either kept or discarded. Nothing here
 //! deletes anything.
 
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use logstep_api::Setting;
 use logstep_protocol::{
@@ -26,8 +28,8 @@ use crate::{
     state::{
         commit_log::CommitLog,
         excuses::Excuses,
-        plans,
         refusal::{differences_in, listed},
+        relocation,
     },
     used::Review,
 };
@@ -62,14 +64,15 @@ pub struct History<'a> {
 }
 
 impl<'a> History<'a> {
-    /// As of the first `records`.
-    pub fn read(commit_log: &'a CommitLog, records: u64) -> Result<Self> {
+    /// As of the first `records`, for a command with this `output`.
+    pub fn read(commit_log: &'a CommitLog, records: u64, output: &Path) -> Result<Self> {
         let mut history =
             Self { commit_log, records, finished: None, old_output: None, state_mark: None };
         let mut sealed = None;
         for (later, record) in commit_log.backwards(records).enumerate() {
             match record? {
                 Record::Sealed(last) if later == 0 => {
+                    let last = relocation::seal_of(&last, commit_log.anchor().home(), Some(output));
                     sealed = (!output::is_withdrawn(commit_log.anchor(), &last)?).then_some(last);
                 }
                 Record::Epoch(EpochRecord { view, launch, .. }) => {
@@ -126,7 +129,7 @@ fn assess_unfinished(
     planned @ Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
     let (state, bad) = (&spec.state, &commit_log.bad_tasks(records)?);
-    let old = plans::read_dependencies(state, saved.launch())?;
+    let old = relocation::dependencies_of(saved.launch(), state, new)?;
     // A resume drops these in any case.
     saved.redo(&repairs::find(&*spec.job, &plan.sources, Some(&saved), bad, state)?.tasks);
     let without = |tasks: &RangeSet| {

@@ -17,8 +17,9 @@ use logstep_store::ranges::RangeSet;
 use crate::state::{
     excuses::{Excuses, way_out},
     files::SCRATCH,
-    plans::{self, Dependencies},
+    plans::Dependencies,
     refusal::{refusal, refuse},
+    relocation,
 };
 
 const RENUMBERED: &str = "the input is cut into other tasks or groups than it was";
@@ -29,7 +30,7 @@ pub fn check(state: &Path, mut ledger: Ledger, new: &Dependencies) -> Result<Led
     if !ledger.has_work() {
         return Ok(ledger);
     }
-    let old = plans::read_dependencies(state, ledger.launch())?;
+    let old = relocation::dependencies_of(ledger.launch(), state, new)?;
     ledger.redo(&new.repaired);
     if let Some(watched) = &new.watched_tasks {
         ledger.overwrite(&RangeSet::from(0..u64::MAX).minus(watched));
@@ -100,7 +101,7 @@ pub fn check_finished(
     new: &Dependencies,
     excuses: Excuses,
 ) -> Result<()> {
-    let old = plans::read_dependencies(state, launch)?;
+    let old = relocation::dependencies_of(launch, state, new)?;
     let overlooked = overlooked(state, excuses, &old.settings, &new.settings)?;
     // What varied as it ran is no longer known.
     let is_sure = |it: &Setting| it.binding.mark().is_none() && !overlooked.contains(&it.binding);
@@ -114,7 +115,7 @@ pub fn check_finished(
 
 /// Describes the changes that [`check_finished`] leaves out, for a job that is sealed but not published.
 pub fn changed_while_stopped(state: &Path, launch: u64, new: &Dependencies) -> Result<Vec<String>> {
-    let old = plans::read_dependencies(state, launch)?;
+    let old = relocation::dependencies_of(launch, state, new)?;
     let overlooked = overlooked(state, Excuses::OfLaunch(launch), &old.settings, &new.settings)?;
     let counts = |it: &Setting| it.binding.mark().is_some() && !overlooked.contains(&it.binding);
     Ok(changed_settings(&old.settings, &new.settings, counts))
@@ -122,7 +123,7 @@ pub fn changed_while_stopped(state: &Path, launch: u64, new: &Dependencies) -> R
 
 /// As [`check_finished`], for a plan without tasks, whose job has checked what those read.
 pub fn check_finished_but_for_tasks(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
-    let mut old = plans::read_dependencies(state, launch)?;
+    let mut old = relocation::dependencies_of(launch, state, new)?;
     let everything = 0..u64::MAX;
     let for_all = |input: &Input| Input { tasks: everything.clone(), ..input.clone() };
     old.inputs.retain(|was| new.inputs.iter().any(|is| is.name == was.name));

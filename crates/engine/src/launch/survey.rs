@@ -62,14 +62,14 @@ pub(super) fn survey(
     anchor.find(state)?;
     let commit_log = CommitLog::anchored(anchor, "planner");
     commit_log.check_has_no_gap(records)?;
-    let mut history = History::read(&commit_log, records)?;
+    let mut history = History::read(&commit_log, records, output)?;
     // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
     if let Some((_, sealed)) = &history.finished
         && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
     {
         output::check_is_no_copy(&commit_log, sealed, output)?;
         output::finish_for_leader(&commit_log, sealed, Arc::default())?;
-        history = History::read(&commit_log, records)?;
+        history = History::read(&commit_log, records, output)?;
     }
     // A wrong mount that hides the log would have this job's output taken for another's.
     overwrite::check_output(spec, history.old_output).or_else(|refusal| {

@@ -5,23 +5,27 @@
 //! processes may try at once.
 
 use std::{
-    io::ErrorKind,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_io::{fs, process, thread, time::Instant};
+use logstep_io::{
+    fs::{self, File},
+    process, thread,
+    time::Instant,
+};
 use logstep_protocol::message::record::{Record, Sealed};
 use logstep_store::{
     anchor::Anchor,
     run::{Error, Traffic},
-    storage::{is_listed, is_local, patiently, sync_dir},
+    storage::{is_listed, is_local, patiently, sync_dir, sync_metadata},
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
 
 use super::{
-    checksums::List,
+    checksums::{LIST, List},
     inspection,
     read_back::Bookmarks,
     replacement::{self, check_output_is_free},
@@ -93,7 +97,7 @@ pub fn publish(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -
         }
         has_restaged = true;
     }
-    sync_name(&sealed.output)?;
+    sync_name(commit_log.anchor(), sealed)?;
     pin(commit_log, sealed).iter().for_each(cleanup::remove_scratch);
     Ok(Fate::Published)
 }
@@ -117,7 +121,7 @@ pub fn finish_for_leader(
     traffic: Arc<Traffic>,
 ) -> Result<Fate> {
     let fate = match locate(commit_log.anchor(), sealed)? {
-        Whereabouts::InPlace => sync_name(&sealed.output).map(|()| Fate::Published)?,
+        Whereabouts::InPlace => sync_name(commit_log.anchor(), sealed).map(|()| Fate::Published)?,
         _ => publish(commit_log, sealed, traffic)?,
     };
     // Even if the leader did clear up, a node that woke later may have written there since.
@@ -278,7 +282,9 @@ fn missing_output(state: &Anchor, Sealed { staging, output, .. }: &Sealed) -> an
 fn has_gone_on(commit_log: &CommitLog, sealed: &Sealed) -> Result<bool> {
     for (later, record) in commit_log.backwards(commit_log.count()?).enumerate() {
         match record? {
-            Record::Sealed(it) if it.staging == sealed.staging => return Ok(later > 0),
+            Record::Sealed(it) if it.staging.file_name() == sealed.staging.file_name() => {
+                return Ok(later > 0);
+            }
             Record::Epoch(it) => return Ok(it.view.epoch > cleanup::epoch_of_seal(sealed)),
             _ => {}
         }
@@ -297,11 +303,12 @@ pub fn check_is_no_copy(commit_log: &CommitLog, sealed: &Sealed, output: &Path) 
     let real = |path: &Path| {
         patiently(|| fs::resolve(path)).with_context(|| format!("cannot read {}", path.display()))
     };
+    let own = own_out_folder(commit_log, sealed);
     ensure!(
         real(&sealed.output)? == real(output)?
-            || parent(&sealed.staging) == own_out_folder(commit_log, sealed),
-        "{} has been moved or is a copy, and its job has yet to publish {}. If it was moved, move it \
-         back. Otherwise run the job with that --output first, or choose another --state",
+            || commit_log.last_seal()?.is_some_and(|as_written| parent(&as_written.staging) == own),
+        "{} has been moved or is a copy, and its job has yet to publish {}. Run the job with that \
+         --output first, or choose another --state",
         commit_log.anchor().home().display(),
         sealed.output.display()
     );
@@ -316,6 +323,23 @@ fn own_out_folder(commit_log: &CommitLog, sealed: &Sealed) -> PathBuf {
     if parent(&sealed.staging) == hidden { hidden } else { state.join("out") }
 }
 
-fn sync_name(output: &Path) -> Result<()> {
-    sync_dir(parent(output)).with_context(|| format!("cannot sync {}", parent(output).display()))
+/// Makes the output's name durable. Its receipt shows that some process has done so, and the output is
+/// then left untouched.
+fn sync_name(state: &Anchor, sealed: &Sealed) -> Result<()> {
+    let output = &sealed.output;
+    let synced = match whereabouts::has_receipt(state, sealed)? {
+        true => sync_dir(parent(output)),
+        false => sync_rename(output),
+    };
+    synced.with_context(|| format!("cannot sync {}", parent(output).display()))
+}
+
+/// Makes the rename durable by which a folder has become the `output`.
+pub fn sync_rename(output: &Path) -> io::Result<()> {
+    match File::open(output.join(LIST)) {
+        // The user has been quick to move it.
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        list => sync_metadata(&list?)?,
+    }
+    sync_dir(parent(output))
 }

@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use logstep_io::fs::{self, File};
 use logstep_protocol::message::record::Sealed;
 use logstep_store::{
@@ -62,7 +62,7 @@ enum Occupant {
 /// Takes a fresh look.
 pub fn locate(state: &Anchor, sealed: &Sealed) -> Result<Whereabouts> {
     // The looks follow the folder's own way, so that they cannot pass it by.
-    let had_receipt = is_there(state, &receipt(state, sealed))?;
+    let had_receipt = has_receipt(state, sealed)?;
     if !had_receipt && is_there(state, &sealed.staging)? {
         return Ok(Whereabouts::Staged);
     }
@@ -71,7 +71,7 @@ pub fn locate(state: &Anchor, sealed: &Sealed) -> Result<Whereabouts> {
     }
     let was_renamed = || {
         let has_mark = had_receipt || is_there(state, &leaving(sealed))?;
-        anyhow::Ok(has_mark || is_there(state, &receipt(state, sealed))?)
+        anyhow::Ok(has_mark || has_receipt(state, sealed)?)
     };
     let output = &sealed.output;
     let occupant =
@@ -91,7 +91,7 @@ pub fn locate(state: &Anchor, sealed: &Sealed) -> Result<Whereabouts> {
 /// Whether a seal is void. The withdrawn folder is kept until the job is complete: it is the evidence.
 /// Its sound files are used again, and it is emptied after the next seal.
 pub fn is_withdrawn(state: &Anchor, sealed: &Sealed) -> Result<bool> {
-    Ok(!is_there(state, &receipt(state, sealed))? && is_there(state, &withdrawn(sealed))?)
+    Ok(!has_receipt(state, sealed)? && is_there(state, &withdrawn(sealed))?)
 }
 
 /// Refuses an output that was put in place, and now has a file missing or of the wrong size.
@@ -133,6 +133,10 @@ pub(super) fn leave_receipt(state: &Anchor, sealed: &Sealed) -> Result<()> {
     Ok(patiently(|| state.sync_dir(parent(&path)))?)
 }
 
+pub(super) fn has_receipt(state: &Anchor, sealed: &Sealed) -> Result<bool> {
+    is_there(state, &receipt(state, sealed))
+}
+
 pub(super) fn withdrawn(sealed: &Sealed) -> PathBuf {
     sealed.staging.with_extension(WITHDRAWN)
 }
@@ -155,14 +159,6 @@ fn is_there(state: &Anchor, path: &Path) -> Result<bool> {
         true => state.clone(),
         false => state.elsewhere(parent(parent(path))),
     };
-    // The hidden folder has another name, so this lay in a state folder.
-    if anchor.home() != state.home() && parent(path).ends_with("out") {
-        ensure!(
-            patiently(|| fs::try_exists(anchor.home())).with_context(|| unreadable(path))?,
-            "the output was finished in {}, which is gone. If the state folder has been moved, move it back",
-            anchor.home().display()
-        );
-    }
     refresh(parent(path));
     Ok(patiently(|| anchor.find(path)).with_context(|| unreadable(path))?.is_some())
 }

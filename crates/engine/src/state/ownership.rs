@@ -91,53 +91,43 @@ pub fn check_is_free(state: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a state folder and an output that lie one inside the other, by whatever links and mounts.
+/// Refuses a state folder and an output that lie one inside the other, by whatever links. It only reads.
 pub fn check_are_apart(state: &Path, output: &Path) -> Result<()> {
-    let find = |path: &Path| patiently(|| Position::of(path)).with_context(|| unusable(path));
-    let (real_state, real_output) = (find(state)?, find(output)?);
-    let (state, output) = (state.display(), output.display());
+    let (real_state, real_output) = (resolve(state)?, resolve(output)?);
     ensure!(
-        !real_state.is_within(&real_output),
-        "the state folder {state} lies inside the output, which must be absent or empty until the \
-         job is done"
+        !real_state.starts_with(&real_output),
+        "the state folder {} lies inside the output, which must be absent or empty until the job is done",
+        state.display()
     );
-    ensure!(
-        !real_output.is_within(&real_state),
-        "the output {output} lies inside the state folder {state}, which the job clears up: put \
-         them side by side"
-    );
+    ensure!(!real_output.starts_with(&real_state), inside_state(state, output));
     Ok(())
 }
 
-/// Where a path leads. Its last names need not exist.
-struct Position {
-    path: PathBuf,
-    /// The identity of each folder on the way, with the rest of the path. Another mount of a folder has
-    /// another path, and may have another device.
-    below: Vec<((u64, i64), PathBuf)>,
+/// Refuses an output that lies in another mount of the state folder. The `probe` is a name that has just
+/// been made in that, and so is in no other folder.
+pub fn check_is_outside(output: &Path, probe: &Path) -> Result<()> {
+    let (state, name) = (probe.parent().unwrap_or(probe), probe.file_name().unwrap_or_default());
+    for folder in resolve(output)?.ancestors() {
+        ensure!(describe(&folder.join(name))?.is_none(), inside_state(state, output));
+    }
+    Ok(())
 }
 
-impl Position {
-    fn of(path: &Path) -> io::Result<Self> {
-        let (path, mut below) = (fs::resolve(path)?, Vec::new());
-        for folder in path.ancestors() {
-            // Some file systems have no inodes, or no change times.
-            if let Some(found) = files::describe(folder)?
-                && found.identity.0 != 0
-                && found.identity.1 != 0
-            {
-                below.push((found.identity, path.iter().skip(folder.iter().count()).collect()));
-            }
-        }
-        Ok(Self { path, below })
-    }
+fn inside_state(state: &Path, output: &Path) -> String {
+    format!(
+        "the output {} lies inside the state folder {}, which the job clears up: put them side by side",
+        output.display(),
+        state.display()
+    )
+}
 
-    fn is_within(&self, outer: &Self) -> bool {
-        self.path.starts_with(&outer.path)
-            || self.below.iter().any(|(ours, rest)| {
-                outer.below.iter().any(|(theirs, start)| ours == theirs && rest.starts_with(start))
-            })
-    }
+/// A new name in a `folder` of the job's, which the last clean-up removes.
+pub fn draft_in(folder: &Path) -> PathBuf {
+    folder.join(format!("{DRAFT}{:016x}", fastrand::u64(..)))
+}
+
+fn resolve(path: &Path) -> Result<PathBuf> {
+    patiently(|| fs::resolve(path)).with_context(|| unusable(path))
 }
 
 fn create(path: &Path) -> Result<(File, Metadata)> {
@@ -195,7 +185,7 @@ pub(super) fn open_own(path: &Path) -> Result<Option<(File, Metadata)>> {
 
 /// What a file looks like that this process makes in `folder`.
 fn new_file_in(folder: &Path) -> io::Result<Metadata> {
-    let path = folder.join(format!("{DRAFT}{:016x}", fastrand::u64(..)));
+    let path = draft_in(folder);
     let found = File::create_new(&path)?.metadata();
     let _ = fs::remove_file(&path);
     found

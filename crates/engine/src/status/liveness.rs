@@ -4,7 +4,12 @@
 //! firewall may have refused it, or a loopback address may mean another machine. In that case the
 //! heartbeat must have stopped too.
 
-use std::{io::ErrorKind, net::Ipv4Addr, path::Path, time::Duration};
+use std::{
+    io::ErrorKind,
+    net::Ipv4Addr,
+    path::{self, Path},
+    time::Duration,
+};
 
 use logstep_collective::view::{Epoch, Host, View};
 use logstep_io::{
@@ -99,7 +104,8 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
 fn knock(state: &Path, view: &View) -> Reachability {
     let knock_on_all = async {
         let (me, address) = (fastrand::u64(..), (Ipv4Addr::LOCALHOST, 0).into());
-        let endpoint = Endpoint::bind(address, me, secret::find(state).ok()??).ok()?;
+        let secret = secret::find(state).ok()??.found_at(&path::absolute(state).ok()?);
+        let endpoint = Endpoint::bind(address, me, secret).ok()?;
         let hosts = view.hosts.iter().take(HOSTS_TRIED);
         let mut knocks: JoinSet<_> =
             hosts.map(|host| knock_on(host.clone(), endpoint.clone(), me)).collect();

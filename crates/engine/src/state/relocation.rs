@@ -1,0 +1,126 @@
+//! Going on with a project that has been moved, restored elsewhere, or copied.
+//!
+//! Stored paths are absolute, and each record also shows where the state folder lay when it was written.
+//! If that is not where it lies now, whatever lay beside it may have come along. It may also have
+//! stayed, so a stored path is taken to have moved only if the command names its new place.
+
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use logstep_api::Setting;
+use logstep_io::fs;
+use logstep_protocol::message::record::{Launch, Sealed};
+
+use super::plans::{self, Dependencies};
+
+/// The name of the setting whose value is the output's path.
+pub const OUTPUT: &str = "--output";
+
+/// A folder that had one path, and has another.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Relocation {
+    from: PathBuf,
+    to: PathBuf,
+}
+
+impl Relocation {
+    /// That of the largest folder whose move would take a state folder from the one path to the other.
+    fn between(mut from: &Path, mut to: &Path) -> Self {
+        while let (Some(above_from), Some(above_to)) = (from.parent(), to.parent())
+            && from.file_name() == to.file_name()
+        {
+            (from, to) = (above_from, above_to);
+        }
+        Self { from: from.to_owned(), to: to.to_owned() }
+    }
+
+    /// Since the output was assembled in the folder `out`. There is none if that was not in the state
+    /// folder, since the two then lie on different file systems.
+    fn since(out: &Path, state: &Path) -> Self {
+        let then = out.parent().filter(|_| out.ends_with("out"));
+        then.map(|then| Self::between(then, state)).unwrap_or_default()
+    }
+
+    /// Since the launch with this id was planned.
+    pub fn since_launch(state: &Path, launch: u64) -> Result<Self> {
+        Ok(Self::since(&plans::read_node_plan(state, launch)?.out, state))
+    }
+
+    /// Where a stored path leads if it has come along, unless that makes no difference.
+    pub fn of(&self, path: &Path) -> Option<PathBuf> {
+        let below = path.strip_prefix(&self.from).ok().filter(|_| self.from != self.to)?;
+        Some(self.to.join(below))
+    }
+
+    /// Gives a stored name its new place, if that is among those that are `wanted` and the old is not.
+    fn follow(&self, name: &mut String, wanted: &HashSet<&str>) {
+        if let Some(moved) = self.of(name.as_ref()).map(|it| it.display().to_string())
+            && wanted.contains(&*moved)
+            && !wanted.contains(&**name)
+        {
+            *name = moved;
+        }
+    }
+
+    fn follow_output(&self, stored: &mut [Setting], new: &[Setting]) {
+        let outputs = new.iter().filter(|it| it.name == OUTPUT).map(|it| &*it.value).collect();
+        let stored = stored.iter_mut().filter(|it| it.name == OUTPUT);
+        stored.for_each(|it| self.follow(&mut it.value, &outputs));
+    }
+}
+
+/// The settings of a `launch`, to be compared with the `new` ones.
+pub fn settings_of(launch: &Launch, state: &Path, new: &[Setting]) -> Vec<Setting> {
+    let mut settings = launch.settings.clone();
+    let plan = launch.shared.iter().find(|file| file.name == plans::SHARED_NAME);
+    if let Some(then) = plan.and_then(|plan| plan.path.ancestors().nth(2)) {
+        Relocation::between(then, state).follow_output(&mut settings, new);
+    }
+    settings
+}
+
+/// What the work of a `launch` depends on, to be compared with a `new` plan.
+pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<Dependencies> {
+    let mut old = plans::read_dependencies(state, launch)?;
+    let names: HashSet<_> = new.inputs.iter().map(|it| &*it.name).collect();
+    let has_same_output =
+        old.settings.iter().any(|it| it.name == OUTPUT && new.settings.contains(it));
+    if !has_same_output || old.inputs.iter().any(|it| !names.contains(&*it.name)) {
+        let relocation = Relocation::since_launch(state, launch)?;
+        relocation.follow_output(&mut old.settings, &new.settings);
+        old.inputs.iter_mut().for_each(|it| relocation.follow(&mut it.name, &names));
+    }
+    Ok(old)
+}
+
+/// A seal with the paths of this `state` folder's project, and never those of one that it is a copy of.
+/// Without a command to name the `output`, that has come along if it is there.
+pub fn seal_of(sealed: &Sealed, state: &Path, output: Option<&Path>) -> Sealed {
+    let relocation = Relocation::since(sealed.staging.parent().unwrap_or(state), state);
+    let is_wanted = |moved: &PathBuf| output.map_or_else(|| fs::exists(moved), |it| it == moved);
+    let mut own = sealed.clone();
+    own.staging = relocation.of(&sealed.staging).unwrap_or(own.staging);
+    own.output = relocation.of(&sealed.output).filter(is_wanted).unwrap_or(own.output);
+    own
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_comes_along_only_with_the_folder_that_has_moved() {
+        let moved = |from: &str, to: &str, path: &str| {
+            let moved = Relocation::between(from.as_ref(), to.as_ref()).of(path.as_ref());
+            moved.map(|it| it.display().to_string())
+        };
+        assert_eq!(moved("/a/run/s", "/b/run/s", "/a/reads/1").as_deref(), Some("/b/reads/1"));
+        assert_eq!(moved("/a/s", "/tape/a/s", "/a/out").as_deref(), Some("/tape/a/out"));
+        assert_eq!(moved("/a/s", "/b/s", "/ab/out"), None);
+        assert_eq!(moved("/a/s", "/a/t", "/a/out"), None);
+        assert_eq!(moved("/a/s", "/a/s", "/a/out"), None);
+    }
+}

@@ -43,6 +43,25 @@ Evidence is written three times, as before: it was twice among the last stage's 
 
 Small samples no longer share a file of evidence, since each is written as its sample finishes. The files lie in 256 subfolders, by a hash of the name.
 
-**What is left for later.** One reducer takes a whole sample through stage 2, with its node's idle threads helping on the gVCF. The chunks are independent and ordered by
+## A finished job
+Once the output is in place, the artefacts lie only in it. `--overwrite` makes that output one more source of evidence, by the path of `--reuse`. Its rule is stricter, since the user
+has not asked for it and expects a run from scratch: the evidence stands only if the sample's files are all as they were, or all gone. `--reuse` also lets evidence make up for *some* files that
+are gone. Here that would undo the deletion of a bad lane. And nothing about the old output is an error: if it does not fit, or has lost a file, the sample is aligned.
+
+Such a job's listings name evidence that has since been replaced, so a rerun cannot compare them. It asks the output instead, which says what each sample was made from (`campaign/finished.rs`).
+
+## Makers
+Each artefact starts with the digests of the build that made it. The header of the VCF must list them, and only the artefacts know them, so the header is now written by the reducer of
+an empty key. A refusal in stage 2 would come too late and cost a launch, so the engine also records which builds finished which slots (`launch/makers.rs`), and asks the job before it starts.
+The pairs of half-finished samples are dropped whenever the digest differs, even within one caller version, since nothing holds their encoding still.
+
+`--overwrite` on a finished job aligns another version's samples again, with a warning, where `--reuse` refuses. A workflow manager passes it on every run, and expects a run from scratch.
+
+## State format 9
+Its pairs for the last stage already held each finished sample's chunks, counts and inventory under one key. So nothing is rewritten: the ledger gains a stage, and those pairs feed stage 2, which passes
+over the old keys of blocks. They have no group prefix, so in such a job stage 2 is a single group, and runs once all samples are weighed.
+
+## What is left for later
+One reducer takes a whole sample through stage 2, with its node's idle threads helping on the gVCF. The chunks are independent and ordered by
 window, so the key can be cut by stretches of the genome without a change to the engine. All of a sample's files are complete when its group of stage 2 is committed, which is
 where a delivery of each sample would start.

@@ -13,6 +13,7 @@
     warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
 )]
 
+mod changed;
 mod checksum;
 mod computing;
 mod context;
@@ -36,6 +37,7 @@ mod used;
 use std::path::{Path, PathBuf};
 
 pub use anyhow::{Error, Result};
+pub use changed::Changed;
 pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
@@ -110,11 +112,17 @@ pub trait Job: Send + Sync + 'static {
     /// the start of each launch.
     fn plan(&self) -> Result<Plan>;
 
-    /// For a job that has finished, and whose [`plan`](Self::plan) now fails. If that is only because
-    /// something is gone that `output` has taken in, the job may check against `output` that its tasks
-    /// would read the same, and give its plan without them.
+    /// For a job that has finished, and whose [`plan`](Self::plan) now fails, or may take in an output
+    /// that `--overwrite` replaces. The job may check against its `output` that its tasks would read the
+    /// same, and give its plan without them. If they would not, it fails with [`Changed`].
     fn plan_by_output(&self, _output: &std::path::Path) -> Result<Option<Plan>> {
         Ok(None)
+    }
+
+    /// Fails unless a resume may keep groups whose first stage was the work of a build with these
+    /// [makers](Setting::maker). Only a job with [`Plan::group_names`] is asked.
+    fn check_maker(&self, _makers: &[Setting]) -> Result<()> {
+        Ok(())
     }
 
     /// Gives `add` each item of one of [`Plan::sources`], in an order that depends on the input alone.

@@ -223,7 +223,8 @@ impl Setting {
     }
 
     /// As [`build`](Self::build), for code whose saved work any later build can go on from. It is
-    /// recorded, and the hosts of one launch must agree on it, but no resume or rerun is refused for it.
+    /// recorded, and the hosts of one launch must agree on it, but no resume or rerun is refused for it,
+    /// unless by [`Job::check_maker`](super::Job::check_maker).
     pub fn maker(code: &str, digest: &str) -> Self {
         Self { is_maker: true, ..Self::build(code, digest) }
     }

@@ -133,6 +133,16 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, 
             report::warn(&[format!("--overwrite would discard {account}")]);
             tasks
         }
+        (None, Some((launch, _)))
+            if (history.has_replaced || spec.options.overwrite)
+                && launch::check_by_output(spec, *launch, &commit_log)? =>
+        {
+            // Its sources are not those that were listed, and nothing of them is left to read.
+            let saved = commit_log.ledger(history.records)?;
+            planned.plan.tasks = saved.as_ref().map_or(0, |it| it.known_tasks().len());
+            planned.plan.sources.clear();
+            return Ok((saved, None));
+        }
         (None, Some((launch, _))) => {
             resume::check_finished(
                 &spec.state,

@@ -7,6 +7,7 @@ pub(crate) mod count;
 mod disputes;
 mod edits;
 mod finished;
+pub(crate) mod makers;
 mod out_folder;
 pub(crate) mod overwrite;
 pub(crate) mod panel;
@@ -33,7 +34,6 @@ use logstep_store::{
     storage::{patiently, refresh, until_seen},
 };
 
-pub(crate) use self::planned::{Planned, complete, plan};
 pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
     finished::{
@@ -49,6 +49,10 @@ use self::{
     overwrite::Unconfirmed,
     panel::{Finding, Panel, Question},
     survey::{Survey, survey},
+};
+pub(crate) use self::{
+    finished::check_by_output,
+    planned::{Planned, complete, plan},
 };
 use crate::{
     JobSpec,

@@ -83,9 +83,23 @@ impl Shape {
         stage.next().0 >= self.stages
     }
 
+    /// Whether the plan's groups have names.
+    pub fn has_named_groups(&self) -> bool {
+        self.own_stages > 0
+    }
+
+    /// The same numbering, for a job that goes on from work of an `earlier` shape. Keys that are saved
+    /// without a [`GroupPrefix`] cannot be given one, so their stage stays a single group.
+    #[must_use]
+    pub fn following(self, earlier: &Self) -> Self {
+        let is_alike =
+            self.has_named_groups() && earlier.has_named_groups() && self.stages == earlier.stages;
+        Self { own_stages: if is_alike { earlier.own_stages } else { self.own_stages }, ..self }
+    }
+
     /// Whether a stage's pairs stay on storage once they are reduced, so that it can be reduced again.
     pub fn keeps_pairs_of(&self, stage: Stage) -> bool {
-        self.is_last(stage) || stage == Stage::FIRST.next() && self.own_stages > 0
+        self.is_last(stage) || stage == Stage::FIRST.next() && self.has_named_groups()
     }
 
     /// Whether a stage's reducers may append to files of the output. Those are recorded with the pairs
@@ -169,7 +183,7 @@ impl Shape {
     /// Whether a stage's keys start with a [`GroupPrefix`].
     pub fn has_prefix(&self, stage: Stage) -> bool {
         // A lone group that has a name may be joined by others.
-        self.has_groups(stage) && (self.group_starts.len() > 1 || self.own_stages > 0)
+        self.has_groups(stage) && (self.group_starts.len() > 1 || self.has_named_groups())
     }
 
     /// The group that a key of a stage belongs to.

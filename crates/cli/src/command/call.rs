@@ -40,7 +40,8 @@ const EXAMPLE: &str = "Example:
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let job = Campaign::new(self.reference, self.samples, self.options);
+        let replaces = self.cluster.overwrite.then(|| self.output.clone());
+        let job = Campaign::new(self.reference, self.samples, Options { replaces, ..self.options });
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }
 }

@@ -1,4 +1,4 @@
-//! No build goes on from work that it would have done otherwise, and a damaged index is not used.
+//! No build goes on in silence from work that it would have done otherwise, and a damaged index is not used.
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
@@ -42,10 +42,33 @@ impl OtherBuild {
     fn assert_refused(&self, job: &Job, options: &str) {
         self.start(job, options).wait().assert_refused(&[&self.digests[0], &self.digests[1]]);
     }
+
+    /// Checks that it takes no sample of this build's caller version, and says how it would.
+    #[track_caller]
+    fn assert_does_not_mix(&self, job: &Job, options: &str) {
+        let versions = [format!("version {}", version(job)), self.version()];
+        let words = [&versions[0], &versions[1], "--mix-callers", "CRAM"];
+        self.start(job, options).wait().assert_refused(&words);
+    }
+
+    /// Its caller version, if it has another evidence digest.
+    fn version(&self) -> String {
+        format!("unlisted-{}", self.digests[1])
+    }
 }
 
 fn digest(job: &Job, code: &str) -> String {
     job.sh(&format!("logstep --version | sed -n 's/^{code} digest //p'")).trim().to_owned()
+}
+
+fn version(job: &Job) -> String {
+    job.sh("logstep --version | sed -n 's/^caller version //p'").trim().to_owned()
+}
+
+/// What a VCF's header says of its samples' caller versions.
+fn versions_in(job: &Job, vcf: &str) -> Vec<String> {
+    let lines = job.sh(&format!("gzip -dc {vcf} | sed -n 's/^##logstepCallerVersion=//p'"));
+    lines.lines().map(str::to_owned).collect()
 }
 
 /// A cohort in `sim`, and its serial run in `serial`.
@@ -78,8 +101,8 @@ fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller()
     let saved = job.count("saved_tasks");
     assert!(saved > 0);
 
-    evidence.assert_refused(&job, SMALL);
-    evidence.assert_refused(&job, &format!("{SMALL} --overwrite"));
+    evidence.assert_does_not_mix(&job, SMALL);
+    evidence.assert_does_not_mix(&job, &format!("{SMALL} --overwrite"));
     assert_eq!(job.count("saved_tasks"), saved);
     joint.start(&job, SMALL).wait().assert_success();
     assert!(job.reported("tasks_run") < job.reported("total_tasks"));
@@ -90,11 +113,75 @@ fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller()
 }
 
 #[test]
+fn mix_callers_keeps_finished_samples_and_records_the_version_of_each() {
+    let _turn = machine::take_turn(2);
+    let job = campaign("").args(["--gvcf"]);
+    let other = OtherBuild::new(&job, "evidence");
+    let break_last = "cd sim/reads/P0006 && mv 00000_R1.fq.gz sound && echo junk >00000_R1.fq.gz";
+    job.sh(break_last);
+    job.run(&format!("{SMALL} --keep-going")).assert_refused(&["00000_R1.fq.gz"]);
+    // Once they have been accepted, they still take the option.
+    let mixing = format!("{SMALL} --keep-going --mix-callers");
+    other.start(&job, &mixing).wait().assert_refused(&["00000_R1.fq.gz"]);
+    other.assert_does_not_mix(&job, SMALL);
+
+    job.sh("cd sim/reads/P0006 && mv sound 00000_R1.fq.gz");
+    job.run(&format!("{SMALL} --keep-going --dry-run")).assert_success();
+    let exit = other.start(&job, &mixing).wait();
+    exit.assert_success();
+    assert!(exit.stderr.contains("warning: the evidence of P0001, P0002"), "{}", exit.stderr);
+    let mut versions = Vec::from_iter((1..=5).map(|n| format!("{} for P000{n}", version(&job))));
+    versions.push(format!("{} for P0006", other.version()));
+    assert_eq!(versions_in(&job, "out/cohort.vcf.gz"), versions);
+    assert_eq!(versions_in(&job, "out/samples/P0001.g.vcf.gz"), versions[..1]);
+    let records = |output| job.sh(&format!("gzip -dc {output}/cohort.vcf.gz | grep -v '^##'"));
+    assert!(records("out") == records("serial"));
+
+    // Each keeps its maker through a reuse, and with one version the option changes nothing.
+    job.sh("mv out mixed; rm -r out.state");
+    job.run("--serial --reuse mixed").assert_refused(&["P0006", "--mix-callers"]);
+    job.run("--serial --reuse mixed --mix-callers").assert_success();
+    assert_eq!(versions_in(&job, "out/cohort.vcf.gz"), versions);
+    job.reset();
+    job.run("--nodes 2 --reuse serial --mix-callers").assert_success();
+    job.sh("cmp out/cohort.vcf.gz serial/cohort.vcf.gz");
+}
+
+#[test]
+fn another_caller_version_aligns_a_half_finished_sample_again_and_needs_no_option_for_that() {
+    let job = campaign("");
+    let other = OtherBuild::new(&job, "evidence");
+    job.sh("sed -i '1b;/P0006/!d' sim/samples.csv
+            cd sim/reads/P0006 && mv 00000_R1.fq.gz sound && echo junk >00000_R1.fq.gz");
+    job.run(&format!("{SMALL} --keep-going")).assert_refused(&["00000_R1.fq.gz"]);
+    assert!(job.count("saved_tasks") > 0);
+    job.sh("cd sim/reads/P0006 && mv sound 00000_R1.fq.gz");
+    other.start(&job, SMALL).wait().assert_success();
+    assert_eq!(job.reported("tasks_run"), job.reported("total_tasks"));
+    assert!(versions_in(&job, "out/cohort.vcf.gz").is_empty());
+}
+
+#[test]
+fn overwrite_aligns_the_samples_of_another_caller_version_again_unless_they_may_be_mixed() {
+    let job = campaign("");
+    let other = OtherBuild::new(&job, "evidence");
+    job.run("--nodes 1").assert_success();
+    job.sh("sed -i /P0006/d sim/samples.csv");
+    other.start(&job, "--nodes 1 --overwrite --mix-callers").wait().assert_success();
+    assert_eq!((job.reported("tasks_run"), versions_in(&job, "out/cohort.vcf.gz").len()), (5.0, 5));
+    job.sh("sed -i /P0005/d sim/samples.csv");
+    let exit = other.start(&job, "--nodes 1 --overwrite").wait();
+    exit.assert_success();
+    assert!(exit.stderr.contains("aligns samples again"), "{}", exit.stderr);
+    assert!(versions_in(&job, "out/cohort.vcf.gz").is_empty());
+}
+
+#[test]
 fn reuse_asks_only_for_the_code_that_made_what_it_takes() {
     let job = campaign("--cram").args(["--reuse", "serial"]);
     let [evidence, joint, cram] = ["evidence", "joint", "cram"].map(|it| OtherBuild::new(&job, it));
     job.sh("rm -r sim/reads");
-    evidence.assert_refused(&job, "--nodes 1");
+    evidence.assert_does_not_mix(&job, "--nodes 1");
     cram.assert_refused(&job, "--nodes 1 --cram");
     cram.start(&job, "--nodes 1").wait().assert_success();
     job.reset();

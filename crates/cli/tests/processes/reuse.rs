@@ -113,8 +113,8 @@ fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
         "cp -rp old sound && printf x | dd of=$(echo old/evidence/*/*) bs=1 seek=3000 conv=notrunc",
     );
     job.run("--nodes 1").assert_refused(&["old/evidence/", ".evidence is damaged", "checksum"]);
-    job.sh(r#"cp -r sound/evidence/* old/evidence && sed -i 's/evidence digest": "/&x/' old/evidence/manifest.json"#);
-    job.run("--nodes 1").assert_refused(&["--reuse old", "evidence digest was x"]);
+    job.sh(r#"cp -r sound/evidence/* old/evidence && sed -i 's/"made_by": "/&x/' old/evidence/manifest.json"#);
+    job.run("--nodes 1").assert_refused(&["in old", "caller version unlisted-x"]);
     job.sh("cp -r sound/evidence/* old/evidence && sed -i '9y/AC/CA/' sim/ref.fa && logstep index sim/ref.fa");
     job.run("--nodes 1").assert_refused(&["--reuse old", "the reference was"]);
     job.assert_no_output();

@@ -29,6 +29,12 @@ impl Campaign {
         campaign
     }
 
+    fn finished(options: &'static str) -> Self {
+        let campaign = Self::new(options);
+        campaign.job.run("--nodes 2 --threads 1").assert_success();
+        campaign
+    }
+
     /// Runs it to its end, and checks the output against a serial run's from scratch.
     #[track_caller]
     fn finish(&self, options: &str) {
@@ -118,4 +124,85 @@ fn a_new_sex_or_par_costs_no_alignment() {
     let genotypes =
         job.sh("gzip -dc out/samples/P0001.g.vcf.gz | grep ^chrX | cut -f 10 | cut -d: -f1");
     assert!(genotypes.starts_with("0/0\n") && genotypes.ends_with("\n0\n"), "{genotypes}");
+}
+
+#[test]
+fn overwrite_takes_a_finished_jobs_other_samples_from_its_output() {
+    let campaign = Campaign::finished("--cram --gvcf");
+    let job = &campaign.job;
+    job.sh("(head -1 samples.csv; sed '1d;/P0002/d' samples.csv | tac) >sheet.csv
+            cp reads/P0002/00000_* reads/P0005");
+    job.run("--nodes 1").assert_refused(&["--overwrite"]);
+    campaign.finish("--overwrite");
+    // Each of the other five takes one task, which reads its evidence.
+    assert_eq!(campaign.tasks_run(), 5 + campaign.tasks_of("P0005") + campaign.tasks_of("P0008"));
+    job.sh("! grep -r P0002 out && ! find out* | grep P0002 && test $(find out* -name '*.evidence' | wc -l) = 7
+            test $(du -s -k out.state | cut -f1) -lt 500");
+
+    // It is finished in its turn, and still notices a change.
+    let epoch = job.count("epoch");
+    for options in ["", "--overwrite", "--dry-run"] {
+        job.run(&format!("--nodes 1 {options}")).assert_success();
+    }
+    assert_eq!(job.count("epoch"), epoch);
+    job.sh("cp reads/P0002/00000_* reads/P0001");
+    job.run("--nodes 1").assert_refused(&["sample P0001 has changed", "--overwrite"]);
+    campaign.finish("--overwrite");
+    assert_eq!(campaign.tasks_run(), 6 + campaign.tasks_of("P0001"));
+}
+
+#[test]
+fn overwrite_needs_no_reads_of_a_finished_sample_and_resumes_like_any_job() {
+    let campaign = Campaign::finished("--cram");
+    let job = &campaign.job;
+    job.sh(&format!(
+        "cp samples.csv sheet.csv; {CALL} --cram --serial --output fresh; rm -r reads/P0003
+            cp reads/P0008/00000_R2.fq.gz whole; truncate -s -8 reads/P0008/00000_R2.fq.gz"
+    ));
+    job.run("--threads 1 --overwrite --keep-going")
+        .assert_refused(&["truncated", "P0003 are gone"]);
+    job.sh("logstep verify out && cp whole reads/P0008/00000_R2.fq.gz");
+    job.run("--nodes 2 --overwrite").assert_success();
+    assert_eq!(campaign.tasks_run(), 1);
+    job.sh("diff -r -x evidence -x checksums.tsv fresh out");
+    job.run("--nodes 1").assert_success();
+}
+
+#[test]
+fn overwrite_takes_no_evidence_that_a_run_from_scratch_would_not_make() {
+    let campaign = Campaign::new("");
+    let job = &campaign.job;
+    // The second lane is a copy, so its reads are duplicates unless it is another library's.
+    job.sh("cp -r reads/P0002 copy");
+    let rows = |library: &str| {
+        let row = |sample, folder, library| {
+            format!("p{sample},{sample},1,{folder}/*_R1.fq.gz,{folder}/*_R2.fq.gz,{library}\n")
+        };
+        let rows = [("a", "reads/P0001", ""), ("b", "reads/P0002", ""), ("b", "copy", library)];
+        let rows = rows.map(|(sample, folder, library)| row(sample, folder, library.to_owned()));
+        job.write(
+            "sheet.csv",
+            format!("patient,sample,lane,fastq_1,fastq_2,library\n{}", rows.concat()),
+        );
+    };
+    rows("");
+    job.run("--nodes 1").assert_success();
+    job.sh("rm reads/P0001/00000_*");
+    campaign.finish("--overwrite");
+    rows("other");
+    campaign.finish("--overwrite");
+    assert_eq!(campaign.tasks_run(), 1 + 2 * campaign.tasks_of("P0002"));
+    job.write("panel.bed", "chr1\t0\t5000\n");
+    campaign.finish("--overwrite --targets panel.bed");
+}
+
+#[test]
+fn overwrite_aligns_a_sample_whose_files_in_the_output_are_lost() {
+    let campaign = Campaign::finished("--cram");
+    campaign.job.sh("truncate -s -100 out/samples/P0001.cram; rm out/samples/P0002.cram.crai");
+    campaign.finish("--overwrite");
+    assert_eq!(campaign.tasks_run(), 5 + campaign.tasks_of("P0001") + campaign.tasks_of("P0002"));
+    campaign.job.sh("rm $(ls out/evidence/*/* | head -1)");
+    campaign.finish("--overwrite");
+    assert_eq!(campaign.tasks_run(), 6 + campaign.tasks_of("P0001"));
 }

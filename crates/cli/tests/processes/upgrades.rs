@@ -100,8 +100,33 @@ fn an_index_still_opens() {
 }
 
 #[test]
-#[should_panic(expected = "another build")]
 fn a_finished_campaign_is_still_finished() {
-    let Some(project) = Project::restore("call") else { panic!("another build") };
+    let Some(project) = Project::restore("call") else { return };
     project.assert_finished(&format!("{CALL} --cram --gvcf --output done"));
+    project.assert_finished(&format!("{CALL} --cram --gvcf --output done --overwrite"));
+}
+
+#[test]
+fn an_unfinished_campaign_keeps_its_finished_samples_even_across_an_edit() {
+    let Some(project) = Project::restore("call") else { return };
+    let call = format!("{CALL} --cram --gvcf --output half");
+    project.sh(&format!("! {call} 2>said && grep 'caller version 2.*--mix-callers' said"));
+    project.sh("(head -1 samples.csv; sed 1d samples.csv | tac) >new && mv new samples.csv");
+    let said = project.sh(&format!("{call} --mix-callers 2>&1"));
+    assert!(said.contains("the evidence of P0002, P0001 is from caller version 2"), "{said}");
+    assert_eq!(project.tasks_run("half.state"), 2);
+    project.sh(&format!("{CALL} --output fresh && logstep verify half && {call}"));
+    assert_eq!(project.genotypes("half"), project.genotypes("fresh"));
+    project.sh("for file in P0001.cram P0002.cram P0002.cram.crai; do cmp half/samples/$file done/samples/$file; done");
+}
+
+#[test]
+fn a_finished_campaigns_samples_are_reused_without_their_reads() {
+    let Some(project) = Project::restore("call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers");
+    project.sh(&format!("rm -r reads && {call} --reuse done --output new"));
+    assert_eq!(project.genotypes("new"), project.genotypes("done"));
+    project.sh(&format!("sed -i /P0001/d samples.csv && {call} --output done --overwrite"));
+    assert_eq!(project.tasks_run("done.state"), 2);
+    project.sh("cmp new/samples/P0003.cram done/samples/P0003.cram && ! grep -r P0001 done");
 }

@@ -1,9 +1,10 @@
 //! Making sure that a finished job is the one asked for, and that its output is in place.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
-use logstep_api::{Plan, Source};
+use logstep_api::{Changed, Plan, Source};
+use logstep_io::fs;
 use logstep_protocol::message::record::{Launch, Sealed};
 use logstep_store::{anchor::Anchor, run::Traffic};
 
@@ -28,7 +29,7 @@ use crate::{
         excuses::Excuses,
         files::{self},
         plans::{self},
-        refusal::refuse,
+        refusal::{refusal, refuse},
     },
     used,
 };
@@ -210,25 +211,45 @@ pub fn finish(
     Ok(fate? == Fate::Published)
 }
 
-/// As [`check_finished`], with a new plan. If the inputs are gone, the job may go by its output.
+/// As [`check_finished`], with a new plan, unless the job goes by its output.
 fn check_is_unchanged(
     spec: &JobSpec,
     launch: &Launch,
     commit_log: &CommitLog,
     excuses: Excuses,
 ) -> Result<()> {
+    let may_take_in_an_output = launch.replaces.is_some() || spec.options.overwrite;
+    if may_take_in_an_output && check_by_output(spec, launch.id, commit_log)? {
+        return Ok(());
+    }
     match plan(spec) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
             refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
             check_sources(spec, commit_log, &planned.plan, excuses)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned, excuses),
-        Err(error) => {
-            let by_output = panics::catch("plan", || spec.job.plan_by_output(&spec.output))?;
-            let planned = complete(spec, by_output.ok_or(error)?)?;
-            resume::check_finished_but_for_tasks(&spec.state, launch.id, &planned.dependencies)
-        }
+        Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
     }
+}
+
+/// Has the job hold itself against the output that `launch` has made, and refuses any change. Gives false
+/// if the job cannot do that.
+pub(crate) fn check_by_output(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> Result<bool> {
+    let JobSpec { job, output, state, .. } = spec;
+    let plan_by = |folder: &Path| panics::catch("plan", || job.plan_by_output(folder));
+    // Until it is published, the output's name is that of the one which it replaces.
+    let staging = commit_log.last_seal()?.map(|sealed| sealed.staging);
+    let plan = match staging.map(|it| (plan_by(&it), fs::exists(&it))) {
+        Some((plan, true)) => plan,
+        _ => plan_by(output),
+    };
+    let plan = plan.map_err(|error| match error.downcast() {
+        Ok(Changed(differences)) => refusal(state, differences),
+        Err(other) => other,
+    });
+    let Some(plan) = plan? else { return Ok(false) };
+    resume::check_finished_but_for_tasks(state, launch, &complete(spec, plan)?.dependencies)?;
+    Ok(true)
 }
 
 /// Refuses any change to a job that `launch` has finished.

@@ -18,7 +18,7 @@ use super::{
     Planned,
     command::check_build,
     edits::{self, Work},
-    finished::check_finished,
+    finished::{check_by_output, check_finished},
     resume,
 };
 use crate::{
@@ -59,6 +59,8 @@ pub struct History<'a> {
     pub finished: Option<(u64, Sealed)>,
     /// The output that the job has made before, if it has made one.
     pub old_output: Option<OldOutput>,
+    /// Whether the last launch was to replace an output.
+    pub has_replaced: bool,
     /// The state folder that the last launch ran in.
     pub state_mark: Option<FolderMark>,
 }
@@ -66,8 +68,14 @@ pub struct History<'a> {
 impl<'a> History<'a> {
     /// As of the first `records`, for a command with this `output`.
     pub fn read(commit_log: &'a CommitLog, records: u64, output: &Path) -> Result<Self> {
-        let mut history =
-            Self { commit_log, records, finished: None, old_output: None, state_mark: None };
+        let mut history = Self {
+            commit_log,
+            records,
+            finished: None,
+            old_output: None,
+            has_replaced: false,
+            state_mark: None,
+        };
         let mut sealed = None;
         for (later, record) in commit_log.backwards(records).enumerate() {
             match record? {
@@ -79,6 +87,7 @@ impl<'a> History<'a> {
                     let (log, epoch) = (launch.log, view.epoch);
                     let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
                     history.old_output = own.or(launch.replaces);
+                    history.has_replaced = launch.replaces.is_some();
                     history.state_mark = launch.state_mark;
                     history.finished = sealed.map(|it| (launch.id, it));
                     break;
@@ -100,11 +109,17 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
             None => Ok(None),
         };
     };
-    let (mut reasons, doubt) =
-        match check_finished(spec, *launch, commit_log, planned, Excuses::AfterLaunch(*launch)) {
-            Err(doubt) if doubt.is::<Doubt>() => (Vec::new(), Some(doubt)),
-            checked => (differences_in(checked)?, None),
-        };
+    let checked =
+        check_by_output(spec, *launch, commit_log).and_then(|is_judged| match is_judged {
+            true => Ok(()),
+            false => {
+                check_finished(spec, *launch, commit_log, planned, Excuses::AfterLaunch(*launch))
+            }
+        });
+    let (mut reasons, doubt) = match checked {
+        Err(doubt) if doubt.is::<Doubt>() => (Vec::new(), Some(doubt)),
+        checked => (differences_in(checked)?, None),
+    };
     if reasons.is_empty() {
         reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
     }
@@ -113,7 +128,7 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
     }
     // A doubt is no reason to discard, and no obstacle if there is another.
     doubt.filter(|_| reasons.is_empty()).map_or(Ok(()), Err)?;
-    // A finished job has no saved work left but its output, so all tasks are done again.
+    // A finished job has no saved work left but its output. It is for the job to take in what it can of that.
     let account = format!(
         "the finished job in {}, since {}",
         spec.state.display(),

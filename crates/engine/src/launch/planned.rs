@@ -21,6 +21,7 @@ use super::{
     command::settings,
     edits,
     edits::Work,
+    makers,
     overwrite::{Discard, History},
     resume,
     slots::Slots,
@@ -30,6 +31,7 @@ use crate::{
     listing::{self, repairs},
     panics,
     state::{
+        commit_log::CommitLog,
         plans::{self, Dependencies},
         refusal::refuse,
     },
@@ -104,6 +106,11 @@ impl Planned {
         let edits = edits::find(spec, &Work { commit_log, records, launch, tasks }, self)?;
         refuse(state, edits.differences)?;
         self.keeps_work = ledger.has_work();
+        if self.keeps_work && self.dependencies.shape.has_named_groups() {
+            let old = plans::read_dependencies(state, launch)?;
+            self.dependencies.earlier_makers =
+                makers::check(&**job, &ledger, old, &self.dependencies)?;
+        }
         Ok(Some(ledger))
     }
 
@@ -144,9 +151,18 @@ pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
     complete(spec, panics::catch("plan", || spec.job.plan())?)
 }
 
+/// The launch that numbers the saved work. Every host that plans the next finds the same slots by it,
+/// before that launch has saved anything and after.
+fn saved_by(state: &Path) -> Result<Option<Dependencies>> {
+    let log = CommitLog::open(state, "planner");
+    log.ledger(log.count()?)?.map(|it| plans::read_dependencies(state, it.launch())).transpose()
+}
+
 /// Numbers a plan's sources, and stamps its shared files.
 pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
-    let slots = Slots::assign_after_saved_work(&mut plan, &spec.state)?;
+    let earlier = if plan.group_names.is_empty() { None } else { saved_by(&spec.state)? };
+    let slots = earlier.as_ref().map(|it| Slots::of(it, &plan)).unwrap_or_default();
+    let slots = Slots::assign(&mut plan, &slots)?;
     listing::set_numbers_aside(&mut plan)?;
     let mut inputs = mem::take(&mut plan.inputs);
     let mut identities = mem::take(&mut plan.identities);
@@ -168,9 +184,18 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         let changed_ns = checksum.is_none().then_some(stamp.changed_ns);
         shared.push(SharedFile { name: name.to_owned(), path, stamp, changed_ns, checksum });
     }
-    let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
-    let dependencies =
-        Dependencies { shape, settings, inputs, identities, repaired, slots, watched_tasks: None };
+    let shape = earlier.iter().fold(Shape::of(&plan)?, |shape, it| shape.following(&it.shape));
+    let (repaired, earlier_makers) = Default::default();
+    let dependencies = Dependencies {
+        shape,
+        settings,
+        inputs,
+        identities,
+        repaired,
+        slots,
+        earlier_makers,
+        watched_tasks: None,
+    };
     Ok(Planned {
         plan,
         dependencies,

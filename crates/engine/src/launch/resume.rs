@@ -14,6 +14,7 @@ use logstep_io::fs;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
+use super::makers;
 use crate::state::{
     excuses::{Excuses, way_out},
     files::SCRATCH,
@@ -217,6 +218,8 @@ fn compare(
                 && !overlooked.contains(&it.binding)
         })
     };
+    ledger.upgrade_to(&old.shape);
+    makers::drop_unfinished_groups(&mut ledger, old, new);
     if !changed(true).is_empty() || old.slots != new.slots {
         ledger.restart_from_kept_pairs();
     }

@@ -5,14 +5,15 @@
 //! vacant sources hold the place of one that is gone. The rest of the engine sees only the rearranged
 //! plan. See `journal/sample-as-the-unit.md`.
 
-use std::{collections::HashMap, iter, mem, ops::Range, path::Path};
+use std::{collections::HashMap, iter, mem, ops::Range};
 
 use anyhow::{Result, ensure};
-use logstep_api::{Plan, Source};
+use logstep_api::{Plan, Source, Stage};
 use logstep_protocol::shape::reserved_for;
+use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{commit_log::CommitLog, plans};
+use crate::state::plans::Dependencies;
 
 /// The slots of a launch, in the order of their task numbers. A plan without names has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,18 +30,26 @@ pub struct Slot {
 }
 
 impl Slots {
-    /// As [`assign`](Self::assign), after the slots that number the work saved in `state`. So every host
-    /// that plans a launch finds the same, before that launch has saved anything and after.
-    pub fn assign_after_saved_work(plan: &mut Plan, state: &Path) -> Result<Self> {
-        if plan.group_names.is_empty() {
-            return Ok(Self::default());
+    /// Those of the launch that a `plan` follows. State format 9 had no slots, so there each group is
+    /// known by the name of its first source.
+    pub fn of(earlier: &Dependencies, plan: &Plan) -> Self {
+        if !earlier.slots.0.is_empty() || !earlier.shape.has_named_groups() {
+            return earlier.slots.clone();
         }
-        let log = CommitLog::open(state, "planner");
-        let earlier = match log.ledger(log.count()?)? {
-            Some(saved) => plans::read_dependencies(state, saved.launch())?.slots,
-            None => Self::default(),
+        let groups = plan.sources.chunk_by(|a, b| a.group == b.group).zip(&plan.group_names);
+        let owners = groups.flat_map(|(own, name)| own.iter().map(move |it| (&it.name, name)));
+        let owners: HashMap<_, _> = owners.collect();
+        let sources = earlier.inputs.iter().filter(|it| owners.contains_key(&it.name));
+        let names: HashMap<_, _> = sources.map(|it| (it.tasks.start, owners[&it.name])).collect();
+        let slot = |group: u64| {
+            let tasks = earlier.shape.tasks_of(group..group + 1);
+            let sources = ((tasks.end - tasks.start) / Source::MAX_TASKS) as u32;
+            Slot {
+                sources,
+                group: names.get(&tasks.start).map(|&name| (name.clone(), group as u32)),
+            }
         };
-        Self::assign(plan, &earlier)
+        Self(earlier.shape.groups(Stage::FIRST).iter().map(slot).collect())
     }
 
     /// Gives each of a plan's groups its `earlier` slot or a new one, and rearranges the plan to suit.
@@ -63,6 +72,11 @@ impl Slots {
     /// The place in the plan of the group in each slot.
     pub fn places(&self) -> Vec<Option<u32>> {
         self.0.iter().map(|slot| Some(slot.group.as_ref()?.1)).collect()
+    }
+
+    /// Those that are not vacant.
+    pub fn taken(&self) -> RangeSet {
+        (0..).zip(&self.0).filter(|(_, it)| it.group.is_some()).map(|(at, _)| at..at + 1).collect()
     }
 
     /// The slots for groups with these `names`, and so many sources each. One that has outgrown its slot

@@ -25,7 +25,7 @@ use logstep_timing::{CACHE_LIFE, POLL, STORAGE_WAIT};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::launch::slots::Slots;
+use crate::launch::{makers::EarlierMakers, slots::Slots};
 
 /// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
@@ -69,6 +69,8 @@ pub struct Dependencies {
     /// taken over. It drops any other work, and the output's parts unless these are all numbers.
     #[serde(default)]
     pub watched_tasks: Option<RangeSet>,
+    #[serde(default)]
+    pub earlier_makers: EarlierMakers,
 }
 
 logstep_protocol::stored!(NodePlan, Dependencies);

@@ -7,6 +7,7 @@ mod catalogue;
 mod choice;
 mod chunk;
 mod contents;
+mod maker;
 mod manifest;
 mod pack;
 #[cfg(test)]
@@ -17,6 +18,7 @@ pub use self::{
     choice::{Choice, choose},
     chunk::Chunk,
     contents::Contents,
+    maker::Maker,
     manifest::Manifest,
     pack::{Receipt, Section, read},
 };

@@ -1,11 +1,13 @@
 //! The campaign as the engine sees it.
 
 mod artefact;
+mod finished;
 mod finisher;
 mod joint;
 mod plan;
 mod proportions;
 mod relay;
+mod reuse;
 mod twins;
 mod weigher;
 mod work;
@@ -32,6 +34,7 @@ use self::{
 use crate::{
     Options,
     align::{self, Router},
+    archive::Maker,
     bam, bcftools,
     cram::{Bin, Cram},
     crew::Crew,
@@ -205,6 +208,7 @@ impl Job for Campaign {
             Setting::of_paths("--targets", &self.options.targets),
             Setting::of_paths("--par", &self.options.par),
             Setting::of_paths("--reuse", &self.options.reuse),
+            Setting::new("--mix-callers", self.options.mix_callers),
         ]
     }
 
@@ -215,6 +219,10 @@ impl Job for Campaign {
 
     fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {
         plan::by_output(&self.reference, &self.sheet, &self.options, output, &self.folders)
+    }
+
+    fn check_maker(&self, makers: &[Setting]) -> Result<()> {
+        Maker::of_settings(makers).check("the saved work of some samples", &self.options)
     }
 
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
@@ -255,13 +263,14 @@ impl Job for Campaign {
                 })
             }
             Work::Archived { sample, archived } => {
-                let sets = plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(sample)?)?;
+                let Rows { sets, candidates } =
+                    plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(sample)?)?;
                 relay::emit_contents(
                     sample,
                     &archived.checked_contents(&sets, &self.folders)?,
                     out,
                 )?;
-                relay::reload(sample, &archived, out, cx)
+                relay::reload(sample, &archived, candidates.maker_of(&archived)?, out, cx)
             }
         }
     }
@@ -284,10 +293,6 @@ impl Job for Campaign {
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         self.joint(cx)?.reduce(pairs, out, cx)
-    }
-
-    fn header(&self, cx: &Context) -> Result<Vec<u8>> {
-        self.joint(cx)?.header()
     }
 
     fn merge_notes(&self, parts: &[WrittenPart], _: &Context) -> Result<Vec<u8>> {

@@ -32,7 +32,7 @@ use logstep_api::{Context, Emit, Values};
 pub use self::{
     bin::Bin,
     emitter::Emitter,
-    files::{ArchivedCram, Checksums},
+    files::{ArchivedCram, Checksums, check_is_whole},
 };
 use self::{files::SummedFile, header::Header, section::Section, tee::Tee};
 use crate::{

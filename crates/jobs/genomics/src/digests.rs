@@ -55,12 +55,12 @@ impl fmt::Display for CallerVersion {
 }
 
 pub(crate) fn evidence() -> Setting {
-    Setting::build("evidence", EVIDENCE)
+    Setting::maker("evidence", EVIDENCE)
 }
 
 /// Those that a campaign's saved work depends on.
 pub(crate) fn settings(options: &Options) -> Vec<Setting> {
     let joint = Setting::maker("joint", JOINT).for_last_reduce();
-    let cram = options.cram.then(|| Setting::build("cram", CRAM));
+    let cram = options.cram.then(|| Setting::maker("cram", CRAM));
     [evidence(), joint].into_iter().chain(cram).collect()
 }

@@ -72,6 +72,8 @@ pub struct Blocks {
 /// A key of the last shuffle. Blocks sort in the genome's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EvidenceKey {
+    /// The VCF's header. Its values are the samples' [makers](crate::archive::Maker), by column.
+    Header,
     /// Named by its first window. Its values are histograms of depth, and then evidence by window
     /// and sample.
     Block(u32),
@@ -172,8 +174,12 @@ impl ArtefactKey {
         [&self.slot.to_be_bytes()[..], &[self.kind as u8]].concat()
     }
 
-    /// In work that was saved in state format 9, four more bytes come first, and each window is also
-    /// under a key of its block. That gives nothing.
+    /// Whether a `key` was saved in state format 9. Four more bytes then come first, and there is also a
+    /// key for each block, which [`decode`](Self::decode) passes over.
+    pub fn is_of_format_9(key: &[u8]) -> bool {
+        key.len() != 5
+    }
+
     pub fn decode(key: &[u8]) -> Option<Self> {
         let &[slot @ .., kind] = key.last_chunk::<5>()?;
         let kind = if kind == Kind::Cram as u8 { Kind::Cram } else { Kind::Evidence };
@@ -191,6 +197,7 @@ impl EvidenceKey {
 
     pub fn encode(self) -> Vec<u8> {
         match self {
+            Self::Header => Vec::new(),
             Self::Block(window) => window.to_be_bytes().to_vec(),
             Self::Sample { beside, column } => join(beside, column).to_vec(),
         }
@@ -199,6 +206,7 @@ impl EvidenceKey {
     pub fn decode(key: &[u8]) -> Result<Self> {
         match key.try_into() {
             Ok(block) => Ok(Self::Block(u32::from_be_bytes(block))),
+            Err(_) if key.is_empty() => Ok(Self::Header),
             Err(_) => split(key).map(|(beside, column)| Self::Sample { beside, column }),
         }
     }

@@ -68,9 +68,26 @@ pub struct Options {
     /// the files are gone. The sheet still lists the whole cohort. May be given more than once
     #[arg(long, value_name = "OLD_OUT")]
     pub reuse: Vec<PathBuf>,
+
+    // Gains a cohort that can grow after an upgrade, though its reads are gone. Off, because the VCF is
+    // then not that of a run from scratch, and versions may differ as batches do. Give it if aligning
+    // everybody again costs more than that. See journal/sample-as-the-unit.md.
+    /// Accept evidence or saved samples of another caller version. The VCF's header then records
+    /// each sample's
+    #[arg(long)]
+    pub mix_callers: bool,
+
+    /// The output that `--overwrite` is to replace. Samples that have not changed are taken from it.
+    #[arg(skip)]
+    pub replaces: Option<PathBuf>,
 }
 
 impl Options {
+    /// Whether evidence may take the place of some sample's reads.
+    pub(crate) fn may_reuse(&self) -> bool {
+        !self.reuse.is_empty() || self.replaces.is_some()
+    }
+
     /// The options that must stay the same for a job to resume.
     pub(crate) fn settings(&self) -> Vec<Setting> {
         let outputs = [

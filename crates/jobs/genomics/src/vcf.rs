@@ -15,7 +15,11 @@ use logstep_align::Genome;
 use noodles_bgzf::io::writer::{Builder, CompressionLevel};
 
 pub use self::{gvcf::Gvcf, index::Tiles};
-use crate::digests;
+use crate::{
+    archive::Maker,
+    digests::{self, CallerVersion},
+    study::Sample,
+};
 
 /// The empty BGZF block that ends a file.
 pub const END_OF_FILE: [u8; 28] =
@@ -35,21 +39,27 @@ impl<W: Write> Writer<W> {
     }
 
     /// Writes the header. It has no date and no path, so every run gives the same.
-    fn header<'s>(
+    fn header(
         &mut self,
         genome: &Genome,
         definitions: &str,
-        samples: impl Iterator<Item = &'s str>,
+        samples: &[(&Sample, &Maker)],
     ) -> io::Result<()> {
         writeln!(self.out, "##fileformat=VCFv4.2\n{definitions}")?;
         writeln!(self.out, "##logstepEvidenceDigest={}", digests::EVIDENCE)?;
         writeln!(self.out, "##logstepJointDigest={}", digests::JOINT)?;
+        if samples.iter().any(|(_, maker)| maker.other_version().is_some()) {
+            for (Sample { name, .. }, maker) in samples {
+                let version = CallerVersion::of_digest(&maker.evidence);
+                writeln!(self.out, "##logstepCallerVersion={version} for {name}")?;
+            }
+        }
         for contig in genome.contigs() {
             let (name, length) = (String::from_utf8_lossy(contig.name), contig.span.count());
             writeln!(self.out, "##contig=<ID={name},length={length}>")?;
         }
         write!(self.out, "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT")?;
-        for name in samples {
+        for (Sample { name, .. }, _) in samples {
             write!(self.out, "\t{name}")?;
         }
         writeln!(self.out)?;

@@ -81,6 +81,16 @@ impl Ledger {
         }
     }
 
+    /// Takes on the shape that an upgrade of the stored format has given its launch, if that has more
+    /// stages. What was the last then feeds another, and starts again.
+    pub fn upgrade_to(&mut self, shape: &Shape) {
+        if shape.stages().count() > self.stages.len() {
+            self.restart_last_stage();
+            self.stages.resize_with(shape.stages().count(), StageLedger::default);
+            self.shape = shape.clone();
+        }
+    }
+
     /// The launch whose plan the work is numbered by.
     pub fn launch(&self) -> u64 {
         self.launch

@@ -6,11 +6,33 @@ use ciborium::Value;
 pub(super) fn from_format_9(name: &str, value: &mut Value) {
     if name == "Setting" {
         // These named logstep's own code, and barred every other build from the work.
-        let codes = ["joint", "stream", "python", "Python module"];
+        let codes = ["evidence", "cram", "joint", "stream", "python", "Python module"];
         let names = codes.map(|code| Value::Text(format!("the build's {code} digest")));
         let is_maker = field(value, "name").is_some_and(|name| names.contains(name));
         set(value, "is_maker", is_maker.into());
     }
+    if name == "Dependencies" {
+        give_a_campaign_its_third_stage(value);
+    }
+}
+
+/// `call` had two stages, and its groups had no names. The pairs that it saved for the last stage hold
+/// what is now each sample's artefact, so they stay as they are, and feed a new stage before the last.
+fn give_a_campaign_its_third_stage(dependencies: &mut Value) -> Option<()> {
+    let is_named =
+        |it: &mut Value, name: &str| field(it, "name").is_some_and(|it| it.as_text() == Some(name));
+    let inputs = field(dependencies, "inputs")?.as_array_mut()?;
+    // Only a campaign had this input.
+    inputs.extract_if(.., |it| is_named(it, "the number of samples, rounded up,")).next()?;
+    for setting in field(dependencies, "settings")?.as_array_mut()? {
+        if is_named(setting, "--par") {
+            set(setting, "last_reduce_only", true.into());
+        }
+    }
+    let shape = field(dependencies, "shape")?;
+    set(shape, "stages", 3.into());
+    set(shape, "own_stages", 1.into());
+    Some(())
 }
 
 fn field<'v>(value: &'v mut Value, name: &str) -> Option<&'v mut Value> {

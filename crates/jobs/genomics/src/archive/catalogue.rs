@@ -8,16 +8,16 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{FOLDER, Manifest, Receipt, manifest::Entry, pack};
+use super::{FOLDER, Maker, Manifest, Receipt, manifest::Entry, pack};
 use crate::{
-    cram::Checksums,
+    cram::{self, Checksums},
     sheet::{Inventory, Paths},
     study::{Provenance, Sample},
 };
 
 /// The samples of some earlier outputs.
 pub struct Catalogue<'a> {
-    entries: Vec<(&'a Path, Entry)>,
+    entries: Vec<(&'a Path, Entry, Maker)>,
     by_paths: HashMap<u64, Vec<usize>>,
     by_name: HashMap<String, Vec<usize>>,
 }
@@ -37,6 +37,9 @@ pub struct Archived {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Candidate {
     pub archived: Archived,
+    /// The name that it was made under.
+    pub sample: String,
+    pub maker: Maker,
     /// Whether it cannot do, since a CRAM file is wanted, and it has none with the sample's names.
     pub lacks_cram: bool,
     pub(super) likeness: Likeness,
@@ -57,19 +60,19 @@ pub(super) enum Likeness {
 }
 
 impl<'a> Catalogue<'a> {
-    /// Fails if any of `outputs` was not made as `provenance` says that this campaign's evidence is,
-    /// or, with `needs_cram`, if it has CRAM files that this build would write otherwise.
-    pub fn open(outputs: &'a [PathBuf], provenance: &Provenance, needs_cram: bool) -> Result<Self> {
+    /// Fails if any of `outputs` was not made as `provenance` says that this campaign's evidence is.
+    pub fn open(outputs: &'a [PathBuf], provenance: &Provenance) -> Result<Self> {
         let mut entries = Vec::new();
         for output in outputs {
             let manifest = Manifest::read(output, provenance)
-                .and_then(|manifest| if needs_cram { manifest.check_crams() } else { Ok(manifest) })
                 .with_context(|| format!("--reuse {}", output.display()))?;
-            entries.extend(manifest.samples.into_iter().map(|entry| (output.as_path(), entry)));
+            entries.extend(
+                manifest.into_samples().map(|(entry, maker)| (output.as_path(), entry, maker)),
+            );
         }
         let (mut by_paths, mut by_name) =
             (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
-        for (index, (_, entry)) in entries.iter().enumerate() {
+        for (index, (_, entry, _)) in entries.iter().enumerate() {
             by_paths.entry(entry.paths.absolute.files).or_default().push(index);
             by_name.entry(entry.sample.clone()).or_default().push(index);
         }
@@ -107,7 +110,7 @@ impl<'a> Catalogue<'a> {
     ) -> Vec<Candidate> {
         let Paths { absolute, as_written } = sample.paths;
         let candidate = |index: usize| {
-            let (output, Entry { sample: name, paths, libraries, cram, receipt }) =
+            let (output, Entry { sample: name, paths, libraries, cram, receipt, .. }, maker) =
                 &self.entries[index];
             let rows = [(absolute, paths.absolute), (as_written, paths.as_written)];
             let likeness = match rows.into_iter().find(|(now, then)| now.files == then.files) {
@@ -123,6 +126,8 @@ impl<'a> Catalogue<'a> {
             let is_spelt_alike = as_written.files == paths.as_written.files;
             Candidate {
                 archived,
+                sample: name.clone(),
+                maker: Maker { cram: cram.and(maker.cram.clone()), ..maker.clone() },
                 lacks_cram: needs_cram && cram.is_none(),
                 likeness,
                 is_spelt_alike,
@@ -136,6 +141,12 @@ impl<'a> Catalogue<'a> {
 impl Archived {
     pub fn path(&self) -> PathBuf {
         self.output.join(FOLDER).join(&self.receipt.file)
+    }
+
+    /// Fails if its file, or any CRAM file that is wanted for the `sample`, is gone or cut short.
+    pub fn check_is_whole(&self, sample: &str) -> Result<()> {
+        pack::read_contents(&self.path(), &self.receipt)?;
+        self.cram.map_or(Ok(()), |_| cram::check_is_whole(&self.output, sample))
     }
 
     /// The files that it was made from.

@@ -23,13 +23,9 @@ impl Chunk {
         self.0.len() >= Self::FULL
     }
 
-    /// Hands `send` its first window and its bytes, unless it is empty, and empties it.
-    pub fn drain(&mut self, send: impl FnOnce(u32, &[u8]) -> Result<()>) -> Result<()> {
-        if let Some(first) = Self::windows(&self.0).next() {
-            send(first?.0, &self.0)?;
-        }
-        self.0.clear();
-        Ok(())
+    /// The number of the first window of the chunk that has these bytes.
+    pub fn first_window(bytes: &[u8]) -> Result<u32> {
+        Ok(Self::windows(bytes).next().context("a chunk of evidence is empty")??.0)
     }
 
     /// The windows of the chunk that has these bytes.

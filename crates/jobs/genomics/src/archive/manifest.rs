@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{FOLDER, Receipt};
+use super::{FOLDER, Maker, Receipt};
 use crate::{
     cram::Checksums,
     digests,
@@ -17,7 +17,7 @@ use crate::{
 pub struct Manifest {
     format: u32,
     made_with: Provenance,
-    pub(super) samples: Vec<Entry>,
+    samples: Vec<Entry>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub(super) struct Entry {
     pub paths: Paths,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub libraries: Option<u64>,
+    /// The evidence digest of the build that aligned it. Without one, it is that in `made_with`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    made_by: Option<String>,
     pub cram: Option<CramEntry>,
     #[serde(flatten)]
     pub receipt: Receipt,
@@ -46,24 +49,26 @@ const NAME: &str = "manifest.json";
 pub(super) const FORMAT: u32 = 4;
 
 impl Manifest {
-    /// The name and the bytes of the manifest of a campaign whose samples' files have these receipts.
+    /// The name and the bytes of the manifest of a campaign whose samples' files have these receipts and makers.
     pub fn write(
         study: &Study,
-        mut receipts: BTreeMap<u32, Receipt>,
+        mut receipts: BTreeMap<u32, (Receipt, Maker)>,
         crams: &BTreeMap<u32, Checksums>,
     ) -> Result<(String, Vec<u8>)> {
         let mut samples = Vec::new();
         for (number, sample) in (0..).zip(&study.samples) {
             let receipt = receipts.remove(&number);
-            let receipt = receipt.with_context(|| format!("{} has no evidence", sample.name))?;
+            let (receipt, maker) =
+                receipt.with_context(|| format!("{} has no evidence", sample.name))?;
             samples.push(Entry {
                 sample: sample.name.clone(),
                 paths: sample.paths,
                 libraries: sample.libraries,
-                cram: crams.get(&number).map(|&checksums| CramEntry {
+                made_by: Some(maker.evidence),
+                cram: crams.get(&number).zip(maker.cram).map(|(&checksums, digest)| CramEntry {
                     read_groups: sample.lanes.clone(),
                     checksums,
-                    digest: digests::CRAM.into(),
+                    digest,
                 }),
                 receipt,
             });
@@ -72,7 +77,7 @@ impl Manifest {
         Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&manifest)?))
     }
 
-    /// Reads that of an earlier output, which must have been made with `provenance`.
+    /// Reads that of an earlier output, which must have been made with `provenance`, by whatever build.
     pub(super) fn read(output: &Path, provenance: &Provenance) -> Result<Self> {
         /// What every version's manifest has.
         #[derive(Deserialize)]
@@ -102,7 +107,9 @@ impl Manifest {
             let then = made_with.get(name).map_or("unknown", String::as_str);
             (then != now).then(|| format!("{name} was {then}, and is now {now}"))
         };
-        let differences: Vec<_> = provenance.iter().filter_map(difference).collect();
+        let build = digests::evidence().name;
+        let others = provenance.iter().filter(|(name, _)| **name != build);
+        let differences: Vec<_> = others.filter_map(difference).collect();
         ensure!(
             differences.is_empty(),
             "its evidence would not give the answer of a run from scratch: {}. Make them agree, or \
@@ -112,17 +119,13 @@ impl Manifest {
         serde_json::from_slice(&text).with_context(damaged)
     }
 
-    /// Fails if any of its CRAM files was written by other code than this build's.
-    pub(super) fn check_crams(self) -> Result<Self> {
-        for CramEntry { digest, .. } in self.samples.iter().filter_map(|entry| entry.cram.as_ref())
-        {
-            ensure!(
-                digest == digests::CRAM,
-                "its CRAM files would not be those of a run from scratch: the build's cram digest \
-                 was {digest}, and is now {}. Use the build that made them, or leave out --cram",
-                digests::CRAM
-            );
-        }
-        Ok(self)
+    /// Its samples, each with its maker.
+    pub(super) fn into_samples(self) -> impl Iterator<Item = (Entry, Maker)> {
+        let usual = self.made_with.get(&digests::evidence().name).cloned().unwrap_or_default();
+        self.samples.into_iter().map(move |entry| {
+            let evidence = entry.made_by.clone().unwrap_or_else(|| usual.clone());
+            let cram = entry.cram.as_ref().map(|it| it.digest.clone());
+            (entry, Maker { evidence, cram })
+        })
     }
 }

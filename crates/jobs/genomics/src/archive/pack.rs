@@ -162,6 +162,6 @@ fn read_checked(path: &Path, start: u64, length: u64, xxh64: u64) -> Result<Vec<
 }
 
 fn damaged(path: &Path, how: &str) -> String {
-    let remedy = "restore it, or call its samples from their reads";
+    let remedy = "restore it, or delete it and call its samples from their reads";
     format!("{} is damaged ({how}): {remedy}", path.display())
 }

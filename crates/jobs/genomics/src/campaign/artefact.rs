@@ -12,16 +12,16 @@ use logstep_api::Emit;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    archive::Chunk,
+    archive::{Chunk, Maker},
     grid::{ArtefactKey, Kind},
     qc::Tally,
 };
 
-/// What a value under the [`Kind::Evidence`] key is. They come in this order.
+/// What a value under the [`Kind::Evidence`] key is. They come in this order, after the sample's [`Maker`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Piece {
-    /// A [`Chunk`] that starts with this window.
-    Windows(u32),
+    /// A [`Chunk`]. They come in the genome's order.
+    Windows,
     /// Some [`Counts`].
     Counts,
     /// An [`ArchivedCram`](crate::cram::ArchivedCram).
@@ -56,17 +56,10 @@ impl Piece {
     ];
 
     pub fn of_order(order: u64) -> Result<Self> {
-        match (u32::try_from(order), Self::ORDERS.iter().find(|(_, own)| *own == order)) {
-            (Ok(window), _) => Ok(Self::Windows(window)),
-            (_, Some(&(piece, _))) => Ok(piece),
-            _ => bail!("a saved sample has a piece that this build does not know"),
-        }
-    }
-
-    fn order(self) -> u64 {
-        match self {
-            Self::Windows(first) => first.into(),
-            _ => Self::ORDERS.iter().find(|(piece, _)| *piece == self).map_or(0, |it| it.1),
+        match Self::ORDERS.iter().find(|(_, own)| *own == order) {
+            Some(&(piece, _)) => Ok(piece),
+            None if order < 1 << 32 => Ok(Self::Windows),
+            None => bail!("a saved sample has a piece that this build does not know"),
         }
     }
 }
@@ -83,7 +76,16 @@ impl Writer {
     }
 
     pub fn add(&self, piece: Piece, bytes: &[u8], out: &mut dyn Emit) -> Result<()> {
-        out.emit_ordered(&self.key, piece.order(), bytes)
+        let order = match Piece::ORDERS.iter().find(|(own, _)| *own == piece) {
+            Some(&(_, order)) => order,
+            None => 1 + u64::from(Chunk::first_window(bytes)?),
+        };
+        out.emit_ordered(&self.key, order, bytes)
+    }
+
+    /// One reducer of each sample says this.
+    pub fn add_maker(&self, maker: &Maker, out: &mut dyn Emit) -> Result<()> {
+        out.emit(&self.key, &postcard::to_stdvec(maker)?)
     }
 
     /// However the sample's keys were cut into ranges, their counts add up the same.
@@ -93,7 +95,9 @@ impl Writer {
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<()> {
-        let key = &self.key;
-        self.chunk.drain(|first, bytes| out.emit_ordered(key, Piece::Windows(first).order(), bytes))
+        match std::mem::take(&mut self.chunk).bytes() {
+            [] => Ok(()),
+            chunk => self.add(Piece::Windows, chunk, out),
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! It runs as soon as the sample is weighed, and again if the cohort, a sex or `--par` changes. It
 //! cannot tell a sample that this launch has aligned from one that is resumed or reused.
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Pairs, Result, Values};
 
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Chunk, Contents, Section},
+    archive::{Chunk, Contents, Maker, Section},
     baseline,
     cram::Checksums,
     crew::Crew,
@@ -59,10 +59,21 @@ impl Finisher<'_> {
     fn take_evidence(&self, column: u32, values: &mut Values, out: &mut dyn Emit) -> Result<()> {
         let Self { genome, study, options, crew, cx } = *self;
         let sample = &study.samples[column as usize];
+        let maker = match ArtefactKey::is_of_format_9(values.key()) {
+            true => Maker::of_format_9(options),
+            false => postcard::from_bytes(values.next_value()?.context("a key has no value")?)?,
+        };
+        // The launch has checked this, but the one before may have saved more since.
+        maker.check(&format!("the saved work of sample {}", sample.name), options)?;
+        out.emit_ordered(
+            &EvidenceKey::Header.encode(),
+            column.into(),
+            &postcard::to_stdvec(&maker)?,
+        )?;
         let mut section = Section::create(&sample.name, cx)?;
         let gvcf = options
             .gvcf
-            .then(|| Gvcf::create(sample, study, genome, options.diploid_gvcf, crew, cx));
+            .then(|| Gvcf::create(sample, &maker, study, genome, options.diploid_gvcf, crew, cx));
         let mut gvcf = gvcf.transpose()?;
         let mut depths = baseline::Counter::new(column, study, genome.size());
         let blocks = Blocks::new(study.samples.len());
@@ -70,7 +81,7 @@ impl Finisher<'_> {
         let (mut inventory, mut contents) = (Vec::new(), Vec::new());
         while let Some(pair) = values.next_pair()? {
             match Piece::of_order(pair.order)? {
-                Piece::Windows(_) => {
+                Piece::Windows => {
                     section.push(pair.value)?;
                     for window in Chunk::windows(pair.value) {
                         let (window, bytes) = window?;
@@ -107,7 +118,7 @@ impl Finisher<'_> {
             &Inventory::from_bytes(&inventory),
             &Contents::from_bytes(&contents),
         )?;
-        self.tell(column, &SampleNote::Evidence(Box::new((profile, receipt))), out)
+        self.tell(column, &SampleNote::Evidence(Box::new((profile, receipt, maker))), out)
     }
 
     fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {

@@ -5,7 +5,7 @@ mod tests;
 
 use std::{collections::BTreeMap, io::Write};
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Caller, Campaign, Options,
     annotation::Filter,
-    archive::{Manifest, Receipt},
+    archive::{Maker, Manifest, Receipt},
     bcftools,
     cram::{ArchivedCram, Checksums},
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
@@ -32,7 +32,7 @@ pub struct Joint<'a> {
 /// What the stage before says of one sample.
 #[derive(Serialize, Deserialize)]
 pub enum SampleNote {
-    Evidence(Box<(Profile, Receipt)>),
+    Evidence(Box<(Profile, Receipt, Maker)>),
     /// This job has written its CRAM file.
     Cram(Checksums),
     /// That is yet to be taken from an earlier output.
@@ -46,7 +46,7 @@ pub struct Note {
     tiles: Tiles,
     unreliable: Bed,
     summary: Summary,
-    receipts: BTreeMap<u32, Receipt>,
+    receipts: BTreeMap<u32, (Receipt, Maker)>,
     crams: BTreeMap<u32, Checksums>,
 }
 
@@ -68,11 +68,6 @@ impl Note {
 }
 
 impl Joint<'_> {
-    pub fn header(&self) -> Result<Vec<u8>> {
-        let source = format!("logstep call --caller {}", self.options.caller);
-        vcf::cohort::header(self.genome, self.study, &source, self.filters())
-    }
-
     pub fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let model: Model = match self.options.caller {
             Caller::Builtin => genotype::call_builtin,
@@ -84,6 +79,7 @@ impl Joint<'_> {
             Output { joint: self, records: vcf::Writer::new(out), note: Note::default() };
         while let Some(mut values) = pairs.next_key()? {
             match EvidenceKey::decode(values.key())? {
+                EvidenceKey::Header => self.write_header(&mut values, &mut output.records)?,
                 EvidenceKey::Block(block) => {
                     genotyper.genotype(block, &mut values, &mut output)?;
                     output.records.end_block()?;
@@ -100,7 +96,9 @@ impl Joint<'_> {
 
     pub fn finish(&self, whole: &WrittenPart) -> Result<Finish> {
         let all = Note::merge(std::slice::from_ref(whole))?;
-        let report = all.summary.report(self.study, self.genome);
+        let mut report = all.summary.report(self.study, self.genome);
+        let makers = all.receipts.values().map(|(_, maker)| maker);
+        report.warnings.extend(Maker::warnings(self.study.samples.iter().zip(makers)));
         Ok(Finish {
             trailer: vcf::END_OF_FILE.to_vec(),
             files: vec![
@@ -114,6 +112,18 @@ impl Joint<'_> {
         })
     }
 
+    /// Only the samples' artefacts know their makers, so the header comes of a key like the rest.
+    fn write_header(&self, values: &mut Values, out: &mut vcf::Writer<impl Write>) -> Result<()> {
+        let mut makers = Vec::<Maker>::new();
+        while let Some(maker) = values.next_value()? {
+            makers.push(postcard::from_bytes(maker)?);
+        }
+        ensure!(makers.len() == self.study.samples.len(), "some samples have no evidence");
+        let samples = Vec::from_iter(self.study.samples.iter().zip(&makers));
+        let source = format!("logstep call --caller {}", self.options.caller);
+        vcf::cohort::header(out, self.genome, &samples, &source, self.filters())
+    }
+
     fn note_sample(
         &self,
         column: u32,
@@ -124,10 +134,10 @@ impl Joint<'_> {
         let sample = self.study.samples.get(column as usize).context("a key names no sample")?;
         while let Some(value) = values.next_value()? {
             match postcard::from_bytes(value)? {
-                SampleNote::Evidence(both) => {
-                    let (profile, receipt) = *both;
+                SampleNote::Evidence(all) => {
+                    let (profile, receipt, maker) = *all;
                     note.summary.add_profile(column, profile);
-                    note.receipts.insert(column, receipt);
+                    note.receipts.insert(column, (receipt, maker));
                 }
                 SampleNote::Cram(checksums) => _ = note.crams.insert(column, checksums),
                 SampleNote::ArchivedCram(cram) => {

@@ -2,27 +2,27 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use logstep_align::{AltContigs, Genome};
 use logstep_api::{Input, Layout, Plan, Setting, Source, parallel};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Caller, Campaign, work::Rows};
+use super::{Caller, Campaign, finished, reuse, work::Rows};
 use crate::{
     Options,
-    archive::{self, Catalogue, Choice},
+    archive::Catalogue,
     bcftools, cram, digests, index,
-    sheet::{Folders, RowSet, Sheet},
-    study::{Provenance, Sample, Study},
+    sheet::{Folders, Sheet},
+    study::{Provenance, Study},
 };
 
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let (mut plan, sheet, study) = without_sources(reference, sheet, options)?;
     plan.sources = sources(&sheet, &study, options)?;
     plan.group_names.clone_from(&sheet.samples);
-    let reused = if options.reuse.is_empty() { Vec::new() } else { sheet.row_sets() };
-    let rows = reused.chunk_by(|a, b| a.sample() == b.sample()).map(postcard::to_stdvec);
-    plan.data = postcard::to_stdvec(&(rows.collect::<Result<Vec<_>, _>>()?, &study))?;
+    let groups = plan.sources.chunk_by(|a, b| a.group == b.group);
+    let rows = groups.map(|own| if options.may_reuse() { &own[0].data[..] } else { &[] });
+    plan.data = postcard::to_stdvec(&(Vec::from_iter(rows), &study))?;
     if options.cram {
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
@@ -36,7 +36,7 @@ pub fn study_in(data: &[u8]) -> Result<Study> {
 
 /// The rows of a `sample` that may be reused. Its item does without them, since an edit of the sheet may
 /// move them and change nothing.
-pub fn rows_to_reuse(data: &[u8], sample: u32) -> Result<Vec<RowSet>> {
+pub fn rows_to_reuse(data: &[u8], sample: u32) -> Result<Rows> {
     let all: Vec<&[u8]> = postcard::from_bytes(data)?;
     Ok(postcard::from_bytes(all.get(sample as usize).context("the plan lacks a sample's rows")?)?)
 }
@@ -49,7 +49,7 @@ pub fn find_inputs(
     found: &(dyn Fn(&Path, u64) + Sync),
 ) -> Result<()> {
     let folders = Folders::new(crate::sheet::folder_of(sheet));
-    let looked = if options.reuse.is_empty() {
+    let looked = if !options.may_reuse() {
         let sets = Sheet::read(sheet)?.row_sets();
         parallel::map_on(8, &sets, |set| set.find_matches(&folders, found))
     } else {
@@ -60,8 +60,7 @@ pub fn find_inputs(
     looked.into_iter().collect()
 }
 
-/// The guide lets the user delete a reused output once the job has finished. The job's own `output`
-/// then tells whether each sample is still the one that was called.
+/// See [`Job::plan_by_output`](logstep_api::Job::plan_by_output).
 pub fn by_output(
     reference: &Path,
     sheet: &Path,
@@ -69,29 +68,11 @@ pub fn by_output(
     output: &Path,
     folders: &Folders,
 ) -> Result<Option<Plan>> {
-    let gone =
-        options.reuse.iter().map(|old| Catalogue::is_gone(old)).collect::<Result<Vec<_>>>()?;
-    if !gone.contains(&true) || Catalogue::is_gone(output)? {
+    if Catalogue::is_gone(output)? {
         return Ok(None);
     }
     let (plan, sheet, study) = without_sources(reference, sheet, options)?;
-    let outputs = [output.to_owned()];
-    let catalogue = Catalogue::open(&outputs, &study.provenance, options.cram)?;
-    let all_sets = sheet.row_sets();
-    let samples: Vec<_> =
-        study.samples.iter().zip(all_sets.chunk_by(|a, b| a.sample() == b.sample())).collect();
-    let check = |&(sample, sets): &(&Sample, &[RowSet])| {
-        let own = catalogue.find_by_name(sample, options.cram);
-        ensure!(
-            matches!(archive::choose(&own, sets, folders)?, Choice::Evidence(_)),
-            "sample {} has changed since {} was made, and an output that --reuse names is gone. To \
-             call the cohort again, give another --output, with --reuse {1}",
-            sample.name,
-            output.display()
-        );
-        Ok(())
-    };
-    parallel::map_on(8, &samples, check).into_iter().collect::<Result<()>>()?;
+    finished::check_samples((&sheet, &study), options, output, folders)?;
     Ok(Some(plan))
 }
 
@@ -171,23 +152,11 @@ fn provenance(inputs: &[Input], study: &Study, options: &Options) -> Result<Prov
 }
 
 fn sources(sheet: &Sheet, study: &Study, options: &Options) -> Result<Vec<Source>> {
-    let catalogue = Catalogue::open(&options.reuse, &study.provenance, options.cram)?;
+    let candidates = reuse::Outputs::open(study, options)?.find(&study.samples)?;
     let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());
-    let mut unused: Vec<_> = options.reuse.iter().collect();
-    for (number, sample) in (0..).zip(&study.samples) {
+    for ((number, sample), candidates) in (0..).zip(&study.samples).zip(candidates) {
         let sets = std::iter::from_fn(|| sets.next_if(|set| set.sample() == number)).collect();
-        let candidates = catalogue.find(sample, options.cram);
-        for candidate in candidates.iter().filter(|it| !it.lacks_cram) {
-            unused.retain(|&output| *output != candidate.archived.output);
-        }
         sources.extend(Rows::sources(&sample.name, sets, candidates)?);
-    }
-    for output in unused {
-        let cram = if options.cram { " with its CRAM file" } else { "" };
-        let output = output.display();
-        logstep_api::print_line(&format!(
-            "logstep: warning: --reuse {output} adds no sample of the sheet{cram}"
-        ));
     }
     Ok(sources)
 }

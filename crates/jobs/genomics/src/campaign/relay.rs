@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     align::Hashes,
-    archive::{self, Archived, Chunk, Contents},
+    archive::{self, Archived, Chunk, Contents, Maker},
     baseline::REGION_WINDOWS,
     cram::ArchivedCram,
     fastq::source,
@@ -35,6 +35,9 @@ const NOTE: u64 = SEAMS + 1;
 
 /// The order of a piece of the [`Contents`] of a sample's files, among its tallies.
 const CONTENTS: u64 = NOTE + 1;
+
+/// The order of a reused sample's [`Maker`] among its tallies.
+const MAKER: u64 = CONTENTS + 1;
 
 /// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths.
 pub fn note_reads(lane: &Lane, slice: Slice, hashes: Hashes, out: &mut dyn Emit) -> Result<()> {
@@ -100,12 +103,18 @@ fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit)
 }
 
 /// The map task of a sample that is reused.
-pub fn reload(sample: u32, archived: &Archived, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+pub fn reload(
+    sample: u32,
+    archived: &Archived,
+    maker: &Maker,
+    out: &mut dyn Emit,
+    cx: &Context,
+) -> Result<()> {
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
-        let Some((first, _)) = Chunk::windows(chunk).next().transpose()? else { return Ok(()) };
-        let key = ReadKey::Archived { sample, region: first / REGION_WINDOWS };
-        out.emit_ordered(&key.encode(), first.into(), chunk)
+        let region = Chunk::first_window(chunk)? / REGION_WINDOWS;
+        out.emit(&ReadKey::Archived { sample, region }.encode(), chunk)
     })?;
+    out.emit_ordered(&ReadKey::Tally { sample }.encode(), MAKER, &postcard::to_stdvec(maker)?)?;
     if let Some(checksums) = archived.cram {
         let cram = ArchivedCram { output: archived.output.clone(), checksums };
         out.emit(&ReadKey::ArchivedCram { sample }.encode(), &postcard::to_stdvec(&cram)?)?;
@@ -113,9 +122,11 @@ pub fn reload(sample: u32, archived: &Archived, out: &mut dyn Emit, cx: &Context
     emit_tally(sample, &tally, &archived.inventory()?, out)
 }
 
-/// Adds up the tallies of the `sample` of this name, and passes on what comes with them.
+/// Adds up the tallies of the `sample` of this name, and passes on what comes with them. Unless
+/// it is reused, it has this `maker`.
 pub fn sum_tallies(
     sample: &str,
+    mut maker: Maker,
     values: &mut Values,
     artefact: &artefact::Writer,
     out: &mut dyn Emit,
@@ -126,6 +137,7 @@ pub fn sum_tallies(
         match pair.order {
             INVENTORY => artefact.add(Piece::Inventory, pair.value, out)?,
             CONTENTS => artefact.add(Piece::Contents, pair.value, out)?,
+            MAKER => maker = postcard::from_bytes(pair.value)?,
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add(postcard::from_bytes(pair.value)?),
             _ => tally += postcard::from_bytes(pair.value)?,
@@ -136,5 +148,6 @@ pub fn sum_tallies(
         "the slices of a file of sample {sample} do not fit together: it was damaged or changed while \
          some were read. Check the sample's large files, touch them, and run again with --overwrite"
     );
+    artefact.add_maker(&maker, out)?;
     Ok(Counts { tally, twins: lanes.twins() })
 }

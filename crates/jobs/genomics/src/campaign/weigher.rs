@@ -9,7 +9,9 @@ use super::{
     relay,
 };
 use crate::{
-    Caller, Options, bcftools,
+    Caller, Options,
+    archive::Maker,
+    bcftools,
     evidence::Findings,
     grid::{self, ReadKey, WINDOW},
     pileup::Pileup,
@@ -22,6 +24,7 @@ pub struct Weigher<'a> {
     genome: &'a Genome,
     study: &'a Study,
     caller: Caller,
+    maker: Maker,
     cx: &'a Context,
     sieve: Sieve<'a>,
     pileup: Pileup<'a>,
@@ -37,7 +40,18 @@ impl<'a> Weigher<'a> {
         let sieve = Sieve::new(study, caller, options.keep_duplicates);
         let (pileup, findings) =
             (Pileup::new(genome), Findings::new(regions.size, study.karyotype.mitochondrion()));
-        Self { genome, study, caller, cx, sieve, pileup, findings, artefact: None, twins: None }
+        Self {
+            genome,
+            study,
+            caller,
+            maker: Maker::this(options),
+            cx,
+            sieve,
+            pileup,
+            findings,
+            artefact: None,
+            twins: None,
+        }
     }
 
     pub fn take(&mut self, values: &mut Values, out: &mut dyn Emit) -> Result<()> {
@@ -49,8 +63,8 @@ impl<'a> Weigher<'a> {
                 self.send(sample, region, out)
             }
             ReadKey::Archived { .. } => {
-                while let Some(chunk) = values.next_pair()? {
-                    artefact.add(Piece::of_order(chunk.order)?, chunk.value, out)?;
+                while let Some(chunk) = values.next_value()? {
+                    artefact.add(Piece::Windows, chunk, out)?;
                 }
                 Ok(())
             }
@@ -59,7 +73,8 @@ impl<'a> Weigher<'a> {
             }
             ReadKey::Tally { sample } => {
                 let sample = &self.study.in_slot(sample, self.cx)?.name;
-                let Counts { tally, twins } = relay::sum_tallies(sample, values, artefact, out)?;
+                let Counts { tally, twins } =
+                    relay::sum_tallies(sample, self.maker.clone(), values, artefact, out)?;
                 // Otherwise the second copy of each read is dropped as a duplicate.
                 if let Some([one, other]) = twins.as_ref().filter(|_| self.sieve.keeps_duplicates())
                 {

@@ -6,8 +6,9 @@ use anyhow::{Context as _, bail};
 use logstep_api::{Context, Item, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
 
+use super::reuse::Candidates;
 use crate::{
-    archive::{self, Archived, Candidate, Choice},
+    archive::{Archived, Choice},
     sheet::{Folders, Lane, RowSet},
     slice::Slice,
 };
@@ -16,8 +17,8 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub struct Rows {
     /// Some of one sample's rows, or all of them if it may be reused.
-    sets: Vec<RowSet>,
-    candidates: Vec<Candidate>,
+    pub sets: Vec<RowSet>,
+    pub candidates: Candidates,
 }
 
 /// What one task reads.
@@ -32,16 +33,13 @@ const ARCHIVED: u8 = 1;
 
 impl Rows {
     /// The sources of the sample `name`, which has these `sets` of rows.
-    pub fn sources(
-        name: &str,
-        sets: Vec<RowSet>,
-        candidates: Vec<Candidate>,
-    ) -> Result<Vec<Source>> {
+    pub fn sources(name: &str, sets: Vec<RowSet>, candidates: Candidates) -> Result<Vec<Source>> {
         let all = match candidates.is_empty() {
             false => vec![Self { sets, candidates }],
-            true => {
-                sets.into_iter().map(|set| Self { sets: vec![set], candidates: vec![] }).collect()
-            }
+            true => sets
+                .into_iter()
+                .map(|set| Self { sets: vec![set], candidates: Candidates::default() })
+                .collect(),
         };
         let source = |rows: Self| {
             let first = rows.sets.first().context("a sample has no rows")?;
@@ -55,7 +53,7 @@ impl Rows {
     /// As [`RowSet::find_matches`], unless evidence takes the place of the files.
     pub fn find_matches(&self, folders: &Folders, found: &dyn Fn(&Path, u64)) -> Result<()> {
         if !self.candidates.is_empty() {
-            match archive::choose(&self.candidates, &self.sets, folders) {
+            match self.candidates.choose(&self.sets, folders) {
                 Ok(Choice::Evidence(_)) => return Ok(()),
                 Err(error) if error.chain().any(|link| link.is::<io::Error>()) => {
                     return Err(error);
@@ -73,13 +71,15 @@ impl Rows {
         folders: &Folders,
         task_size: Option<NonZeroU64>,
     ) -> Result<Vec<Item>> {
-        let lanes = match archive::choose(&self.candidates, &self.sets, folders)? {
+        let lanes = match self.candidates.choose(&self.sets, folders)? {
             Choice::Reads(lanes) => lanes,
             Choice::Evidence(archived) => {
                 let data = postcard::to_stdvec(&(slot, &archived, ARCHIVED))?;
                 let mut item = Item { data, ..Item::file(archived.path())? };
                 // The task reads only its own sample's section of the file.
                 item.files[0].1.bytes = archived.receipt.bytes;
+                // That of the job's own output is no input: it is meant to be deleted with that.
+                item.files.retain(|_| !self.candidates.is_own(&archived));
                 return Ok(vec![item]);
             }
         };

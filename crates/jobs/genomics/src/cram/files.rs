@@ -3,12 +3,14 @@
 use std::{
     fs::File,
     io::{self, BufReader, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context as _, Result, ensure};
 use crc32fast::Hasher;
 use logstep_api::{Context, OutputFile};
+use logstep_cram::END_MARKER;
 use serde::{Deserialize, Serialize};
 
 /// The CRC-32 of the CRAM file and of its index.
@@ -32,6 +34,20 @@ pub fn names(sample: &str) -> [String; 2] {
     ["cram", "cram.crai"].map(|suffix| format!("samples/{sample}.{suffix}"))
 }
 
+/// Fails if a `sample`'s CRAM file in an `output` is gone or cut short, or has lost its index.
+pub fn check_is_whole(output: &Path, sample: &str) -> Result<()> {
+    let [cram, index] = names(sample).map(|name| output.join(name));
+    let ends_well = || {
+        let (file, mut end) = (File::open(&cram)?, vec![0; END_MARKER.len()]);
+        let start = file.metadata()?.len().checked_sub(end.len() as u64);
+        start.map_or(Ok(()), |start| file.read_exact_at(&mut end, start))?;
+        io::Result::Ok(end == END_MARKER && index.metadata()?.len() > 0)
+    };
+    let ends_well = ends_well().with_context(|| format!("cannot read {}", cram.display()))?;
+    ensure!(ends_well, "{} is cut short", cram.display());
+    Ok(())
+}
+
 impl ArchivedCram {
     /// Copies the files into this job's output, unless they are damaged.
     pub fn copy(&self, sample: &str, cx: &Context) -> Result<()> {
@@ -47,7 +63,7 @@ fn copy(path: &Path, name: &str, checksum: u32, cx: &Context) -> Result<()> {
     cx.count_read(copied.with_context(|| format!("cannot copy {}", path.display()))?);
     ensure!(
         copy.finish()? == checksum,
-        "{} is damaged: restore it, or call this sample from its reads",
+        "{} is damaged: restore it, or delete it and call this sample from its reads",
         path.display()
     );
     Ok(())

@@ -11,9 +11,10 @@ use super::{
 };
 use crate::{
     annotation::{Annotations, Filter, rounded},
+    archive::Maker,
     evidence::Observation,
     genotype::{Call, Reason, Variant, Verdict},
-    study::Study,
+    study::Sample,
 };
 
 /// A variant, and how it fared with the filters.
@@ -24,18 +25,21 @@ pub struct Record<'a> {
     failed: Vec<&'static str>,
 }
 
-/// The compressed header of a VCF that `source` makes.
-pub fn header(genome: &Genome, study: &Study, source: &str, filters: &[Filter]) -> Result<Vec<u8>> {
+/// Writes the header of a VCF that `source` makes.
+pub fn header(
+    out: &mut Writer<impl Write>,
+    genome: &Genome,
+    samples: &[(&Sample, &Maker)],
+    source: &str,
+    filters: &[Filter],
+) -> Result<()> {
     let mut definitions = format!("##source={source}\n{PASS}\n");
     let of_records = filters.iter().map(|filter| (filter.name, filter.description));
     let of_regions = Reason::ALL.map(|reason| (reason.name(), reason.description()));
     for (name, description) in of_records.chain(of_regions) {
         definitions += &format!("##FILTER=<ID={name},Description=\"{description}\">\n");
     }
-    let mut out = Writer::new(Vec::new());
-    let names = study.samples.iter().map(|sample| sample.name.as_str());
-    out.header(genome, &(definitions + FIELDS), names)?;
-    Ok(out.finish()?.0)
+    Ok(out.header(genome, &(definitions + FIELDS), samples)?)
 }
 
 impl<'a> Record<'a> {

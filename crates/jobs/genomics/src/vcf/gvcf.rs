@@ -20,6 +20,7 @@ use logstep_api::{Context, OutputFile, parallel};
 use self::segment::Segment;
 use super::{END_OF_FILE, Tiles, Writer, fields};
 use crate::{
+    archive::Maker,
     crew::{Crew, Place},
     evidence::{Evidence, Site},
     grid::{self, WINDOW},
@@ -66,6 +67,7 @@ impl Subject<'_> {
 impl<'a> Gvcf<'a> {
     pub fn create(
         sample: &'a Sample,
+        maker: &Maker,
         study: &'a Study,
         genome: &'a Genome,
         is_diploid: bool,
@@ -75,7 +77,7 @@ impl<'a> Gvcf<'a> {
         let name = format!("samples/{}.g.vcf.gz", sample.name);
         let mut out = Writer::new(cx.appender(&name)?);
         let definitions = format!("{FIELDS}\n{}", block::definitions());
-        out.header(genome, &definitions, [sample.name.as_str()].into_iter())?;
+        out.header(genome, &definitions, &[(sample, maker)])?;
         let ((file, tiles), (complete, helpers, windows)) = (out.finish()?, Default::default());
         let subject = Subject { sample, study, genome, is_diploid };
         let open = Segment { span: 0..genome.size(), windows };

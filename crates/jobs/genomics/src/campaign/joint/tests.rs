@@ -53,7 +53,7 @@ fn share_of(node: u32) -> Result<Note> {
             "file": format!("{sample:08}.evidence"), "offset": 0, "bytes": 1 << 30,
             "xxh128": "f".repeat(32), "reads": {"lanes": 1000, "digest": u64::MAX},
         });
-        note.receipts.insert(sample, from_value(receipt)?);
+        note.receipts.insert(sample, (from_value(receipt)?, Maker::this(&Options::default())));
         note.crams.insert(sample, [u32::MAX; 2]);
     }
     Ok(note)

@@ -1,0 +1,113 @@
+//! Which build has made a sample's evidence, and whether this one may go on from that.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use logstep_api::Setting;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Options,
+    digests::{self, CallerVersion},
+    study::Sample,
+};
+
+/// The last caller version whose evidence has neither phase nor the marks that came with it.
+const LAST_WITHOUT_PHASE: u32 = 2;
+
+/// A warning names so many samples.
+const NAMED: usize = 5;
+
+/// The [`digests`] of the build that has aligned a sample. They stay with it through any number of reuses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Maker {
+    pub evidence: String,
+    /// There is none unless the sample's CRAM file is wanted.
+    pub cram: Option<String>,
+}
+
+impl Maker {
+    /// This build.
+    pub fn this(options: &Options) -> Self {
+        Self::new(digests::EVIDENCE, digests::CRAM, options)
+    }
+
+    /// The release that wrote state format 9, whose saved samples do not name their maker.
+    pub fn of_format_9(options: &Options) -> Self {
+        Self::new("d30769cc8a73df30", "057b6da0e10e91b7", options)
+    }
+
+    /// The build that has these among its [`digests::settings`].
+    pub fn of_settings(settings: &[Setting]) -> Self {
+        let digest = |code| {
+            let name = Setting::maker(code, "").name;
+            settings.iter().find(|it| it.name == name).map(|it| it.value.clone())
+        };
+        Self { evidence: digest("evidence").unwrap_or_default(), cram: digest("cram") }
+    }
+
+    /// Its caller version, unless that is this build's.
+    pub fn other_version(&self) -> Option<CallerVersion> {
+        Some(CallerVersion::of_digest(&self.evidence)).filter(|it| *it != CallerVersion::this())
+    }
+
+    /// Fails unless `what` it has made is as this build would make it, or the user accepts that it is not.
+    pub fn check(&self, what: &str, options: &Options) -> Result<()> {
+        if options.mix_callers {
+            return Ok(());
+        }
+        if let Some(version) = self.other_version() {
+            anyhow::bail!(
+                "{what} was made by caller version {version}, and this build has version {}. Give \
+                 --mix-callers to accept that: the VCF's header then records each sample's version. To \
+                 have one version for all, call the samples afresh from their reads, for which the \
+                 sheet may name their CRAM files",
+                CallerVersion::this()
+            );
+        }
+        // The CRAM's digest covers the evidence's code too, so it tells nothing once that has changed.
+        let cram = self.cram.as_deref().filter(|_| self.evidence == digests::EVIDENCE);
+        ensure!(
+            cram.is_none_or(|cram| cram == digests::CRAM),
+            "{what} comes with CRAM files that this build would write otherwise: the build's cram \
+             digest was {}, and is now {}. Give --mix-callers to keep them as they are",
+            cram.unwrap_or_default(),
+            digests::CRAM
+        );
+        Ok(())
+    }
+
+    /// A warning for each other caller version that has made some of the `samples`.
+    pub fn warnings<'a>(samples: impl Iterator<Item = (&'a Sample, &'a Self)>) -> Vec<String> {
+        let mut names = BTreeMap::<_, Vec<&str>>::new();
+        for (sample, maker) in samples {
+            if let Some(version) = maker.other_version() {
+                names.entry(version).or_default().push(&sample.name);
+            }
+        }
+        names.iter().map(|(version, names)| warning(version, names)).collect()
+    }
+
+    fn new(evidence: &str, cram: &str, options: &Options) -> Self {
+        Self { evidence: evidence.into(), cram: options.cram.then(|| cram.into()) }
+    }
+}
+
+fn warning(version: &CallerVersion, names: &[&str]) -> String {
+    let mut listed = names[..names.len().min(NAMED)].join(", ");
+    if names.len() > NAMED {
+        listed += &format!(" and {} more", names.len() - NAMED);
+    }
+    let lacks = match version {
+        CallerVersion::Listed(..=LAST_WITHOUT_PHASE) => {
+            " It has no phase, heteroplasmy or Imprecise marks, and may lack deletions that enter a target."
+        }
+        _ => "",
+    };
+    format!(
+        "the evidence of {listed} is from caller version {version}, and this build has version {}, \
+         which may show as a batch effect.{lacks} To be rid of that, call them from their reads or \
+         their CRAM files",
+        CallerVersion::this()
+    )
+}

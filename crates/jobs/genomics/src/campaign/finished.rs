@@ -1,0 +1,62 @@
+//! Judging a finished campaign by its own output, which says what each sample was made from.
+//!
+//! The listings of the job cannot always do that: they may name evidence that has been deleted or
+//! replaced since.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use logstep_api::{Changed, parallel};
+
+use super::reuse::{Candidates, is_trouble};
+use crate::{
+    Options,
+    archive::{Catalogue, Choice},
+    sheet::{Folders, RowSet, Sheet},
+    study::{Sample, Study},
+};
+
+/// Samples that are checked at once. On a network file system each mostly waits.
+const THREADS: usize = 8;
+
+/// Fails with [`Changed`] unless the evidence in `output` stands for every sample of the sheet.
+pub fn check_samples(
+    (sheet, study): (&Sheet, &Study),
+    options: &Options,
+    output: &Path,
+    folders: &Folders,
+) -> Result<()> {
+    let outputs = [PathBuf::from(output)];
+    let catalogue = match Catalogue::open(&outputs, &study.provenance) {
+        Err(error) if !is_trouble(&error) => Err(Changed(vec![error.root_cause().to_string()]))?,
+        opened => opened?,
+    };
+    let check = |sample: &Sample, sets: &[RowSet]| {
+        let found = catalogue.find_by_name(sample, options.cram);
+        if found.is_empty() {
+            return Ok(Some(format!("sample {} is new", sample.name)));
+        }
+        // What `--reuse` has let pass, such as files that are gone, is no change.
+        let candidates = match options.reuse.is_empty() {
+            true => Candidates { own: found, ..Candidates::default() },
+            false => Candidates { named: found, ..Candidates::default() },
+        };
+        let changed =
+            format!("sample {} has changed since {} was made", sample.name, output.display());
+        let stands = candidates.choose(sets, folders).and_then(|choice| match choice {
+            Choice::Evidence(archived) => archived.checked_contents(sets, folders).map(|_| true),
+            Choice::Reads(_) => Ok(false),
+        });
+        match stands {
+            Ok(stands) => Ok((!stands).then_some(changed)),
+            Err(error) if is_trouble(&error) => Err(error),
+            Err(error) => Ok(Some(format!("{changed}: {error:#}"))),
+        }
+    };
+    let all_sets = sheet.row_sets();
+    let sets = all_sets.chunk_by(|a, b| a.sample() == b.sample());
+    let samples = Vec::from_iter(study.samples.iter().zip(sets));
+    let found = parallel::map_on(THREADS, &samples, |&(sample, sets)| check(sample, sets));
+    let changes: Vec<_> = found.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+    if changes.is_empty() { Ok(()) } else { Err(Changed(changes).into()) }
+}

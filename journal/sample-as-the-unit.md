@@ -50,6 +50,11 @@ are gone. Here that would undo the deletion of a bad lane. And nothing about the
 
 Such a job's listings name evidence that has since been replaced, so a rerun cannot compare them. It asks the output instead, which says what each sample was made from (`campaign/finished.rs`).
 
+## Linked CRAM files
+A copy of a reused CRAM reads it, writes it and reads it back. A link reads it once, or not at all under `--trust-dates`. Whether a link is as good as a copy is not worked out from umasks and
+default ACLs: the engine makes an empty file where the copy would go, and compares owner, group, mode and ACLs. The engine dates every other file before it reads it back, so that a later write shows.
+A linked file keeps its date, which is old already, and the bookmark of its one reading vouches for that date. If anything is amiss, the job copies, and that reports the damage by name.
+
 ## Makers
 Each artefact starts with the digests of the build that made it. The header of the VCF must list them, and only the artefacts know them, so the header is now written by the reducer of
 an empty key. A refusal in stage 2 would come too late and cost a launch, so the engine also records which builds finished which slots (`launch/makers.rs`), and asks the job before it starts.

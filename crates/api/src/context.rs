@@ -124,6 +124,17 @@ impl Context {
         }
     }
 
+    /// In the place of [`create_output`](Self::create_output), takes the file of this name from an `earlier`
+    /// output by a hard link. It gives false, and the job must copy the file, unless a copy would have
+    /// the same permissions, and the file matches that output's list of checksums. Under `--trust-dates`
+    /// its size and its date are enough for that.
+    pub fn link_output(&self, name: &str, earlier: &Path) -> anyhow::Result<bool> {
+        match &self.outputs {
+            Outputs::Creates(outputs) => outputs.link(name, earlier, self),
+            _ => anyhow::bail!("only the last stage's reducer can create the output {name}"),
+        }
+    }
+
     /// Adds bytes to a file of the output folder that many reducers write together. The file holds
     /// what was appended for each key, in the order of the keys.
     ///

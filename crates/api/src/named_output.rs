@@ -3,11 +3,14 @@
 use std::{
     collections::HashMap,
     io::{self, Write},
+    path::Path,
     sync::Arc,
 };
 
 use anyhow::{Result, bail, ensure};
 use logstep_io::sync::Mutex;
+
+use crate::Context;
 
 /// A file from [`Context::create_output`](crate::Context::create_output) or
 /// [`Context::appender`](crate::Context::appender). It is buffered.
@@ -23,6 +26,7 @@ pub struct OutputFile {
 /// The named outputs of one attempt at a reduce call. Jobs need this only for their own tests.
 pub struct NamedOutputs {
     open: Box<OpenSink>,
+    link: Box<Link>,
     /// Whether each name is finished.
     names: Mutex<HashMap<String, bool>>,
 }
@@ -41,6 +45,7 @@ pub trait AppendSink: Send + Sync {
 }
 
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;
+type Link = dyn Fn(&str, &Path, &Context) -> Result<bool> + Send + Sync;
 
 /// The file of this name, as an [`AppendSink`] takes it.
 struct Appending(String, Arc<dyn AppendSink>);
@@ -94,7 +99,15 @@ impl NamedOutputs {
     pub fn new(
         open: impl Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        Arc::new(Self { open: Box::new(open), names: Mutex::default() })
+        Self::with_links(open, |_, _, _| Ok(false))
+    }
+
+    /// `link` also does the work of [`Context::link_output`].
+    pub fn with_links(
+        open: impl Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync + 'static,
+        link: impl Fn(&str, &Path, &Context) -> Result<bool> + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self { open: Box::new(open), link: Box::new(link), names: Mutex::default() })
     }
 
     /// Fails if the call has left a file unfinished.
@@ -108,6 +121,14 @@ impl NamedOutputs {
 
     pub(crate) fn appending_to(sink: Arc<dyn AppendSink>) -> Arc<Self> {
         Self::new(move |name| Ok(Box::new(Appending(name.to_owned(), sink.clone()))))
+    }
+
+    pub(crate) fn link(&self, name: &str, earlier: &Path, cx: &Context) -> Result<bool> {
+        check_name(name)?;
+        ensure!(!self.names.lock().contains_key(name), "the job made two files named {name}");
+        let is_linked = (self.link)(name, earlier, cx)?;
+        self.names.lock().extend(is_linked.then(|| (name.to_owned(), true)));
+        Ok(is_linked)
     }
 
     pub(crate) fn create(self: &Arc<Self>, name: &str) -> Result<OutputFile> {

@@ -11,6 +11,7 @@ pub mod checksums;
 pub mod delegation;
 mod inspection;
 mod joining;
+pub mod linked;
 pub mod named;
 pub mod notes;
 pub mod packs;

@@ -134,6 +134,11 @@ pub fn copy_access(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<(
     machine::current().files.copy_access(from.as_ref(), to.as_ref())
 }
 
+/// See [`FileSystem::have_same_access`](crate::traits::FileSystem::have_same_access).
+pub fn have_same_access(one: impl AsRef<Path>, other: impl AsRef<Path>) -> io::Result<bool> {
+    machine::current().files.have_same_access(one.as_ref(), other.as_ref())
+}
+
 /// See [`FileSystem::copy_inheritance`](crate::traits::FileSystem::copy_inheritance).
 pub fn copy_inheritance(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
     machine::current().files.copy_inheritance(from.as_ref(), to.as_ref())

@@ -19,6 +19,8 @@ pub enum Own {
     Large,
     /// A part of the output.
     Part,
+    /// A file of the output that is also an earlier output's.
+    Linked,
     /// One wave's share of a file of the output, which will be joined with the others.
     Section,
 }
@@ -43,6 +45,7 @@ pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
         Own::Spill => "spill",
         Own::Large => "large",
         Own::Part => "part",
+        Own::Linked => "linked.part",
         Own::Section => "section",
     };
     format!("{epoch}-{node}-{serial}.{extension}")
@@ -56,6 +59,11 @@ pub fn writer_of(name: &str) -> Option<&str> {
 /// Whether a file is one that all nodes of a host wrote together, in one phase.
 pub fn is_pack(name: &str) -> bool {
     name.ends_with(".pack")
+}
+
+/// Whether a file is also an earlier output's, and must not be changed in any way.
+pub fn is_linked(name: &str) -> bool {
+    name.ends_with(".linked.part")
 }
 
 /// Whether a file lies beside the output, so that it can be linked into it.

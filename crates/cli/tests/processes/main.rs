@@ -29,6 +29,7 @@ mod known_issues;
 mod large_files;
 mod launchers;
 mod leaving;
+mod linked_crams;
 mod listing;
 mod loading;
 mod memory;

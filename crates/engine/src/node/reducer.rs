@@ -1,6 +1,6 @@
 //! Reducing a node's ranges of keys, one on each thread, and making the result durable.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Layout, Pairs, Part, Stage, parallel};
@@ -13,8 +13,8 @@ use logstep_protocol::{
     shape::prefix,
 };
 use logstep_store::{
-    run::{Appender, Extent, KeyRange, MergeLimits, Piece, Pool, Run, Sorter, Ties},
-    sum::Summer,
+    run::{Appender, Extent, KeyRange, MergeLimits, OwnedFile, Piece, Pool, Run, Sorter, Ties},
+    sum::{Sum, Summer},
 };
 
 use super::{
@@ -31,9 +31,11 @@ use crate::{
     attempt,
     output::{
         assembly::MOST_PART_FILES,
+        linked::Linked,
         named,
         notes::Merger,
         packs,
+        read_back::{Bookmarks, Reading},
         writer::{Checksums, Writer},
     },
     panics,
@@ -51,6 +53,7 @@ pub struct Delivery {
 pub struct Reduction<'a> {
     pub runtime: &'a Arc<JobRuntime>,
     pub cx: &'a Context,
+    pub launch: u64,
     pub epoch: Epoch,
     pub write_id: WriteId,
     pub even_if_empty: bool,
@@ -285,7 +288,11 @@ impl Reduction<'_> {
         let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
         let buffer_bytes = node_state.budget.sorter.clamp(1 << 16, 1 << 20);
         let create = move || out.create(node_state.files.new_name(Own::Part));
-        let named = named::Attempt::new(create, buffer_bytes);
+        let (runtime, launch) = (self.runtime.clone(), self.launch);
+        let link = move |name: &str, earlier: &Path, cx: &Context| {
+            link(&runtime, launch, (earlier, name), cx)
+        };
+        let named = named::Attempt::new(create, link, buffer_bytes);
         let cx = &cx.with_outputs(named.outputs.clone());
         let mut writer = Writer::new(file, buffer_bytes);
         let mut part = Part::new(&mut writer);
@@ -294,6 +301,23 @@ impl Reduction<'_> {
         let note = part.note;
         Ok(Written { bytes: bytes(writer.finish()?), note, named: named.keep()? })
     }
+}
+
+/// Links a file of an earlier output, and leaves a bookmark so that the assembly need not read it again.
+fn link(
+    JobRuntime { node_state, folders, linker, .. }: &JobRuntime,
+    launch: u64,
+    source @ (_, name): (&Path, &str),
+    cx: &Context,
+) -> Result<Option<(Sum, Arc<OwnedFile>)>> {
+    let (folder, file) = (&folders.out, &node_state.files.new_name(Own::Linked));
+    let (_, owner) = folder.create(file.clone())?;
+    let Some(Linked { sum, date }) = linker.link(source, (folder, file), cx) else {
+        return Ok(None);
+    };
+    let reading = Reading { folder, file, name, sum, date, launch };
+    Bookmarks::new(&node_state.spec.state).note_checked(&reading);
+    Ok(Some((sum, owner)))
 }
 
 /// The same range with its keys cut short, for messages.

@@ -19,6 +19,7 @@ use tokio::sync::SetOnce;
 use super::{node_state::NodeState, pack::Pack};
 use crate::{
     host::messages::{Loaded, ToHost},
+    output::linked::Linker,
     state::{
         files::{self, Folders},
         plans::{self, NodePlan, Section},
@@ -32,6 +33,7 @@ pub struct JobRuntime {
     pub plan: NodePlan,
     pub node_context: Arc<logstep_api::NodeContext>,
     pub folders: Folders,
+    pub linker: Linker,
     /// The plan's sources.
     pub sources: Section,
     /// See [`Loaded::crcs`].
@@ -155,6 +157,7 @@ impl JobRuntime {
                 Box::new(node_state.handovers.clone()),
             ),
             folders,
+            linker: Linker::default(),
             plan,
             sources,
             shared_crcs: crcs,

@@ -164,8 +164,9 @@ impl Steps {
                 (Answer::Shuffled(shuffled), WaveState::Shuffled(delivery))
             }
             (Step::Reduce { write_id, even_if_empty }, WaveState::Shuffled(delivery)) => {
+                let launch = self.launch;
                 let reduce = move || {
-                    Reduction { runtime: &runtime, cx: &cx, epoch, write_id, even_if_empty }
+                    Reduction { runtime: &runtime, cx: &cx, launch, epoch, write_id, even_if_empty }
                         .run(delivery)
                 };
                 let (answer, fragments) = blocking(reduce).await?;

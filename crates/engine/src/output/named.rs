@@ -8,12 +8,12 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use logstep_api::{FileSink, NamedOutputs};
+use logstep_api::{Context, FileSink, NamedOutputs};
 use logstep_io::sync::mpsc;
 use logstep_protocol::saved::files::Content;
 use logstep_store::{
     run::{Appender, Error, OwnedFile},
-    sum::Summer,
+    sum::{Sum, Summer},
 };
 
 use super::writer::Writer;
@@ -36,20 +36,31 @@ struct Sink {
 }
 
 impl Attempt {
-    /// `create` starts a file of the node's own, which is written `buffer_bytes` at a time.
+    /// `create` starts a file of the node's own, which is written `buffer_bytes` at a time. `link` takes
+    /// one from an earlier output, if it can.
     pub fn new(
         create: impl Fn() -> Result<(Appender, Arc<OwnedFile>), Error> + Send + Sync + 'static,
+        link: impl Fn(&str, &Path, &Context) -> Result<Option<(Sum, Arc<OwnedFile>)>>
+        + Send
+        + Sync
+        + 'static,
         buffer_bytes: usize,
     ) -> Self {
         let (sender, finished) = mpsc::channel();
-        let outputs = NamedOutputs::new(move |name| {
+        let linked = sender.clone();
+        let link = move |name: &str, earlier: &Path, cx: &Context| {
+            let Some((sum, owner)) = link(name, earlier, cx)? else { return Ok(false) };
+            let content = Content { file: owner.name().to_owned(), offset: 0, sum };
+            Ok(linked.send((name.to_owned(), content, owner)).is_ok())
+        };
+        let open = move |name: &str| -> Result<Box<dyn FileSink>> {
             let (file, owner) = create()?;
             let file = Arc::new(file);
             let writer = Writer::new(file.clone(), buffer_bytes);
             let finished = sender.clone();
             Ok(Box::new(Sink { name: name.to_owned(), writer, file, owner, finished }))
-        });
-        Self { outputs, finished }
+        };
+        Self { outputs: NamedOutputs::with_links(open, link), finished }
     }
 
     /// Keeps the files, so that they can be committed along with the part. Gives each with its name.

@@ -20,6 +20,7 @@ use std::{
 };
 
 use logstep_io::{fs, time::Instant};
+use logstep_protocol::file_names::is_linked;
 use logstep_store::{
     run::{Error, Flaw, Folder, Reader},
     sum::Sum,
@@ -119,7 +120,11 @@ impl Bookmarks {
             None => Duration::ZERO,
         };
         self.remove(name, sum);
-        // Date it first, so that any write after the reading shows.
+        // Date it first, so that any write after the reading shows. A linked file has an old date.
+        if is_linked(file.name()) {
+            let date = file.size_and_date().map_or(date, |(_, own)| own);
+            return Bookmark { launch, date, life, read: Sum::default() };
+        }
         file.set_date(date);
         Bookmark { launch, date, life, read: Sum::default() }
     }
@@ -127,6 +132,11 @@ impl Bookmarks {
     /// Notes that others have read all of a file since [`Self::resume`] gave `mark`, and found its sum.
     pub fn finish(&self, &Reading { folder, file, name, sum, .. }: &Reading, mark: Bookmark) {
         self.put(name, sum, Bookmark { read: sum, ..mark }, &folder.path_of(file));
+    }
+
+    /// Notes that a file has been checked since it bore the `reading`'s date.
+    pub fn note_checked(&self, reading @ &Reading { launch, date, sum, .. }: &Reading) {
+        self.finish(reading, Bookmark { launch, date, life: Duration::ZERO, read: sum });
     }
 
     /// Whether a file of this size gets a bookmark.

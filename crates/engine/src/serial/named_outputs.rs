@@ -11,9 +11,12 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_api::{AppendSink, FileSink, NamedOutputs};
 use logstep_io::sync::Mutex;
-use logstep_store::{storage::sync_dir, sum::Summer};
+use logstep_store::{run::Folder, storage::sync_dir, sum::Summer};
 
-use crate::output::checksums::List;
+use crate::output::{
+    checksums::List,
+    linked::{Linked, Linker},
+};
 
 /// What one reducer appends to files, by name.
 #[derive(Default)]
@@ -31,9 +34,32 @@ struct Sink {
 
 /// Outputs that go below `staging`, and the list of those that are finished.
 pub fn below(staging: &Path) -> (Arc<NamedOutputs>, Arc<Mutex<List>>) {
-    let (staging, list) = (staging.to_owned(), Arc::<Mutex<List>>::default());
-    let finished = list.clone();
-    let outputs = NamedOutputs::new(move |name| {
+    let (staging, list) =
+        (Arc::new(Folder::new(staging, Arc::default())), Arc::<Mutex<List>>::default());
+    let open = {
+        let (staging, list) = (staging.clone(), list.clone());
+        move |name: &str| {
+            Ok(Box::new(Sink::create(staging.path(), name, &list)?) as Box<dyn FileSink>)
+        }
+    };
+    let (linker, finished) = (Linker::default(), list.clone());
+    let link = move |name: &str, earlier: &Path, cx: &logstep_api::Context| {
+        let Sink { path, folders, .. } = Sink::create(staging.path(), name, &finished)?;
+        let Some(Linked { sum, .. }) = linker.link((earlier, name), (&staging, name), cx) else {
+            // If it stays, the copy that follows fails.
+            let _ = fs::remove_file(path);
+            return Ok(false);
+        };
+        let synced = folders.iter().try_for_each(|folder| sync_dir(folder));
+        synced.with_context(|| format!("cannot write {}", path.display()))?;
+        finished.lock().0.insert(name.to_owned(), sum);
+        Ok(true)
+    };
+    (NamedOutputs::with_links(open, link), list)
+}
+
+impl Sink {
+    fn create(staging: &Path, name: &str, finished: &Arc<Mutex<List>>) -> Result<Self> {
         let path = staging.join(name);
         let folders = path.ancestors().skip(1).take_while(|folder| *folder != staging);
         let folders: BTreeSet<_> = folders.map(Path::to_owned).collect();
@@ -41,9 +67,8 @@ pub fn below(staging: &Path) -> (Arc<NamedOutputs>, Arc<Mutex<List>>) {
         let file = file.and_then(|()| File::create_new(&path));
         let file = file.with_context(|| format!("cannot create {}", path.display()))?;
         let (name, file, finished) = (name.to_owned(), BufWriter::new(file), finished.clone());
-        Ok(Box::new(Sink { name, path, file, summer: Summer::default(), folders, finished }))
-    });
-    (outputs, list)
+        Ok(Self { name, path, file, summer: Summer::default(), folders, finished })
+    }
 }
 
 impl Appended {

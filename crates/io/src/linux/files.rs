@@ -172,6 +172,11 @@ impl FileSystem for Linux {
         folders::copy_access(from, to)
     }
 
+    fn have_same_access(&self, one: &Path, other: &Path) -> io::Result<bool> {
+        count_request();
+        folders::have_same_access(one, other)
+    }
+
     fn copy_inheritance(&self, from: &Path, to: &Path) -> io::Result<()> {
         count_request();
         folders::copy_inheritance(from, to)

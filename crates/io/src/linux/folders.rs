@@ -116,9 +116,26 @@ fn set_acl(name: &str, acl: Option<Vec<u8>>, to: &File) -> io::Result<()> {
     }
 }
 
-fn acl_of(name: &str, folder: &File) -> io::Result<Option<Vec<u8>>> {
+pub fn have_same_access(one: &Path, other: &Path) -> io::Result<bool> {
+    let access = |path| {
+        // Opening a pipe would otherwise wait for a writer.
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(openat(CWD, path, flags, Mode::empty())?);
+        let found = file.metadata()?;
+        let acls = ACLS.into_iter().map(|name| acl_of(name, &file));
+        io::Result::Ok((
+            found.uid(),
+            found.gid(),
+            found.mode(),
+            acls.collect::<io::Result<Vec<_>>>()?,
+        ))
+    };
+    Ok(access(one)? == access(other)?)
+}
+
+fn acl_of(name: &str, file: &File) -> io::Result<Option<Vec<u8>>> {
     let mut acl = vec![0; MOST_ACL_BYTES];
-    match fgetxattr(folder, name, &mut acl) {
+    match fgetxattr(file, name, &mut acl) {
         Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
         bytes => Ok(Some(acl[..bytes?].to_vec())),
     }

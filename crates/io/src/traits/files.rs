@@ -114,6 +114,11 @@ pub trait FileSystem: Sync {
         Ok(())
     }
 
+    /// Whether two regular files are known to have the same owner, group, mode and ACLs.
+    fn have_same_access(&self, _one: &Path, _other: &Path) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Has what is made in the folder `to` get the group and the ACL that it would in the folder `from`.
     fn copy_inheritance(&self, _from: &Path, _to: &Path) -> io::Result<()> {
         Ok(())

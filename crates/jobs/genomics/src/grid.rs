@@ -188,7 +188,7 @@ impl ArtefactKey {
 }
 
 impl EvidenceKey {
-    /// A sample's key can cost more than it weighs, if its CRAM file is copied. Neighbours would then
+    /// A sample's key can cost more than it weighs, if its CRAM file is reused. Neighbours would then
     /// crowd a few reducers, so the samples are spread among the windows.
     pub fn of_sample(column: u32, samples: usize, genome_size: u64) -> Self {
         let beside = genome_size / WINDOW as u64 * u64::from(column) / samples as u64;

@@ -141,7 +141,7 @@ impl Joint<'_> {
                 }
                 SampleNote::Cram(checksums) => _ = note.crams.insert(column, checksums),
                 SampleNote::ArchivedCram(cram) => {
-                    cram.copy(&sample.name, cx)?;
+                    cram.take(&sample.name, cx)?;
                     note.crams.insert(column, cram.checksums);
                 }
             }

@@ -49,10 +49,14 @@ pub fn check_is_whole(output: &Path, sample: &str) -> Result<()> {
 }
 
 impl ArchivedCram {
-    /// Copies the files into this job's output, unless they are damaged.
-    pub fn copy(&self, sample: &str, cx: &Context) -> Result<()> {
-        let mut files = names(sample).into_iter().zip(self.checksums);
-        files.try_for_each(|(name, checksum)| copy(&self.output.join(&name), &name, checksum, cx))
+    /// Puts the files in this job's output, unless they are damaged. The index is always copied, since
+    /// tools distrust one that is older than its data.
+    pub fn take(&self, sample: &str, cx: &Context) -> Result<()> {
+        let ([cram, index], [cram_sum, index_sum]) = (names(sample), self.checksums);
+        if !cx.link_output(&cram, &self.output)? {
+            copy(&self.output.join(&cram), &cram, cram_sum, cx)?;
+        }
+        copy(&self.output.join(&index), &index, index_sum, cx)
     }
 }
 

@@ -93,9 +93,11 @@ impl Options {
         let outputs = [
             Setting::new("--cram", self.cram),
             Setting::new("--gvcf", self.gvcf).for_last_reduce(),
-            Setting::new("--diploid-gvcf", self.diploid_gvcf).for_last_reduce(),
         ];
-        self.evidence_settings().into_iter().chain(outputs).collect()
+        // An option that earlier releases lacked counts only if it is given, so that their jobs are unchanged.
+        let diploid =
+            self.diploid_gvcf.then(|| Setting::new("--diploid-gvcf", true).for_last_reduce());
+        self.evidence_settings().into_iter().chain(outputs).chain(diploid).collect()
     }
 
     /// Those of them that decide a sample's evidence.

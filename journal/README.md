@@ -37,6 +37,7 @@ a MooseFS file server on one machine.
 - [Pairs coded against their neighbours](coded-pairs.md): half the bytes, and all of a node's threads.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
 - [What `--dry-run` foretells](dry-run.md): storage's traffic, from the first reads of a few lanes.
+- [Frozen names](frozen-names.md): which files are inputs, when some hosts lack a mount.
 - [Planning, and a silent host](planning.md): two waits in which storage sends nothing.
 - [Planning on the nodes](listing.md): millions of files, and no process that holds them all.
 - [Who writes a node's share of a phase](write-coalescing.md): fewer requests to the file server.

@@ -31,6 +31,8 @@ the output, and advise deleting the state folder. Now it waits for the name, and
 Between two Linux clients, on NFS 3 and 4.2, the second host saw the output after 1 s and exited with 0.
 
 ## Second opinions on inputs
+This is the design of 74314151. [Frozen names](frozen-names.md) have replaced it.
+
 Code: `protocol/src/ballot.rs`, with `engine/src/launch/panel.rs` for plans and `protocol/src/coordinator/planner/inquiry.rs` for
 listings. Tests: `crates/cli/tests/processes/views.rs`.
 

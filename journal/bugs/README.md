@@ -113,13 +113,13 @@ also among the README's [known issues](../../README.md#known-issues).
 - mounts 4: [Commands missed their shared files while a mount was gone](mounts-04-shared-files-lost-with-the-mount.md).
 - mounts 7: [One or two hosts with a wrong view ended the launch for all](mounts-07-few-bad-hosts-end-the-launch.md).
 - mounts 9: [A host without the state's mount ran a job of its own](mounts-09-private-state-runs-its-own-job.md).
-- new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md). **Open.**
+- new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md).
 - new: [`campaign.sbatch` was not requeued if its own host crashed](new-launch-batch-host-crash.md).
 - new: [`campaign.sbatch` fails if one host has, though the others finish](new-launch-batch-job-fails-for-one-host.md). **Open.**
 - new: [`campaign.sbatch` exited 0 with the earlier command's output](new-launch-batch-script-takes-an-earlier-seal.md).
 - new: [The census never had a count from the leader's own host](new-launch-census-cannot-ask-the-leader.md).
 - new: [A changed command took over a job that ran on another machine](new-launch-changed-command-takes-over.md).
-- new: [Files that come and go in an input folder pass for a difference of mounts](new-launch-changing-folder-makes-a-dispute.md). **Open.**
+- new: [Files that come and go in an input folder pass for a difference of mounts](new-launch-changing-folder-makes-a-dispute.md).
 - new: [A host exited 0 on the word of others, though it could see that the job was another](new-launch-complete-on-hearsay.md).
 - new: [A count of the inputs ended at the first thing that planning would refuse](new-launch-count-stops-at-a-refusal.md).
 - new: [A count walked every path through folders that link to each other](new-launch-count-walks-every-loop.md).
@@ -140,7 +140,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [One slow host with mounts of its own held up every listing](new-launch-one-host-sets-the-pace-of-listing.md).
 - new: [One host's wrong mount ended the launch for hosts that were paused or held up](new-launch-one-wrong-mount-ends-paused-hosts.md).
 - new: [The output was made just as the host that it had waited for was let in](new-launch-output-outruns-the-joiner.md).
-- new: [The only host with a mount was outvoted, unless it found a larger number of files](new-launch-outvoted-by-count.md). **Open.**
+- new: [The only host with a mount was outvoted, unless it found a larger number of files](new-launch-outvoted-by-count.md).
 - new: [A passing error of storage made all hosts refuse `--overwrite`](new-launch-passing-error-blocks-overwrite.md).
 - new: [A planner that had been cut off waited long after the job was complete](new-launch-planner-outwaits-the-job.md).
 - new: [A rerun blamed the mounts for a log whose first records were purged](new-launch-purged-log-blames-mounts.md).

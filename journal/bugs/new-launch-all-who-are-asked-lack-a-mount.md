@@ -7,7 +7,7 @@ checked its plan. The output lacked those files. The hosts that made it exited 0
 
 **Cause.** A host cannot tell an empty mount point from an empty folder, and at most five hosts vote.
 
-**Fix.** Each host tells the others a digest of its table of mounts, which costs the file server nothing. Those with the
+**First fix,** since deleted. Each host tells the others a digest of its table of mounts, which costs the file server nothing. Those with the
 commonest table vote. Then one host is asked for each other table, on the plan and on every listing. If it finds less, it
 is excluded. If it [finds more](new-launch-outvoted-by-count.md), nobody can tell a missing mount from one too many, so the job stops and names both views.
 A host that joins with a table that nobody had checks the plan beside the work, as those do that join a lone planner.
@@ -21,7 +21,7 @@ The output waits for all those, for a check of the plan, and for a host with new
 waits together last 30 s at most, or `--suspect-after` if that is longer (`host/latecomers`). The job then goes on with a warning.
 A host with new mounts that has yet to check the plan by then looks for new inputs as it ends, and exits 1 if it finds one.
 
-**Open.** A host that is alone from start to end cannot know. In one run its folder is empty and the other hosts are dead,
+**What that left.** A host that is alone from start to end cannot know. In one run its folder is empty and the other hosts are dead,
 and it must finish. In another it lacks a mount and the others have yet to start. It sees the same in both.
 The same goes for several hosts, if the only sound one has yet to speak, or hangs for longer than the output waits: no wait tells it from one that hangs for good, and the job promises to go on without that.
 Only the eight commonest tables plan and list, since thousands of hosts that all differ would each list ten million lanes. The census now counts for the others too, eight at a time and once each,
@@ -29,13 +29,17 @@ until they have taken four minutes between them. That hears every table of a sma
 Equal tables can hide different folders, as when a mount comes or goes after its host has started, or an automounter fails. In one run most hosts lack the mount, and one has it. In another, one host has
 a stale copy with more in it, and that must not end the job. Every host sees the same in both, so the odd one is excluded and named.
 
-**Test.** `most_hosts_cannot_outvote_one_with_other_mounts_that_finds_more`, the one after it,
-`nor_with_that_of_most_hosts` and the two after it, `but_the_output_waits_a_while_for_that_check` and the three after that, in `crates/cli/tests/processes/views.rs`.
-`planner::tests::a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more` and the two after it,
-and `a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while` with the two after that. `census::it_is_heard_though_its_table_of_mounts_is_the_twentieth`. Expected to fail:
-`known_issues::inputs::a_folder_is_missed_by_a_host_that_finishes_alone` and the seven after it.
+**Fix.** [Names are frozen once](../frozen-names.md), and compared by name with a look from every table of mounts, without a cap. A folder that yields no input
+always gets a warning, and then the output needs two hosts and every table that has been seen. So the lone host of two now stops, with its work saved, and so does a job whose
+only sound host hangs or meets errors.
 
-**Cost.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest
+**No system can avoid the rest.** Hosts that all lack the mount get the same answer to every call as they would if the folder were empty. `cat` and `--serial` lose the same
+lines there. The guide says so, and the sheet's `lanes` lets the user say what is expected.
+
+**Test.** `late_looks::a_lone_host_of_several_does_not_seal_with_a_barren_folder_and_keeps_its_work` and those after it, and the simulator's seeds from 2,000,000,000,000.
+Expected to fail, for the rest: `known_issues::inputs::a_folder_is_missed_by_hosts_that_finish_before_a_third_is_let_in`.
+
+**Cost of the first fix.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest
 tables lists every source once before its tasks are dealt, even if only one host has it. A table that comes later costs two more listings of each. One host with a mount of its own that
 adds inputs now stops the job. A view has four more bytes for each host, and a listing for each table.
 A changed lane is refused only once its whole source has been listed. A hung host with mounts of its own delays the output by 30 s, and a sound one that comes last costs an epoch.

@@ -25,6 +25,7 @@ mod handover;
 mod known_file;
 mod listing;
 mod named_output;
+mod names;
 mod output;
 mod pairs;
 pub mod parallel;
@@ -34,7 +35,10 @@ pub mod size;
 mod stamp;
 mod used;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 pub use anyhow::{Error, Result};
 pub use changed::Changed;
@@ -55,6 +59,7 @@ pub use listing::{Item, Source};
 pub use logstep_io::process::{print_line, printable};
 pub use logstep_store::sum::{Sum, Summer};
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
+pub use names::{Found, FrozenNames};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
@@ -130,13 +135,18 @@ pub trait Job: Send + Sync + 'static {
         anyhow::bail!("the job's plan has the source {}, and the job cannot list it", source.name)
     }
 
-    /// Gives `found` each input that is not named one by one, such as a folder's files, with its size.
-    /// Hosts with other mounts compare these, so that none is left out for want of a mount.
+    /// Gives `add` what each pattern or folder among the inputs stands for, by listing folders alone. Hosts
+    /// compare these, so that no file is left out for want of a mount. A plan without sources must have
+    /// them all among its [inputs](Plan::inputs).
     ///
     /// It should give all that it can before it fails, even files that planning would refuse.
-    fn find_inputs(&self, _found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
+    fn find_inputs(&self, _add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
         Ok(())
     }
+
+    /// Gives a process that runs tasks what [`find_inputs`](Self::find_inputs) has found for this launch,
+    /// before it lists a source. From then on, the job should go by these names and not by its folders.
+    fn use_names(&self, _names: Arc<dyn FrozenNames>) {}
 
     /// Where one of an [`Item`]'s files lies, if the job does not name them from the working folder.
     fn path_of(&self, file: &Path) -> PathBuf {

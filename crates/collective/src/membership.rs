@@ -258,7 +258,6 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::EndedEarlier(epoch), Role::Outsider(_)) => {
                 self.ended_before_start = Some(epoch)
             }
-            (Local::Objected(ending), _) => self.end_epoch(self.epoch(), ending),
             _ => {}
         }
     }
@@ -280,7 +279,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
                 self.log_requests.under_way = false;
                 self.refuse(ending);
             }
-            Reply::Outvoted(ending, reason) => self.yield_launch(ending, Some(reason)),
+            Reply::Unfit(ending, reason) => self.yield_launch(ending, Some(reason)),
             // An error that every host meets, such as a full disk, is not tried on all of them.
             Reply::CannotLaunch(ending, _)
                 if self.host_state.roll.failed_launchers().count() + 1 >= LAUNCHERS

@@ -51,18 +51,8 @@ pub enum Trial {
         /// How long that may take.
         within: Duration,
     },
-    /// Do as for a write, then plan the job, and find what the launch has found.
+    /// Do as for a write, then find all that the launch has found.
     Plan,
-    /// Do as for a plan, and also list a source on which the host was outvoted. Listing all of them in
-    /// each trial would swamp the file server.
-    List {
-        /// Its place among the plan's sources.
-        source: u32,
-        /// How many tasks the others have found. More will do, since inputs may be added.
-        tasks: u64,
-        /// The digest of their listing.
-        digest: u64,
-    },
 }
 
 /// One run of the command on one machine.
@@ -174,7 +164,7 @@ impl Trial {
         match *self {
             Self::Tasks { within, .. } | Self::Write { within } => within,
             Self::Send { within } => Some(within),
-            Self::Plan | Self::List { .. } => None,
+            Self::Plan => None,
         }
     }
 }

@@ -26,7 +26,7 @@ use crate::host::{
     self, Bootstrap, Workload,
     messages::{Ending, Loaded, ToHost, ToNode},
 };
-use crate::launch::{Outset, panel::Panel};
+use crate::launch::{Outset, peers::Peers};
 
 pub use self::{
     allgather::allgather,
@@ -170,7 +170,7 @@ impl Workload for Benchmark {
         &self.meeting_place
     }
 
-    fn prepare(&self, _: &Anchor, _: Outset, _: &mut Panel) -> Result<Launch> {
+    fn prepare(&self, _: &Anchor, _: Outset, _: &mut Peers) -> Result<Launch> {
         let (id, settings) = (fastrand::u64(..), vec![self.setting.clone()]);
         let share = |path: &PathBuf| {
             let stamp = FileStamp::of(path)?;

@@ -33,6 +33,7 @@ use crate::{
         resume, safeguards,
     },
     listing::checks::{self, Size},
+    names::Frozen,
     panics, report,
     state::{commit_log::CommitLog, excuses::Excuses, ownership},
 };
@@ -51,6 +52,9 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         ownership::check_is_free(state)?;
     }
     let plan = panics::catch("plan", || spec.job.plan())?;
+    let (frozen, looked) = Frozen::look(&*spec.job);
+    looked?;
+    frozen.warn();
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
     let mut planned = launch::complete(spec, plan)?;
     let (ledger, finished) = saved_work(spec, &mut planned)?;

@@ -5,7 +5,6 @@
 //! loop never touches storage, so a stalled file system cannot make it look dead.
 
 pub(crate) mod builds;
-mod census;
 mod child;
 mod console;
 mod detached;
@@ -16,7 +15,7 @@ mod files;
 mod fitness;
 mod hidden_folder;
 mod host_names;
-mod latecomers;
+mod late_looks;
 pub mod messages;
 mod namesakes;
 mod nodes;
@@ -36,14 +35,10 @@ mod write_coalescer;
 use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
-use logstep_api::Setting;
 use logstep_collective::view::Build;
 use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
-use logstep_protocol::{
-    message::record::{EpochRecord, Halt, Launch, Sealed},
-    saved::listing::Totals,
-};
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Sealed};
 use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
@@ -52,8 +47,8 @@ use crate::{
     allocator,
     launch::{
         Outset,
-        count::Count,
-        panel::{Finding, Panel, Question},
+        look::{Look, Question},
+        peers::Peers,
     },
 };
 
@@ -92,32 +87,12 @@ pub trait Workload: Send + Sync + 'static {
         Build::default()
     }
 
-    /// Plans a launch, and has the `panel` confirm it. An error is this host's refusal.
-    fn prepare(&self, state: &Anchor, outset: Outset, panel: &mut Panel) -> Result<Launch>;
+    /// Plans a launch, and has its `peers` confirm it. An error is this host's refusal.
+    fn prepare(&self, state: &Anchor, outset: Outset, peers: &mut Peers) -> Result<Launch>;
 
-    /// Answers as one of another host's panel.
-    fn answer(&self, _state: &Anchor, _question: &Question) -> Option<Finding> {
+    /// Looks at a launch for another host.
+    fn answer(&self, _state: &Anchor, _question: &Question) -> Option<Look> {
         None
-    }
-
-    /// Checks a running launch that one host has planned alone.
-    fn second(&self, _state: &Anchor, _launch: &Launch, _panel: &mut Panel) -> Result<()> {
-        Ok(())
-    }
-
-    /// Whether this host finds the inputs and the output's folder as a running launch has them.
-    fn plans_alike(&self, _state: &Anchor, _launch: u64) -> Result<bool> {
-        Ok(true)
-    }
-
-    /// What this host finds in the source at that place of its plan.
-    fn list_source(&self, _place: u32) -> Result<Totals> {
-        Ok(Totals::default())
-    }
-
-    /// The inputs that this host finds, unless it was given other options to name them.
-    fn count(&self, _input_options: &[Setting]) -> Option<Count> {
-        Some(Count::default())
     }
 
     /// Refuses to take part in a running launch of other inputs, going by their names.
@@ -194,9 +169,7 @@ fn exit_status(ending: Ending) -> ExitCode {
     match ending {
         Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
         Ending::Halted(Halt::Stopped) => ExitCode::from(STOPPED),
-        Ending::Halted(
-            Halt::Failed(cause) | Halt::BadTasks { cause, .. } | Halt::Disputed { cause, .. },
-        ) => {
+        Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. }) => {
             process::print_line(&format!("logstep: {cause}"));
             ExitCode::FAILURE
         }

@@ -18,6 +18,7 @@ mod job_spec;
 mod launch;
 mod listing;
 pub mod logs;
+mod names;
 mod node;
 mod output;
 mod panics;

@@ -103,7 +103,6 @@ fn count_in(
     let files =
         Vec::from_iter(item.files.iter().map(|(path, it)| (path, it.bytes, it.modified_ns)));
     let agreed = (files, item.tasks, item.sequence, &item.data);
-    item.files.iter().for_each(|(path, _)| totals.folders.add(path));
     *totals = Totals {
         tasks: totals.tasks + item.tasks,
         bytes: totals.bytes.saturating_add(item.bytes()),

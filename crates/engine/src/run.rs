@@ -3,14 +3,11 @@
 use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
-use logstep_api::{Job, Setting};
+use logstep_api::Job;
 use logstep_collective::view::Build;
 use logstep_io::{fs, process};
 use logstep_launcher::options::ClusterOptions;
-use logstep_protocol::{
-    message::record::{EpochRecord, Launch, Sealed},
-    saved::listing::Totals,
-};
+use logstep_protocol::message::record::{EpochRecord, Launch, Sealed};
 use logstep_store::anchor::Anchor;
 
 use crate::{
@@ -18,8 +15,8 @@ use crate::{
     host::{self, Workload, builds},
     launch::{
         self, Outset,
-        count::Count,
-        panel::{Finding, Panel, Question},
+        look::{self, Look, Question},
+        peers::Peers,
     },
     node, serial,
     state::{last_check, relocation::seal_of},
@@ -67,28 +64,12 @@ impl Workload for JobSpec {
         builds::named_in(&self.job.settings())
     }
 
-    fn prepare(&self, state: &Anchor, outset: Outset, panel: &mut Panel) -> Result<Launch> {
-        launch::prepare(self, state, outset, panel)
+    fn prepare(&self, state: &Anchor, outset: Outset, peers: &mut Peers) -> Result<Launch> {
+        launch::prepare(self, state, outset, peers)
     }
 
-    fn answer(&self, state: &Anchor, question: &Question) -> Option<Finding> {
-        launch::answer(self, state, question)
-    }
-
-    fn second(&self, state: &Anchor, launch: &Launch, panel: &mut Panel) -> Result<()> {
-        launch::second(self, state, launch, panel)
-    }
-
-    fn plans_alike(&self, state: &Anchor, launch: u64) -> Result<bool> {
-        launch::plans_alike(self, state, launch)
-    }
-
-    fn list_source(&self, place: u32) -> Result<Totals> {
-        launch::list_source(self, place)
-    }
-
-    fn count(&self, input_options: &[Setting]) -> Option<Count> {
-        (self.job.input_options() == input_options).then(|| Count::take(&*self.job))
+    fn answer(&self, state: &Anchor, question: &Question) -> Option<Look> {
+        look::answer(self, state, question)
     }
 
     fn check_input_options(&self, launch: &Launch) -> Result<()> {

@@ -33,6 +33,7 @@ use named_outputs::Appended;
 use crate::{
     JobSpec, allocator, attempt,
     launch::{self, safeguards},
+    names::{Frozen, file::Reader},
     output::{self, checksums::LIST},
     panics, report,
     state::{files, ownership},
@@ -43,7 +44,14 @@ use crate::{
 pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { job, output, options, .. } = spec;
     let replaces = has_old_output(spec)?;
+    let (frozen, looked) = Frozen::look(&**job);
     let plan = panics::catch("plan", || job.plan())?;
+    looked?;
+    if plan.sources.is_empty() {
+        frozen.check_are_among(&plan.inputs)?;
+    }
+    frozen.warn();
+    job.use_names(Arc::new(Reader::in_memory(frozen.bytes)?));
     if replaces {
         let shared = plan.shared.iter().map(|it| Input::of_all_tasks(&it.to_string_lossy(), ""));
         let inputs: Vec<_> = plan.inputs.iter().cloned().chain(shared).collect();

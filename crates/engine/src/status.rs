@@ -125,13 +125,7 @@ pub fn read(state: &Path) -> Result<Status> {
         (.., Life::Starting { cause }) => {
             (status.state, status.waiting_for) = (State::Running, Some(cause));
         }
-        (
-            _,
-            Some(Ending::Halted(
-                Halt::Failed(cause) | Halt::BadTasks { cause, .. } | Halt::Disputed { cause, .. },
-            )),
-            _,
-        ) => {
+        (_, Some(Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. })), _) => {
             (status.state, status.error) = (State::Failed, Some(cause.clone()));
         }
         _ => {}

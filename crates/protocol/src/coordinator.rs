@@ -133,8 +133,6 @@ struct Levels {
     fullest: u8,
     /// The sequence number of the last orders that all have obeyed, apart from the silent.
     seen: u64,
-    /// Whether a host is checking the plan. No output is made meanwhile.
-    is_checking_plan: bool,
 }
 
 /// The orders that will answer the current report.
@@ -209,7 +207,6 @@ impl Coordinator {
             report;
         self.leaving_since = self.leaving_since.or((leavers.nodes > 0).then_some(now));
         let (loading, outstanding) = (report.evidence.loading.len(), claims.outstanding);
-        let is_checking_plan = report.is_checking_plan;
         self.levels = Levels {
             silent: silent.len(),
             loading,
@@ -218,7 +215,6 @@ impl Coordinator {
             outstanding,
             fullest,
             seen,
-            is_checking_plan,
         };
         self.repairs.handle_levels(self.levels);
         self.repairs.handle_loss(Stage::FIRST, &claims.lost);
@@ -229,8 +225,8 @@ impl Coordinator {
             && !self.health.is_swamped(&self.members)
             && !self.are_waves_behind();
         self.map.handle_claims(claims, may_deal, now);
-        let unlisted = self.map.handle_listings(listed, &self.members, now).map(|outvoted| {
-            outvoted.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
+        let unlisted = self.map.handle_listings(listed, &self.members, now).map(|silent| {
+            silent.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
         });
 
         let holdup = Holdup {
@@ -252,7 +248,7 @@ impl Coordinator {
         if let Some(halt) = asks_to_stop
             .then_some(Halt::Stopped)
             .or(unlisted.err())
-            .or_else(|| self.objection())
+            .or_else(|| self.health.host_status.objection.clone())
             .or_else(|| failure().map(Halt::Failed))
         {
             self.stop(halt, now);
@@ -366,8 +362,6 @@ impl Coordinator {
     pub fn admission(&self, now: Duration) -> Admission {
         if self.is_busy() || self.saves.is_under_way() {
             Admission::Closed
-        } else if self.is_output_held() && self.health.host_status.has_unheard_applicant {
-            Admission::Open
         } else if now < ADMISSIONS || self.map.is_nearly_done() {
             Admission::OnlyMany
         } else {
@@ -377,24 +371,10 @@ impl Coordinator {
 
     /// Whether the output waits only for a host that may yet find inputs which the job has missed.
     pub fn is_output_held(&self) -> bool {
-        let HostStatus { has_unheard_applicant, is_taking_census, is_out_of_patience, .. } =
-            self.health.host_status;
-        // A silent node may be one that would say that its host checks the plan.
-        let is_checking_plan = self.levels.is_checking_plan || self.levels.silent > 0;
-        (is_checking_plan
-            || has_unheard_applicant
-            || is_taking_census
-            || self.map.awaits_an_envoy())
-            && !is_out_of_patience
+        self.health.host_status.awaits_a_look
             && matches!(self.activity, Activity::Idle)
             && self.ledger.is_finished()
             && self.map.is_listed()
-    }
-
-    /// That of the census, once the listings have shown that the members' view is the job's.
-    fn objection(&self) -> Option<Halt> {
-        let is_settled = self.map.is_listed() && !self.health.is_renewing();
-        self.health.host_status.objection.clone().filter(|_| is_settled)
     }
 
     /// Whether a new epoch now would throw away costly work, such as a shuffle.

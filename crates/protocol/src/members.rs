@@ -9,7 +9,7 @@ use std::{
 use logstep_collective::view::{Epoch, HostId, Mounts, NodeId, Rank, View};
 use logstep_store::ranges::RangeSet;
 
-use crate::{ballot::Electorate, budget::Budget, file_names, message::orders::AssemblyOp};
+use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
 
 /// With more threads than this, the leader leaves it to each node to cut its keys among its threads.
 const MOST_RANGES: u64 = 4096;
@@ -31,7 +31,6 @@ pub struct Members {
     hosts: Vec<MemberHost>,
     /// The place of each in `hosts`.
     places: HashMap<HostId, usize>,
-    electorate: Electorate,
     all_threads: u64,
     /// By rank.
     nodes: Vec<NodeId>,
@@ -74,7 +73,7 @@ impl Members {
             slow: RangeSet::default(),
             avoided: RangeSet::default(),
             places: view.hosts.iter().map(|host| host.id).zip(0..).collect(),
-            electorate: Electorate::new(view.hosts.iter().map(|host| host.mounts)),
+
             all_threads: view.nodes().map(|(host, _)| u64::from(host.threads.max(1))).sum(),
             nodes: view.node_ids().collect(),
             hosts: view
@@ -92,11 +91,6 @@ impl Members {
     /// In the order of their ranks.
     pub(crate) fn hosts(&self) -> &[MemberHost] {
         &self.hosts
-    }
-
-    /// Its places are those of [`Self::hosts`].
-    pub(crate) fn electorate(&self) -> &Electorate {
-        &self.electorate
     }
 
     pub(crate) fn host(&self, id: HostId) -> Option<&MemberHost> {

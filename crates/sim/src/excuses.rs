@@ -43,8 +43,8 @@ pub enum Excuse {
     OwnFailure(String),
     /// A command that cannot try for itself passes on such a failure of another's, but not before this time.
     Hearsay(Duration),
-    /// A host votes that the inputs are missing.
-    BlindVote,
+    /// A host answers that the inputs are missing.
+    BlindLook,
     /// A command saves and stops.
     Stop,
     /// Work is taken for stalled.
@@ -180,15 +180,15 @@ pub fn note_plan() {
     PLANS.with_borrow_mut(|plans| plans.push((executor::now(), machines::current())));
 }
 
-/// Whether these `voters` still lacked the inputs when a planner had waited its time, and were more than
+/// Whether these `hosts` still lacked the inputs when a planner had waited its time, and were more than
 /// the others that were asked then.
-fn were_most_blind(voters: &[MachineId], slept: Duration) -> bool {
+fn were_most_blind(hosts: &[MachineId], slept: Duration) -> bool {
     let plans = PLANS.with_borrow(Vec::clone);
-    let last = plans.iter().rfind(|(_, machine)| voters.contains(machine));
+    let last = plans.iter().rfind(|(_, machine)| hosts.contains(machine));
     let (Some(&(first, _)), Some(&(last, _))) = (plans.first(), last) else { return false };
     let is_blind = |machine| {
         any(|it| {
-            it.excuse == Excuse::BlindVote
+            it.excuse == Excuse::BlindLook
                 && it.is_for(machine)
                 && it.held_within(LAST_CALL + slept)
                 && it.held_within(executor::now() - (first + UNSEEN.pauses().sum()))
@@ -197,9 +197,9 @@ fn were_most_blind(voters: &[MachineId], slept: Duration) -> bool {
     let last_pause = UNSEEN.pauses().last().unwrap_or_default();
     let asked = plans.iter().filter(|&&(at, _)| last < at + last_pause).map(|&(_, it)| it);
     last >= first + UNSEEN.pauses().sum()
-        && voters.len() > 1
-        && voters.iter().all(|&it| is_blind(it))
-        && voters.len() > BTreeSet::from_iter(asked.filter(|&it| !is_blind(it))).len()
+        && hosts.len() > 1
+        && hosts.iter().all(|&it| is_blind(it))
+        && hosts.len() > BTreeSet::from_iter(asked.filter(|&it| !is_blind(it))).len()
 }
 
 /// Ends the excuses of the faults that have this term.
@@ -259,9 +259,9 @@ pub fn allow_failure(command: Pid, cause: &str) -> bool {
         return true;
     }
     // The guide says that what most hosts find counts, and that none of them is blamed.
-    let is_vote =
+    let is_blind =
         cause.contains(INPUTS) && were_most_blind(&Vec::from_iter(named_in(cause)), slept);
-    if needed("most voters lacked the inputs", is_vote) {
+    if needed("most hosts lacked the inputs", is_blind) {
         return true;
     }
     // A host that has slept passes on the failure of the launch that it belonged to.

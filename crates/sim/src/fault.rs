@@ -10,7 +10,7 @@ pub use effects::{hang, hang_in_storage, note_mishap};
 pub use files::{excuse_missing_output, is_staging};
 use logstep_io::traits::Signal;
 
-pub use self::files::leave_out_mounts;
+pub use self::files::{hide_inputs_from_most, leave_out_mounts};
 use crate::{
     chance,
     check::checker,

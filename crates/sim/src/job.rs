@@ -14,14 +14,15 @@ use std::{io::Write, path::PathBuf};
 use anyhow::{Context as _, Result};
 use attempts::Call;
 use logstep_api::{
-    self as api, Context, Emit, FileStamp, Finish, Input, Job, Pairs, Part, Plan, Setting, Source,
-    Stage, TaskId, Values, WrittenPart,
+    self as api, Context, Emit, FileStamp, Finish, Found, FrozenNames, Input, Job, Pairs, Part,
+    Plan, Setting, Source, Stage, TaskId, Values, WrittenPart,
 };
 use logstep_io::fs::File;
 pub use spec::Spec;
 use spec::{HEADER, Item, SHARED_FILE, TRAILER};
+use std::sync::Arc;
 
-use crate::{excuses, fake::storage::GONE};
+use crate::{cluster::MORE_INPUTS, excuses, fake::storage::GONE};
 
 impl Job for Spec {
     fn settings(&self) -> Vec<Setting> {
@@ -32,6 +33,8 @@ impl Job for Spec {
         excuses::note_plan();
         let input =
             |(path, tasks): (PathBuf, _)| Ok(Input::file(&path, FileStamp::of(&path)?, tasks));
+        let more =
+            self.has_more_inputs.then(|| Input::of_all_tasks(&format!("{MORE_INPUTS}/input"), ""));
         let tasks = match self.has_sources {
             true => Plan::of_sources(sources::all(self)?),
             false if !self.sees_all_inputs()? => Plan::new(self.tasks.saturating_sub(1)),
@@ -41,7 +44,7 @@ impl Job for Spec {
                     .filter(|(_, tasks)| !tasks.is_empty())
                     .filter_map(|(_, tasks)| Some((tasks, self.sequence_width()?)))
                     .collect(),
-                inputs: self.input_files().map(input).collect::<Result<_>>()?,
+                inputs: self.input_files().map(input).chain(more.map(Ok)).collect::<Result<_>>()?,
                 ..Plan::new(self.tasks)
             },
         };
@@ -52,6 +55,19 @@ impl Job for Spec {
             layout: self.layout.clone(),
             ..tasks
         })
+    }
+
+    fn find_inputs(&self, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
+        if !self.has_more_inputs {
+            return Ok(());
+        }
+        let files = logstep_io::fs::read_dir(MORE_INPUTS)?.map(|it| Ok(it?.file_name().into()));
+        let (files, folders) = (files.collect::<Result<_>>()?, vec![PathBuf::new()]);
+        add(Found { pattern: MORE_INPUTS.into(), base: MORE_INPUTS.into(), files, folders })
+    }
+
+    fn use_names(&self, names: Arc<dyn FrozenNames>) {
+        sources::use_names(names);
     }
 
     fn list(&self, source: &Source, add: &mut dyn FnMut(api::Item) -> Result<()>) -> Result<()> {

@@ -48,6 +48,9 @@ const EDITED: u64 = 4;
 /// wrong. Other faults could leave one of those alone with the job, and it has no way to know.
 const FIRST_WITHOUT_MOUNTS: u64 = 1_000_000_000_000;
 
+/// From this seed on, it is most of the hosts.
+const FIRST_WITH_MOST_BLIND: u64 = 2 * FIRST_WITHOUT_MOUNTS;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64) -> ! {
     chance::seed(seed);
@@ -57,7 +60,9 @@ pub fn seed(seed: u64) -> ! {
     job.has_more_inputs = seed >= FIRST_WITHOUT_MOUNTS;
     note!(Events, "{job:?}");
     prepare(&job);
-    if job.has_more_inputs {
+    if seed >= FIRST_WITH_MOST_BLIND {
+        fault::hide_inputs_from_most()
+    } else if job.has_more_inputs {
         fault::leave_out_mounts()
     } else {
         schedule::draw()

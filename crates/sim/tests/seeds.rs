@@ -50,6 +50,11 @@ fn hosts_that_are_told_to_leave_save_their_work_and_stop_no_other() {
 }
 
 #[test]
+fn no_output_lacks_the_inputs_that_most_hosts_do() {
+    assert!(simulate("seeds 200 --first 2000000000000").contains("mounts left out"));
+}
+
+#[test]
 fn a_seed_replays_identically() {
     simulate("seeds 100 --twice");
 }

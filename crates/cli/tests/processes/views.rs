@@ -14,6 +14,12 @@ use crate::{
     launchers::Step,
 };
 
+/// What a launch says if it lacks a file that some host has found before.
+pub const DISPUTED: [&str; 2] = ["some host has found", "disputed-inputs"];
+
+/// What a job says if it stops since too few hosts have looked in `in/b`.
+pub const BARREN: [&str; 2] = ["there is no input in in/b", "The work is saved"];
+
 /// A grouping of the folder `in`, half of which lies in `in/b`. Its output is `results/out`.
 pub fn two_folders(map: &str) -> Job {
     let mut job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "5"]);
@@ -26,6 +32,12 @@ pub fn two_folders(map: &str) -> Job {
 pub fn start_without(job: &Job, hidden: &str, options: &str) -> Host {
     let script = format!("[ -z '{hidden}' ] || mount -t tmpfs none '{hidden}' && exec \"$@\"");
     job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], options)
+}
+
+/// Starts a host that has only a marker in the place of `in/b`, so that the folder is not barren there.
+pub fn start_with_a_marker(job: &Job, options: &str) -> Host {
+    let script = r#"mkdir -p bare && touch -d 2020-01-01 bare/NOT_MOUNTED && mount --bind bare in/b && exec "$@""#;
+    job.start_under(&in_own_mounts(script), options)
 }
 
 /// Starts so many hosts, of which those that are `blind` lack the folder `hidden`.
@@ -53,7 +65,7 @@ pub fn finish_without(job: &Job, hosts: Vec<Host>, blind: &[usize]) {
 }
 
 #[test]
-fn hosts_that_lack_some_or_all_inputs_are_outvoted() {
+fn hosts_that_lack_some_or_all_inputs_stay_out() {
     if !machine::have_root() {
         return;
     }
@@ -89,7 +101,7 @@ fn two_hosts_that_differ_stop_and_name_both_views() {
     }
     let job = two_folders("cat");
     for host in start(&job, 2, (&[0], "in/b"), "") {
-        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "in/b/1"]);
     }
     job.assert_no_output();
 }
@@ -102,7 +114,7 @@ fn most_hosts_cannot_outvote_one_with_other_mounts_that_finds_more() {
     for (count, blind) in [(3, &[0, 1][..]), (3, &[1, 2]), (6, &[0, 2, 3, 4, 5])] {
         let job = two_folders("cat");
         for host in start(&job, count, (blind, "in/b"), "") {
-            host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+            host.wait().assert_refused(&["1 inputs of 60 bytes", "in/b/1"]);
         }
         job.assert_no_output();
     }
@@ -120,12 +132,12 @@ fn nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so() {
                 host.wait().assert_refused(&["the hosts see different files"]);
             }
             for host in start(&job, 2, (&[0, 1], hidden), "") {
-                host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+                host.wait().assert_refused(&DISPUTED);
             }
             if is_mended {
                 job.finish(start(&job, 2, (&[], hidden), ""));
             } else {
-                job.sh("touch $(find . -name '*.state')/dispute-overruled");
+                job.sh("rm $(find . -name disputed-inputs)");
                 start(&job, 2, (&[0, 1], hidden), "")
                     .into_iter()
                     .for_each(|host| host.wait().assert_success());
@@ -151,10 +163,10 @@ fn nor_once_an_unrelated_mount_has_come_or_gone_or_the_finder_has_lost_its_own()
         }
         for mounts in [&with_both, &blind] {
             for host in start_after(&job, [mounts; 3]) {
-                host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+                host.wait().assert_refused(&DISPUTED);
             }
         }
-        // Once most are mended, the first is outvoted like any other.
+        // Once most are mended, the first stays out like any other.
         finish_without(&job, start_after(&job, [&blind, "true", "true"]).into(), &[0]);
     }
 }
@@ -178,7 +190,7 @@ fn but_not_once_files_have_come_though_hosts_have_its_finders_table_of_mounts() 
     job.sh("seq 99 >in/a/new; seq 99 >in/b/new; mkdir wrong; touch wrong/README");
     for mounts in ["true", "mount --bind wrong in/b"] {
         for host in start_after(&job, [mounts; 3]) {
-            host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+            host.wait().assert_refused(&DISPUTED);
         }
     }
 }
@@ -190,7 +202,7 @@ fn but_not_by_other_inputs_or_options_or_a_later_dispute() {
     }
     let assert_refused = |job: &Job, options| {
         for host in start(job, 2, (&[], ""), options) {
-            host.wait().assert_refused(&["found inputs", "dispute-overruled"]);
+            host.wait().assert_refused(&DISPUTED);
         }
     };
     let mut job = disputed();
@@ -216,7 +228,7 @@ fn but_not_by_other_inputs_or_options_or_a_later_dispute() {
     }
     job.sh("sed -i s/,L,/,L1,/ data/samples.csv");
     for host in start(&job, 2, (&[0, 1], "data/run2"), "") {
-        host.wait().assert_refused(&["found inputs", "dispute-overruled"]);
+        host.wait().assert_refused(&DISPUTED);
     }
 }
 
@@ -226,12 +238,12 @@ fn nor_by_the_users_word_on_an_earlier_one() {
         return;
     }
     let job = disputed();
-    job.sh("touch $(find . -name '*.state')/dispute-overruled");
+    job.sh("rm $(find . -name disputed-inputs)");
     for host in start_after(&job, ["true", "true", "mount --bind b in/b"]) {
         host.wait().assert_refused(&["the hosts see different files"]);
     }
     for host in start(&job, 2, (&[], ""), "") {
-        host.wait().assert_refused(&[".3 found inputs", "dispute-overruled"]);
+        host.wait().assert_refused(&DISPUTED);
     }
 }
 
@@ -356,7 +368,6 @@ fn nor_the_first_host_if_it_is_overtaken_as_it_plans() {
 
 /// The `sound` host of three meets a `fault` as it looks in a folder that is `hidden` from the others.
 fn assert_output_waits_for(job: &Job, sound: usize, hidden: &str, fault: Fault) {
-    assert!(machine::have_root(), "the output has not waited, but it takes root to show");
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
     let options = |index| format!("{list} --host-index {index}");
     job.write("hold", "");
@@ -366,8 +377,8 @@ fn assert_output_waits_for(job: &Job, sound: usize, hidden: &str, fault: Fault) 
         &options(sound),
     );
     let blind = [1, 2].map(|step| start_without(job, hidden, &options((sound + step) % 3)));
-    let has_waited = blind.map(|host| host.wait().stderr.contains("waits no longer"));
-    assert!(has_waited.contains(&true), "the output has not waited");
+    blind.into_iter().for_each(|host| host.wait().assert_refused(&BARREN));
+    job.assert_no_output();
 }
 
 #[test]
@@ -378,14 +389,18 @@ fn the_output_waits_for_a_host_with_other_mounts_whose_planning_hangs() {
 }
 
 #[test]
-fn but_one_that_finds_only_a_marker_in_the_place_of_a_mount_is_outvoted() {
+fn even_a_marker_in_the_place_of_a_mount_stops_the_job_until_the_user_has_spoken() {
     if !machine::have_root() {
         return;
     }
     let job = two_folders("cat");
     job.sh("mkdir -p b/below; mv in/b/1 b/below; echo none >in/b/NOT_MOUNTED");
     let sound = "mount --bind b in/b";
-    finish_without(&job, start_after(&job, ["true", sound, sound]).into(), &[0]);
+    for host in start_after(&job, ["true", sound, sound]) {
+        host.wait().assert_refused(&["in/b/NOT_MOUNTED", "in/b/below/1"]);
+    }
+    job.sh("rm $(find . -name disputed-inputs)");
+    job.finish(start_after(&job, [sound; 3]));
 }
 
 /// The host at `place` has a truncated copy of the file `in/1.gz`, and the other two have a sound one.
@@ -401,7 +416,7 @@ pub fn start_with_a_damaged_copy(input: &str, place: usize) -> (Job, [Host; 3]) 
 }
 
 #[test]
-fn and_so_is_one_with_a_damaged_copy_of_a_file_that_is_named() {
+fn a_host_with_a_damaged_copy_of_a_file_that_is_named_stays_out() {
     if !machine::have_root() {
         return;
     }
@@ -412,14 +427,14 @@ fn and_so_is_one_with_a_damaged_copy_of_a_file_that_is_named() {
 }
 
 #[test]
-fn a_few_hosts_that_lack_a_mount_are_outvoted_though_they_are_next_in_turn() {
+fn all_hosts_that_lack_a_mount_stay_out_though_only_two_of_them_are_asked() {
     if !machine::have_root() {
         return;
     }
-    // If all had the same mounts, the first of seven hosts would ask the third and the fifth.
-    let job = two_folders("cat");
-    let mut hosts = start(&job, 7, (&[0, 2, 4], "in/b"), "");
-    job.finish([6, 5, 3, 1].map(|index| hosts.remove(index)));
+    for blind in [&[0, 3, 6][..], &[1, 2, 3, 5, 6]] {
+        let job = two_folders("cat");
+        finish_without(&job, start(&job, 7, (blind, "in/b"), ""), blind);
+    }
 }
 
 #[test]
@@ -468,7 +483,7 @@ fn a_plan_that_one_host_has_made_alone_is_checked_by_those_that_join() {
     let first = start_without(&job, "in/b", &format!("{list} --host-index 0"));
     wait_until("it maps", || job.path("mapping").exists());
     for host in [job.start(&format!("{list} --host-index 1")), first] {
-        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "in/b/1"]);
     }
     job.assert_no_output();
 }
@@ -495,11 +510,11 @@ fn a_host_that_finds_the_plan_only_at_its_last_look_agrees_with_it() {
     let list = format!("{} --threads 1 --start-wait 100ms", Job::loopback_hosts(2));
     let first = job.start(&format!("{list} --host-index 0"));
     wait_until("it maps", || job.path("mapping").exists());
-    // So many looks make up its first wait for the file.
-    let looks = Calls { name: "statx", path: "*.basis", numbers: 1..=5 };
+    // Its wait for the file is made up of one look more.
+    let looks = Calls { name: "open64", path: "*.names", numbers: 1..=4 };
     let late =
         job.start_faulty(looks, Fault::Error(Errno::NOENT), &format!("{list} --host-index 1"));
-    wait_until("it has found the plan", || job.matching_calls() > 5);
+    wait_until("it has found the plan", || job.matching_calls() > 4);
     job.write("go", "");
     job.finish([first, late]);
 }
@@ -535,7 +550,7 @@ fn nor_does_it_open_a_later_epoch_there() {
     }
     let job = copied();
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(6));
-    // The first of six hosts asks the last two for their opinions, and the second is its heir.
+    // The first of six hosts asks the fourth and the last to look, and the second is its heir.
     let [first, others @ ..] =
         [0, 2, 3, 4, 5].map(|at| job.start(&format!("{list} --host-index {at}")));
     let _heir = job.start_under(&ON_THE_COPY, &format!("{list} --host-index 1"));
@@ -619,13 +634,13 @@ fn hosts_that_join_a_launch_on_a_copy_of_the_state_folder_stop_it() {
 
 #[test]
 fn hosts_that_outnumber_those_that_excluded_them_must_see_the_output() {
-    // The first of seven hosts asks the third and the fifth for their opinions.
-    excluded_by_hosts_on_a_copy([0, 2, 4], &[1, 3, 5, 6]);
+    // The first of seven hosts asks the fourth and the last to look.
+    excluded_by_hosts_on_a_copy([0, 3, 6], &[1, 2, 4, 5]);
 }
 
 #[test]
 fn so_must_hosts_that_are_as_many_as_those() {
-    excluded_by_hosts_on_a_copy([0, 4, 5], &[1, 2, 3]);
+    excluded_by_hosts_on_a_copy([0, 3, 5], &[1, 2, 4]);
 }
 
 fn excluded_by_hosts_on_a_copy(polled: [usize; 3], sound: &[usize]) {
@@ -673,7 +688,7 @@ fn a_host_whose_check_of_a_lone_plan_outlasts_the_job_still_finishes_it() {
         job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index 1 --start-wait 5m"));
     wait_until("it has started", || !second.nodes().is_empty());
     second.signal_all(Signal::STOP);
-    let first = start_without(&job, "in/b", &format!("{list} --host-index 0 --start-wait 100ms"));
+    let first = start_with_a_marker(&job, &format!("{list} --host-index 0 --start-wait 100ms"));
     wait_until("it maps", || job.path("mapping").exists());
     second.signal_all(Signal::CONT);
     wait_until("it checks the plan", || job.matching_calls() > 0);
@@ -703,7 +718,7 @@ fn but_the_output_waits_a_while_for_that_check() {
     });
     job.sh("rm hold");
     for host in [first, second] {
-        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "in/b/1"]);
     }
     job.assert_no_output();
 }
@@ -729,7 +744,7 @@ fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_i
         job.write("go", "");
         match hidden {
             "empty" => job.finish([first, second]),
-            _ => first.wait().assert_refused(&["2 inputs of 90 bytes", "3 inputs of 150 bytes"]),
+            _ => first.wait().assert_refused(&["the hosts see different files", "in/b/1"]),
         }
     }
 }
@@ -737,7 +752,11 @@ fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_i
 /// Two hosts of three lack `in/b`, and are about to finish. The third has started before they planned,
 /// and now applies to join, but cannot load the shared files for as long as there is a file `hold`. Nor can
 /// it look in the folder `held`, unless that is "".
-pub fn with_a_sound_applicant(held: &str, options: &str) -> (Job, [Host; 3]) {
+pub fn with_a_sound_applicant(
+    held: &str,
+    options: &str,
+    start_blind: fn(&Job, &str) -> Host,
+) -> (Job, [Host; 3]) {
     let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
     let list = format!("{} --threads 1 {options}", Job::loopback_hosts(3));
     job.write("hold", "");
@@ -748,7 +767,7 @@ pub fn with_a_sound_applicant(held: &str, options: &str) -> (Job, [Host; 3]) {
     wait_until("it has started", || !third.nodes().is_empty());
     third.signal_all(Signal::STOP);
     let options = |index| format!("{list} --host-index {index} --start-wait 2s");
-    let [first, second] = [0, 1].map(|index| start_without(&job, "in/b", &options(index)));
+    let [first, second] = [0, 1].map(|index| start_blind(&job, &options(index)));
     wait_until("they map", || job.path("mapping").exists() && job.count("live_nodes") == 2);
     third.signal_all(Signal::CONT);
     wait_until("it loads the shared files", || job.matching_calls() > 0);
@@ -761,13 +780,15 @@ fn the_output_waits_for_a_host_with_other_mounts_that_has_yet_to_be_let_in() {
     if !machine::have_root() {
         return;
     }
-    let (job, mut hosts) = with_a_sound_applicant("in/b", "--suspect-after 5m");
+    let (job, mut hosts) = with_a_sound_applicant("in/b", "--suspect-after 5m", |job, it| {
+        start_without(job, "in/b", it)
+    });
     wait_until("the work is done", || {
         hosts[0].has_exited() || job.status().to_string().contains("to check the plan")
     });
     job.sh("rm hold");
     for host in hosts {
-        host.wait().assert_refused(&["1 inputs of 60 bytes", "2 inputs of 120 bytes"]);
+        host.wait().assert_refused(&["1 inputs of 60 bytes", "in/b/1"]);
     }
     job.assert_no_output();
 }
@@ -777,7 +798,7 @@ fn but_not_for_ever_and_that_host_then_names_what_the_output_lacks() {
     if !machine::have_root() {
         return;
     }
-    let (job, [first, second, third]) = with_a_sound_applicant("in/b", "");
+    let (job, [first, second, third]) = with_a_sound_applicant("in/b", "", start_with_a_marker);
     for host in [first, second] {
         host.wait().assert_success();
     }
@@ -797,16 +818,16 @@ fn a_host_whose_writes_hang_as_it_plans_leaves_the_launch_to_the_next() {
 }
 
 #[test]
-fn a_planner_that_awaits_a_silent_voter_notices_that_the_job_has_been_finished_without_it() {
+fn a_planner_that_awaits_a_silent_host_notices_that_the_job_has_been_finished_without_it() {
     let job = two_folders("cat");
     job.write("hold", "");
     let list =
         format!("{} --threads 1 --start-wait 5m --suspect-after 20m", Job::loopback_hosts(2));
     let planner = job.start(&format!("{list} --host-index 0"));
     let looks = Calls::all("opendir", "in/b");
-    let voter = job.start_faulty(looks, Fault::Hold, &format!("{list} --host-index 1"));
+    let other = job.start_faulty(looks, Fault::Hold, &format!("{list} --host-index 1"));
     wait_until("it is asked", || job.matching_calls() > 0);
-    voter.signal_all(Signal::STOP);
+    other.signal_all(Signal::STOP);
     job.finish([job.start(""), planner]);
 }
 
@@ -876,7 +897,7 @@ fn a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_l
         if hidden == "empty" {
             job.finish([first, second, late]);
         } else {
-            first.wait().assert_refused(&["the hosts see different files", "listed earlier"]);
+            first.wait().assert_refused(&["the hosts see different files", "run2/"]);
             job.assert_no_output();
         }
     }
@@ -1197,19 +1218,19 @@ fn a_log_that_is_hidden_as_the_lanes_are_checked_does_not_pass_them() {
 }
 
 #[test]
-fn one_error_as_each_planner_writes_its_probe_does_not_end_the_job() {
+fn one_error_as_each_planner_writes_the_names_does_not_end_the_job() {
     let job = two_folders("cat");
     let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(2));
     let hosts = [0, 1].map(|index| {
-        let probes = Calls { numbers: 1..=2, ..Calls::all("open64", "*/plans/*.probe") };
+        let drafts = Calls { numbers: 1..=2, ..Calls::all("open64", "*/plans/*.names.*") };
         job.start_faulty(
-            probes,
+            drafts,
             Fault::Error(Errno::STALE),
             &format!("{list} --host-index {index}"),
         )
     });
     job.finish(hosts);
-    assert!(job.matching_calls() > 2, "no probe was written again");
+    assert!(job.matching_calls() > 2, "they were not written again");
     assert!(!job.sh("cat host-*.log").contains("Stale file handle"));
 }
 
@@ -1620,11 +1641,11 @@ pub fn start_with_most_unmounted(plans: usize) -> (Job, [Host; 3]) {
     job.sh("cp in/a/1 expected");
     let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
     let options = |index| format!("{list} --host-index {index}");
-    // There is no file `hold`, so these calls are only counted.
+    // There is no file `hold`, so these calls are only counted. Each plan has a look before it.
     let mut first = job.start_faulty(Calls::all("opendir", "in/a"), Fault::Hold, &options(0));
     let [second, third] = [1, 2].map(|index| start_without(&job, "in", &options(index)));
     wait_until("it has planned again and again", || {
-        first.has_exited() || job.matching_calls() >= plans
+        first.has_exited() || job.matching_calls() >= 2 * plans
     });
     assert!(!first.has_exited(), "the launch has ended");
     for host in [&second, &third] {

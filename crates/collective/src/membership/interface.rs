@@ -104,8 +104,6 @@ pub enum Local<E> {
     /// This member has met an error of storage, and nothing shows whose fault that is. It leaves the
     /// view without blame, so that another can try. If enough have tried, the launch ends so.
     StepDown(E),
-    /// This host has found that the launch must not go on. That holds even if it has been left out since.
-    Objected(E),
 }
 
 /// Whether a new epoch is worth opening only to let hosts in. One that opens for any other reason
@@ -139,7 +137,7 @@ pub enum Reply<O, E> {
     /// does, this one ends without ending any that is only paused.
     CannotLaunch(E, Option<String>),
     /// The same, and other hosts are known to be able to. This one is excluded for the reason given.
-    Outvoted(E, String),
+    Unfit(E, String),
     /// Answers [`Action::Knock`].
     Knocked {
         /// Whether every address refused the connection, or was answered by another process.

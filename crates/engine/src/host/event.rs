@@ -9,8 +9,8 @@ use logstep_protocol::probation::TrialId;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
-    census::Answer,
     epoch_log::LoggedEpoch,
+    late_looks::Answer,
     messages::{Ending, ToHost},
     witness::Diagnosis,
 };
@@ -38,12 +38,8 @@ pub(super) enum Event {
         error: Error,
         is_proposal: bool,
     },
-    /// This host finds what the one that planned this launch alone did.
-    Seconded(u64),
-    /// This host does not find what the one that planned this launch did.
-    NotSeconded(u64, Error),
-    /// What has come of asking a host with other mounts to count the inputs.
-    Counted(Answer),
+    /// What has come of asking a host to look for inputs that the job may have missed.
+    Looked(Box<Answer>),
     /// This host cannot go on. The others may.
     Fatal(Error),
 }

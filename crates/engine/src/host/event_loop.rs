@@ -22,7 +22,6 @@ use logstep_io::{
 use logstep_launcher::Placement;
 use logstep_net::Endpoint;
 use logstep_protocol::{
-    ballot::Electorate,
     coordinator::HostStatus,
     message::{
         health::{Cause, Failure},
@@ -41,7 +40,6 @@ use tokio::sync::{
 
 use super::{
     Workload,
-    census::Census,
     console::Console,
     detached::detached,
     epoch_log::LoggedEpoch,
@@ -50,7 +48,7 @@ use super::{
     files::Files,
     fitness::{Fitness, Stake},
     host_names::HostNames,
-    latecomers::Latecomers,
+    late_looks::{LateLooks, Means},
     messages::{Ending, NodeConfig, ToHost, ToNode},
     namesakes::Namesakes,
     nodes::Nodes,
@@ -64,19 +62,12 @@ use super::{
     witness::Witness,
 };
 use crate::{
-    errors::{is_not_found, is_trouble, may_come_of_a_mount, outlast_trouble, wrong_mount_in},
-    launch::panel::Objection,
+    errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in},
     state::presence::Presence,
 };
 
-/// So many of the most senior members check a launch that one host has planned alone.
-const SECONDERS: usize = 3;
-
-/// So many of them [look after the hidden folder](super::hidden_folder).
+/// So many of the most senior members [look after the hidden folder](super::hidden_folder).
 const KEEPERS: usize = 16;
-
-const UNHEARD: &str = "warning: the output waits no longer for a host that has yet to check the \
-    inputs. If only that host has some of them mounted, they are left out";
 
 const OTHER_VERSION: &str = "warning: some host runs a version of logstep that cannot work with this \
                              one: compare `logstep --version`";
@@ -103,13 +94,8 @@ pub(super) struct EventLoop {
     is_blind: bool,
     /// When it started, or last had a member within reach while it could not use the log.
     last_reached: Instant,
-    /// The launch whose plan this host has checked, or is checking, since it was last let in.
-    seconded: Option<u64>,
-    /// The launch whose plan it has found right.
-    confirmed: Option<u64>,
-    latecomers: Latecomers,
-    /// That of the last epoch that this host has led.
-    census: Option<Census>,
+    /// Those at the last launch that this host has led.
+    late_looks: Option<LateLooks>,
     witness: Arc<Witness>,
     sender: Events,
     reap_lock: ReapLock,
@@ -151,7 +137,7 @@ impl EventLoop {
         let supervisor = Supervisor::start(sender.clone(), reap_lock.clone(), recorder.clone())?;
         let roster = Arc::clone(&config.roster);
         let (address, mounts) = (config.host.address, config.host.mounts);
-        let witness = log_client.start_witness(endpoint.clone());
+        let witness = log_client.start_witness(endpoint.clone(), address);
         let launched_before = log_status.opening.as_ref().map(|it| it.opening.launch.id);
         let state = log_client.anchor.clone();
         let files = Files::new(Arc::clone(&workload), state.clone(), id, endpoint.clone());
@@ -171,10 +157,7 @@ impl EventLoop {
             launched_before,
             is_blind: log_client.is_blind,
             last_reached: started,
-            seconded: None,
-            confirmed: None,
-            latecomers: Latecomers::new(patience),
-            census: None,
+            late_looks: None,
             witness: Arc::clone(&witness),
             sender: sender.clone(),
             reap_lock,
@@ -246,7 +229,7 @@ impl EventLoop {
         if let Ok(Ending::Halted(halt)) = &ending
             && self.progress_reporter.is_leading()
         {
-            if let Halt::Failed(cause) | Halt::Disputed { cause, .. } = halt {
+            if let Halt::Failed(cause) = halt {
                 self.recorder.log(None, cause.clone());
             }
             self.recorder.report(true);
@@ -265,14 +248,14 @@ impl EventLoop {
         let EpochRecord { launch, view, .. } = &*epoch;
         // It may have been started because an input was edited.
         let is_late = self.is_blind || self.launched_before == Some(launch.id);
-        let is_unconfirmed =
-            self.is_anothers_lone_plan(&epoch) && self.confirmed != Some(launch.id);
+        let has_looked = self.witness.has_looked_at(launch.id);
+        let is_unconfirmed = self.is_anothers_lone_plan(&epoch) && has_looked != Some(true);
         // If half of the hosts have been excluded, those that are left may have the wrong mount. Of
-        // only two, both have voted on the plan.
+        // only two, both have made the plan.
         let is_outnumbered = view.excluded.len() >= view.hosts.len().max(2);
         // The output has not waited for this host, which may be the only one with some mount.
         let is_unheard = !launch.mounts.contains(&self.mounts)
-            && (self.is_checking_plan() || self.entered.is_none());
+            && (has_looked == Some(false) || self.entered.is_none());
         let doubts_inputs = is_late || is_unconfirmed || is_unheard;
         let doubts_output = is_unconfirmed || is_outnumbered;
         if !doubts_inputs && !doubts_output {
@@ -444,32 +427,11 @@ impl EventLoop {
                 self.console.warn(format!("{error:#}; trying again"));
                 self.membership.handle_reply(now, Reply::Looked(None));
             }
-            Event::Seconded(launch) => {
-                self.confirmed = Some(launch);
-                self.tell_status();
-            }
-            Event::NotSeconded(launch, error)
-                if self.latest_epoch().is_some_and(|it| it.launch.id == launch) =>
-            {
-                match error.downcast_ref() {
-                    Some(Objection::Final(_)) => self.tell(Local::Objected(failure(&error))),
-                    Some(Objection::Outvoted(_)) if self.membership.is_member() => {
-                        self.resign_until(Trial::Plan, error)?
-                    }
-                    // It checks again in its next epoch, or at once if the error may pass.
-                    _ => {
-                        let is_due = self.seconded.take().is_some() && is_trouble(&error);
-                        if let Some(epoch) = self.latest_epoch().filter(|_| is_due) {
-                            self.second(&epoch);
-                        }
-                    }
+            Event::Looked(answer) => {
+                if let Some(late_looks) = &mut self.late_looks {
+                    late_looks.handle_answer(*answer, now);
                 }
-            }
-            Event::NotSeconded(..) => {}
-            Event::Counted(answer) => {
-                if let Some(census) = &mut self.census {
-                    census.handle_answer(answer, now);
-                }
+                self.exclude_the_lacking();
                 self.tell_status();
             }
             Event::Unpublished(error) | Event::Fatal(error) => {
@@ -503,8 +465,11 @@ impl EventLoop {
         Ok(Reply::Looked(None))
     }
 
-    fn is_checking_plan(&self) -> bool {
-        self.seconded.is_some() && self.seconded != self.confirmed
+    fn exclude_the_lacking(&mut self) {
+        let late_looks = self.late_looks.as_ref().filter(|_| self.progress_reporter.is_leading());
+        for exclusion in late_looks.map(LateLooks::exclusions).unwrap_or_default() {
+            self.tell(Local::Exclude(exclusion));
+        }
     }
 
     fn tell_status(&mut self) {
@@ -513,22 +478,16 @@ impl EventLoop {
     }
 
     fn status(&mut self) -> HostStatus {
-        if let Some(epoch) = self.latest_epoch().filter(|_| self.progress_reporter.is_leading()) {
-            let (applicants, now) = (self.membership.applicants(), self.started.elapsed());
-            self.latecomers.handle_applicants(applicants, &epoch, now);
-            if let Some(census) = &mut self.census {
-                self.latecomers.awaited().for_each(|(host, it)| census.handle_applicant(host, it));
-                census.poll(now);
-            }
+        let mut late_looks =
+            self.late_looks.as_mut().filter(|_| self.progress_reporter.is_leading());
+        if let Some(late_looks) = &mut late_looks {
+            late_looks.poll(self.membership.applicants(), self.started.elapsed());
         }
         HostStatus {
             is_epoch_due: self.membership.is_epoch_due(),
             is_storage_stalled: self.membership.is_storage_stalled(),
-            is_checking_plan: self.is_checking_plan(),
-            has_unheard_applicant: self.latecomers.has_applicant(),
-            is_taking_census: self.census.as_ref().is_some_and(Census::is_incomplete),
-            objection: self.census.as_ref().and_then(Census::objection),
-            is_out_of_patience: self.latecomers.is_out_of_patience(),
+            awaits_a_look: late_looks.as_ref().is_some_and(|it| it.is_incomplete()),
+            objection: late_looks.and_then(|it| it.objection()),
             has_storage_errors: self.membership.has_storage_errors(),
             is_checking_mount: self.fitness.is_checking_mount(),
             loaded_percent: self.files.loaded_percent(),
@@ -621,8 +580,9 @@ impl EventLoop {
             ToHost::Terminated => self.heed(Stop::Host),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, admission, is_output_held } => {
-                if self.latecomers.handle_leader(is_output_held, self.started.elapsed()) {
-                    self.console.warn(UNHEARD.into());
+                if let Some(late_looks) = &mut self.late_looks {
+                    late_looks.handle_leader(is_output_held, self.started.elapsed());
+                    self.tell_status();
                 }
                 self.recorder.report(false);
                 self.progress_reporter.handle_progress(progress, log_len);
@@ -637,14 +597,10 @@ impl EventLoop {
     /// Leaves the job to the other members, for a fault that is surely this host's own. The last
     /// member cannot be excluded, so it exits.
     fn resign(&mut self, fault: Error) -> Result<()> {
-        self.resign_until(Trial::Write { within: None }, fault)
-    }
-
-    fn resign_until(&mut self, trial: Trial, fault: Error) -> Result<()> {
         if self.latest_epoch().is_none_or(|epoch| epoch.view.hosts.len() == 1) {
             return Err(fault);
         }
-        self.tell(self.fitness.resign(format!("{fault:#}"), trial));
+        self.tell(self.fitness.resign(format!("{fault:#}"), Trial::Write { within: None }));
         Ok(())
     }
 
@@ -751,7 +707,6 @@ impl EventLoop {
                 self.progress_reporter.step_down();
                 self.storage_threads.hold(None);
                 self.storage_threads.keep_hidden_folder(None);
-                self.seconded = None;
                 if self.nodes.inability().is_some() {
                     // The links to the shared files may have gone with a wrong mount.
                     self.files.forget();
@@ -789,14 +744,16 @@ impl EventLoop {
         self.workload.check_input_options(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
-            if self.owes_an_opinion(&opening, index) {
-                self.second(&opening);
-            }
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
-                let (witness, events) = (self.witness.clone(), self.sender.clone());
-                self.census =
-                    Some(Census::for_epoch(self.census.take(), &opening, witness, events));
+                let means = Means {
+                    witness: Arc::clone(&self.witness),
+                    events: self.sender.clone(),
+                    console: self.console.clone(),
+                    suspect_after: self.workload.options().suspect_after,
+                    has_company: self.has_company,
+                };
+                self.late_looks = Some(LateLooks::lead(self.late_looks.take(), &opening, &means));
                 if !opening.launch.discards.is_empty() {
                     // The report of the run that it overwrites must go.
                     self.recorder.report(true);
@@ -820,43 +777,10 @@ impl EventLoop {
         self.fitness.handle_member(&opening);
         self.tell(Local::Probation(false));
         self.entered = Some(opened);
+        self.exclude_the_lacking();
         // A resignation lapses with the epoch in which it was asked for.
         self.nodes.inability().into_iter().for_each(|cause| self.handle_inability(cause));
         Ok(())
-    }
-
-    /// Whether this host, at `index` in the view, is to check the plan: another has made it alone, or
-    /// none with this one's mounts was heard on it.
-    fn owes_an_opinion(&self, epoch: &EpochRecord, index: usize) -> bool {
-        let EpochRecord { launch, view, .. } = epoch;
-        let is_envoy = || {
-            let electorate = Electorate::new(view.hosts.iter().map(|host| host.mounts));
-            electorate.envoys(0, |_| true).contains(&index)
-        };
-        index < SECONDERS && self.is_anothers_lone_plan(epoch)
-            || !launch.mounts.contains(&view.hosts[index].mounts) && is_envoy()
-    }
-
-    /// Checks the launch's plan beside the work.
-    fn second(&mut self, epoch: &Arc<EpochRecord>) {
-        let (id, me) = (epoch.launch.id, self.address);
-        if self.seconded.replace(id) == Some(id) {
-            return;
-        }
-        let (witness, events, epoch) = (self.witness.clone(), self.sender.clone(), epoch.clone());
-        detached(move || {
-            // A calm job has no next epoch in which to check again, so errors that may pass are waited out.
-            let checked = outlast_trouble(|| {
-                let hosts = epoch.view.hosts.iter().map(|it| (it.address, it.mounts)).collect();
-                witness.with_panel(me, hosts, |workload, state, panel| {
-                    workload.second(state, &epoch.launch, panel)
-                })
-            });
-            let _ = events.send(match checked {
-                Ok(()) => Event::Seconded(id),
-                Err(error) => Event::NotSeconded(id, error),
-            });
-        });
     }
 
     fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {

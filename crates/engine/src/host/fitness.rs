@@ -178,17 +178,12 @@ impl Fitness {
                     Event::Tried(id, witness.try_chore(chore).await.and_then(Result::ok))
                 });
             }
-            Trial::Plan | Trial::List { .. } => {
-                let (chore, launch) = (chore(epoch), (epoch.launch.id, epoch.launch.sight.inputs));
+            Trial::Plan => {
+                let (chore, launch) = (chore(epoch), epoch.launch.clone());
                 let peer = self.peers(epoch).pop();
-                let attempt = async move {
-                    if let Trial::List { source, tasks, digest } = trial {
-                        let found = witness.try_listing(source).await?;
-                        (found.digest == digest || found.tasks > tasks).then_some(())?;
-                    }
-                    witness.try_plan(chore, launch, peer).await
-                };
-                self.spawn(async move { Event::Tried(id, attempt.await) });
+                self.spawn(async move {
+                    Event::Tried(id, witness.try_plan(chore, &launch, peer).await)
+                });
             }
             Trial::Send { .. } => {
                 let peer = self.peers(epoch).pop();

@@ -221,10 +221,7 @@ pub enum Ending {
 
 impl membership::Ending for Ending {
     fn is_failure(&self) -> bool {
-        matches!(
-            self,
-            Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. } | Halt::Disputed { .. })
-        )
+        matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. }))
     }
 }
 

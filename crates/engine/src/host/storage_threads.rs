@@ -1,8 +1,9 @@
 //! The host's file calls. Each kind has a thread, which may hang without harm to the others.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     io::{self, Write},
+    net::SocketAddr,
     path::Path,
     sync::Arc,
 };
@@ -44,9 +45,8 @@ use crate::{
     date::unix_ms,
     errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     launch::{
-        Disputed, Outset, Unchecked, Unpublished, is_needless,
-        overwrite::Unconfirmed,
-        panel::{Finding, Objection},
+        Disputed, Outset, Unchecked, Unpublished, agreement::Objection, is_needless, look::Outcome,
+        overwrite::Unconfirmed, peers::Peer,
     },
     state::{
         commit_log::CommitLog,
@@ -253,10 +253,10 @@ impl LogClient {
     }
 
     /// Starts to answer other hosts' questions, and to ask them.
-    pub fn start_witness(&mut self, endpoint: Endpoint) -> Arc<Witness> {
+    pub fn start_witness(&mut self, endpoint: Endpoint, address: SocketAddr) -> Arc<Witness> {
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
         let planner = Planner { workload, reap_lock, overwritable: self.overwritable.clone() };
-        let witness = Witness::start(endpoint, self.me, self.anchor.clone(), planner);
+        let witness = Witness::start(endpoint, (self.me, address), self.anchor.clone(), planner);
         Arc::clone(self.witness.insert(witness))
     }
 
@@ -429,38 +429,46 @@ impl LogClient {
         has_returned
     }
 
-    /// Plans a launch. The hosts that are outvoted on the plan are left out of the view.
+    /// Plans a launch. The hosts that lack something for it are left out of the view.
     fn prepare(&self, view: &mut View) -> Result<Launch> {
         let witness = self.witness.as_ref().expect("a host listens before it proposes");
         let me = view.hosts.iter().find(|host| host.id == self.me).expect("it is in its view");
         let overwritable = *self.overwritable.lock();
         let overwrites = overwritable.filter(|_| self.may_overwrite());
-        let mut hosts = Vec::from_iter(view.hosts.iter().map(|host| (host.address, host.mounts)));
+        let members = view.hosts.iter().map(|it| (it.address, it.mounts, false));
+        let mut hosts = Vec::from_iter(
+            members.chain(view.excluded.iter().map(|it| (it.address, it.mounts, true))),
+        );
         let roster = self.placement.as_ref().map_or(&[][..], |it| &it.roster);
         let named = roster.len().max(1);
-        if overwrites.is_some() && 2 * hosts.len() <= named {
+        if overwrites.is_some() && 2 * view.hosts.len() <= named {
             // It takes most hosts to discard, so ask those too that have left the launch to this one.
-            let known = BTreeMap::from_iter(hosts);
-            hosts = roster.iter().map(|&it| (it, *known.get(&it).unwrap_or(&me.mounts))).collect();
+            let known = BTreeSet::from_iter(hosts.iter().map(|&(address, ..)| address));
+            hosts.extend(
+                roster.iter().filter(|it| !known.contains(it)).map(|&it| (it, me.mounts, false)),
+            );
         }
+        let others = hosts.into_iter().filter(|&(address, ..)| address != me.address);
+        let others =
+            others.map(|(address, mounts, is_excluded)| Peer { address, mounts, is_excluded });
         let started = view.hosts.len() + view.excluded.len();
         let outset =
             Outset { records: self.epoch_log.records(), overwrites, hosts: (started, named) };
-        let (launch, dissenters) =
-            witness.with_panel(me.address, hosts, |workload, state, panel| {
+        let (launch, unfit) =
+            witness.with_peers(me.mounts, others.collect(), |workload, state, peers| {
                 let (entered, epoch) = (Arc::clone(&self.entered), view.epoch);
                 let (log, began) = (CommitLog::anchored(state, "planner"), Instant::now());
                 // A host that has been cut off hears of no epoch, and this thread is the log's only reader.
-                panel.is_overtaken = Box::new(move || {
+                peers.is_overtaken = Box::new(move || {
                     *entered.lock() >= epoch
                         || began.elapsed() > OVERDUE
                             && log.has_epoch_after(outset.records).unwrap_or(false)
                 });
-                panel.looking_since = Arc::clone(&self.planning_since);
-                (workload.prepare(state, outset, panel), std::mem::take(&mut panel.dissenters))
+                peers.planning_since = Arc::clone(&self.planning_since);
+                (workload.prepare(state, outset, peers), std::mem::take(&mut peers.unfit))
             });
         let launch = launch?;
-        for (address, reason) in dissenters {
+        for (address, reason) in unfit {
             if let Some(host) = view.hosts.extract_if(.., |host| host.address == address).last() {
                 view.excluded.push(Exclusion::for_plan(&host, reason));
             }
@@ -468,11 +476,11 @@ impl LogClient {
         Ok(launch)
     }
 
-    /// Another host gets to plan, unless the refusal is that of most.
+    /// Another host gets to plan, unless the others that were asked cannot launch either.
     fn weigh_refusal(&self, refusal: Error) -> Reply<LoggedEpoch, Ending> {
         match refusal.downcast_ref() {
-            Some(Objection::Outvoted(why)) => {
-                return Reply::Outvoted(failure(&refusal), why.clone());
+            Some(Objection::Unfit(why)) => {
+                return Reply::Unfit(failure(&refusal), why.clone());
             }
             // Each host then checks for itself that the finished job is its own.
             Some(_) if is_needless(&refusal) => return Reply::Refused(Ending::Complete),
@@ -486,7 +494,7 @@ impl LogClient {
         let refusal = self.check_log_mount().err().unwrap_or(refusal);
         let reason = format!("it cannot plan the job, and another host can: {refusal:#}");
         // An error that may pass, such as a full disk, says nothing about the host.
-        let is_setup = wrong_mount_in(&refusal).is_some() || Finding::of(Err(&refusal)).is_some();
+        let is_setup = wrong_mount_in(&refusal).is_some() || Outcome::of_error(&refusal).is_some();
         Reply::CannotLaunch(failure(&refusal), is_setup.then_some(reason))
     }
 

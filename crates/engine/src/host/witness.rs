@@ -2,9 +2,10 @@
 //!
 //! An error of storage may come of a bad mount, or of a full disk, and a hang of a bad mount or a slow
 //! server. Only the mount is the host's fault, so it asks a *witness* to try the same. A witness is
-//! also the other end of a trial, and sits on the [`Panel`] of a host that plans.
+//! also the other end of a trial, and [looks](crate::launch::look) at a launch for the host that plans or leads it.
 
 use std::{
+    collections::BTreeSet,
     ffi::OsStr,
     io::{self, ErrorKind},
     net::SocketAddr,
@@ -13,7 +14,6 @@ use std::{
     time::Duration,
 };
 
-use logstep_api::Setting;
 use logstep_collective::view::{Epoch, HostId, Mounts};
 use logstep_io::{
     fs::{self, File},
@@ -22,22 +22,23 @@ use logstep_io::{
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
-use logstep_protocol::{coverage::Coverage, probation::TRIAL_BYTES, saved::listing::Totals};
+use logstep_protocol::{message::record::Launch, probation::TRIAL_BYTES};
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
     storage::{Folder, Purpose, refresh, sync_dir},
 };
 use logstep_timing::{OVERDUE, SECOND_OPINION};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::{Workload, detached::detached, peers::is_refusal, supervisor::ReapLock};
 use crate::{
     launch::{
-        count::Count,
-        panel::{Answers, Finding, Panel, Question},
+        look::{Look, Outcome, Question},
+        peers::{Answers, Peer, Peers},
     },
+    names::{self, Name},
     state::files,
 };
 
@@ -51,9 +52,14 @@ const TRIES: usize = 16;
 pub(super) struct Witness {
     endpoint: Endpoint,
     me: HostId,
+    address: SocketAddr,
     state: Anchor,
     planner: Planner,
     questions: UnboundedSender<(SocketAddr, Question, Answers)>,
+    /// The running launch that this host was last asked to look at, and whether it has got to the end.
+    last_look: Mutex<Option<(u64, bool)>>,
+    /// Some inputs that it lacked in its last trial.
+    lacked: Mutex<Vec<Name>>,
 }
 
 /// What a host needs to plan the job.
@@ -92,9 +98,8 @@ enum Trouble {
     Hang,
 }
 
-/// What has come of asking a host to count the inputs.
-pub(super) enum Counted {
-    Found(Count),
+/// Why a host has not answered.
+pub(super) enum Unanswered {
     /// It is not running this command.
     Gone,
     Unknown,
@@ -109,16 +114,30 @@ enum Request {
     Try(Chore),
     /// Answer whether these files can be read.
     Read(Vec<PathBuf>),
-    /// Answer with a finding, if any.
-    Find(Question),
-    /// Answer with a count of the inputs, if these are the options that name them.
-    Count(Vec<Setting>),
+    /// Answer with a look, if any.
+    Look(Question),
+    /// Answer with those of these inputs that are not there. A cache may hide a new one for a while.
+    Lacks { names: Vec<Name>, may_be_new: bool },
 }
 
 impl Witness {
-    pub fn start(endpoint: Endpoint, me: HostId, state: Anchor, planner: Planner) -> Arc<Self> {
+    pub fn start(
+        endpoint: Endpoint,
+        (me, address): (HostId, SocketAddr),
+        state: Anchor,
+        planner: Planner,
+    ) -> Arc<Self> {
         let (questions, mut queue) = unbounded_channel();
-        let witness = Arc::new(Self { endpoint, me, state, planner, questions });
+        let witness = Arc::new(Self {
+            endpoint,
+            me,
+            address,
+            state,
+            planner,
+            questions,
+            last_look: Mutex::default(),
+            lacked: Mutex::default(),
+        });
         let serving = Arc::clone(&witness);
         task::spawn(async move {
             loop {
@@ -129,7 +148,7 @@ impl Witness {
                     Some((peer, question, answers)) = queue.recv() => {
                         let witness = Arc::clone(&serving);
                         task::spawn(async move {
-                            drop(answers.send((peer, witness.ask(peer, question).await)));
+                            drop(answers.send((peer, witness.ask(peer, question).await.ok())));
                         });
                     }
                 }
@@ -138,18 +157,29 @@ impl Witness {
         witness
     }
 
-    /// Runs the job's planning with a panel of `hosts`, of which this one is `me`. It blocks.
-    pub fn with_panel<T>(
+    /// Runs the job's planning, in which it may ask the `others`. This host has these `mounts`. It blocks.
+    pub fn with_peers<T>(
         &self,
-        me: SocketAddr,
-        hosts: Vec<(SocketAddr, Mounts)>,
-        plan: impl FnOnce(&dyn Workload, &Anchor, &mut Panel) -> T,
+        mounts: Mounts,
+        others: Vec<Peer>,
+        plan: impl FnOnce(&dyn Workload, &Anchor, &mut Peers) -> T,
     ) -> T {
         let Planner { workload, reap_lock, .. } = &self.planner;
         let ask = &|peer, question, answers| drop(self.questions.send((peer, question, answers)));
         let patience = workload.options().suspect_after.max(2 * OVERDUE);
-        let mut panel = Panel::new(me, hosts, ask, patience);
-        reap_lock.hold(|| plan(&**workload, &self.state, &mut panel))
+        let mut peers = Peers { others, ask, patience, ..Peers::none(self.address) };
+        peers.me.mounts = mounts;
+        reap_lock.hold(|| plan(&**workload, &self.state, &mut peers))
+    }
+
+    /// The state folder, as this host first found it.
+    pub fn state(&self) -> &Anchor {
+        &self.state
+    }
+
+    /// Whether this host has told the leader all that it finds for a `launch`, if it has been asked.
+    pub fn has_looked_at(&self, launch: u64) -> Option<bool> {
+        self.last_look.lock().filter(|&(last, _)| last == launch).map(|(_, is_whole)| is_whole)
     }
 
     /// Compares this host with its `peers` by a chore. A shared file that it has `missed` counts even
@@ -235,35 +265,32 @@ impl Witness {
         timeout(SECOND_OPINION, detached(attempt)).await.ok()?.ok()
     }
 
-    /// How long a chore takes, if it works and this host then plans the job as `launch` did. If it finds
-    /// more than that one's `inputs`, they may have been added since, and it must plan as `peer` does now.
+    /// How long a chore takes, if it works and this host then has all of the inputs of `launch` that a `peer`
+    /// still has. If files have come or gone since, it need not plan as the launch did.
     pub async fn try_plan(
         self: Arc<Self>,
         chore: Chore,
-        (launch, inputs): (u64, Coverage),
+        launch: &Launch,
         peer: Option<SocketAddr>,
     ) -> Option<Duration> {
         let took = self.try_chore(chore).await?.ok()?;
-        let witness = Arc::clone(&self);
-        let plan = move || {
-            let Planner { workload, reap_lock, .. } = &witness.planner;
-            reap_lock.hold(|| workload.plans_alike(&witness.state, launch))
+        let lacks_none = async |names: Vec<Name>| {
+            let lacked = match names.is_empty() {
+                true => names,
+                false => self.found_only_by(peer?, self.address, names).await.ok()?,
+            };
+            let lacks_none = lacked.is_empty();
+            *self.lacked.lock() = lacked;
+            lacks_none.then_some(())
         };
-        if detached(plan).await.ok()?.ok()? {
-            return Some(took);
-        }
-        let (witness, began) = (Arc::clone(&self), Instant::now());
-        let own = detached(move || witness.find(&Question::Plan(launch))).await.ok()?;
-        let own = own.filter(|own| own.inputs().exceeds(&inputs))?;
-        let patience = 3 * began.elapsed() + SECOND_OPINION;
-        let theirs = timeout(patience, self.ask(peer?, Question::Plan(launch))).await.ok()??;
-        (theirs == own).then_some(took)
-    }
-
-    /// What this host finds in a source, unless it cannot list it.
-    pub async fn try_listing(&self, source: u32) -> Option<Totals> {
-        let Planner { workload, reap_lock, .. } = self.planner.clone();
-        detached(move || reap_lock.hold(|| workload.list_source(source))).await.ok()?.ok()
+        // A whole rack may be on trial, so it looks at all only once it has what it lacked last time.
+        let lacked = self.lacked.lock().clone();
+        lacks_none(lacked).await?;
+        let (witness, question) = (Arc::clone(&self), Question::about(launch, true));
+        let look = detached(move || witness.look(&question)).await.ok()??;
+        lacks_none(look.names.less.names.clone()).await?;
+        let can_plan = matches!(look.outcome, Some(Outcome::Plan(_)));
+        (look.confirms(&launch.sight) || can_plan && look.names.differs()).then_some(took)
     }
 
     /// How long it takes to send [`TRIAL_BYTES`] to a peer and back, unless that fails.
@@ -281,27 +308,47 @@ impl Witness {
         timeout(SECOND_OPINION, exchange).await.ok()?.ok()
     }
 
-    /// Counts the inputs that these options name, on this host. It cannot dial itself.
-    pub async fn count_here(&self, input_options: Vec<Setting>) -> Counted {
-        let Planner { workload, reap_lock, .. } = self.planner.clone();
-        match detached(move || reap_lock.hold(|| workload.count(&input_options))).await {
-            Ok(count) => count.map_or(Counted::Gone, Counted::Found),
-            Err(_) => Counted::Unknown,
-        }
+    /// Has a host look, which may be this one.
+    pub async fn ask(
+        self: &Arc<Self>,
+        host: SocketAddr,
+        question: Question,
+    ) -> Result<Look, Unanswered> {
+        self.request::<Option<Look>>(host, Request::Look(question)).await?.ok_or(Unanswered::Gone)
     }
 
-    /// Has another host count them.
-    pub async fn count(&self, host: SocketAddr, input_options: Vec<Setting>) -> Counted {
-        let (_sender, mut receiver) = match self.call(host, &Request::Count(input_options)).await {
-            Ok(link) => link,
-            Err(error) if is_refusal(&error) => return Counted::Gone,
-            Err(_) => return Counted::Unknown,
+    /// Those of the inputs that a `finder` has found which a `control` lacks. Files may come and go, so the
+    /// finder must still have them afterwards.
+    pub async fn found_only_by(
+        self: &Arc<Self>,
+        finder: SocketAddr,
+        control: SocketAddr,
+        names: Vec<Name>,
+    ) -> Result<Vec<Name>, Unanswered> {
+        let mut lacking: Vec<Name> =
+            self.request(control, Request::Lacks { names, may_be_new: true }).await?;
+        let again = Request::Lacks { names: lacking.clone(), may_be_new: false };
+        let gone = BTreeSet::from_iter(self.request::<Vec<Name>>(finder, again).await?);
+        lacking.retain(|name| !gone.contains(name));
+        Ok(lacking)
+    }
+
+    async fn request<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        host: SocketAddr,
+        request: Request,
+    ) -> Result<T, Unanswered> {
+        // A host cannot dial itself.
+        let answer = if host == self.address {
+            Arc::clone(self).serve(request).await
+        } else {
+            match self.call(host, &request).await {
+                Ok((_sender, mut receiver)) => receiver.recv().await.ok().map(|it| it.to_vec()),
+                Err(error) if is_refusal(&error) => return Err(Unanswered::Gone),
+                Err(_) => None,
+            }
         };
-        match receiver.recv().await.map(|answer| postcard::from_bytes(&answer)) {
-            Ok(Ok(Some(count))) => Counted::Found(count),
-            Ok(Ok(None)) => Counted::Gone,
-            _ => Counted::Unknown,
-        }
+        answer.and_then(|answer| postcard::from_bytes(&answer).ok()).ok_or(Unanswered::Unknown)
     }
 
     async fn call(
@@ -316,40 +363,50 @@ impl Witness {
         Ok((sender, receiver))
     }
 
-    async fn ask(&self, peer: SocketAddr, question: Question) -> Option<Finding> {
-        let (_sender, mut receiver) = self.call(peer, &Request::Find(question)).await.ok()?;
-        postcard::from_bytes(&receiver.recv().await.ok()?).ok()?
-    }
-
     async fn answer(self: Arc<Self>, link: Link) -> Option<()> {
         let (mut sender, mut receiver) = link.split(TRIAL_BYTES);
         let request = timeout(SECOND_OPINION, receiver.recv()).await.ok()?.ok()?;
-        let answer = match postcard::from_bytes(&request).ok()? {
+        match postcard::from_bytes(&request).ok()? {
             Request::Echo => loop {
                 let block = timeout(SECOND_OPINION, receiver.recv()).await.ok()?.ok()?;
                 sender.send(&block).await.ok()?;
             },
+            request => sender.send(&self.serve(request).await?).await.ok(),
+        }
+    }
+
+    /// Gives the answer to a request that has just one.
+    async fn serve(self: Arc<Self>, request: Request) -> Option<Vec<u8>> {
+        let answer = match request {
+            Request::Echo => return None,
             Request::Try(chore) => postcard::to_stdvec(&self.try_chore(chore).await?.is_ok()),
             Request::Read(files) => {
                 let read = move || files.iter().all(|file| insist(|| read_a_byte(file)).is_ok());
                 postcard::to_stdvec(&detached(read).await.ok()?)
             }
-            Request::Find(question) => {
-                postcard::to_stdvec(&detached(move || self.find(&question)).await.ok()?)
+            Request::Look(question) => {
+                let note = |is_whole| {
+                    if let Question::Running { launch, .. } = question {
+                        *self.last_look.lock() = Some((launch, is_whole));
+                    }
+                };
+                note(false);
+                let (witness, asked) = (Arc::clone(&self), question.clone());
+                let look = detached(move || witness.look(&asked)).await.ok()?;
+                note(look.as_ref().is_some_and(|it| it.names.is_whole));
+                postcard::to_stdvec(&look)
             }
-            Request::Count(options) => postcard::to_stdvec(&match self.count_here(options).await {
-                Counted::Found(count) => Some(count),
-                Counted::Gone => None,
-                Counted::Unknown => return None,
-            }),
+            Request::Lacks { names, may_be_new } => postcard::to_stdvec(
+                &detached(move || names::absent(names, may_be_new)).await.ok()?.ok()?,
+            ),
         };
-        sender.send(&answer.ok()?).await.ok()
+        answer.ok()
     }
 
-    fn find(&self, question: &Question) -> Option<Finding> {
+    fn look(&self, question: &Question) -> Option<Look> {
         let Planner { workload, reap_lock, overwritable } = &self.planner;
         match question {
-            Question::Launch { overwrites: Some(it), .. } if Some(*it) != *overwritable.lock() => {
+            Question::Draft { overwrites: Some(it), .. } if Some(*it) != *overwritable.lock() => {
                 None
             }
             _ => reap_lock.hold(|| workload.answer(&self.state, question)),

@@ -10,9 +10,9 @@ use logstep_store::{anchor::Anchor, run::Traffic};
 
 use super::{
     command::check_is_same_job,
-    count, edits,
+    edits,
     edits::Work,
-    is_seen,
+    look::is_seen,
     planned::{Planned, complete, plan},
     rerun,
     rerun::{Errand, Look, Tick},
@@ -20,8 +20,9 @@ use super::{
 };
 use crate::{
     JobSpec,
-    errors::outlast_trouble,
+    errors::{is_not_found, outlast_trouble},
     listing::checks::{self},
+    names::{self, file::Reader},
     output::{self, Fate, Whereabouts},
     panics, shared,
     state::{
@@ -101,22 +102,27 @@ pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Resu
 }
 
 /// Refuses any input that is new or edited since a finished `launch`. What keeps this host from planning
-/// or listing may be a new input too, so it then counts them.
+/// or listing may be a new input too, so it then compares their names.
 fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
     if let Some(sources) = check_visible_plan(spec, launch)?
         && check_visible_items(spec, &sources, tick)?
     {
         return Ok(());
     }
-    let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
     // A host that cannot see the job's own files has nothing to compare.
-    let (Ok(planned), Ok(Some(saved))) = (
-        plans::read_dependencies(state, launch.id),
-        commit_log.count().and_then(|records| commit_log.ledger(records)),
-    ) else {
+    let Ok(Some(frozen)) = Reader::open(&Anchor::new(&spec.state), launch.id) else {
         return Ok(());
     };
-    count::check_all_were_read(spec, &planned.inputs, &saved)
+    let more = outlast_trouble(|| match names::compare(&*spec.job, launch.names, Some(&frozen)) {
+        (found, Err(error))
+            if found.more.is_empty() && !found.is_whole && !is_not_found(&error) =>
+        {
+            Err(error)
+        }
+        (found, _) => Ok(found.more),
+    })?;
+    ensure!(more.is_empty(), "there are inputs that the job has not read: {more}");
+    Ok(())
 }
 
 /// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,

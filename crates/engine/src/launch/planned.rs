@@ -9,7 +9,6 @@ use std::{
 use anyhow::{Context, Result, bail};
 use logstep_api::{Checksum, FileStamp, Input, Plan};
 use logstep_protocol::{
-    coverage::Coverage,
     message::record::{SharedFile, Sight},
     saved::ledger::Ledger,
     shape::Shape,
@@ -73,15 +72,7 @@ impl Planned {
             out.display(),
             discard.map(|it| format!(", discarding {}", it.account)).unwrap_or_default()
         );
-        Ok(Sight { digest: xxh3_64(&postcard::to_stdvec(&all)?), inputs: self.coverage(), summary })
-    }
-
-    pub(super) fn coverage(&self) -> Coverage {
-        let inputs = &self.dependencies.inputs;
-        let (count, bytes) = (inputs.len() as u64, self.dependencies.input_bytes(&[]));
-        let mut coverage = Coverage { count, bytes, ..Coverage::default() };
-        inputs.iter().for_each(|input| coverage.folders.add(Path::new(&input.name)));
-        coverage
+        Ok(Sight { digest: xxh3_64(&postcard::to_stdvec(&all)?), summary })
     }
 
     /// Gives the saved work that this plan can go on from once the tasks in `discards` are given

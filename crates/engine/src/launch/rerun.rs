@@ -32,13 +32,12 @@ use logstep_io::{
     thread,
     time::Instant,
 };
-use logstep_protocol::ballot::MOST_ENVOYS;
 use logstep_store::storage::{refresh, replace};
 use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, ROUND, SECOND_OPINION, VERDICT_LIFE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Disputed;
+use super::{Disputed, peers::TABLES};
 use crate::{
     errors::{is_not_found, system_errors},
     report,
@@ -212,7 +211,7 @@ impl Pass {
         // Later rounds of either kind keep the place that the first has taken.
         let placed = table.join("placed");
         take_ticking_turn(folder, self.host, tick, |tick| {
-            if !fs::try_exists(&placed).unwrap_or(true) && (0..MOST_ENVOYS).all(is_taken) {
+            if !fs::try_exists(&placed).unwrap_or(true) && (0..TABLES).all(is_taken) {
                 return Ok(());
             }
             let _ = fs::create_dir_all(&table).and_then(|()| fs::File::create_new(&placed));
@@ -474,7 +473,7 @@ mod tests {
     #[test]
     fn a_pass_gets_one_more_look_for_each_of_the_first_few_sets_of_mounts() {
         let state = tempfile::tempdir().unwrap();
-        for (sets, expected) in [(1, 1), (3, 3), (50, MOST_ENVOYS as u32), (1, 1)] {
+        for (sets, expected) in [(1, 1), (3, 3), (50, TABLES as u32), (1, 1)] {
             let take = |host| check_once(state.path(), CHECK, host, || Ok(())).unwrap();
             let passes = parallel::each(0..51, take).into_iter().flatten();
             let passes = Vec::from_iter(passes.map(|pass| Pass { is_earlier: false, ..pass }));

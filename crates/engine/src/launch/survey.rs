@@ -8,7 +8,6 @@ use logstep_protocol::message::record::{FolderMark, OldOutput, Sight};
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
 use super::{
-    count, disputes,
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
     overwrite::{Discard, History},
@@ -17,18 +16,16 @@ use super::{
 };
 use crate::{
     JobSpec,
-    errors::system_errors,
     listing::checks::{self, Preview, Size},
     output::{self, Whereabouts},
     state::{
         cleanup,
         commit_log::CommitLog,
-        refusal::{Unfit, listed, refuse, with_inputs},
+        refusal::{listed, refuse},
     },
 };
 
 /// Why no launch is needed, if `--overwrite` saw a change at its first look that planning does not.
-/// Hosts vote on it as on any refusal.
 const NOTHING_TO_OVERWRITE: &str = "the job is finished, and nothing has changed";
 
 /// What a host would launch.
@@ -43,6 +40,8 @@ pub(super) struct Survey {
     /// See [`out_folder`].
     pub out: PathBuf,
     pub preview: Preview,
+    /// What hosts compare of all this.
+    pub sight: Sight,
 }
 
 /// Whether an error of [`prepare`] says only that the job is complete as it is.
@@ -56,7 +55,7 @@ pub(super) fn survey(
     anchor: &Anchor,
     records: u64,
     may_overwrite: bool,
-) -> Result<(Survey, Sight)> {
+) -> Result<Survey> {
     let JobSpec { output, state, .. } = spec;
     // In a folder that is not the shared one, the log would seem empty.
     anchor.find(state)?;
@@ -76,13 +75,7 @@ pub(super) fn survey(
         anchor.find(&state.join("log"))?;
         Err(refusal)
     })?;
-    let mut planned = plan(spec).map_err(|why| {
-        // The census would come too late for work that hosts which lack a mount have discarded.
-        match may_overwrite && system_errors(&why).next().is_none() {
-            true => Unfit { why, inputs: count::take(&*spec.job).0 }.into(),
-            false => why,
-        }
-    })?;
+    let mut planned = plan(spec)?;
     let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
     let mut discard = discard.transpose()?.flatten();
     if history.finished.is_some() && discard.is_none() {
@@ -95,9 +88,7 @@ pub(super) fn survey(
     safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
     let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let out = out_folder(output, anchor)?;
-    let inputs = planned.coverage();
-    let count_inputs = |refusal| with_inputs(refusal, &inputs);
-    let saved = planned.resume(spec, &history, &discards).map_err(count_inputs)?;
+    let saved = planned.resume(spec, &history, &discards)?;
     let drops_work = discard.is_some() || planned.drops_parts;
     safeguards::await_stillness(spec, &history, &planned, drops_work)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
@@ -111,13 +102,10 @@ pub(super) fn survey(
     let Planned { plan, dependencies, shared, .. } = &planned;
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
-        sources => {
-            checks::preview(&*spec.job, sources, saved.as_ref(), state).map_err(count_inputs)?
-        }
+        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
     };
-    disputes::check_claims(spec, anchor, &plan.sources, &commit_log.claims(records)?)?;
     let sight = planned.sight(spec, &out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
     let (replaces, last_mark) = (history.old_output, history.state_mark);
-    Ok((Survey { planned, discard, replaces, last_mark, sealed, out, preview }, sight))
+    Ok(Survey { planned, discard, replaces, last_mark, sealed, out, preview, sight })
 }

@@ -11,10 +11,7 @@ use std::{
 
 use anyhow::{Error, Result};
 use logstep_api::{Item, Job, Source};
-use logstep_protocol::{
-    coverage::Coverage,
-    saved::listing::{Expected, Listing, Totals},
-};
+use logstep_protocol::saved::listing::{Expected, Listing, Totals};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -24,7 +21,7 @@ use super::{
 };
 use crate::{
     errors::{is_not_found, system_errors},
-    state::refusal::{refusal, refuse, with_inputs},
+    state::refusal::{refusal, refuse},
 };
 
 /// So many files of a source are named.
@@ -89,9 +86,7 @@ pub fn list_checked(
         if change.is_some() { Ok(()) } else { add(new.0, new.1) }
     });
     if let Some(change) = change.or_else(|| totals.as_ref().ok().and_then(|_| compare(None))) {
-        let has_grown = totals.is_ok_and(|it| it.exceeds(&listing.totals));
-        let growth = Coverage { count: has_grown.into(), ..Coverage::default() };
-        return Err(with_inputs(refusal(state, vec![change]), &growth));
+        return Err(refusal(state, vec![change]));
     }
     let totals = totals?;
     match (damage, passed_over) {

@@ -36,7 +36,6 @@ pub struct Writer {
     taken: u64,
     page: Page,
     directory: Directory,
-    compressor: Compressor,
 }
 
 /// Reads one listing, a page at a time.
@@ -48,9 +47,7 @@ pub struct Pages {
 impl Writer {
     /// For a file that already has so many bytes.
     pub fn after(taken: u64) -> Self {
-        // The level that the crate calls fastest is 0, which does not compress.
-        let compressor = Compressor::new(CompressionLvl::new(1).unwrap_or_default());
-        Self { bytes: Vec::new(), taken, page: Vec::new(), directory: Vec::new(), compressor }
+        Self { bytes: Vec::new(), taken, page: Vec::new(), directory: Vec::new() }
     }
 
     /// Adds the next item of a listing.
@@ -82,10 +79,8 @@ impl Writer {
 
     fn end_page(&mut self) -> Result<()> {
         let Some(first) = self.page.first().map(|(tasks, _)| tasks.start) else { return Ok(()) };
-        let plain = stored::encode(&std::mem::take(&mut self.page))?;
-        let mut packed = vec![0; self.compressor.deflate_compress_bound(plain.len())];
-        let size = self.compressor.deflate_compress(&plain, &mut packed)?;
-        let page = self.append(&postcard::to_stdvec(&(plain.len(), &packed[..size]))?);
+        let page = pack(&stored::encode(&std::mem::take(&mut self.page))?)?;
+        let page = self.append(&page);
         self.directory.push((first, page));
         Ok(())
     }
@@ -134,12 +129,25 @@ fn read_directory(file: &Reader, listing: &Listing) -> Result<Directory> {
 }
 
 fn read_page(file: &Reader, extent: Extent) -> Result<Page> {
-    let bytes = file.read(extent).map_err(unreadable)?;
-    let (size, packed): (usize, &[u8]) = postcard::from_bytes(&bytes)?;
+    stored::decode(&unpack(&file.read(extent).map_err(unreadable)?)?)
+}
+
+/// Compresses a page.
+pub fn pack(plain: &[u8]) -> Result<Vec<u8>> {
+    // The level that the crate calls fastest is 0, which does not compress.
+    let mut compressor = Compressor::new(CompressionLvl::new(1).unwrap_or_default());
+    let mut packed = vec![0; compressor.deflate_compress_bound(plain.len())];
+    let size = compressor.deflate_compress(plain, &mut packed)?;
+    Ok(postcard::to_stdvec(&(plain.len(), &packed[..size]))?)
+}
+
+/// The reverse.
+pub fn unpack(bytes: &[u8]) -> Result<Vec<u8>> {
+    let (size, packed): (usize, &[u8]) = postcard::from_bytes(bytes)?;
     ensure!(size <= MAX_PAGE_BYTES, "a page of a listing is malformed");
     let mut plain = vec![0; size];
     Decompressor::new().deflate_decompress(packed, &mut plain)?;
-    stored::decode(&plain)
+    Ok(plain)
 }
 
 /// Each of several things, or else the error that came in their place.

@@ -16,7 +16,7 @@ use super::{
     runtime::{JobRuntime, RuntimeSlot},
 };
 use crate::{
-    errors::{outlast_trouble, wrong_mount_in},
+    errors::wrong_mount_in,
     listing::{changes, pages::Writer},
 };
 
@@ -53,11 +53,10 @@ impl Lister {
             let review =
                 || list(&batch, launch, (batch.id, &mut Writer::after(0)), |_| Ok(()), runtime);
             let listings = match batch.is_review {
-                true if batch.is_for_envoy => outlast_trouble(review),
                 true => review(),
                 false => list_durably(&batch, launch, &idle, runtime),
             };
-            // That says nothing of the inputs, and must not outvote a sound host. It has raised the
+            // That says nothing of the inputs, and must not count against a sound host. It has raised the
             // alarm, so this host is about to leave the view.
             let is_wrong_mount = listings.as_ref().is_err_and(|it| wrong_mount_in(it).is_some());
             if is_wrong_mount && node_state.uplink.has_company {
@@ -147,7 +146,6 @@ fn list(
             source,
             source_digest,
             lone_lister: None,
-            mounts: Vec::new(),
             launch,
             batch: id,
             directory,

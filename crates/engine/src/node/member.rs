@@ -280,7 +280,7 @@ impl Member<'_> {
             step: self.steps.take().map(Answers::one),
             listed: self.lister.take_results(),
             fullest,
-            is_checking_plan: node_state.uplink.host_status().is_checking_plan,
+
             evidence,
             stop: node_state.uplink.is_stopping(),
             leavers,

@@ -19,6 +19,7 @@ use tokio::sync::SetOnce;
 use super::{node_state::NodeState, pack::Pack};
 use crate::{
     host::messages::{Loaded, ToHost},
+    names::file::OnDemand,
     output::linked::Linker,
     state::{
         files::{self, Folders},
@@ -162,6 +163,8 @@ impl JobRuntime {
             sources,
             shared_crcs: crcs,
         });
+        let names = OnDemand::new(files.anchor.clone(), runtime.plan.launch);
+        runtime.job().use_names(Arc::new(names));
         runtime.node_context.set_items(node_state.items.clone());
         runtime.node_context.set_trust(node_state.spec.options.trust());
         runtime.node_context.set_places(runtime.plan.places.clone());

@@ -8,7 +8,6 @@ use std::{
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_protocol::{
-    dispute::Claim,
     message::record::{BadTasks, Halt, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
     snapshot::Recovery,
@@ -137,14 +136,6 @@ impl CommitLog {
             }
         }
         Ok(false)
-    }
-
-    /// The claims that have ended the launch, if that is the last of the first `records`.
-    pub fn claims(&self, records: u64) -> Result<Vec<Claim>> {
-        Ok(match self.backwards(records).next().transpose()? {
-            Some(Record::Halt(Halt::Disputed { claims, .. })) => claims,
-            _ => Vec::new(),
-        })
     }
 
     /// The tasks that have failed for good since the last phase among the first `records`.

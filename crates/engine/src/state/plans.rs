@@ -186,7 +186,7 @@ impl AsRef<[u8]> for Section {
     }
 }
 
-pub(super) fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
+pub fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
     state.join(format!("plans/{launch:016x}.{extension}"))
 }
 

@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result};
-use logstep_protocol::coverage::Coverage;
 
 /// Differences that a refusal spells out.
 const SHOWN: usize = 5;
@@ -19,17 +18,6 @@ const SHOWN: usize = 5;
 struct Changed {
     state: PathBuf,
     differences: Vec<String>,
-    /// See [`inputs_in`].
-    inputs: Coverage,
-}
-
-/// Any other refusal, by a host that has found some inputs all the same.
-#[derive(Debug, thiserror::Error)]
-#[error("{why:#}")]
-pub struct Unfit {
-    pub why: Error,
-    /// See [`inputs_in`].
-    pub inputs: Coverage,
 }
 
 /// Fails unless there are no differences.
@@ -38,20 +26,7 @@ pub fn refuse(state: &Path, differences: Vec<String>) -> Result<()> {
 }
 
 pub fn refusal(state: &Path, differences: Vec<String>) -> Error {
-    Changed { state: state.to_owned(), differences, inputs: Coverage::default() }.into()
-}
-
-/// Adds to a refusal's inputs. Any other failure stays as it is.
-pub fn with_inputs(mut error: Error, inputs: &Coverage) -> Error {
-    error.downcast_mut::<Changed>().into_iter().for_each(|changed| changed.inputs.add(inputs));
-    error
-}
-
-/// The inputs that the host that refuses has found, so that hosts which lack a mount cannot outvote it.
-/// A source that has more than its last listing counts as one more.
-pub fn inputs_in(error: &Error) -> Coverage {
-    let changed = error.downcast_ref::<Changed>().map(|it| it.inputs);
-    changed.or(error.downcast_ref::<Unfit>().map(|it| it.inputs)).unwrap_or_default()
+    Changed { state: state.to_owned(), differences }.into()
 }
 
 /// The differences for which a check has refused. Any other failure stays one.

@@ -15,14 +15,15 @@ mod work;
 use std::{
     fmt,
     path::{Path, PathBuf},
+    sync::Arc,
     sync::{Mutex, OnceLock, PoisonError},
 };
 
 use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
-    Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Proportions, Result, Setting, Source,
-    Stage, TaskId, WrittenPart,
+    Context, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions, Result,
+    Setting, Source, Stage, TaskId, WrittenPart,
 };
 
 use self::{
@@ -43,7 +44,7 @@ use crate::{
     grid::Regions,
     index::{self, Dictionary},
     pileup,
-    sheet::{self, Folders, Format, Lane},
+    sheet::{self, Folders, Format, Lane, Sheet},
     sieve::RegionReads,
     slice::Slice,
     study::Study,
@@ -231,8 +232,12 @@ impl Job for Campaign {
         items.with_context(|| self.sheet.display().to_string())?.into_iter().try_for_each(add)
     }
 
-    fn find_inputs(&self, found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
-        plan::find_inputs(&self.reference, &self.sheet, &self.options, found)
+    fn find_inputs(&self, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
+        Sheet::read(&self.sheet)?.find_matches(add)
+    }
+
+    fn use_names(&self, names: Arc<dyn FrozenNames>) {
+        self.folders.freeze(names);
     }
 
     fn path_of(&self, file: &Path) -> PathBuf {

@@ -9,6 +9,7 @@ mod pattern;
 mod phenotype;
 mod read_group;
 mod row_set;
+mod search;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use std::{
     collections::{HashMap, HashSet},
     fmt,
     io::Read,
+    num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
@@ -60,6 +62,8 @@ pub struct Row {
     pub lane: String,
     format: Format,
     files: Vec<Cell>,
+    /// How many lanes it must stand for, if the sheet says.
+    lanes: Option<NonZeroUsize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,6 +147,17 @@ impl Row {
     }
 }
 
+impl Cell {
+    /// The number in it, unless it is empty.
+    fn count(&self) -> Result<Option<NonZeroUsize>> {
+        let Self { text, place } = self;
+        let count = (!text.is_empty()).then(|| text.parse()).transpose();
+        count.ok().with_context(|| {
+            format!("{place}: {text:?} is no number of lanes: give one, or leave it empty")
+        })
+    }
+}
+
 impl Place {
     fn new(line: u64, column: usize, heading: &'static str) -> Self {
         Self { line, column, heading: heading.into() }
@@ -218,7 +233,8 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
         let optional = |heading| headings.find(heading).and_then(|(column, _)| record.get(column));
         let cells = ["lane", "library", "platform"].map(|it| optional(it).unwrap_or_default());
         let read_group = ReadGroup::new(cells).with_context(|| format!("line {line}"))?;
-        rows.push(Row { sample: *number, lane: read_group.to_string(), format, files });
+        let lanes = headings.find("lanes").map(cell).map(|it| it.count()).transpose()?.flatten();
+        rows.push(Row { sample: *number, lane: read_group.to_string(), format, files, lanes });
     }
     ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
     Ok((samples, phenotypes, rows))

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, ensure};
-use logstep_api::parallel;
+use logstep_api::{Found, parallel};
 
 use crate::{look, survey::unreadable};
 
@@ -44,20 +44,32 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
 }
 
 /// See [`Job::find_inputs`](logstep_api::Job::find_inputs).
-pub fn find_in_folders(inputs: &[PathBuf], found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
-    let (named, mut files) = (named(inputs)?, Vec::new());
+pub fn find_in_folders(inputs: &[PathBuf], add: &dyn Fn(Found) -> Result<()>) -> Result<()> {
+    let (named, mut errors) = (named(inputs)?, Vec::new());
     let look = |path: &PathBuf| fs::metadata(path).with_context(|| unreadable(path));
-    let mut walk = Walk { passed: Some(Vec::new()), ..Walk::default() };
-    let descend = |(looked, path): (Result<fs::Metadata>, &PathBuf)| match looked?.is_dir() {
-        true => walk.descend(path, &mut files),
-        false => Ok(()),
-    };
-    let walked = Vec::from_iter(parallel::map(&named, look).into_iter().zip(&named).map(descend));
-    let sized = parallel::map(&files, |file| look(file).map(|it| found(file, it.len())));
-    let errors = walked.into_iter().chain(sized).filter_map(Result::err);
+    for (place, (looked, base)) in parallel::map(&named, look).into_iter().zip(named).enumerate() {
+        match looked {
+            Ok(metadata) if metadata.is_dir() => {}
+            Ok(_) => continue,
+            Err(error) => {
+                errors.push(error);
+                continue;
+            }
+        }
+        let (mut walk, mut files) =
+            (Walk { passed: Some(Vec::new()), ..Walk::default() }, Vec::new());
+        errors.extend(walk.descend(&base, &mut files).err());
+        errors.extend(walk.passed.into_iter().flatten());
+        files.sort_unstable();
+        let [files, folders] = [files, walk.entered].map(|paths| {
+            paths.iter().flat_map(|it| it.strip_prefix(&base)).map(PathBuf::from).collect()
+        });
+        // Its place, since hosts and launches may spell its path differently.
+        add(Found { pattern: format!("input {place}"), base, files, folders })?;
+    }
     // Only an error of storage may hide more.
     let is_refusal = |error: &Error| !error.chain().any(|cause| cause.is::<io::Error>());
-    errors.chain(walk.passed.into_iter().flatten()).min_by_key(is_refusal).map_or(Ok(()), Err)
+    errors.into_iter().min_by_key(is_refusal).map_or(Ok(()), Err)
 }
 
 /// Replaces each `@LIST` with the paths in it.
@@ -89,6 +101,8 @@ fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
 struct Walk {
     own: Vec<PathBuf>,
     above: Vec<PathBuf>,
+    /// The folders that it has listed, by the paths that led there.
+    entered: Vec<PathBuf>,
     /// The errors that it has gone on after, unless the first is to end it.
     passed: Option<Vec<Error>>,
     /// The folders that it has entered since it met a loop. The paths to each may be countless.
@@ -113,6 +127,7 @@ impl Walk {
         }
         let entries = fs::read_dir(folder).with_context(|| unreadable(folder))?;
         self.above.push(real);
+        self.entered.push(folder.to_owned());
         for entry in entries {
             let has_ended = entry.is_err();
             let entry = entry.with_context(|| unreadable(folder));

@@ -31,7 +31,9 @@ use std::{
 };
 
 use anyhow::Context as _;
-use logstep_api::{Context, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId};
+use logstep_api::{
+    Context, Emit, FileStamp, Found, Job, Pairs, Part, Plan, Result, Setting, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use crate::tasks::TaskSize;
@@ -208,8 +210,8 @@ impl Job for Stream {
         })
     }
 
-    fn find_inputs(&self, found: &(dyn Fn(&Path, u64) + Sync)) -> Result<()> {
-        inputs::find_in_folders(&self.options.inputs, found)
+    fn find_inputs(&self, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
+        inputs::find_in_folders(&self.options.inputs, add)
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {

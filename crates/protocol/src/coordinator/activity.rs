@@ -118,7 +118,6 @@ impl Coordinator {
             Activity::Idle if self.is_output_held() => {}
             Activity::Idle if self.health.host_status.objection.is_some() => {}
             Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => {
-                self.map.give_up_envoys();
                 let write_id = self.next.write_id.advance();
                 self.commits.request(Effect::PrepareOutput { write_id });
                 self.activity = Activity::Staging(write_id);

@@ -15,17 +15,10 @@ pub struct HostStatus {
     pub is_storage_stalled: bool,
     /// Whether calls to storage have failed there lately.
     pub has_storage_errors: bool,
-    /// Whether it is checking the plan, so that the output is to wait.
-    pub is_checking_plan: bool,
-    /// Whether a host waits to join that could see inputs which the members do not. The output waits
-    /// for that too.
-    pub has_unheard_applicant: bool,
-    /// Whether a host with other mounts has yet to count the inputs. The output waits for that too.
-    pub is_taking_census: bool,
-    /// How the launch is to end, if such a host has found more than the members.
+    /// Whether the output is to wait for some host to look for inputs that the job may have missed.
+    pub awaits_a_look: bool,
+    /// How the launch is to end, if such a host has found some.
     pub objection: Option<Halt>,
-    /// Whether the output has waited long enough for all such hosts.
-    pub is_out_of_patience: bool,
     /// Whether it is finding out if an error of storage is its own.
     pub is_checking_mount: bool,
     /// How much of the shared files it has, until they are loaded.

@@ -62,11 +62,7 @@ impl Map {
         members: &Members,
         now: Duration,
     ) -> Result<Vec<(HostId, Fault)>, Halt> {
-        let outvoted = self.planner.handle_results(results, members, now);
-        outvoted.map_err(|cause| match self.planner.claims() {
-            [] => Halt::Failed(cause),
-            claims => Halt::Disputed { cause, claims: claims.to_vec() },
-        })
+        self.planner.handle_results(results, members, now).map_err(Halt::Failed)
     }
 
     /// Gives batches for nodes to list, and listings to commit.
@@ -96,16 +92,6 @@ impl Map {
     /// Whether every source is listed.
     pub fn is_listed(&self) -> bool {
         self.planner.sources_left() == 0
-    }
-
-    /// See [`Planner::awaits_an_envoy`].
-    pub fn awaits_an_envoy(&self) -> bool {
-        self.planner.awaits_an_envoy()
-    }
-
-    /// See [`Planner::give_up_envoys`].
-    pub fn give_up_envoys(&mut self) {
-        self.planner.give_up_envoys();
     }
 
     /// Whether every task has been dealt.

@@ -1,32 +1,22 @@
 //! The leader's side of planning: having nodes list the job's sources, a batch at a time.
 //!
 //! Every launch lists every source, which is how it finds an input that is missing or has changed.
-//! A listing is committed once several hosts have found the same, unless only one is there. A source's
-//! tasks are dealt from then on, whatever the others do.
-//!
-//! An envoy that hangs or crawls holds up no listing. Once all are done, it gets a *last call* for each
-//! that it has missed. That takes as long as it takes, beside the work, until the output is made.
+//! A listing is committed once two hosts have found the same, unless only one is there. A source's tasks
+//! are dealt from then on, whatever the others do.
 
-mod inquiry;
+mod errand;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    net::SocketAddr,
-    ops::Range,
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range, time::Duration};
 
 use logstep_api::Source;
-use logstep_collective::view::{HostId, Mounts, Rank, Trial};
+use logstep_collective::view::{HostId, Rank, Trial};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{Backoff, FOR_EVER, LISTING_COMMITS, OVERDUE};
 
-use self::inquiry::{Conclusion, Inquiry};
+use self::errand::Errand;
 use crate::{
-    dispute::Claim,
     judge::Fault,
     members::{MemberHost, Members},
     saved::{
@@ -44,10 +34,6 @@ const MOST_BATCHES: usize = 256;
 const BATCH_TASKS: u64 = 8192;
 const MOST_SOURCES_A_BATCH: u64 = 256;
 
-/// An envoy lists every source, and several at once. One that takes this many times as long as the voters
-/// is sick, and would set the pace for all.
-const SLOWEST_ENVOY: u32 = 8;
-
 const SILENT: &str =
     "its storage does not answer as it lists the inputs, while another host's does";
 
@@ -61,26 +47,14 @@ pub struct Planner {
     uncommitted: RangeSet,
     /// Committed listings that one host has made alone, and that no other has been asked about.
     unseconded: Vec<(SocketAddr, Listing)>,
-    /// The members' mounts that have an envoy.
-    mounts: Vec<Mounts>,
-    /// Committed listings on which some of those have not been heard.
-    uninspected: Vec<Listing>,
-    /// Those that are due a last call.
-    missed: Vec<Listing>,
     /// By their first source.
-    inquiries: BTreeMap<u64, Inquiry>,
+    errands: BTreeMap<u64, Errand>,
     attempts: BTreeMap<u32, Attempt>,
-    /// Hosts that have been overdue or too slow as envoys. Waiting for them again would hold up every batch.
-    stalled_envoys: BTreeSet<SocketAddr>,
-    /// The time that each envoy has taken in all, and that the voters took for the same batches.
-    envoy_times: BTreeMap<SocketAddr, (Duration, Duration)>,
-    /// The one of only two hosts that was last overdue while the other had voted. Its writes may
+    /// The one of only two hosts that was last overdue while the other had listed. Its writes may
     /// hang, so it is asked second, and then needs to make none.
     laggard: Option<SocketAddr>,
-    /// Whether an inquiry has failed, so that the listing will never be complete.
+    /// Whether an errand has failed, so that the listing will never be complete.
     has_failed: bool,
-    /// What it has failed over, if that was the hosts' mounts.
-    claims: Vec<Claim>,
     found: Vec<Listing>,
     last_commit: Option<Duration>,
     /// The tasks of the sources whose listings are committed.
@@ -102,24 +76,15 @@ struct Experience {
     longest: Option<Duration>,
 }
 
-/// One node's listing of an inquiry's sources.
+/// One node's listing of an errand's sources.
 struct Attempt {
-    inquiry: u64,
+    errand: u64,
     host: SocketAddr,
     rank: Rank,
     since: Duration,
-    /// How many attempts of the inquiry had been overdue before it.
+    /// How many attempts of the errand had been overdue before it.
     stalls: u8,
     is_overdue: bool,
-    role: Role,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Role {
-    Voter,
-    Envoy,
-    /// An envoy at its last call, which is never overdue.
-    LateEnvoy,
 }
 
 impl Planner {
@@ -129,12 +94,7 @@ impl Planner {
         let has_another =
             |lister: &SocketAddr| members.hosts().iter().any(|it| it.address != *lister);
         let own = ledger.listings().filter(|listing| listing.launch == ledger.launch());
-        let envoys = members.electorate().envoys(0, |_| true);
         Self {
-            mounts: envoys.into_iter().map(|at| members.hosts()[at].mounts).collect(),
-            uninspected: Vec::new(),
-            missed: Vec::new(),
-            envoy_times: BTreeMap::new(),
             waiting: sources.clone(),
             unfound: sources.clone(),
             unseconded: own
@@ -144,11 +104,9 @@ impl Planner {
             unlisted: numbers_of(&sources),
             uncommitted: sources,
             attempts: BTreeMap::new(),
-            inquiries: BTreeMap::new(),
-            stalled_envoys: BTreeSet::new(),
+            errands: BTreeMap::new(),
             laggard: None,
             has_failed: false,
-            claims: Vec::new(),
             found: Vec::new(),
             last_commit: None,
             sequences: ledger.shape().sequences().clone(),
@@ -170,29 +128,9 @@ impl Planner {
 
     /// How many sources this launch has yet to list, or to have a second host list.
     pub fn sources_left(&self) -> u64 {
-        let reviews = self.inquiries.values().filter(|it| it.is_review() && !it.is_last_call());
-        let reviews = reviews.count();
-        let again = self.unseconded.len() + self.uninspected.len() + reviews;
-        let left = self.uncommitted.len() + again as u64;
+        let reviews = self.errands.values().filter(|it| it.is_review).count();
+        let left = self.uncommitted.len() + (self.unseconded.len() + reviews) as u64;
         left.max(self.has_failed.into())
-    }
-
-    /// The claims behind the last error of [`handle_results`](Self::handle_results).
-    pub fn claims(&self) -> &[Claim] {
-        &self.claims
-    }
-
-    /// Whether some last call has yet to be answered.
-    pub fn awaits_an_envoy(&self) -> bool {
-        !self.missed.is_empty() || self.inquiries.values().any(Inquiry::is_last_call)
-    }
-
-    /// Ends the last calls, since nothing may be committed once the output is being made.
-    pub fn give_up_envoys(&mut self) {
-        assert_eq!(self.sources_left(), 0, "the output is made before all sources are listed");
-        self.missed.clear();
-        self.inquiries.clear();
-        self.attempts.clear();
     }
 
     /// The task numbers that are not `done`, including those of sources that are still to be
@@ -214,70 +152,44 @@ impl Planner {
         self.tasks.add(&new.iter().map(Listing::task_range).collect());
         self.unlisted = numbers_of(&self.uncommitted);
         self.sequences.extend(new.iter().map(|listing| &listing.sequences));
-        // A review has envoys too.
-        let reviewed = BTreeSet::from_iter(self.unseconded.iter().map(|(_, it)| it.source));
-        let is_due = |it: &&Listing| lacks_any(it, &self.mounts) && !reviewed.contains(&it.source);
-        self.uninspected.extend(new.iter().filter(is_due).cloned());
         new
     }
 
-    /// Takes the results of batches, and gives the hosts that have been outvoted. The error, for the
-    /// user, is that of a batch which most hosts cannot list, or on which they do not agree.
+    /// Takes the results of batches, and gives any host that holds them all up. The error, for the user, is
+    /// that of a batch which most hosts cannot list, or on which no two agree.
     pub fn handle_results(
         &mut self,
         results: Vec<BatchResult>,
         members: &Members,
         now: Duration,
     ) -> Result<Vec<(HostId, Fault)>, String> {
-        results.into_iter().for_each(|result| self.handle_result(result, members, now));
+        results.into_iter().for_each(|result| self.handle_result(result, now));
         self.note_the_overdue(members, now);
         let mut faults = Vec::new();
-        let is_over = |_: &_, inquiry: &mut Inquiry| inquiry.wanted(members) == 0;
-        for (key, inquiry) in Vec::from_iter(self.inquiries.extract_if(.., is_over)) {
+        let is_over = |_: &_, errand: &mut Errand| errand.wanted(members) == 0;
+        for (key, errand) in Vec::from_iter(self.errands.extract_if(.., is_over)) {
             // Stop waiting for its other attempts, which may have hung.
-            self.attempts.retain(|_, attempt| attempt.inquiry != key);
+            self.attempts.retain(|_, attempt| attempt.errand != key);
             let silence = || Fault { reason: SILENT.to_owned(), trial: Trial::Plan };
-            let silent = inquiry.silent_host(members).map(|host| (host, silence()));
-            let may_call_again = inquiry.is_review() && !inquiry.is_last_call();
-            let Conclusion { listings, dissenters } = inquiry.conclude().inspect_err(|_| {
-                (self.has_failed, self.claims) = (true, inquiry.claims());
-            })?;
-            let is_missed = |it: &&Listing| may_call_again && lacks_any(it, &self.mounts);
-            self.missed.extend(listings.iter().filter(is_missed).cloned());
+            let silent = errand.silent_host(members).map(|host| (host.id, silence()));
+            let listings = errand.conclude().inspect_err(|_| self.has_failed = true)?;
             self.unfound.remove(&sources_of(&listings));
             let Experience { sources, tasks, .. } = &mut self.experience;
             *sources += listings.len() as u64;
             *tasks = listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.totals.tasks));
             self.found.extend(listings);
-            for (address, fault) in dissenters.into_iter().chain(silent) {
-                let host = members.hosts().iter().find(|host| host.address == address);
-                faults.extend(host.map(|host| (host.id, fault)));
-            }
+            faults.extend(silent);
         }
         Ok(faults)
     }
 
-    fn handle_result(&mut self, result: BatchResult, members: &Members, now: Duration) {
+    fn handle_result(&mut self, result: BatchResult, now: Duration) {
         let Some(attempt) = self.attempts.remove(&result.id.serial) else { return };
-        let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry) else { return };
-        let took = now - attempt.since;
-        if result.listings.is_ok() && attempt.role == Role::Voter {
-            self.experience.longest = self.experience.longest.max(Some(took));
-            inquiry.longest_vote = inquiry.longest_vote.max(took);
+        let Some(errand) = self.errands.get_mut(&attempt.errand) else { return };
+        if result.listings.is_ok() {
+            self.experience.longest = self.experience.longest.max(Some(now - attempt.since));
         }
-        inquiry.handle_answer(attempt.host, result.listings, members);
-        if attempt.role == Role::Envoy {
-            let (own, voters) = self.envoy_times.entry(attempt.host).or_default();
-            (*own, *voters) = (*own + took, *voters + inquiry.longest_vote);
-            if *own > SLOWEST_ENVOY * (*voters + OVERDUE) {
-                self.dismiss_envoy(attempt.host, members);
-            }
-        }
-    }
-
-    fn dismiss_envoy(&mut self, host: SocketAddr, members: &Members) {
-        self.stalled_envoys.insert(host);
-        self.inquiries.values_mut().for_each(|it| it.dismiss_envoy(host, members));
+        errand.handle_answer(attempt.host, result.listings);
     }
 
     /// Gives listings to commit, if it is time.
@@ -297,46 +209,28 @@ impl Planner {
         members: &Members,
         now: Duration,
     ) -> Vec<(Rank, Batch)> {
-        if self.sources_left() == 0 && !self.awaits_an_envoy() {
+        if self.sources_left() == 0 {
             return Vec::new();
         }
         let a_node = (members.threads() / u64::from(members.nodes().max(1))).clamp(2, 4) as usize;
         let room = MOST_BATCHES.min(a_node * members.nodes() as usize);
         let (settled, mut batches) = (ledger.settled_tasks(), Vec::new());
-        let mut older = Vec::from_iter(self.inquiries.keys().copied()).into_iter();
+        let mut older = Vec::from_iter(self.errands.keys().copied()).into_iter();
         while self.live().count() < room
-            && let Some(key) = older.next().or_else(|| self.open_inquiry(&settled, members, room))
+            && let Some(key) = older.next().or_else(|| self.open_errand(&settled, members, room))
         {
             while let Some((host, rank)) = self.next_lister(key, members, a_node)
-                && let Some(inquiry) = self.inquiries.get_mut(&key)
+                && let Some(errand) = self.errands.get_mut(&key)
             {
                 let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
-                let (is_envoy, host) = (inquiry.handle_attempt(host, members), host.address);
-                // An envoy is to say what it finds, even if that does not fit the saved work.
-                let settled = if is_envoy { &RangeSet::default() } else { &settled };
-                let expected =
-                    |it| ledger.expected_of(it, settled).filter(|_| !inquiry.is_review());
-                let sources = inquiry.sources.iter().map(|it| (it as u32, expected(it as u32)));
-                let is_review =
-                    is_envoy || inquiry.is_review() || inquiry.awaits_the_other(members);
-                let sources = sources.collect();
-                batches.push((rank, Batch { id, sources, is_review, is_for_envoy: is_envoy }));
-                // Nobody takes an envoy's place, so it is given longer.
-                let stalls = inquiry.stalls.max(is_envoy.into());
-                let role = match is_envoy {
-                    false => Role::Voter,
-                    true if inquiry.is_last_call() => Role::LateEnvoy,
-                    true => Role::Envoy,
-                };
-                let attempt = Attempt {
-                    inquiry: key,
-                    host,
-                    rank,
-                    since: now,
-                    stalls,
-                    is_overdue: false,
-                    role,
-                };
+                errand.asked.push(host.address);
+                let expected = |it| ledger.expected_of(it, &settled).filter(|_| !errand.is_review);
+                let sources = errand.sources.iter().map(|it| (it as u32, expected(it as u32)));
+                let is_review = errand.is_review || errand.awaits_the_other(members);
+                batches.push((rank, Batch { id, sources: sources.collect(), is_review }));
+                let (host, stalls) = (host.address, errand.stalls);
+                let attempt =
+                    Attempt { errand: key, host, rank, since: now, stalls, is_overdue: false };
                 self.attempts.insert(self.next_serial, attempt);
                 self.next_serial += 1;
             }
@@ -348,22 +242,17 @@ impl Planner {
     fn note_the_overdue(&mut self, members: &Members, now: Duration) {
         let first = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
         let patience = Backoff { first, factor: 4, limit: FOR_EVER };
-        let mut envoys = Vec::new();
-        let may_become_so = |it: &&mut Attempt| !it.is_overdue && it.role != Role::LateEnvoy;
-        for attempt in self.attempts.values_mut().filter(may_become_so) {
+        for attempt in self.attempts.values_mut().filter(|it| !it.is_overdue) {
             attempt.is_overdue = now - attempt.since > patience.after(attempt.stalls.into());
-            if attempt.is_overdue && attempt.role == Role::Envoy {
-                envoys.push(attempt.host);
-            } else if attempt.is_overdue
-                && let Some(inquiry) = self.inquiries.get_mut(&attempt.inquiry)
+            if attempt.is_overdue
+                && let Some(errand) = self.errands.get_mut(&attempt.errand)
             {
-                inquiry.stalls = inquiry.stalls.max(attempt.stalls + 1);
-                if inquiry.awaits_the_other(members) {
+                errand.stalls = errand.stalls.max(attempt.stalls + 1);
+                if errand.awaits_the_other(members) {
                     self.laggard = Some(attempt.host);
                 }
             }
         }
-        envoys.into_iter().for_each(|host| self.dismiss_envoy(host, members));
     }
 
     fn live(&self) -> impl Iterator<Item = &Attempt> {
@@ -371,47 +260,34 @@ impl Planner {
     }
 
     /// Opens another, unless there are as many as there is `room` for batches.
-    fn open_inquiry(&mut self, settled: &RangeSet, members: &Members, room: usize) -> Option<u64> {
-        if self.inquiries.len() >= room {
+    fn open_errand(&mut self, settled: &RangeSet, members: &Members, room: usize) -> Option<u64> {
+        if self.errands.len() >= room {
             return None;
         }
-        let inquiry = loop {
-            let mut inquiry = if let Some(sources) = self.take_sources(settled, room as u64) {
-                Inquiry::new(sources, self.next_host % members.hosts().len())
-            } else if let Some((host, listing)) = self.unseconded.pop() {
-                Inquiry::review(host, listing)
-            } else if let Some(listing) = self.uninspected.pop() {
-                Inquiry::inspection(listing)
-            } else if self.sources_left() == 0 {
-                Inquiry::last_call(self.missed.pop()?)
-            } else {
-                return None;
-            };
-            if inquiry.choose_envoys(members, &self.stalled_envoys) {
-                break inquiry;
-            }
-            self.missed.extend(inquiry.into_missed());
+        let errand = match self.take_sources(settled, room as u64) {
+            Some(sources) => Errand::new(sources, self.next_host % members.hosts().len()),
+            None => self.unseconded.pop().map(|(host, listing)| Errand::review(host, listing))?,
         };
         self.next_host += 1;
-        let key = inquiry.sources.first()?;
-        self.inquiries.insert(key, inquiry);
+        let key = errand.sources.first()?;
+        self.errands.insert(key, errand);
         Some(key)
     }
 
-    /// The node that is to list an inquiry's sources next, if another is wanted and has room.
+    /// The node that is to list an errand's sources next, if another is wanted and has room.
     fn next_lister<'m>(
         &self,
         key: u64,
         members: &'m Members,
         a_node: usize,
     ) -> Option<(&'m MemberHost, Rank)> {
-        let inquiry = self.inquiries.get(&key)?;
-        let mut busy = Vec::from_iter(self.live().filter(|it| it.inquiry == key).map(|it| it.host));
-        if busy.len() >= inquiry.wanted(members) {
+        let errand = self.errands.get(&key)?;
+        let mut busy = Vec::from_iter(self.live().filter(|it| it.errand == key).map(|it| it.host));
+        if busy.len() >= errand.wanted(members) {
             return None;
         }
-        busy.extend(self.laggard.filter(|_| inquiry.is_fresh()));
-        let host = inquiry.next_host(members, &busy)?;
+        busy.extend(self.laggard.filter(|_| errand.is_fresh()));
+        let host = errand.next_host(members, &busy)?;
         let load = |rank: &Rank| self.live().filter(|it| it.rank == *rank).count();
         let rank = host.ranks.clone().map(Rank).min_by_key(load)?;
         (load(&rank) < a_node).then_some((host, rank))
@@ -429,10 +305,6 @@ impl Planner {
         self.waiting.remove(&taken);
         (!taken.is_empty()).then_some(taken)
     }
-}
-
-fn lacks_any(listing: &Listing, mounts: &[Mounts]) -> bool {
-    mounts.iter().any(|it| !listing.mounts.contains(it))
 }
 
 fn sources_of(listings: &[Listing]) -> RangeSet {

@@ -8,8 +8,6 @@ use logstep_store::{log::LogId, ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
-use crate::coverage::Coverage;
-use crate::dispute::Claim;
 use crate::saved::{entry::Entry, intake::Intake, ledger::Ledger, progress::Progress};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
@@ -68,8 +66,14 @@ pub struct Launch {
     pub sight: Sight,
     /// That host, unless another has found the same.
     pub lone_planner: Option<SocketAddr>,
-    /// The mounts of the hosts that were heard on the plan.
+    /// The mounts of the hosts that have found the same, the planner included.
     pub mounts: Vec<Mounts>,
+    /// The digest of the inputs' frozen names.
+    #[serde(default)]
+    pub names: u64,
+    /// The first folder that was searched for inputs in vain, if any was.
+    #[serde(default)]
+    pub barren_folder: Option<String>,
     /// Tells the state folder that it ran in from a copy.
     pub state_mark: Option<FolderMark>,
     /// The digest of what its work depends on. A host that finds the same need not read the plan's files.
@@ -108,8 +112,6 @@ impl FolderMark {
 pub struct Sight {
     /// Equal for hosts that have found the same.
     pub digest: u64,
-    /// The inputs that it has found.
-    pub inputs: Coverage,
     /// For people.
     pub summary: String,
 }
@@ -176,13 +178,6 @@ pub enum Halt {
         /// The tasks.
         tasks: BadTasks,
     },
-    /// Because hosts with other mounts have found other files.
-    Disputed {
-        /// The message for the user.
-        cause: String,
-        /// What some have found, and others have not.
-        claims: Vec<Claim>,
-    },
 }
 
 /// Tasks that have failed for good.
@@ -199,9 +194,7 @@ impl Halt {
     pub fn cause(&self) -> Option<&str> {
         match self {
             Self::Stopped => None,
-            Self::Failed(cause) | Self::BadTasks { cause, .. } | Self::Disputed { cause, .. } => {
-                Some(cause)
-            }
+            Self::Failed(cause) | Self::BadTasks { cause, .. } => Some(cause),
         }
     }
 }

@@ -36,8 +36,6 @@ pub struct Report {
     pub listed: Vec<BatchResult>,
     /// How full of unsaved pairs the fullest node is, in percent.
     pub fullest: u8,
-    /// Whether a host is checking the plan.
-    pub is_checking_plan: bool,
     /// Whether the user wants the job to stop.
     pub stop: bool,
     /// Those whose hosts have been told to leave.
@@ -103,24 +101,13 @@ impl Report {
     /// the next report is late.
     #[must_use]
     pub fn levels(&self) -> Self {
-        let Self { seen, saving, leavers, fullest, is_checking_plan, .. } = *self;
+        let Self { seen, saving, leavers, fullest, .. } = *self;
         let Claims { outstanding, stuck, reserve, .. } = self.claims;
         let claims = Claims { outstanding, stuck, reserve, ..Claims::default() };
         let silent = self.silent.clone();
         let health = HealthReport { delays: self.health.delays.clone(), ..HealthReport::default() };
         let evidence = self.evidence.levels();
-        Self {
-            claims,
-            health,
-            evidence,
-            seen,
-            silent,
-            saving,
-            leavers,
-            fullest,
-            is_checking_plan,
-            ..Self::default()
-        }
+        Self { claims, health, evidence, seen, silent, saving, leavers, fullest, ..Self::default() }
     }
 
     /// Whether the job is to stop: the user says so, or all of its `nodes` are leaving.
@@ -144,7 +131,6 @@ impl Report {
         Answers::add(&mut self.step, other.step, seed);
         self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);
-        self.is_checking_plan |= other.is_checking_plan;
         self.stop |= other.stop;
         self.leavers.nodes = self.leavers.nodes.saturating_add(other.leavers.nodes);
         self.leavers.hold_tasks |= other.leavers.hold_tasks;

@@ -3,15 +3,11 @@
 use std::{net::SocketAddr, num::NonZeroUsize, ops::Range};
 
 use logstep_api::Source;
-use logstep_collective::view::{Epoch, Mounts};
+use logstep_collective::view::Epoch;
 use logstep_store::{ranges::RangeSet, run::Extent};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    coverage::{Coverage, FolderSample},
-    sequences::Sequences,
-    shape::reserved_for,
-};
+use crate::{sequences::Sequences, shape::reserved_for};
 
 /// The size of the summary of one source's sequences.
 pub const SEQUENCE_RANGES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -25,8 +21,6 @@ pub struct Listing {
     pub source_digest: u64,
     /// The host that made it, unless another has found the same.
     pub lone_lister: Option<SocketAddr>,
-    /// The mounts of the hosts that have been heard on it.
-    pub mounts: Vec<Mounts>,
     /// The launch that listed it. A later one lists it again, to see what has changed.
     pub launch: u64,
     /// The batch that began the file which holds the items. A node adds its later batches to it.
@@ -46,8 +40,6 @@ pub struct Totals {
     pub tasks: u64,
     /// The size of their files.
     pub bytes: u64,
-    /// Where those lie.
-    pub folders: FolderSample,
     /// Changes if any item does, but for its excerpts.
     pub digest: u64,
     /// Changes if those do.
@@ -74,8 +66,6 @@ pub struct Batch {
     pub sources: Vec<(u32, Option<Expected>)>,
     /// Whether their listings have been made already, so that only the totals are wanted.
     pub is_review: bool,
-    /// Whether it is for an envoy. No other host can take its place, so it waits for errors to pass.
-    pub is_for_envoy: bool,
 }
 
 /// What a new listing has to agree with.
@@ -105,20 +95,6 @@ impl Listing {
 }
 
 impl Totals {
-    /// Whether the host that has found these has some input that is not among the `other`s.
-    pub fn exceeds(&self, other: &Self) -> bool {
-        let [mut ours, theirs] = [self, other].map(|it| Coverage {
-            count: it.tasks,
-            bytes: it.bytes,
-            folders: it.folders,
-        });
-        // A job may list one file from elsewhere in the place of all that it cannot find.
-        if self.tasks == 1 {
-            ours.folders = FolderSample::default();
-        }
-        ours.exceeds(&theirs)
-    }
-
     /// Whether two hosts have found the same. A file that one of them cannot read is no difference.
     pub fn is_like(&self, other: &Self) -> bool {
         (self.tasks, self.bytes, self.digest) == (other.tasks, other.bytes, other.digest)

@@ -11,6 +11,14 @@ pub(super) fn from_format_9(name: &str, value: &mut Value) {
         let is_maker = field(value, "name").is_some_and(|name| names.contains(name));
         set(value, "is_maker", is_maker.into());
     }
+    if name == "Halt"
+        && let Some(cause) = field(value, "Disputed").and_then(|it| field(it, "cause")).cloned()
+    {
+        *value = Value::Map(vec![("Failed".into(), cause)]);
+    }
+    if name == "Trial" && field(value, "List").is_some() {
+        *value = "Plan".into();
+    }
     if name == "Dependencies" {
         give_a_campaign_its_third_stage(value);
     }

@@ -160,7 +160,6 @@ impl Worker {
                 source,
                 source_digest: 0,
                 lone_lister: None,
-                mounts: Vec::new(),
                 launch,
                 batch,
                 directory,

@@ -104,7 +104,7 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
         Excuse::StalledCommit.grant(Whom::Only(vec![machine]), term);
     }
     if name == INPUTS {
-        Excuse::BlindVote.grant(Whom::Only(vec![machine]), term);
+        Excuse::BlindLook.grant(Whom::Only(vec![machine]), term);
     }
     cure_after(term, move || server(|server| server.mend_mount(machine, &folder)));
 }
@@ -125,6 +125,25 @@ pub fn leave_out_mounts() {
             excuse.grant(Whom::Only(vec![machine]), Term::UntilCommitted);
         }
         cure_after(Term::UntilCommitted, move || server(|it| it.mend_mount(machine, folder)));
+    }
+}
+
+/// Has any number of hosts but one lack the mount of some inputs, until the next launch. They may stop the
+/// job for that, and must never finish it without those inputs.
+pub fn hide_inputs_from_most() {
+    let folder = Path::new(MORE_INPUTS);
+    server(|server| server.put(&folder.join("input"), Vec::new()));
+    let mut machines = site(|site| site.machines());
+    for _ in 0..machines.len() - 1 - chance::index(machines.len().div_ceil(2)) {
+        let machine = machines.swap_remove(chance::index(machines.len()));
+        note!(Events, "machine {machine} lacks {MORE_INPUTS}");
+        trace::count("mounts left out", 1);
+        server(|server| server.spoil_mount(machine, folder, BadMount::Empty));
+        Excuse::Exclusion.grant(Whom::Only(vec![machine]), Term::UntilRelaunch);
+        cure_after(Term::UntilRelaunch, move || server(|it| it.mend_mount(machine, folder)));
+    }
+    if machines.len() == 1 {
+        Excuse::failure(&["/data/more/input"]).grant(Whom::Everyone, Term::UntilRelaunch);
     }
 }
 

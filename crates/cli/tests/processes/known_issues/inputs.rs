@@ -1,7 +1,5 @@
 //! What a job cannot tell of its inputs.
 
-use std::time::{Duration, Instant};
-
 use crate::{
     edits::half_done,
     harness::{
@@ -9,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{await_verdict, disputed, start, start_after, start_without, two_folders, two_runs},
+    views::{await_verdict, start_without, two_folders},
 };
 
 #[test]
@@ -28,17 +26,6 @@ fn a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded(
 
 #[test]
 #[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_by_a_host_that_finishes_alone() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(2));
-    let exit = start_without(&job, "in/b", &options).wait();
-    let is_right = !exit.status.success() || job.sh("cat results/out/part-*").contains("49");
-    assert!(is_right, "the output lacks a folder");
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
 fn a_folder_is_missed_by_hosts_that_finish_before_a_third_is_let_in() {
     assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
     let job = two_folders("cat");
@@ -49,65 +36,6 @@ fn a_folder_is_missed_by_hosts_that_finish_before_a_third_is_let_in() {
     let options = |index| format!("{list} --host-index {index} --start-wait 2s");
     let blind = [0, 1].map(|index| start_without(&job, "in/b", &options(index)));
     assert_has_both_folders(&job, blind);
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_by_most_hosts_if_their_tables_of_mounts_do_not_show_it() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    job.sh("mkdir empty");
-    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
-    let [_sound, blind @ ..] = [(2, "in/b"), (0, "empty"), (1, "empty")].map(|(index, folder)| {
-        let script = format!("mount --bind {folder} in/b && exec \"$@\"");
-        let wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"];
-        job.start_under(&wrapper, &format!("{list} --host-index {index}"))
-    });
-    assert_has_both_folders(&job, blind);
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_mount_is_missed_if_the_others_find_more_in_its_bare_mount_point() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    job.sh("mv in/b b; mkdir in/b; yes | head -n 99 >in/b/NOT_MOUNTED");
-    let [blind @ .., _third] = start_after(&job, ["true", "true", "mount --bind b in/b"]);
-    assert_has_both_folders(&job, blind);
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_mount_is_missed_if_it_lies_below_thousands_of_folders_and_its_only_host_lacks_a_larger_one() {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    job.sh("mv in/b b; mkdir -p in/z/b in/z/c c; yes | head -n 99 >c/1; touch in/z/b/NOT_MOUNTED
-        seq -f in/%g 4100 | xargs mkdir; seq -f in/%g/empty 4100 | xargs touch");
-    let others = "mount --bind c in/z/c";
-    let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/z/b"]);
-    assert_has_both_folders(&job, blind);
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_if_its_only_host_hangs_there_for_longer_than_the_output_waits() {
-    assert_is_heard_in_spite_of(Fault::Hold);
-}
-
-#[test]
-#[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_if_its_only_host_meets_errors_there_for_as_long() {
-    assert_is_heard_in_spite_of(Fault::Error(rustix::io::Errno::IO));
-}
-
-fn assert_is_heard_in_spite_of(fault: Fault) {
-    assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
-    let job = two_folders("cat");
-    job.write("hold", "");
-    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
-    let options = |index| format!("{list} --host-index {index}");
-    let _sound = job.start_faulty(Calls::all("opendir", "in/b"), fault, &options(2));
-    assert_has_both_folders(&job, [0, 1].map(|at| start_without(&job, "in/b", &options(at))));
 }
 
 #[test]
@@ -141,77 +69,6 @@ fn the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpt
     job.run("--threads 1").assert_success();
     job.sh(&crate::reuse::hidden_edit("202"));
     assert!(!job.run("--threads 1").status.success(), "the edit went unnoticed");
-}
-
-#[test]
-#[should_panic(expected = "a new file has kept the dispute alive")]
-fn a_dispute_ends_once_all_its_hosts_agree_though_a_file_has_come() {
-    assert!(
-        machine::have_root(),
-        "a new file has kept the dispute alive, but it takes root to show"
-    );
-    let job = disputed();
-    job.sh("echo >in/a/new");
-    for host in start_after(&job, ["mount --bind b in/b"; 3]) {
-        let exit = host.wait();
-        assert!(
-            !exit.stderr.contains("dispute-overruled"),
-            "a new file has kept the dispute alive"
-        );
-        exit.assert_success();
-    }
-}
-
-#[test]
-#[should_panic(expected = "a new lane has kept the dispute alive")]
-fn a_dispute_over_lanes_ends_once_all_its_hosts_agree_though_a_lane_has_come() {
-    assert!(
-        machine::have_root(),
-        "a new lane has kept the dispute alive, but it takes root to show"
-    );
-    let (job, _data) = two_runs();
-    for host in start(&job, 3, (&[0, 1], "data/run2"), "") {
-        host.wait().assert_refused(&["the hosts see different files"]);
-    }
-    job.sh("for run in data/run2/*; do for mate in R1 R2; do
-        gzip </dev/null >$run/new_$mate.fq.gz; done; done");
-    for host in start(&job, 3, (&[], ""), "") {
-        let exit = host.wait();
-        assert!(
-            !exit.stderr.contains("dispute-overruled"),
-            "a new lane has kept the dispute alive"
-        );
-        exit.assert_success();
-    }
-}
-
-#[test]
-#[should_panic(expected = "moving files have stopped the job")]
-fn a_job_goes_on_while_new_files_move_from_one_input_folder_to_another() {
-    assert!(machine::have_root(), "moving files have stopped the job, but it takes root to show");
-    // It is a race, which the job mostly loses.
-    for _ in 0..10 {
-        let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
-        job.sh("mkdir unrelated new; seq -f new/n%g 2000 | xargs touch");
-        let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
-        let options = |index| format!("{list} --host-index {index}");
-        let [mut first, _second] =
-            [0, 1].map(|index| start_without(&job, "unrelated", &options(index)));
-        let _odd = job.start(&options(2));
-        wait_until("the job runs", || job.path("mapping").exists());
-        job.sh("mv new/* in/a");
-        let began = Instant::now();
-        let all = |folders| (1..=2000).map(move |file| (folders, file));
-        let mut moves = all(["a", "b"]).chain(all(["b", "a"])).cycle();
-        while !first.has_exited() && began.elapsed() < Duration::from_secs(30) {
-            let (folders, file) = moves.next().unwrap();
-            let [from, to] = folders.map(|it| job.path(&format!("in/{it}/n{file}")));
-            std::fs::rename(from, to).unwrap();
-            std::thread::sleep(Duration::from_millis(4));
-        }
-        let has_stopped = first.stderr().contains("the hosts see different files");
-        assert!(!has_stopped, "moving files have stopped the job");
-    }
 }
 
 #[test]

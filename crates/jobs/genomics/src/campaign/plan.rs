@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use logstep_align::{AltContigs, Genome};
-use logstep_api::{Input, Layout, Plan, Setting, Source, parallel};
+use logstep_api::{Input, Layout, Plan, Setting, Source};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Campaign, finished, reuse, work::Rows};
@@ -39,25 +39,6 @@ pub fn study_in(data: &[u8]) -> Result<Study> {
 pub fn rows_to_reuse(data: &[u8], sample: u32) -> Result<Rows> {
     let all: Vec<&[u8]> = postcard::from_bytes(data)?;
     Ok(postcard::from_bytes(all.get(sample as usize).context("the plan lacks a sample's rows")?)?)
-}
-
-/// See [`Job::find_inputs`](logstep_api::Job::find_inputs). Only `--reuse` makes it need the reference.
-pub fn find_inputs(
-    reference: &Path,
-    sheet: &Path,
-    options: &Options,
-    found: &(dyn Fn(&Path, u64) + Sync),
-) -> Result<()> {
-    let folders = Folders::new(crate::sheet::folder_of(sheet));
-    let looked = if !options.may_reuse() {
-        let sets = Sheet::read(sheet)?.row_sets();
-        parallel::map_on(8, &sets, |set| set.find_matches(&folders, found))
-    } else {
-        parallel::map_on(8, &make(reference, sheet, options)?.sources, |source| {
-            postcard::from_bytes::<Rows>(&source.data)?.find_matches(&folders, found)
-        })
-    };
-    looked.into_iter().collect()
 }
 
 /// See [`Job::plan_by_output`](logstep_api::Job::plan_by_output).

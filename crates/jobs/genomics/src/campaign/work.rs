@@ -1,6 +1,6 @@
 //! What the map tasks read: a sample's lanes, or else its evidence in an earlier output.
 
-use std::{io, num::NonZeroU64, path::Path};
+use std::num::NonZeroU64;
 
 use anyhow::{Context as _, bail};
 use logstep_api::{Context, Item, Result, Source, TaskId};
@@ -48,20 +48,6 @@ impl Rows {
             Ok(Source { name, group, data: postcard::to_stdvec(&rows)? })
         };
         all.into_iter().map(source).collect()
-    }
-
-    /// As [`RowSet::find_matches`], unless evidence takes the place of the files.
-    pub fn find_matches(&self, folders: &Folders, found: &dyn Fn(&Path, u64)) -> Result<()> {
-        if !self.candidates.is_empty() {
-            match self.candidates.choose(&self.sets, folders) {
-                Ok(Choice::Evidence(_)) => return Ok(()),
-                Err(error) if error.chain().any(|link| link.is::<io::Error>()) => {
-                    return Err(error);
-                }
-                _ => {}
-            }
-        }
-        self.sets.iter().try_for_each(|set| set.find_matches(folders, found))
     }
 
     /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.

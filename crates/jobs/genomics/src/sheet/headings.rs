@@ -7,9 +7,9 @@ use csv::{Reader, ReaderBuilder, StringRecord, Trim};
 pub(super) type Column = (usize, &'static str);
 
 /// The columns that are read. Any others are ignored.
-const KNOWN: [&str; 12] = [
-    "patient", "sample", "lane", "library", "platform", "fastq_1", "fastq_2", "bam", "cram", "sex",
-    "gender", "status",
+const KNOWN: [&str; 13] = [
+    "patient", "sample", "lane", "lanes", "library", "platform", "fastq_1", "fastq_2", "bam",
+    "cram", "sex", "gender", "status",
 ];
 
 /// Headings are compared by their letters and digits alone, in any case: `Fastq 1` is `fastq_1`.

@@ -2,13 +2,14 @@
 
 use std::{
     collections::VecDeque,
-    fs, io,
+    fs, io, mem,
     path::{self, Component, Path, PathBuf},
     sync::{Arc, Mutex, OnceLock, PoisonError},
 };
 
 use anyhow::{Context, Result, ensure};
 use glob::{MatchOptions, Pattern};
+use logstep_api::FrozenNames;
 
 /// Older listings are forgotten once those in memory have this many names, or are this many.
 const MOST_NAMES: usize = 50_000;
@@ -21,6 +22,16 @@ pub struct Folders {
     root: PathBuf,
     /// The latest first.
     listings: Mutex<VecDeque<(PathBuf, Arc<Listing>)>>,
+    /// What the patterns matched at the launch, in a process that runs tasks.
+    frozen: Mutex<Option<Arc<dyn FrozenNames>>>,
+}
+
+/// What a search for a pattern has found.
+pub struct Matches {
+    /// In order.
+    pub files: Vec<PathBuf>,
+    /// The folders that it has looked in.
+    pub folders: Vec<PathBuf>,
 }
 
 /// What becomes of a link that leads nowhere, where a pattern looks for a folder.
@@ -88,7 +99,7 @@ impl Glob {
 impl Folders {
     /// Relative patterns start from `root`.
     pub fn new(root: PathBuf) -> Self {
-        Self { root, listings: Mutex::default() }
+        Self { root, listings: Mutex::default(), frozen: Mutex::default() }
     }
 
     /// Where relative patterns start.
@@ -101,47 +112,73 @@ impl Folders {
         self.listings.lock().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
+    /// Has patterns stand for these `names` from now on, whatever this host's folders hold.
+    pub fn freeze(&self, names: Arc<dyn FrozenNames>) {
+        *self.frozen.lock().unwrap_or_else(PoisonError::into_inner) = Some(names);
+    }
+
     /// The paths that `pattern` stands for, in order, which may be none. A plain path stands for itself.
     pub fn expand(&self, pattern: &str, dead_links: DeadLinks) -> Result<Vec<PathBuf>> {
+        // Frozen names do not show a dead link, so the folders are searched in any case.
+        let found = self.search(pattern, dead_links)?.files;
+        let frozen = self.frozen.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let frozen = frozen.filter(|_| is_pattern(pattern)).map(|names| names.of(pattern));
+        Ok(frozen.transpose()?.flatten().unwrap_or(found))
+    }
+
+    /// What it matches on this host now.
+    pub fn search(&self, pattern: &str, dead_links: DeadLinks) -> Result<Matches> {
         if !pattern.contains(WILDCARDS) || is_file(&self.root.join(pattern))? {
-            return Ok(vec![pattern.into()]);
+            return Ok(Matches { files: vec![pattern.into()], folders: Vec::new() });
         }
-        let mut paths = vec![PathBuf::new()];
+        let (mut paths, mut folders) = (vec![PathBuf::new()], Vec::new());
         let mut wild = false;
         for step in Path::new(pattern).iter().filter_map(|step| step.to_str()) {
             wild |= step.contains(WILDCARDS);
             if wild && step != ".." {
-                let found = paths.iter().map(|folder| self.matches(folder, step, dead_links));
-                paths = found.collect::<Result<Vec<_>>>()?.concat();
+                for folder in mem::take(&mut paths) {
+                    if let Some(found) = self.matches(&folder, step, dead_links)? {
+                        paths.extend(found);
+                        folders.push(folder);
+                    }
+                }
             } else {
                 paths.iter_mut().for_each(|path| path.push(step));
             }
         }
-        Ok(paths)
+        Ok(Matches { files: paths, folders })
     }
 
-    fn matches(&self, folder: &Path, step: &str, dead_links: DeadLinks) -> Result<Vec<PathBuf>> {
+    /// The paths in a `folder` that one `step` of a pattern matches, unless it is no folder.
+    fn matches(
+        &self,
+        folder: &Path,
+        step: &str,
+        dead_links: DeadLinks,
+    ) -> Result<Option<Vec<PathBuf>>> {
         let pattern = Pattern::new(step)?;
         let full = self.root.join(folder).join(".");
         let listing = self.listing_of(&full);
         let names =
             listing.names(&full).with_context(|| format!("cannot list {}", full.display()))?;
-
-        if names.is_empty() && dead_links == DeadLinks::Refuse {
+        let Some(names) = names else {
             let link = self.root.join(folder);
+            let is_dead =
+                is_dead_link(&link).with_context(|| format!("cannot read {}", link.display()))?;
             ensure!(
-                !is_dead_link(&link).with_context(|| format!("cannot read {}", link.display()))?,
+                !is_dead || dead_links == DeadLinks::Skip,
                 "{} is a link that leads nowhere, and may stand for reads. Restore what it led to, or \
                  remove it",
                 link.display()
             );
-        }
+            return Ok(is_dead.then(Vec::new));
+        };
 
         let stem = step.split(WILDCARDS).next().unwrap_or_default();
         let from = names.partition_point(|name| name.as_str() < stem);
         let near = names[from..].iter().take_while(|name| name.starts_with(stem));
         let found = near.filter(|name| pattern.matches_with(name, options()));
-        Ok(found.map(|name| folder.join(name)).collect())
+        Ok(Some(found.map(|name| folder.join(name)).collect()))
     }
 
     /// The place for a folder's listing. Whoever finds it empty fills it.
@@ -152,7 +189,7 @@ impl Folders {
         let (path, listing) = known.unwrap_or_else(|| (folder.to_owned(), Arc::default()));
         let mut names = 0;
         let fit = listings.iter().take(MOST_FOLDERS).take_while(|(_, listing)| {
-            names += listing.names.get().map_or(0, Vec::len);
+            names += listing.names.get().into_iter().flatten().map(Vec::len).sum::<usize>();
             names <= MOST_NAMES
         });
         let kept = fit.count();
@@ -188,18 +225,19 @@ fn normalized(root: &Path, path: &Path) -> PathBuf {
 /// A folder's names, once they have been read. An error is not kept, so the next to ask tries again.
 #[derive(Default)]
 struct Listing {
-    names: OnceLock<Vec<String>>,
+    /// Nothing, if it is no folder.
+    names: OnceLock<Option<Vec<String>>>,
     reading: Mutex<()>,
 }
 
 impl Listing {
-    fn names(&self, folder: &Path) -> io::Result<&[String]> {
+    fn names(&self, folder: &Path) -> io::Result<Option<&[String]>> {
         let _turn = self.reading.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(names) = self.names.get() {
-            return Ok(names);
+            return Ok(names.as_deref());
         }
         let names = list(folder)?;
-        Ok(self.names.get_or_init(|| names))
+        Ok(self.names.get_or_init(|| names).as_deref())
     }
 }
 
@@ -223,13 +261,13 @@ fn is_dead_link(path: &Path) -> io::Result<bool> {
     }
 }
 
-fn list(folder: &Path) -> io::Result<Vec<String>> {
+fn list(folder: &Path) -> io::Result<Option<Vec<String>>> {
     let entries = match fs::read_dir(folder) {
-        Err(error) if is_absence(&error) => return Ok(Vec::new()),
+        Err(error) if is_absence(&error) => return Ok(None),
         entries => entries?,
     };
     let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
     let mut names = names.collect::<io::Result<Vec<_>>>()?;
     names.sort_unstable();
-    Ok(names)
+    Ok(Some(names))
 }

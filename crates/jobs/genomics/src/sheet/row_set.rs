@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cell, Inventory, Lane, Place, Row, mates,
     origin::{self, Alias, Source, Version},
-    pattern::{DeadLinks, Folders, Glob, is_absence},
+    pattern::{DeadLinks, Folders, Glob},
     stamps,
 };
 
@@ -124,27 +124,6 @@ impl RowSet {
         Ok(patterns.flat_map(|row| row.aliases(&folder)).collect())
     }
 
-    /// Gives `found` each file that its patterns match, with its size, whatever is wrong with it.
-    pub fn find_matches(&self, folders: &Folders, found: &dyn Fn(&Path, u64)) -> Result<()> {
-        for Cell { text, place } in
-            self.rows.iter().filter(|row| !row.is_plain()).flat_map(|row| &row.files)
-        {
-            let paths = folders.expand(text, DeadLinks::Skip).with_context(|| place.to_string())?;
-            let size = |path: &PathBuf| match fs::metadata(folders.root().join(path)) {
-                Err(error) if is_absence(&error) => Ok(None),
-                looked => {
-                    let looked =
-                        looked.with_context(|| format!("cannot read {}", path.display()))?;
-                    Ok(Some(looked.len()))
-                }
-            };
-            for (path, bytes) in paths.iter().zip(stamps::in_parallel(&paths, size)?) {
-                bytes.into_iter().for_each(|bytes| found(&folders.root().join(path), bytes));
-            }
-        }
-        Ok(())
-    }
-
     fn cells(&self) -> impl Iterator<Item = &Cell> {
         self.rows.iter().flat_map(|row| &row.files)
     }
@@ -184,6 +163,17 @@ impl RowSet {
 fn lanes_of(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<Vec<PathBuf>>> {
     for (Cell { text, place }, paths) in row.files.iter().zip(&matches) {
         ensure!(!paths.is_empty(), "{place}: no file matches {}", root.join(text).display());
+    }
+    if let (Some(lanes), Some((Cell { text, place }, paths))) =
+        (row.lanes, row.files.iter().zip(&matches).next())
+    {
+        ensure!(
+            paths.len() == lanes.get(),
+            "{place}: {} matches {} files, and the row's `lanes` is {lanes}. Check that every file \
+             system is mounted, and that all lanes have come",
+            root.join(text).display(),
+            paths.len()
+        );
     }
     match <[_; 2]>::try_from(matches) {
         Ok(both) => mates::pair([0, 1].map(|mate| &*row.files[mate].text), both)

@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use logstep_api::{Plan, Stage};
 use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_store::run::Extent;
@@ -31,15 +29,11 @@ impl Bench {
     }
 
     fn on(hosts: u64, ledger: Ledger) -> Self {
-        Self::with_odd_mounts(hosts, &[], ledger)
-    }
-
-    fn with_odd_mounts(hosts: u64, odd: &[u64], ledger: Ledger) -> Self {
         let host = |id| Host {
             id: HostId(id),
             address: ([127, 0, 0, id as u8], 1).into(),
             build: Default::default(),
-            mounts: logstep_collective::view::Mounts(odd.contains(&id).into()),
+            mounts: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],
@@ -61,7 +55,6 @@ impl Bench {
             source,
             source_digest: 0,
             lone_lister: None,
-            mounts: Vec::new(),
             launch: self.ledger.launch(),
             batch: batch.id,
             directory: Extent::of(&[], 0),
@@ -71,7 +64,7 @@ impl Bench {
         BatchResult { id: batch.id, listings: Ok(batch.sources.iter().map(listing).collect()) }
     }
 
-    /// Finds that, and commits what is settled. Gives the outvoted hosts.
+    /// Finds that, and commits what is settled. Gives the hosts that are to be excluded.
     fn find(&mut self, batch: &Batch, tasks: u64) -> Result<Vec<HostId>, String> {
         self.now += LISTING_COMMITS;
         let results = vec![self.result(batch, tasks)];
@@ -92,14 +85,13 @@ impl Bench {
     }
 
     /// The `blind` ranks find three tasks in each source, and the others five.
-    fn list_all(&mut self, blind: &[u32]) -> Result<BTreeSet<HostId>, String> {
-        let mut outvoted = BTreeSet::new();
+    fn list_all(&mut self, blind: &[u32]) -> Result<(), String> {
         while self.planner.sources_left() > 0 {
             for (rank, batch) in self.batches() {
-                outvoted.extend(self.find(&batch, if blind.contains(&rank.0) { 3 } else { 5 })?);
+                self.find(&batch, if blind.contains(&rank.0) { 3 } else { 5 })?;
             }
         }
-        Ok(outvoted)
+        Ok(())
     }
 }
 
@@ -198,13 +190,13 @@ fn a_new_epoch_lists_nothing_again_and_a_new_launch_all_with_the_unsaved_first()
 }
 
 #[test]
-fn the_few_hosts_that_list_other_files_are_outvoted_and_a_tie_stops_the_job() {
-    for (hosts, blind) in [(3, &[0][..]), (5, &[0, 1]), (40, &[1, 2])] {
+fn a_host_that_lists_less_is_passed_over_and_one_that_lists_more_stops_the_job() {
+    for (hosts, blind) in [(3, &[0][..]), (5, &[0]), (40, &[1, 2])] {
         let mut bench = Bench::on(hosts, Bench::new().ledger);
-        let outvoted = bench.list_all(blind).unwrap();
-        assert_eq!(outvoted, blind.iter().map(|&rank| HostId(rank.into())).collect());
+        bench.list_all(blind).unwrap();
         assert_eq!(bench.planner.tasks().len(), 50);
     }
+    assert!(Bench::new().list_all(&[0, 1]).unwrap_err().contains("on host 127.0.0.2"));
     let mut bench = Bench::on(2, Bench::new().ledger);
     let message = bench.list_all(&[1]).unwrap_err();
     assert!(message.contains("in 3 tasks") && message.contains("in 5 tasks"), "{message}");
@@ -320,169 +312,10 @@ fn a_host_that_fails_at_once_does_not_end_the_job_before_another_has_answered() 
 }
 
 #[test]
-fn a_host_with_other_mounts_is_outvoted_only_if_it_finds_less() {
-    let bench = || Bench::with_odd_mounts(20, &[17], Bench::new().ledger);
-    assert_eq!(bench().list_all(&[]), Ok([].into()));
-    assert_eq!(bench().list_all(&[17]), Ok([HostId(17)].into()));
-    let others = Vec::from_iter((0..20).filter(|&rank| rank != 17));
-    assert!(bench().list_all(&others).unwrap_err().contains("on host 127.0.0.17"));
-}
-
-#[test]
-fn an_envoy_that_hangs_is_waited_for_only_once() {
-    let (mut bench, mut hung) = (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), 0);
-    while bench.planner.sources_left() > 0 {
-        let batches = bench.batches();
-        bench.now += if batches.is_empty() { OVERDUE } else { Duration::ZERO };
-        for (rank, batch) in batches {
-            match rank {
-                Rank(3) => hung += 1,
-                _ => bench.succeed(&batch),
-            }
-        }
+fn every_host_is_asked_once() {
+    for hosts in 0..100 {
+        let mut asked = Vec::from_iter(errand::far_apart(7, hosts));
+        asked.sort_unstable();
+        assert_eq!(asked, Vec::from_iter(0..hosts));
     }
-    assert_eq!(hung, 2, "it has room for two batches at once");
-}
-
-#[test]
-fn nor_is_one_that_is_always_just_in_time() {
-    let (mut bench, mut slow) = (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), 0);
-    while bench.planner.sources_left() > 0 {
-        let (late, prompt): (Vec<_>, _) = bench.batches().into_iter().partition(|it| it.0.0 == 3);
-        let (began, results) = (bench.now, prompt.iter().map(|(_, it)| bench.result(it, 5)));
-        bench.planner.handle_results(results.collect(), &bench.members, began).unwrap();
-        bench.now += if late.is_empty() { Duration::ZERO } else { 3 * OVERDUE };
-        slow += late.len();
-        late.iter().for_each(|(_, batch)| bench.succeed(batch));
-        bench.now += LISTING_COMMITS;
-        bench.commit();
-    }
-    assert!(slow <= 4, "it has held up {slow} batches");
-}
-
-/// Two hosts have found so many tasks in each source. A third, with other mounts, has joined them.
-fn joined_after(blind: &[u32]) -> Bench {
-    let mut bench = Bench::on(2, Bench::new().ledger);
-    bench.list_all(blind).unwrap();
-    Bench::with_odd_mounts(3, &[2], bench.ledger)
-}
-
-#[test]
-fn a_host_that_joins_with_other_mounts_lists_again_and_stops_the_job_if_it_finds_more() {
-    let mut bench = joined_after(&[0, 1]);
-    assert_eq!(bench.planner.tasks().len(), 30, "the work is to go on meanwhile");
-    assert!(bench.list_all(&[0, 1]).unwrap_err().contains("on host 127.0.0.2"));
-}
-
-#[test]
-fn but_not_if_it_finds_less_or_lanes_have_been_added_and_it_lists_only_once() {
-    for (before, after, tasks) in [(&[][..], &[2][..], 50), (&[0, 1], &[], 30)] {
-        let mut bench = joined_after(before);
-        bench.list_all(after).unwrap();
-        let next = Bench::with_odd_mounts(3, &[2], bench.ledger).planner;
-        assert_eq!((next.sources_left(), next.tasks().len()), (0, tasks));
-    }
-}
-
-#[test]
-fn an_envoy_that_fails_once_is_asked_again() {
-    let (mut bench, mut failed) =
-        (Bench::with_odd_mounts(4, &[3], Bench::new().ledger), Vec::new());
-    loop {
-        assert!(bench.planner.sources_left() > 0, "its lanes are lost");
-        for (rank, batch) in bench.batches() {
-            if rank == Rank(3) && !failed.contains(&batch.sources[0].0) {
-                failed.push(batch.sources[0].0);
-                let results = vec![BatchResult { id: batch.id, listings: Err("no".into()) }];
-                bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
-            } else if bench.find(&batch, if rank == Rank(3) { 5 } else { 3 }).is_err() {
-                return;
-            }
-        }
-        bench.commit();
-    }
-}
-
-/// Sources take so long to list that another host is asked, and each host answers in its turn: the
-/// `prompt` ones first. The `blind` ranks find three tasks in each source, and the others five.
-fn list_slowly(mut bench: Bench, prompt: &[u32], blind: &[u32]) -> Result<(), String> {
-    let mut batches = bench.batches();
-    bench.now += 5 * OVERDUE;
-    while bench.planner.sources_left() > 0 {
-        batches.extend(bench.batches());
-        batches.sort_by_key(|(rank, _)| !prompt.contains(&rank.0));
-        let (rank, batch) = batches.remove(0);
-        bench.find(&batch, if blind.contains(&rank.0) { 3 } else { 5 })?;
-    }
-    Ok(())
-}
-
-/// Some blind `listers` have listed the only source. Of the `hosts` since, the last has other mounts.
-fn joined_for_one_source(listers: u64, hosts: u64) -> Bench {
-    let plan = Plan { sources: vec![Source::default()], ..Plan::new(reserved_for(1).start) };
-    let mut bench = Bench::on(listers, Ledger::new(1, Shape::of(&plan).unwrap()));
-    bench.list_all(&[0, 1]).unwrap();
-    Bench::with_odd_mounts(hosts, &[hosts - 1], bench.ledger)
-}
-
-#[test]
-fn a_host_with_other_mounts_is_heard_though_it_was_asked_in_the_place_of_a_slow_one() {
-    for (listers, hosts, blind) in [(2, 2, &[0][..]), (1, 3, &[0, 1])] {
-        let outcome = list_slowly(joined_for_one_source(listers, hosts), blind, blind);
-        assert!(outcome.is_err(), "its lanes are lost");
-    }
-}
-
-#[test]
-fn and_if_it_answers_first_the_slow_one_still_shows_that_lanes_have_been_added() {
-    assert_eq!(list_slowly(joined_for_one_source(2, 2), &[1], &[]), Ok(()));
-}
-
-/// Runs for a long time, while the last of four hosts hangs. Gives the batches that it has been sent.
-fn hang(bench: &mut Bench) -> Vec<Batch> {
-    let mut hung = Vec::new();
-    while bench.now < 100 * OVERDUE {
-        for (rank, batch) in bench.batches() {
-            match rank {
-                Rank(3) => hung.push(batch),
-                _ => drop(bench.find(&batch, 3).unwrap()),
-            }
-        }
-        bench.now += OVERDUE;
-        bench.commit();
-    }
-    hung
-}
-
-#[test]
-fn a_host_with_other_mounts_is_heard_though_it_hangs_for_a_while() {
-    // It is there from the start, or it joins.
-    for ledger in [Bench::new().ledger, joined_after(&[0, 1]).ledger] {
-        let mut bench = Bench::with_odd_mounts(4, &[3], ledger);
-        let hung = hang(&mut bench);
-        assert!(bench.planner.awaits_an_envoy() && bench.planner.sources_left() == 0);
-        assert!(hung.iter().any(|batch| bench.find(batch, 5).is_err()), "its lanes are lost");
-    }
-}
-
-#[test]
-fn if_it_then_finds_the_same_it_is_not_asked_again() {
-    let mut bench = Bench::with_odd_mounts(4, &[3], Bench::new().ledger);
-    let hung = hang(&mut bench);
-    assert_eq!(hung.len(), 4, "two batches, and two last calls");
-    hung.iter().for_each(|batch| drop(bench.find(batch, 3).unwrap()));
-    while bench.planner.awaits_an_envoy() {
-        bench.batches().iter().for_each(|(_, batch)| drop(bench.find(batch, 3).unwrap()));
-    }
-    assert_eq!(Bench::with_odd_mounts(4, &[3], bench.ledger).planner.sources_left(), 0);
-}
-
-#[test]
-fn nothing_comes_of_its_answer_once_the_output_is_being_made() {
-    let mut bench = Bench::with_odd_mounts(4, &[3], Bench::new().ledger);
-    let hung = hang(&mut bench);
-    bench.planner.give_up_envoys();
-    let results = hung.iter().map(|batch| bench.result(batch, 3)).collect();
-    bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
-    assert!(bench.batches().is_empty() && bench.planner.poll_commit(bench.now).is_none());
 }

@@ -15,7 +15,10 @@ use super::{
     server::{call, server},
     tree::{Content, Inode},
 };
-use crate::fake::event::Call;
+use crate::{
+    fake::{event::Call, machines},
+    site::site,
+};
 
 /// Serves the running process.
 pub struct Client;
@@ -27,6 +30,18 @@ enum Found<T> {
 }
 
 impl FileSystem for Client {
+    /// Only the mounts that are left out from the start show. Those that go wrong later look as they did.
+    fn mounts(&self) -> Vec<String> {
+        if !site(|site| site.job.has_more_inputs) {
+            return Vec::new();
+        }
+        let machine = machines::current();
+        server(|server| {
+            let spoilt = server.mounts.get(&machine).into_iter().flat_map(|mount| &mount.spoilt);
+            spoilt.map(|(path, _)| path.display().to_string()).collect()
+        })
+    }
+
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
         if is_the_kernels(path) {
             return Ok(Box::new(memory::open(path)?));

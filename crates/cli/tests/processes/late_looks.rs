@@ -1,16 +1,18 @@
-//! The only host with some mount is heard, though it cannot take part in the votes on the inputs.
+//! The only host with some mount is heard, though it comes late or cannot plan the job.
+
+use std::time::Duration;
 
 use rustix::io::Errno;
 
 use crate::{
     harness::{
-        Host, Job,
+        Host, Job, Signal,
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
     views::{
-        finish_without, start, start_after, start_with_a_damaged_copy, start_without, two_folders,
-        two_runs, with_a_sound_applicant,
+        BARREN, DISPUTED, disputed, finish_without, start, start_after, start_with_a_damaged_copy,
+        start_without, two_folders, two_runs, with_a_sound_applicant,
     },
 };
 
@@ -55,8 +57,8 @@ fn or_it_gets_that_mount_only_once_it_has_been_excluded() {
     wait_until("it is excluded", || third.stderr().contains("this host is excluded"));
     let mend = "umount -l in/a && mount --bind b in/b";
     job.sh(&format!("nsenter --target {} --mount --wd sh -c '{mend}'", third.pid()));
-    wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
-    assert_all_stop(&job, [first, second], &["2 inputs of 120 bytes"]);
+    job.write("go", "");
+    assert_all_stop(&job, [first, second], &[DIFFERENT, "in/b/1"]);
 }
 
 #[test]
@@ -69,8 +71,8 @@ fn or_it_is_a_member_that_has_at_first_found_what_the_others_do() {
     let [first, second, third] = start_after(&job, ["true", "true", "mount -t tmpfs none in/b"]);
     wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 3);
     job.sh(&format!("nsenter --target {} --mount --wd mount --bind b in/b", third.pid()));
-    wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
-    assert_all_stop(&job, [first, second, third], &["2 inputs of 120 bytes"]);
+    job.write("go", "");
+    assert_all_stop(&job, [first, second, third], &[DIFFERENT, "in/b/1"]);
 }
 
 #[test]
@@ -87,13 +89,13 @@ fn or_it_is_the_leaders_host() {
         let is_running = || job.path("mapping").exists() && job.count("live_nodes") == 3;
         wait_until("the job runs", is_running);
         job.sh(&format!("nsenter --target {} --mount --wd mount --bind b in/b", hosts[odd].pid()));
-        wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
-        assert_all_stop(&job, hosts, &["2 inputs of 120 bytes"]);
+        job.write("go", "");
+        assert_all_stop(&job, hosts, &[DIFFERENT, "in/b/1"]);
     }
 }
 
 #[test]
-fn two_hosts_whose_mounts_differ_harmlessly_do_not_wait_for_a_count() {
+fn two_hosts_whose_mounts_differ_harmlessly_do_not_wait_for_a_look() {
     if !machine::have_root() {
         return;
     }
@@ -120,7 +122,7 @@ fn or_it_joins_late_and_must_refuse_a_file_that_only_it_finds() {
     let mut late = job.start(&options[2]);
     wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") == 3);
     job.write("go", "");
-    assert_all_stop(&job, blind, &[DIFFERENT, "3 inputs"]);
+    assert_all_stop(&job, blind, &[DIFFERENT, "in/b/2.gz"]);
 }
 
 #[test]
@@ -139,8 +141,11 @@ fn or_its_planning_hangs_as_it_reads_those_files() {
 #[test]
 fn or_it_is_never_let_in() {
     if machine::have_root() {
-        let (job, [first, second, _third]) = with_a_sound_applicant("", "--suspect-after 5m");
-        assert_all_stop(&job, [first, second], &[DIFFERENT, "2 inputs of 120 bytes"]);
+        let (job, [first, second, _third]) =
+            with_a_sound_applicant("", "--suspect-after 5m", |job, it| {
+                start_without(job, "in/b", it)
+            });
+        assert_all_stop(&job, [first, second], &[DIFFERENT, "in/b/1"]);
     }
 }
 
@@ -181,7 +186,7 @@ fn the_output_waits_while_it_meets_errors_and_no_launch_goes_on_without_those_la
     assert_all_stop(&job, blind, &[DIFFERENT]);
     let _ = third.wait();
     let again = start(&job, 2, (&[0, 1], "data/run2"), "");
-    assert_all_stop(&job, again, &[".3 found inputs", "dispute-overruled"]);
+    assert_all_stop(&job, again, &DISPUTED);
     job.finish(start(&job, 2, (&[], ""), "--overwrite"));
 }
 
@@ -202,7 +207,7 @@ fn most_hosts_discard_no_work_while_it_refuses_a_file_that_only_it_finds() {
 }
 
 #[test]
-fn but_one_with_a_damaged_copy_of_a_file_in_a_folder_is_outvoted() {
+fn but_one_with_a_damaged_copy_of_a_file_in_a_folder_stays_out() {
     if !machine::have_root() {
         return;
     }
@@ -213,14 +218,19 @@ fn but_one_with_a_damaged_copy_of_a_file_in_a_folder_is_outvoted() {
 }
 
 #[test]
-fn nor_does_one_stop_the_job_for_reads_whose_evidence_is_reused() {
+fn reads_whose_evidence_is_reused_are_inputs_like_any_others() {
     if !machine::have_root() {
         return;
     }
     let (job, _data) = two_runs();
     job.run("").assert_success();
     job.sh("mv out old; rm -r out.state");
-    job.finish(start(&job, 3, (&[0, 1], "data/run2"), "--reuse old"));
+    assert_all_stop(
+        &job,
+        start(&job, 3, (&[0, 1], "data/run2"), "--reuse old"),
+        &[DIFFERENT, "run2/"],
+    );
+    finish_without(&job, start(&job, 3, (&[0], "data/run2"), "--reuse old"), &[0]);
 }
 
 #[test]
@@ -247,8 +257,8 @@ fn so_is_the_leaders_host_if_no_table_of_mounts_is_the_commonest() {
             job.path("mapping").exists() && job.count("live_nodes") == hosts.len()
         });
         job.sh(&format!("nsenter --target {} --mount --wd mount --bind b in/b", hosts[0].pid()));
-        wait_until("the job stops", || job.status().to_string().contains(DIFFERENT));
-        assert_all_stop(job, hosts, &["2 inputs of 120 bytes"]);
+        job.write("go", "");
+        assert_all_stop(job, hosts, &[DIFFERENT, "in/b/1"]);
     };
     let [two, three] = [(); 2].map(|()| two_folders(WAITS));
     two.sh("mv in/b b; mkdir in/b");
@@ -279,7 +289,7 @@ fn but_a_latecomer_that_lacks_inputs_does_not_stop_the_only_other_host() {
 }
 
 #[test]
-fn a_count_ends_though_folders_link_to_each_other_or_to_the_root() {
+fn a_look_ends_though_folders_link_to_each_other_or_to_the_root() {
     if !machine::have_root() {
         return;
     }
@@ -300,28 +310,25 @@ fn it_is_heard_though_it_lacks_a_larger_mount_and_the_others_find_a_marker_in_it
     job.sh("mv in/b b; mkdir in/b in/c c; yes | head -n 99 >c/1; touch in/b/NOT_MOUNTED");
     let others = "mount --bind c in/c";
     let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/b"]);
-    assert_all_stop(&job, blind, &[DIFFERENT, "more in some folder"]);
+    assert_all_stop(&job, blind, &[DIFFERENT, "in/b/1"]);
 }
 
 #[test]
-fn a_file_that_is_gone_by_the_time_the_others_count_does_not_stop_the_job() {
-    if !machine::have_root() {
-        return;
+fn a_file_that_comes_as_the_hosts_look_does_not_stop_the_job_whether_it_stays_or_not() {
+    for then in ["true", "rm in/a/scratch"] {
+        let job = two_folders("cat");
+        let [first, second] = options_of::<2>();
+        job.write("hold", "");
+        let planner = job.start(&first);
+        let other = job.start_faulty(Calls::all("opendir", "in/a"), Fault::Hold, &second);
+        wait_until("the names are frozen", || job.matching_calls() > 0);
+        planner.signal_all(Signal::STOP);
+        job.sh("touch in/a/scratch; rm hold");
+        wait_until("the other host has found it, and plans", || job.matching_calls() > 1);
+        job.sh(then);
+        planner.signal_all(Signal::CONT);
+        job.finish([planner, other]);
     }
-    let job = two_folders(WAITS);
-    job.sh("mkdir unrelated");
-    let [common @ .., odd] = options_of::<3>();
-    let looks = Calls::all("opendir", "in/a");
-    let [first, second] = common.map(|it| job.start_faulty(looks.clone(), Fault::Hold, &it));
-    let third = start_without(&job, "unrelated", &odd);
-    // Both have planned, and at least one has counted as a control.
-    wait_until("the job runs", || job.path("mapping").exists() && job.matching_calls() >= 3);
-    let before = job.matching_calls();
-    job.sh("touch hold; echo 1 >in/a/scratch");
-    wait_until("the controls count", || job.matching_calls() > before);
-    job.sh("rm in/a/scratch hold");
-    job.write("go", "");
-    job.finish([first, second, third]);
 }
 
 #[test]
@@ -341,4 +348,193 @@ fn it_is_heard_though_its_table_of_mounts_is_the_twentieth() {
         job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], &blind[index])
     });
     assert_all_stop(&job, [first, second], &[DIFFERENT]);
+}
+
+#[test]
+fn a_lone_host_of_several_does_not_seal_with_a_barren_folder_and_keeps_its_work() {
+    if !machine::have_root() {
+        return;
+    }
+    let (calling, _data) = two_runs();
+    for (job, hidden) in [(two_folders("cat"), "in/b"), (calling, "data/run2")] {
+        let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(2));
+        let exit = start_without(&job, hidden, &options).wait();
+        exit.assert_refused(&["no second host", hidden.trim_start_matches("data/")]);
+        job.assert_no_output();
+        // The folder is empty for both, so the job is right to end, and warns.
+        let saved = job.count("saved_tasks");
+        start(&job, 2, (&[0, 1], hidden), "").into_iter().for_each(|it| it.wait().assert_success());
+        assert!(saved > 0 && job.reported("tasks_run") == 0.0);
+    }
+}
+
+#[test]
+fn a_barren_folder_gets_a_warning_however_the_job_is_run() {
+    let (calling, _data) = two_runs();
+    for (job, folder) in [(two_folders("cat"), "in/c"), (calling, "data/run3")] {
+        assert!(!job.run("--dry-run").stderr.contains("there is no input"));
+        job.sh(&format!("mkdir -p {folder}/below"));
+        for how in ["--dry-run", "--serial", ""] {
+            let exit = job.run(how);
+            exit.assert_success();
+            let name = folder.trim_start_matches("data/");
+            let is_warning = |line: &str| {
+                line.contains("there is no input in") && line.contains(&format!("{name}."))
+            };
+            assert!(exit.stderr.lines().any(is_warning), "{how}: {}", exit.stderr);
+            job.sh("rm -rf out results/out");
+        }
+    }
+}
+
+#[test]
+fn the_sheets_count_of_lanes_shows_a_mount_that_every_host_lacks() {
+    let (job, _data) = two_runs();
+    job.sh(r#"cd data; sed -i '1s/$/,lanes/' samples.csv
+        for name in $(ls run1); do sed -i "/^$name,/s/$/,$(ls run*/$name/*_R1.fq.gz | wc -l)/" samples.csv; done
+        mv run2 away; mkdir run2"#);
+    for how in ["--serial", ""] {
+        job.run(how).assert_refused(&["line 2", "matches 1 files", "`lanes`"]);
+    }
+    job.sh("cd data; mv away run3");
+    let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(2));
+    job.finish([job.start(&options)]);
+    assert!(!job.sh("cat host-*.log").contains("there is no input"));
+    job.sh("sed -i '2s/,[0-9]*$/,all/' data/samples.csv");
+    job.run("").assert_refused(&["line 2", "no number of lanes"]);
+}
+
+#[test]
+fn it_is_heard_though_its_table_of_mounts_looks_like_the_others() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.sh("mkdir empty");
+    let blind = "mount --bind empty in/b";
+    assert_all_stop(
+        &job,
+        start_after(&job, [blind, blind, "mount --bind in/b in/b"]),
+        &[DIFFERENT, "in/b/1"],
+    );
+}
+
+#[test]
+fn or_the_others_find_more_in_its_bare_mount_point() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.sh("mv in/b b; mkdir in/b; yes | head -n 99 >in/b/NOT_MOUNTED");
+    assert_all_stop(
+        &job,
+        start_after(&job, ["true", "true", "mount --bind b in/b"]),
+        &[DIFFERENT, "in/b/1"],
+    );
+}
+
+#[test]
+fn or_its_mount_lies_below_thousands_of_folders_and_it_lacks_a_larger_one() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.sh("mv in/b b; mkdir -p in/z/b in/z/c c; yes | head -n 99 >c/1; touch in/z/b/NOT_MOUNTED
+        seq -f in/%g 4100 | xargs mkdir; seq -f in/%g/empty 4100 | xargs touch");
+    let others = "mount --bind c in/z/c";
+    let [blind @ .., _third] = start_after(&job, [others, others, "mount --bind b in/z/b"]);
+    assert_all_stop(&job, blind, &[DIFFERENT, "in/z/b/1"]);
+}
+
+#[test]
+fn if_it_hangs_there_for_longer_than_the_output_waits_the_job_stops() {
+    assert_stops_in_spite_of(Fault::Hold);
+}
+
+#[test]
+fn and_so_it_does_if_it_meets_errors_there_for_as_long() {
+    assert_stops_in_spite_of(Fault::Error(Errno::IO));
+}
+
+fn assert_stops_in_spite_of(fault: Fault) {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.write("hold", "");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let options = |index| format!("{list} --host-index {index}");
+    let _sound = job.start_faulty(Calls::all("opendir", "in/b"), fault, &options(2));
+    assert_all_stop(&job, [0, 1].map(|at| start_without(&job, "in/b", &options(at))), &BARREN);
+}
+
+#[test]
+fn a_dispute_ends_once_all_its_hosts_agree_though_a_file_has_come() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = disputed();
+    job.sh("touch in/a/new");
+    job.finish(start_after(&job, ["mount --bind b in/b"; 3]));
+}
+
+#[test]
+fn so_does_one_over_lanes_though_a_lane_has_come() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    assert_all_stop(&job, start(&job, 3, (&[0, 1], "data/run2"), ""), &[DIFFERENT]);
+    job.sh("for run in data/run2/*; do for mate in R1 R2; do
+        gzip </dev/null >$run/new_$mate.fq.gz; done; done");
+    job.finish(start(&job, 3, (&[], ""), ""));
+}
+
+#[test]
+fn a_late_host_names_the_files_that_have_come_and_they_do_not_stop_the_job_even_as_they_move() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders(WAITS);
+    job.sh("mkdir unrelated new; seq -f new/n%g 2000 | xargs touch");
+    let options = options_of::<3>();
+    let [mut first, second, third] =
+        options.each_ref().map(|it| start_without(&job, "unrelated", it));
+    wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 3);
+    third.kill();
+    wait_until("two hosts are left", || job.count("live_nodes") == 2);
+    job.sh("mv new/* in/a");
+    let _odd = job.start(&options[2]);
+    let all = |folders| (1..=2000).map(move |file| (folders, file));
+    let mut moves = all(["a", "b"]).chain(all(["b", "a"])).cycle();
+    wait_until("they are named", || {
+        for (folders, file) in moves.by_ref().take(10) {
+            let [from, to] = folders.map(|it| job.path(&format!("in/{it}/n{file}")));
+            std::fs::rename(from, to).unwrap();
+            std::thread::sleep(Duration::from_millis(4));
+        }
+        first.has_exited() || job.sh("cat host-*.log").contains("the job does not read in/")
+    });
+    job.write("go", "");
+    job.finish([first, second]);
+}
+
+#[test]
+fn lanes_that_come_after_the_launch_are_not_listed() {
+    let (job, _data) = two_runs();
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::all("open64", "*/.logstep-plan"), Fault::Hold, "");
+    wait_until("it has launched", || job.matching_calls() > 0);
+    job.sh("for run in data/run2/*; do echo 'half of a lane' >$run/new_R1.fq.gz; done; rm hold");
+    job.finish([host]);
+}
+
+#[test]
+fn and_a_mount_that_goes_after_the_launch_fails_the_job() {
+    let (job, _data) = two_runs();
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::all("open64", "*/.logstep-plan"), Fault::Hold, "");
+    wait_until("it has launched", || job.matching_calls() > 0);
+    job.sh("mv data/run2 data/away; mkdir data/run2; rm hold");
+    assert_all_stop(&job, [host], &["run2/", "No such file"]);
 }

@@ -1,0 +1,36 @@
+//! Inputs that the command does not name one by one, such as a folder's files or a pattern's matches.
+//!
+//! A host that lacks a mount sees an empty folder there, and gets no error. So such names are found once
+//! for each launch, by [`Job::find_inputs`](crate::Job::find_inputs). The engine compares them between
+//! hosts, and then *freezes* them. From then on a missing mount is a missing file, which is an error.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+
+/// What one pattern or folder stands for on this host.
+#[derive(Clone, Debug, Default)]
+pub struct Found {
+    /// Tells it from the job's others. It must be the same on every host, and after the inputs have moved.
+    pub pattern: String,
+    /// Where the paths below start, if they are relative. Hosts do not compare it.
+    pub base: PathBuf,
+    /// Its files, in an order that depends on their names alone.
+    pub files: Vec<PathBuf>,
+    /// The folders that were searched for them. The user is warned of any that has no input below it, since
+    /// that is how a mount point looks without its mount.
+    pub folders: Vec<PathBuf>,
+}
+
+/// The files that a launch has frozen.
+pub trait FrozenNames: Send + Sync {
+    /// The [`Found::files`] of a pattern, unless the job has given no such pattern.
+    fn of(&self, pattern: &str) -> Result<Option<Vec<PathBuf>>>;
+}
+
+impl Found {
+    /// Where one of its files or folders lies.
+    pub fn path_of(&self, name: &Path) -> PathBuf {
+        self.base.join(name)
+    }
+}

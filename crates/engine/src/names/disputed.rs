@@ -1,0 +1,77 @@
+//! The names that one host has found and another has not. The next launch must find them, whichever hosts
+//! take part in it, or else the hosts that lack a mount could simply go on without the one that has it.
+//!
+//! They are kept in a file, since a refusal adds nothing to the log. The user deletes that to say that they
+//! are no inputs. `--overwrite` does not, since workflows give it every time.
+
+use std::{collections::BTreeSet, io::ErrorKind::NotFound, path::PathBuf};
+
+use anyhow::{Context, Result};
+use logstep_io::fs;
+use logstep_store::{
+    anchor::Anchor,
+    storage::{patiently, refresh, replace_within},
+};
+
+use super::{Examples, Frozen, Name, file::Reader};
+use crate::report;
+
+fn path_of(anchor: &Anchor) -> PathBuf {
+    anchor.home().join("disputed-inputs")
+}
+
+/// Adds to them. The caller does not go on in any case, so a failure is only a warning.
+pub fn remember(anchor: &Anchor, new: impl IntoIterator<Item = Name>) {
+    let (path, mut names) = (path_of(anchor), BTreeSet::from_iter(new));
+    if names.is_empty() {
+        return;
+    }
+    let mut write = || {
+        names.extend(recall(anchor)?);
+        let bytes = postcard::to_stdvec(&names)?;
+        patiently(|| replace_within(anchor, &path, bytes.clone(), |_| Ok(())))?;
+        anyhow::Ok(patiently(|| anchor.sync_dir(anchor.home()))?)
+    };
+    if let Err(error) = write() {
+        report::warn(&[format!("cannot write {}: {error:#}", path.display())]);
+    }
+}
+
+/// Why the `frozen` names will not do, if they lack some of them. A pattern that is gone has been taken
+/// off the job on purpose.
+pub fn objection(anchor: &Anchor, frozen: &Frozen) -> Result<Option<String>> {
+    let disputed = Vec::from_iter(recall(anchor)?);
+    if disputed.is_empty() {
+        return Ok(None);
+    }
+    let (reader, mut names) = (Reader::in_memory(frozen.bytes.clone())?, Vec::new());
+    for alike in disputed.chunk_by(|a, b| a.pattern == b.pattern) {
+        let Some(files) = reader.files_of(&alike[0].pattern)? else { continue };
+        let files = BTreeSet::from_iter(files.iter().map(|it| it.as_os_str()));
+        names.extend(alike.iter().filter(|it| !files.contains(&*it.file)).cloned());
+    }
+    let lacking = Examples { count: names.len() as u64, names, is_cut_short: false };
+    Ok((!lacking.is_empty()).then(|| {
+        format!(
+            "some host has found {lacking} before, and the hosts of this launch do not. Mend their \
+             mounts. To go on without those files, first delete {}",
+            path_of(anchor).display()
+        )
+    }))
+}
+
+/// For a launch that has them all. If they stay, they can do no more than refuse a later one.
+pub fn forget(anchor: &Anchor) {
+    let _ = fs::remove_file(path_of(anchor));
+}
+
+fn recall(anchor: &Anchor) -> Result<BTreeSet<Name>> {
+    let path = path_of(anchor);
+    refresh(anchor.home());
+    match patiently(|| fs::read(&path)) {
+        Ok(bytes) => postcard::from_bytes(&bytes)
+            .with_context(|| format!("{} is damaged: delete it", path.display())),
+        Err(error) if error.kind() == NotFound => Ok(BTreeSet::new()),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
+}

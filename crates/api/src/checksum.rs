@@ -1,15 +1,13 @@
 //! What a file must hold.
 
-use std::{collections::BTreeSet, path::Path};
+use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use crc32fast::Hasher;
-use logstep_io::fs::{Advice, File};
+use logstep_io::fs::File;
 use serde::{Deserialize, Serialize};
 
 use crate::parallel;
-
-const EXCERPT_BYTES: u64 = 4 << 10;
 
 /// A shared file's checksum, as it was when the file was made.
 ///
@@ -24,29 +22,6 @@ pub struct Checksum {
 }
 
 impl Checksum {
-    /// The CRC of a file's first, middle and last 4 KiB. It tells apart files of one size and date, and
-    /// unlike their inodes it survives a copy. The end of a gzip file has the CRC of all its text.
-    pub fn of_excerpts(path: &Path) -> Result<u32> {
-        let read = || {
-            let file = File::open(path)?;
-            file.advise(None, Advice::Random);
-            let size = file.metadata()?.len();
-            let (mut sum, mut excerpt) = (Hasher::new(), vec![0; EXCERPT_BYTES.min(size) as usize]);
-            let last = size.saturating_sub(EXCERPT_BYTES);
-            for start in BTreeSet::from([0, last / 2, last]) {
-                file.read_exact_at(&mut excerpt, start)?;
-                sum.update(&excerpt);
-            }
-            anyhow::Ok(sum.finalize())
-        };
-        read().with_context(|| format!("cannot read {}", path.display()))
-    }
-
-    /// Whether those excerpts are all of a file of so many `bytes`.
-    pub fn excerpts_cover(bytes: u64) -> bool {
-        bytes <= 3 * EXCERPT_BYTES
-    }
-
     /// Reads a file on several threads, and gives its CRC.
     pub fn crc32_of(path: &Path) -> Result<u32> {
         const PIECE_BYTES: u64 = 4 << 20;

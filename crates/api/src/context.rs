@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -19,8 +18,8 @@ use logstep_io::{
 use logstep_timing::CANCELLATION;
 
 use crate::{
-    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Setting, TaskId, Trust,
-    Use, UseTable,
+    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, Setting,
+    TaskId, Trust, Use, UseTable,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
 };
@@ -64,8 +63,6 @@ pub struct NodeContext {
     log: OnceLock<Box<Log>>,
     /// The marks that [`Context::note_varying`] has made.
     marks: Mutex<BTreeSet<String>>,
-    /// What [`Context::note_input`] has been told of unsaved tasks.
-    inputs: Mutex<BTreeMap<u64, u64>>,
     handovers: Box<dyn Handovers>,
     building: Arc<Gate>,
     loading: Arc<Gate>,
@@ -80,6 +77,7 @@ pub struct LargePair(Arc<Gate>, Arc<Call>);
 struct Call {
     cancelled: Arc<AtomicBool>,
     counters: Mutex<Counters>,
+    receipts: Mutex<Vec<(PathBuf, Receipt)>>,
     has_progressed: AtomicBool,
     has_restarted_timeout: AtomicBool,
     idle_time: Mutex<Duration>,
@@ -237,10 +235,16 @@ impl Context {
         self.node.read_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// Says that a task has read its input, and found the `checksum` that
-    /// [`Job::read_input`](crate::Job::read_input) would give. A resume can then tell if that is edited.
-    pub fn note_input(&self, task: TaskId, checksum: u64) {
-        self.node.inputs.lock().insert(task.0, checksum);
+    /// Says what a map task has read of the file that the job calls `name`. The receipts are saved with its
+    /// pairs. [`InputFile`](crate::InputFile) does this by itself.
+    pub fn note_receipts(&self, name: &Path, receipts: &[Receipt]) {
+        self.call.receipts.lock().extend(receipts.iter().map(|&it| (name.to_owned(), it)));
+    }
+
+    /// The receipts that have been noted since this was last asked.
+    #[doc(hidden)]
+    pub fn take_receipts(&self) -> Vec<(PathBuf, Receipt)> {
+        std::mem::take(&mut self.call.receipts.lock())
     }
 
     /// Says what an attempt that has succeeded has used, in a job that is [watching](crate::Job::watching).
@@ -406,7 +410,6 @@ impl NodeContext {
             command_bytes: AtomicU64::new(0),
             log: OnceLock::new(),
             marks: Mutex::default(),
-            inputs: Mutex::default(),
             handovers,
             building: Arc::default(),
             loading: Arc::default(),
@@ -440,21 +443,6 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_log(&self, log: impl Fn(Option<crate::TaskId>, &str) + Send + Sync + 'static) {
         self.log.get_or_init(|| Box::new(log));
-    }
-
-    /// Those among some tasks that have noted their input, each with its checksum.
-    #[doc(hidden)]
-    pub fn noted_inputs(&self, tasks: &[Range<u64>]) -> Vec<(u64, u64)> {
-        let inputs = self.inputs.lock();
-        let noted = tasks.iter().flat_map(|range| inputs.range(range.clone()));
-        noted.map(|(&task, &checksum)| (task, checksum)).collect()
-    }
-
-    /// Drops what some tasks have noted.
-    #[doc(hidden)]
-    pub fn forget_inputs(&self, tasks: &[Range<u64>]) {
-        let mut inputs = self.inputs.lock();
-        tasks.iter().for_each(|range| inputs.extract_if(range.clone(), |_, _| true).for_each(drop));
     }
 
     /// The most that [`Context::note_command_memory`] has been told.

@@ -16,9 +16,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub struct Excuse(pub(crate) u64);
 
 impl Excuse {
-    /// Says that inputs whose change time alone is new have not been edited.
-    pub const TOUCHED_INPUTS: Self = Self(0);
-
     /// How the name of each one's folder starts.
     pub const FOLDER_START: &str = "allow-";
 
@@ -41,10 +38,7 @@ impl Excuse {
 
     /// The name of its folder.
     pub fn folder(self) -> String {
-        match self {
-            Self::TOUCHED_INPUTS => format!("{}touched-inputs", Self::FOLDER_START),
-            Self(number) => format!("{}{number:016x}", Self::FOLDER_START),
-        }
+        format!("{}{:016x}", Self::FOLDER_START, self.0)
     }
 }
 

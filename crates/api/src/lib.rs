@@ -22,7 +22,7 @@ mod environment;
 mod excuse;
 mod full_disk;
 mod handover;
-mod known_file;
+mod input_file;
 mod listing;
 mod named_output;
 mod names;
@@ -52,7 +52,7 @@ pub use full_disk::FullDisk;
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId, Width};
-pub use known_file::{KnownContent, KnownFile};
+pub use input_file::InputFile;
 #[doc(hidden)]
 pub use listing::Items;
 pub use listing::{Item, Source};
@@ -65,7 +65,7 @@ pub use output::{Finish, Layout, Part, Table, WrittenPart};
 pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
 pub use plan::{Binding, Input, Plan, Proportions, Setting};
-pub use receipt::{Receipt, Settled, Trust, Verdict};
+pub use receipt::{Progress, Receipt, Settled, Trust, Verdict};
 use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
 #[doc(hidden)]
@@ -148,14 +148,24 @@ pub trait Job: Send + Sync + 'static {
     /// before it lists a source. From then on, the job should go by these names and not by its folders.
     fn use_names(&self, _names: Arc<dyn FrozenNames>) {}
 
-    /// Where one of an [`Item`]'s files lies, if the job does not name them from the working folder.
+    /// Where the file of an [`Item`] or a [`Receipt`] lies, if the job does not name it from the working folder.
     fn path_of(&self, file: &Path) -> PathBuf {
         file.to_owned()
     }
 
-    /// Reads one of an [`Item`]'s files, and says whether its [excerpts](Checksum::of_excerpts) hold a
-    /// checksum of all of it, and that is right. No edit can then have kept them.
-    fn excerpts_vouch_for(&self, _file: &Path) -> Result<bool> {
+    // Gains saved work after a chmod, a copy or a restore, and finds an edit that keeps a file's date.
+    // Off, because a job that opens its own files leaves no receipts, and only their dates can tell. Turn
+    // it on once `map` reads all its inputs through `InputFile`. See journal/receipts.md.
+    /// Whether map tasks leave a [`Receipt`] for all that they read, as [`InputFile`] does. An [`Item`]'s
+    /// file may then have a new date, since its checksum decides whether it has changed.
+    fn takes_receipts(&self) -> bool {
+        false
+    }
+
+    /// For a job that release 0.1.0 has begun: whether the checksum of `excerpts` that it took of one of an
+    /// [`Item`]'s files shows that all of the file is unchanged.
+    #[doc(hidden)]
+    fn excerpts_vouch_for(&self, _file: &Path, _excerpts: u32) -> Result<bool> {
         Ok(false)
     }
 
@@ -172,12 +182,6 @@ pub trait Job: Send + Sync + 'static {
 
     /// Turns one task into pairs.
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()>;
-
-    /// Reads a task's input again, and gives the checksum that [`Context::note_input`] was given if that
-    /// is unchanged. It runs as a resume is planned, so `cx` has the plan's data and nothing else.
-    fn read_input(&self, task: TaskId, _cx: &Context) -> Result<u64> {
-        anyhow::bail!("task {} has noted its input, and the job cannot read that again", task.0)
-    }
 
     /// Shrinks all of one task's pairs before they travel. Called only if [`Plan::combine`] is set.
     fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, _cx: &Context) -> Result<()> {

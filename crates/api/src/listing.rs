@@ -18,8 +18,8 @@
 //! }
 //!
 //! fn map(task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-//!     let (item, _) = cx.item_of(task)?;
-//!     out.emit(b"text", &std::fs::read(&item.files[0].0)?)
+//!     let (path, stamp) = &cx.item_of(task)?.0.files[0];
+//!     out.emit(b"text", &InputFile::read(path, *stamp, cx)?)
 //! }
 //! ```
 
@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, Context, FileStamp, TaskId, Width};
+use crate::{Context, FileStamp, TaskId, Width};
 
 /// Somewhere to look for tasks, such as a folder or a pattern. One process lists it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,15 +48,6 @@ pub struct Source {
 pub struct Item {
     /// If one changes after a task of the item is saved, the job refuses to resume.
     pub files: Vec<(PathBuf, FileStamp)>,
-    /// [`Checksum::of_excerpts`](crate::Checksum::of_excerpts) of each file, or else nothing. Two listings
-    /// are compared by them if both have them.
-    pub excerpts: Vec<u32>,
-    /// A hash of the files' names, stamps and inodes, which hosts need not
-    /// agree on. If it is set, the engine fills in `excerpts`, and reads them again only once it changes.
-    pub identity: Option<u64>,
-    /// [`FileStamp::changed_ns`] of each file, or else nothing. A file that saved work has read, and
-    /// that gets another, counts as edited until its content or the user shows otherwise.
-    pub changed_ns: Vec<i64>,
     /// How many tasks read them.
     pub tasks: u64,
     /// Set if the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
@@ -87,37 +78,15 @@ impl Item {
     /// One task that reads one file.
     pub fn file(path: PathBuf) -> Result<Self> {
         let stamp = FileStamp::of(&path)?;
-        Ok(Self {
-            files: vec![(path, stamp)],
-            excerpts: Vec::new(),
-            identity: None,
-            changed_ns: Vec::new(),
-            tasks: 1,
-            sequence: None,
-            data: Vec::new(),
-        })
+        Ok(Self { files: vec![(path, stamp)], tasks: 1, sequence: None, data: Vec::new() })
     }
 
-    /// Whether it is another listing's item, as far as both tell.
+    /// Whether it is another listing's item: the same tasks, on files of the same names and sizes.
     pub fn is_like(&self, other: &Self) -> bool {
-        let Self { files, excerpts, identity: _, changed_ns: _, tasks, sequence, data } = self;
-        let is_alike =
-            |((path, was), (now, is)): (&(_, FileStamp), &(_, _))| path == now && was.is_like(*is);
-        (files.len(), tasks, sequence, data)
-            == (other.files.len(), &other.tasks, &other.sequence, &other.data)
-            && files.iter().zip(&other.files).all(is_alike)
-            && excerpts.iter().zip(&other.excerpts).all(|(ours, theirs)| ours == theirs)
-    }
-
-    /// The files that may have been edited since the `old` listing, though the item
-    /// [is like](Self::is_like) that one.
-    pub fn touched_since(&self, old: &Self) -> impl Iterator<Item = &(PathBuf, FileStamp)> {
-        let has_excerpts = !self.excerpts.is_empty() && !old.excerpts.is_empty();
-        let is_known = move |bytes| bytes == 0 || has_excerpts && Checksum::excerpts_cover(bytes);
-        let files = self.files.iter().zip(self.changed_ns.iter().zip(&old.changed_ns));
-        files
-            .filter(move |((_, stamp), (is, was))| is != was && !is_known(stamp.bytes))
-            .map(|(file, _)| file)
+        let Self { files, tasks, sequence, data } = self;
+        let outline = |(path, stamp): &(PathBuf, FileStamp)| (path.clone(), stamp.bytes);
+        (tasks, sequence, data) == (&other.tasks, &other.sequence, &other.data)
+            && files.iter().map(outline).eq(other.files.iter().map(outline))
     }
 
     /// The size of its files.

@@ -40,11 +40,10 @@ pub struct Plan {
     pub combine: bool,
     /// What the tasks read.
     pub inputs: Vec<Input>,
-    /// The inodes and change times of those `inputs`, by name, whose versions an edit may
-    /// leave as they are. If one differs on a resume, the saved tasks that have
-    /// [noted](super::Context::note_input) it are checked. Hosts need not agree on them.
+    /// The stamps of those `inputs`, by name, that are [read with receipts](Self::add_input). They stand
+    /// in for receipts that are lost. Hosts need not agree on them.
     #[serde(skip)]
-    pub identities: BTreeMap<String, (u64, i64)>,
+    pub stamps: BTreeMap<String, FileStamp>,
     /// Settings that can be known only by reading storage, such as the version of a script. They
     /// are treated like [`Job::settings`](super::Job::settings).
     pub settings: Vec<Setting>,
@@ -157,7 +156,7 @@ impl Plan {
             stages: 1,
             combine: false,
             inputs: Vec::new(),
-            identities: BTreeMap::new(),
+            stamps: BTreeMap::new(),
             settings: Vec::new(),
             scripts: Vec::new(),
             shared: Vec::new(),
@@ -171,6 +170,14 @@ impl Plan {
     pub fn of_sources(sources: Vec<Source>) -> Self {
         Self { sources, ..Self::new(0) }
     }
+
+    /// Adds a file that `tasks` read through an [`InputFile`](super::InputFile), in a job that
+    /// [takes receipts](super::Job::takes_receipts). Saved work depends on its content, and not its date.
+    pub fn add_input(&mut self, path: &Path, stamp: FileStamp, tasks: Range<u64>) {
+        let input = Input::file(path, stamp, tasks);
+        self.stamps.insert(input.name.clone(), stamp);
+        self.inputs.push(Input { version: format!("{} bytes", stamp.bytes), ..input });
+    }
 }
 
 impl Input {
@@ -179,7 +186,7 @@ impl Input {
         Self { name: name.to_owned(), version: version.to_string(), bytes: 0, tasks: 0..u64::MAX }
     }
 
-    /// A file that `tasks` read.
+    /// A file that `tasks` read, and whose version is its size and date. See also [`Plan::add_input`].
     pub fn file(path: &Path, stamp: FileStamp, tasks: Range<u64>) -> Self {
         let name = path.display().to_string();
         Self { name, version: stamp.to_string(), bytes: stamp.bytes, tasks }

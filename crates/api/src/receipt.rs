@@ -35,8 +35,11 @@ pub(crate) const REQUEST_BYTES: u64 = 4 << 20;
 const PIECE_BYTES: u64 = 16 * REQUEST_BYTES;
 const PIECES_AT_ONCE: usize = 4;
 
+/// Is told of each request as a file is read again, with its size. It fails if that is no longer wanted.
+pub type Progress<'a> = &'a (dyn Fn(u64) -> io::Result<()> + Sync);
+
 /// One stretch of a file, as it was read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     /// That of the file at the time.
     pub stamp: FileStamp,
@@ -81,13 +84,18 @@ impl Receipt {
     /// Reads all of a file.
     pub fn of_file(path: &Path) -> Result<Self> {
         let stamp = FileStamp::of(path)?;
-        let sum = File::open(path).and_then(|file| sum_of(&file, 0..stamp.bytes));
+        let sum = File::open(path).and_then(|file| sum_of(&file, 0..stamp.bytes, &|_| Ok(())));
         Ok(Self { stamp, offset: 0, sum: Some(sum.with_context(|| unreadable(path))?) })
     }
 
     /// That of a file of which only the stamp is known.
     pub fn without_sum(stamp: FileStamp) -> Self {
         Self { stamp, offset: 0, sum: None }
+    }
+
+    /// One for no bytes. It only says that a task has met the file with this stamp.
+    pub fn of_stamp(stamp: FileStamp) -> Self {
+        Self { stamp, offset: 0, sum: Some(Sum::default()) }
     }
 
     /// The bytes that it is for.
@@ -97,10 +105,7 @@ impl Receipt {
 
     /// Sorts the receipts of one file, drops those that come twice, and joins neighbours of one stamp.
     pub fn joined(mut receipts: Vec<Self>) -> Vec<Self> {
-        receipts.sort_by_key(|it| {
-            let FileStamp { changed_ns, inode, .. } = it.stamp;
-            (changed_ns, inode, it.offset, it.sum.map(|sum| (sum.bytes, sum.crc)))
-        });
+        receipts.sort_unstable();
         receipts.dedup();
         receipts.dedup_by(|next, last| match last.sum.zip(next.sum) {
             Some((head, tail)) if last.stamp == next.stamp && last.range().end == next.offset => {
@@ -116,7 +121,7 @@ impl Receipt {
 impl Trust {
     /// The rule, for the file at `path`, whose stamp `was` one and is `now` another. It reads nothing.
     pub fn verdict(&self, path: &Path, was: FileStamp, now: FileStamp) -> Verdict {
-        if was == now || self.dates && was.is_like(now) || self.assumes(path) {
+        if was.completed_from(now) == now || self.dates && was.is_like(now) || self.assumes(path) {
             Verdict::Stands
         } else if was.bytes != now.bytes {
             Verdict::Changed
@@ -144,6 +149,16 @@ impl Trust {
 
     /// Holds the file at `path` against its `receipts`, and reads what is in doubt.
     pub fn settle(&self, path: &Path, receipts: &[Receipt]) -> Result<Settled> {
+        self.settle_with(path, receipts, &|_| Ok(()))
+    }
+
+    /// The same, telling of its `progress`.
+    pub fn settle_with(
+        &self,
+        path: &Path,
+        receipts: &[Receipt],
+        progress: Progress,
+    ) -> Result<Settled> {
         let found = match settled_metadata(path) {
             Err(error) if error.downcast_ref().is_some_and(is_absence) => return Ok(Settled::Gone),
             found => found?,
@@ -160,12 +175,13 @@ impl Trust {
                 false => Settled::Changed(format!("was {was}, and is now {now}")),
             };
             match (self.verdict(path, was, now), receipt.sum) {
+                (Verdict::Stands, None) => receipt.stamp = was.completed_from(now),
                 (Verdict::Stands, _) => {}
                 (Verdict::InDoubt, _) if found.is_offline => return Ok(Settled::Gone),
                 (Verdict::InDoubt, Some(sum)) => {
                     let mut read = || match &file {
-                        Some(file) => sum_of(file, receipt.range()),
-                        None => sum_of(file.insert(File::open(path)?), receipt.range()),
+                        Some(file) => sum_of(file, receipt.range(), progress),
+                        None => sum_of(file.insert(File::open(path)?), receipt.range(), progress),
                     };
                     if read().with_context(|| unreadable(path))? != sum {
                         return Ok(changed("was edited, though it has its old size and date"));
@@ -174,8 +190,8 @@ impl Trust {
                 }
                 (Verdict::InDoubt, None) | (Verdict::Changed, _) => {
                     return Ok(changed(
-                        "may have been edited: it has a new change time, and no checksum of it was \
-                         saved (if it is unchanged, give --trust-dates)",
+                        "may have been edited: it has been touched or copied, and the checksum of what \
+                         was read is lost or was never taken (if it is unchanged, give --trust-dates)",
                     ));
                 }
             }
@@ -188,7 +204,7 @@ fn is_absence(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
-fn sum_of(file: &File, bytes: Range<u64>) -> io::Result<Sum> {
+fn sum_of(file: &File, bytes: Range<u64>, progress: Progress) -> io::Result<Sum> {
     let sum_of_piece = |&start: &u64| {
         let end = bytes.end.min(start + PIECE_BYTES);
         let mut buffer = vec![0; REQUEST_BYTES.min(end - start) as usize];
@@ -197,6 +213,7 @@ fn sum_of(file: &File, bytes: Range<u64>) -> io::Result<Sum> {
             let request = &mut buffer[..REQUEST_BYTES.min(end - at) as usize];
             file.read_exact_at(request, at)?;
             summer.add(request);
+            progress(request.len() as u64)?;
         }
         Ok(summer.sum())
     };

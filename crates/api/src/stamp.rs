@@ -20,7 +20,9 @@ const SECOND_NS: i64 = 1_000_000_000;
 ///
 /// No edit keeps a stamp, so it serves as a cache of the file's checksum. But a `chmod`, a hard link or
 /// a copy gives the same bytes another. See [`Trust`](crate::Trust).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct FileStamp {
     /// The file's size.
     pub bytes: u64,
@@ -52,6 +54,12 @@ impl FileStamp {
     /// Whether the two have one size and one date, as all hosts must find of an input.
     pub fn is_like(self, other: Self) -> bool {
         (self.bytes, self.modified_ns) == (other.bytes, other.modified_ns)
+    }
+
+    /// This stamp, with `other`'s change time and inode if it lacks them, as one that 0.1.0 stored may.
+    pub(crate) fn completed_from(self, other: Self) -> Self {
+        let changed_ns = if self.changed_ns == 0 { other.changed_ns } else { self.changed_ns };
+        Self { changed_ns, inode: if self.inode == 0 { other.inode } else { self.inode }, ..self }
     }
 
     /// That of a `file` that was opened from `path`.

@@ -178,7 +178,6 @@ impl Workload for Benchmark {
                 name: SHARED_NAME.into(),
                 path: path::absolute(path)?,
                 stamp,
-                changed_ns: None,
                 checksum: None,
             })
         };

@@ -30,7 +30,7 @@ use crate::{
     launch::{
         self, Planned,
         overwrite::{self, Discard, History},
-        resume, safeguards,
+        safeguards,
     },
     listing::checks::{self, Size},
     names::Frozen,
@@ -57,18 +57,11 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     frozen.warn();
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
     let mut planned = launch::complete(spec, plan)?;
-    let (ledger, finished) = saved_work(spec, &mut planned)?;
+    let ledger = saved_work(spec, &mut planned)?;
     let Planned { plan, dependencies, shared, .. } = planned;
-    let Size { tasks, bytes: input } = match (&plan.sources[..], finished) {
-        ([], _) => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
-        (sources, Some(launch)) => checks::all_of_finished(
-            &*spec.job,
-            sources,
-            ledger.as_ref(),
-            state,
-            Excuses::AfterLaunch(launch),
-        )?,
-        (sources, None) => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,
+    let Size { tasks, bytes: input } = match &plan.sources[..] {
+        [] => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
+        sources => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,
     };
     let saved = ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks);
     let place = state.ancestors().find(|dir| fs::is_dir(dir)).unwrap_or(state);
@@ -127,8 +120,8 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{table}\n{caveat}")?)
 }
 
-/// Makes the checks that a launch would, and gives the saved work, and the launch that has finished it, if that stands.
-fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, Option<u64>)> {
+/// Makes the checks that a launch would, and gives the saved work.
+fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
     let commit_log = CommitLog::open(&spec.state, "dry-run");
     let history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
     let discard = spec.options.overwrite.then(|| overwrite::assess(spec, &history, planned));
@@ -145,22 +138,18 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<(Option<Ledger>, 
             let saved = commit_log.ledger(history.records)?;
             planned.plan.tasks = saved.as_ref().map_or(0, |it| it.known_tasks().len());
             planned.plan.sources.clear();
-            return Ok((saved, None));
+            return Ok(saved);
         }
         (None, Some((launch, _))) => {
-            resume::check_finished(
-                &spec.state,
-                *launch,
-                &planned.dependencies,
-                Excuses::AfterLaunch(*launch),
-            )?;
-            return Ok((commit_log.ledger(history.records)?, Some(*launch)));
+            let excuses = Excuses::AfterLaunch(*launch);
+            launch::check_finished(spec, *launch, &commit_log, planned, excuses)?;
+            return commit_log.ledger(history.records);
         }
         (None, None) => RangeSet::default(),
     };
     overwrite::check_output(spec, history.old_output)?;
     safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
-    Ok((planned.resume(spec, &history, &discards)?, None))
+    planned.resume(spec, &history, &discards)
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {

@@ -45,7 +45,7 @@ pub use self::{
     survey::is_needless,
 };
 pub(crate) use self::{
-    finished::check_by_output,
+    finished::{check_by_output, check_finished},
     planned::{Planned, complete, plan},
 };
 use crate::{
@@ -113,8 +113,16 @@ pub fn prepare(
         report::warn(&[format!("--overwrite discards {}", discard.account)]);
     }
 
-    let Planned { plan, dependencies, mut shared, distrusts_cursors, keeps_work, review, .. } =
-        planned;
+    let Planned {
+        plan,
+        dependencies,
+        mut shared,
+        distrusts_cursors,
+        keeps_work,
+        review,
+        receipts,
+        ..
+    } = planned;
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
     }
@@ -161,6 +169,7 @@ pub fn prepare(
         tasks,
         shared,
         discards: discard.map(|it| it.tasks).unwrap_or_default(),
+        review: Some(receipts.save(outset.records, anchor)?),
         replaces,
     })
 }

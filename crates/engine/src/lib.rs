@@ -23,6 +23,7 @@ mod node;
 mod output;
 mod panics;
 mod rate;
+mod receipts;
 mod report;
 mod run;
 pub mod serial;

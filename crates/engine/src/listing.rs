@@ -8,21 +8,17 @@
 
 pub mod changes;
 pub mod checks;
-mod excerpts;
 pub mod pages;
-pub mod repairs;
 mod table;
-pub mod touched;
 
 use std::ops::Range;
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Result, ensure};
 use logstep_api::{Input, Item, Job, Plan, Source};
 use logstep_protocol::{saved::listing::Totals, shape::reserved_for};
 pub use table::ItemTable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::excerpts::Known;
 use crate::panics;
 
 /// Fills in the tasks, groups and inputs of a plan that has sources. Each source gets task numbers
@@ -46,8 +42,7 @@ pub fn set_numbers_aside(plan: &mut Plan) -> Result<()> {
     Ok(())
 }
 
-/// Lists a source, which comes with its number, and gives `add` each item with its tasks. It reads no
-/// excerpts, so the listing is not one to store or to compare.
+/// Lists a source, which comes with its number, and gives `add` each item with its tasks.
 pub fn list(
     job: &dyn Job,
     source: (u32, &Source),
@@ -60,27 +55,6 @@ pub fn list(
     };
     if !source.1.is_vacant() {
         panics::catch("list", || job.list(source.1, &mut number))?;
-    }
-    Ok(totals)
-}
-
-/// The same with excerpts, of which some are `known`. An item whose own cannot be read comes with the error.
-fn list_closely(
-    job: &dyn Job,
-    source: (u32, &Source),
-    known: &Known,
-    mut add: impl FnMut(Range<u64>, Item, Option<Error>) -> Result<()>,
-) -> Result<Totals> {
-    let mut totals = Totals::default();
-    let mut number = |item, unread: Option<Error>| match count_in(&mut totals, source, &item)? {
-        Some(tasks) => {
-            totals.lacks_excerpts |= unread.is_some();
-            add(tasks, item, unread)
-        }
-        None => Ok(()),
-    };
-    if !source.1.is_vacant() {
-        panics::catch("list", || known.list(job, source.1, &mut number))?;
     }
     Ok(totals)
 }
@@ -107,8 +81,6 @@ fn count_in(
         tasks: totals.tasks + item.tasks,
         bytes: totals.bytes.saturating_add(item.bytes()),
         digest: xxh3_64_with_seed(&postcard::to_stdvec(&agreed)?, totals.digest),
-        excerpts: xxh3_64_with_seed(&postcard::to_stdvec(&item.excerpts)?, totals.excerpts),
-        ..*totals
     };
     Ok(Some(tasks))
 }

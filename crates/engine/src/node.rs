@@ -28,6 +28,7 @@ mod outbox;
 mod pack;
 mod pair_reader;
 mod parking;
+mod receipt_book;
 mod reducer;
 mod runtime;
 mod saved_pieces;

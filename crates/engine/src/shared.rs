@@ -140,7 +140,7 @@ async fn load_and_serve(
         Ok((mut allgather, replica, tally, dir)) => {
             let crcs = Vec::from_iter((0..files.len()).map(|index| replica.crc32(index)));
             let checked = check(&files, &crcs);
-            let loaded = Loaded { dir, crcs, took: began.elapsed(), tally };
+            let loaded = Loaded { dir, took: began.elapsed(), tally };
             // Go on supplying even a damaged file, so that the other hosts find that out too.
             _ = report.send(checked.map(|()| loaded));
             allgather.serve().await;

@@ -70,7 +70,7 @@ impl PhaseWriter {
     pub fn record(
         &mut self,
         entry: Entry,
-        (intake, shared_crcs): (Intake, Vec<u32>),
+        receipts: Intake,
         progress: Progress,
         usage: Usage,
         unix_ms: u64,
@@ -85,8 +85,7 @@ impl PhaseWriter {
                 entry,
                 launch: self.ledger.launch(),
                 snapshot,
-                intake,
-                shared_crcs,
+                receipts,
                 usage,
                 progress,
                 unix_ms,

@@ -25,6 +25,7 @@ use crate::{
     message::record::Record,
     saved::{
         files::{AppendedFile, SavedPart, SavedPiece},
+        intake::Intake,
         manifest::Directory,
     },
 };
@@ -55,7 +56,7 @@ macro_rules! stored {
     };
 }
 
-stored!(Record, Directory, SavedPiece, AppendedFile, SavedPart);
+stored!(Record, Directory, SavedPiece, AppendedFile, SavedPart, Intake);
 
 impl Stored for (Range<u64>, Item) {
     const NAME: &'static str = "NumberedItem";

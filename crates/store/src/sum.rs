@@ -7,7 +7,9 @@ use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
 use serde::{Deserialize, Serialize};
 
 /// The size and the checksum of some bytes. The default is that of no bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Sum {
     /// How many there are.
     pub bytes: u64,

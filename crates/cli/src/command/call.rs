@@ -41,7 +41,8 @@ const EXAMPLE: &str = "Example:
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let replaces = self.cluster.overwrite.then(|| self.output.clone());
-        let job = Campaign::new(self.reference, self.samples, Options { replaces, ..self.options });
+        let options = Options { replaces, trust: self.cluster.trust(), ..self.options };
+        let job = Campaign::new(self.reference, self.samples, options);
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }
 }

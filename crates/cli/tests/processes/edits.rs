@@ -1,4 +1,4 @@
-//! Edits of large files that keep their size, their date and their excerpts.
+//! Edits of inputs that keep their size and their date, and chores that look like such edits.
 
 use rustix::io::Errno;
 
@@ -13,7 +13,7 @@ use crate::{
 
 const OPTIONS: &str = "--nodes 3 --threads 1 --save-every 100ms";
 
-/// Changes a byte of a file in place, outside its excerpts. In the input, the first attempt has read it.
+/// Changes a byte of a file in place. In the input, the first attempt has read it.
 fn edit(job: &Job, file: &str) {
     let task_bytes = job.path(file).metadata().unwrap().len() / 12;
     let offset = job.attempts().first().unwrap_or(&0) * task_bytes + 20_000;
@@ -101,11 +101,7 @@ fn damaged_old_records_cost_only_the_tasks_that_they_told_of() {
          done");
     copy(&job, "in0");
     copy(&job, "table");
-    job.run(OPTIONS).assert_refused(&[
-        "in0 may have been edited: record ",
-        "damaged or gone",
-        "--overwrite",
-    ]);
+    job.run(OPTIONS).assert_refused(&["in0 may have been edited", "is lost", "--overwrite"]);
     job.finish([job.start(&format!("{OPTIONS} --overwrite"))]);
     assert!(job.tasks_since(attempts) < 12);
 }
@@ -121,7 +117,7 @@ pub fn half_done(script: &str, held: u64, command: &str, options: &str) -> Job {
     job
 }
 
-/// Writes `EDITED` into a file, outside its excerpts.
+/// Writes `EDITED` into a file.
 fn mark(job: &Job, file: &str) {
     job.sh(&format!(
         "touch -r {file} date; printf EDITED | dd of={file} bs=1 seek=80000 conv=notrunc; touch -r date {file}"
@@ -132,7 +128,7 @@ fn mark(job: &Job, file: &str) {
 fn one_error_in_reading_again_does_not_end_a_resume() {
     let job = half_done("seq 1000000 1999999 >in/a; echo 1 >in/b", 1, "cat", "--whole-files");
     copy(&job, "in/a");
-    // Planning reads only excerpts.
+    // Planning reads only its start and its end.
     let (outer, calls) = (["env", "FAULT_LEAST_READ=10000"], Calls::first("pread*", "*/in/a"));
     let host = job.start_faulty_under(&outer, calls, Fault::Error(Errno::IO), "--nodes 1");
     host.wait().assert_success();
@@ -162,7 +158,7 @@ fn an_edit_is_noticed_though_another_input_of_its_phase_has_changed() {
 fn an_edit_is_noticed_though_the_record_of_a_task_that_was_done_again_is_damaged() {
     let job = half_done("seq 1000000 1299999 >in/a; echo 1 >in/b", 1, "cat", "--task-size 8MiB");
     let options = "--nodes 1 --threads 1 --keep-going";
-    job.sh("rm go; touch -d '1 hour ago' in/a");
+    job.sh("rm go; sed -i 9s/1/2/ in/a");
     job.run(&format!("{options} --overwrite")).assert_refused(&["discards", "saved phase"]);
     // Only the halt follows it.
     let redone = job.sh("ls out.state/log/?????????? | tail -n 2 | head -n 1");
@@ -202,7 +198,6 @@ fn disturbed(lines: u64, command: &str) -> Job {
 
 #[test]
 fn an_input_that_is_replaced_as_the_job_runs_is_not_mixed_with_the_old_one() {
-    // The last edit is in the excerpts.
     for (lines, command) in [
         (5600, "mv new in"),
         (201_600, "mv new in"),
@@ -218,22 +213,32 @@ fn an_input_that_is_replaced_as_the_job_runs_is_not_mixed_with_the_old_one() {
 }
 
 #[test]
-fn a_chmod_as_the_job_runs_costs_a_small_input_nothing_and_a_large_one_a_resume() {
-    let job = disturbed(5600, "chmod g+w in");
-    job.finish([job.start("")]);
-    let job = disturbed(201_600, "chmod g+w in");
-    job.run("").assert_refused(&["Run the same command again"]);
+fn the_same_command_mends_a_job_that_an_edit_has_stopped() {
+    let job = disturbed(201_600, "cp -p new $(echo ni | rev)");
+    job.run("").assert_refused(&["in was edited", "Run the same command again"]);
+    job.sh("sort in >expected");
     job.finish([job.start("")]);
 }
 
 #[test]
-fn an_input_that_keeps_being_replaced_by_a_copy_fails_no_task_once_that_is_excused() {
+fn no_chore_stops_a_job() {
+    for chore in [
+        "chmod g+w in",
+        "ln in link",
+        "{ cp -p in copy; mv copy in; }",
+        "{ tar cf t in; tar xf t; }",
+    ] {
+        let job = disturbed(201_600, chore);
+        job.finish([job.start("")]);
+        job.finish([job.start("")]);
+    }
+}
+
+#[test]
+fn an_input_that_keeps_being_replaced_by_a_copy_fails_no_task() {
     let job = Job::grouping(&data::keyed(3 * MIB, |line, _| line.to_string()));
     let job = job.args(["--map", "cat; cp -p in0 copy; mv copy in0"]);
-    let options = "--nodes 1 --threads 1 --task-size 1MiB";
-    job.run(options).assert_refused(&["in0 may have changed while the job ran"]);
-    take_the_way_out(&job);
-    job.finish([job.start(options)]);
+    job.finish([job.start("--nodes 1 --threads 1 --task-size 1MiB")]);
 }
 
 #[test]
@@ -241,58 +246,135 @@ fn a_whole_file_is_held_to_one_version_only_while_its_own_task_runs() {
     let with_map = |map: &str| {
         let job = Job::new().args(["logstep", "stream", "--input", "in", "--whole-files"]);
         job.sh(
-            "mkdir in; seq 1000001 1201300 | tee in/a >in/b; printf '1000001\n1000001\n' >expected",
+            "mkdir in; seq 1000001 1201300 | tee in/a >in/b; printf '1000001\n1000001\n' >expected
+             sed 9999s/1/2/ in/b >new; touch -r in/b new",
         );
-        job.args(["--threads", "1", "--map", &format!("head -n 1; {map}")])
+        job.args(["--threads", "1", "--map", &format!("head -n 1; cat >/dev/null; {map}")])
     };
-    let job = with_map("[ $LOGSTEP_TASK = 1 ] || chmod g+w in/b");
-    job.finish([job.start("")]);
-
-    let job = with_map(r#"ln "$LOGSTEP_INPUT" link; rm link"#);
-    job.run("").assert_refused(&["may have changed while the job ran"]);
-    take_the_way_out(&job);
-    job.finish([job.start("")]);
+    for map in [r#"ln "$LOGSTEP_INPUT" link; rm link"#, "[ $LOGSTEP_TASK = 1 ] || mv new in/b"] {
+        let job = with_map(map);
+        job.finish([job.start("")]);
+    }
+    let job = with_map("[ $LOGSTEP_TASK = 0 ] || mv new in/b");
+    job.run("").assert_refused(&["in/b was edited", "changed while the job ran"]);
+    job.assert_no_output();
 }
 
 #[test]
-fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_refused() {
+fn a_compressed_input_is_held_to_the_version_that_was_planned() {
+    for (chore, is_harmless) in [("chmod g+w in.gz", true), ("cp -p new.gz in.gz", false)] {
+        let map = format!("cat; [ $LOGSTEP_TASK != 1 ] || {chore}");
+        let job = Job::new().args(["logstep", "stream", "--input", "in.gz", "--map", &map]);
+        // The two differ only in the date in their headers.
+        job.sh("seq 1000001 1201600 >expected; gzip -n <expected >in.gz; cp in.gz new.gz
+                printf x | dd of=new.gz bs=1 seek=5 conv=notrunc; touch -r in.gz new.gz");
+        let exit = job.run("--nodes 1 --threads 1 --task-size 256KiB");
+        if is_harmless {
+            exit.assert_success()
+        } else {
+            exit.assert_refused(&["in.gz was edited"])
+        };
+    }
+}
+
+#[test]
+fn an_edit_that_keeps_a_lanes_size_and_date_is_refused() {
     let (job, _data) = two_runs();
     job.finish([job.start("")]);
     job.sh("lane=$(ls -S data/run1/*/*_R1.fq.gz | sed -n 1p); touch -r $lane date
             printf edit | dd of=$lane bs=1 seek=4100 conv=notrunc; touch -r date $lane");
-    job.run("").assert_refused(&["_R1.fq.gz may have been edited"]);
+    job.run("").assert_refused(&["_R1.fq.gz was edited"]);
 }
 
 #[test]
-fn a_chmod_of_lanes_costs_no_work_even_under_overwrite_and_needs_an_excuse_unless_they_can_be_checked()
- {
+fn a_chmod_of_lanes_costs_no_work_even_under_overwrite() {
     let (job, _data) = two_runs();
     job.sh("cd data; for lane in run*/*/*.gz; do gzip -dc $lane >text; gzip <text >$lane; done
             for lane in run1/*/*.gz; do gzip -dc $lane >text; split -b 50K --filter gzip text >$lane; done");
     job.finish([job.start("")]);
-    job.sh("touch started; chmod -R g+w data/run2");
-    job.finish([job.start("--overwrite")]);
-    job.sh("chmod -R g+w data/run1");
-    job.run("--overwrite").assert_refused(&["run1/", "may have been edited"]);
-    take_the_way_out(&job);
-    job.finish([job.start("--overwrite")]);
-    job.sh("test started -nt out; chmod -R g-w data/run1");
-    job.run("--overwrite").assert_refused(&["run1/", "may have been edited"]);
-    // Now no work is at stake.
+    job.sh("touch started");
+    for chore in ["chmod -R g+w data/run2", "chmod -R g+w data/run1", "chmod -R g-w data/run1"] {
+        job.sh(chore);
+        job.finish([job.start("--overwrite")]);
+        job.sh("test started -nt out");
+    }
     job.sh("rm -r out");
     job.finish([job.start("--overwrite")]);
+}
+
+#[test]
+fn a_restore_from_tar_costs_no_saved_work() {
+    let job = interrupted();
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    for _ in ["unfinished", "finished"] {
+        job.sh("touch in0 table; tar cf archive in0 table; rm in0 table; tar xf archive");
+        job.finish([job.start(OPTIONS)]);
+        assert!(job.tasks_since(attempts) <= 12 - saved);
+    }
+}
+
+#[test]
+fn dates_are_trusted_only_by_the_launch_that_is_told_to() {
+    let job = interrupted();
+    edit(&job, "table");
+    job.finish([job.start(&format!("{OPTIONS} --trust-dates"))]);
+    job.finish([job.start("--trust-dates")]);
+    job.run("").assert_refused(&["table was edited"]);
+    job.sh("touch table");
+    job.run("--trust-dates").assert_refused(&["table was 3"]);
+}
+
+#[test]
+fn the_users_word_for_a_file_outlasts_its_launch_and_covers_no_later_edit() {
+    let job =
+        half_done("seq 1000000 1299999 >in/a; seq 3 >in/b; seq 3 >in/c", 1, "cat", "--whole-files");
+    mark(&job, "in/a");
+    job.run("--assume-unchanged in/b").assert_refused(&["in/a was edited"]);
+    job.sh("rm go");
+    job.run("--assume-unchanged ./in/a").assert_refused(&["failed: tried"]);
+    job.sh("touch go; cp -p in/a assumed; printf LATER | dd of=in/a bs=1 seek=90000 conv=notrunc");
+    job.run("").assert_refused(&["in/a was 2400000 bytes"]);
+    job.sh("cp assumed in/a");
+    job.run("").assert_success();
+    job.sh("! grep -q EDITED out/part-*");
+}
+
+#[test]
+fn more_than_planning_reads_is_checked_by_the_nodes_before_the_output_is_made() {
+    let files = "for f in a b; do echo $f >in/$f; truncate -s 2100M in/$f; done; echo c >in/c";
+    let job = half_done(files, 2, "head -n 1", "--whole-files");
+    job.sh("chmod g+w in/a");
+    mark(&job, "in/b");
+    job.run("--nodes 2").assert_refused(&[
+        "4.1 GiB",
+        "before the output is made",
+        "in/b was edited",
+    ]);
+    job.assert_no_output();
+    job.run("--nodes 2").assert_success();
+    assert!(job.reported("tasks_run") < 3.0);
 }
 
 #[test]
 fn a_shared_file_that_is_edited_as_it_is_loaded_is_not_used() {
     let job = Job::grouping(b"line\n").args(["--share", "table", "--map", "cat"]);
     job.sh("seq 1000000 1999999 >table; touch hold");
-    // Planning reads only excerpts.
     let (outer, calls) = (["env", "FAULT_LEAST_READ=10000"], Calls::first("pread*", "*/table"));
     let host = job.start_faulty_under(&outer, calls, Fault::Hold, "--nodes 1");
     wait_until("it is being loaded", || job.matching_calls() > 0);
     mark(&job, "table");
     job.sh("rm hold");
-    host.wait().assert_refused(&["table may have changed while the job ran"]);
+    host.wait().assert_success();
+    // The edit came before the first byte was loaded, so all work has used the new version.
+    job.finish([job.start("--nodes 1")]);
+
+    job.reset();
+    job.sh("touch hold");
+    let later = Calls { numbers: 2..=2, ..Calls::all("pread*", "*/table") };
+    let host = job.start_faulty_under(&outer, later, Fault::Hold, "--nodes 1");
+    wait_until("it is partly loaded", || job.matching_calls() > 1);
+    job.sh("touch -r table date; tr 1 2 <table >new; cp new table; touch -r date table; rm hold");
+    host.wait().assert_refused(&["table was edited", "changed while the job ran"]);
+    job.assert_no_output();
     job.finish([job.start("--nodes 1")]);
 }

@@ -2,13 +2,10 @@
 
 use std::fs;
 
-use crate::{
-    edits::take_the_way_out,
-    harness::{
-        Job,
-        file_faults::{Calls, Fault},
-        machine, wait_until,
-    },
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
+    machine, wait_until,
 };
 
 /// One patient, whose reads `pack` turns into the files `R1` and `R2`, in about 50 tasks.
@@ -74,13 +71,12 @@ fn a_job_resumes_from_the_middle_of_a_file() {
     job.await_saved_over(10);
     host.kill();
     job.sh("test -n \"$(ls out.state/scratch/cursors)\" && cp -a out.state backup");
-    // With the start of each file spoilt, only a job that does not go back there can succeed. The first
-    // 4 KiB are spared, since a resume compares those.
+    // With the start of each file spoilt, only a job that does not go back there can succeed. Its first
+    // bytes are spared, since they tell its format.
     job.sh("for f in R1 R2; do cp -p $f $f.whole
             head -c 5000 /dev/zero | dd of=$f seek=8 conv=notrunc; touch -r $f.whole $f; done");
-    job.run("--nodes 3 --threads 1").assert_refused(&["R1 may have been edited"]);
-    take_the_way_out(&job);
-    job.finish([job.start("--nodes 3 --threads 1")]);
+    job.run("--nodes 3 --threads 1").assert_refused(&["R1 was edited"]);
+    job.finish([job.start("--nodes 3 --threads 1 --trust-dates")]);
 
     // Cursors are only a help.
     job.reset();
@@ -157,7 +153,13 @@ fn damage_that_is_repaired_before_any_task_has_noticed_it_is_not_committed() {
     job.await_saved_over(10);
     host.kill();
     job.sh("cp -p R1.sound R1; rm -r out.state/scratch");
-    job.run("--nodes 2 --threads 1").assert_refused(&["sample s", "touch", "--overwrite"]);
+    job.run("--nodes 2 --threads 1").assert_refused(&["R1 was edited", "--overwrite"]);
+    // Where dates are trusted, the slices still fail to fit.
+    job.run("--nodes 2 --threads 1 --trust-dates").assert_refused(&[
+        "sample s",
+        "touch",
+        "--overwrite",
+    ]);
     job.assert_no_output();
     job.sh("touch R1");
     job.finish([job.start("--nodes 2 --threads 1 --overwrite")]);
@@ -188,42 +190,65 @@ fn the_slices_of_a_lane_never_mix_two_versions_of_it() {
     let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
     job.await_saved_over(10);
     job.sh("cp -p R1 R1.sound; mv edited R1; rm hold");
-    host.wait().assert_refused(&["R1 may have changed while the job ran"]);
-    job.run("--nodes 2 --threads 1").assert_refused(&["R1 may have been edited"]);
+    host.wait().assert_refused(&["R1 was edited", "changed while the job ran"]);
     job.assert_no_output();
     job.sh("mv R1.sound R1");
-    take_the_way_out(&job);
     job.finish([job.start("--nodes 2 --threads 1")]);
 }
 
 #[test]
-fn the_way_out_for_a_touched_lane_covers_no_edit_after_the_resume() {
+fn a_chore_as_a_lane_is_read_stops_nothing() {
     let _turn = machine::take_turn(8);
-    let job = campaign("cat");
+    let job = campaign("gzip -1");
     job.write("hold", "");
     let held = ["env", &job.preload("held_reads")];
-    let start = || job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
-    let host = start();
+    let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
     job.await_saved_over(10);
-    host.kill();
-    job.sh("chmod g+w R1");
-    start().wait().assert_refused(&["R1 may have been edited"]);
-    take_the_way_out(&job);
-    // Nor does it cover what happens before the resume.
-    job.sh(
-        "rm hold; until chmod g-w R1; [ -n \"$(find R1 -cnewer out.state/scratch)\" ]; do :; done",
-    );
-    start().wait().assert_refused(&["R1 may have been edited"]);
-    take_the_way_out(&job);
-    let options = "--nodes 1 --threads 1 --save-every 1ms";
-    let _ = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, options).wait();
-    job.assert_no_output();
-    job.sh("touch -r R1 date; printf N | dd of=R1 bs=1 seek=5000 conv=notrunc; touch -r date R1");
-    job.run(options).assert_refused(&["R1 may have been edited"]);
+    job.sh("chmod g+w R1; ln R1 link; cp -p R2 moved; mv moved R2; rm hold");
+    job.finish([host]);
+    assert_eq!(job.reported("tasks_run"), job.reported("total_tasks"));
 }
 
 #[test]
-fn a_lane_that_is_touched_before_any_of_it_is_saved_needs_no_excuse() {
+fn lanes_that_are_restored_from_tar_cost_no_saved_work_and_hide_no_later_edit() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("cat");
+    job.write("hold", "");
+    let (held, options) =
+        (["env", &job.preload("held_reads")], "--nodes 1 --threads 1 --save-every 1ms");
+    let host = job.start_under(&held, options);
+    job.await_saved_over(10);
+    host.kill();
+    let saved = job.count("saved_tasks");
+    job.sh("rm hold; tar cf archive R1 R2; rm R1 R2; tar xf archive");
+    let _ = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, options).wait();
+    job.assert_no_output();
+    assert!(job.count("saved_tasks") > saved);
+    job.sh("touch -r R1 date; printf N | dd of=R1 bs=1 seek=5000 conv=notrunc; touch -r date R1");
+    job.run(options).assert_refused(&["R1 was edited"]);
+    job.sh("tar xf archive");
+    job.finish([job.start(options)]);
+    assert_eq!(job.reported("tasks_run"), 0.0);
+}
+
+#[test]
+fn each_byte_of_a_lane_is_asked_for_once() {
+    let _turn = machine::take_turn(8);
+    let mut job = campaign("gzip -1");
+    let bytes =
+        ["R1", "R2"].map(|file| job.path(file).metadata().unwrap().len()).iter().sum::<u64>()
+            as f64;
+    for (task_size, most) in [("1GiB", 1.0), ("4MiB", 1.05)] {
+        job.reset();
+        job.set("--task-size", task_size);
+        job.run("--nodes 1 --threads 1 --memory 1GiB").assert_success();
+        let read = job.reported("counters/input_bytes_read");
+        assert!(bytes <= read && read <= most * bytes, "{read} of {bytes} bytes");
+    }
+}
+
+#[test]
+fn a_lane_that_is_touched_before_any_of_it_is_saved_stops_nothing() {
     let _turn = machine::take_turn(8);
     let job = campaign("cat");
     job.write("hold", "");

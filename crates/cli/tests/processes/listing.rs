@@ -60,7 +60,7 @@ fn a_file_that_saved_work_has_read_is_refused_by_name_if_it_changes_comes_or_goe
     job.write("data/empty3/8999.fq", "");
 
     let refuses_changes = || {
-        job.sh("mv data/empty1/0500.fq kept; touch -d yesterday data/empty1/0500.fq");
+        job.sh("mv data/empty1/0500.fq kept; echo >data/empty1/0500.fq");
         job.run("--nodes 2").assert_refused(&["empty1/0500.fq was 0 bytes"]);
         job.sh("rm data/empty1/0500.fq");
         job.run("--nodes 2").assert_refused(&["empty1/0500.fq"]);

@@ -19,7 +19,7 @@ const STREAM: &str = r#"logstep stream --input in --task-lines 1 --share tag.sh 
 const MOVES: [&str; 4] = [
     "mv old new",
     "mv old new && ln -s new old",
-    "mkdir new && tar --format=pax -cC old . | tar -xC new && rm -r old",
+    "mkdir new && tar -cC old . | tar -xC new && rm -r old",
     "cp -a old new",
 ];
 

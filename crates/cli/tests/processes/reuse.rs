@@ -300,6 +300,8 @@ fn a_finished_job_needs_nothing_of_the_output_that_it_reused_and_still_notices_c
     job.sh("sh sheet 2");
     job.run("--nodes 1").assert_refused(&["list of samples"]);
     job.sh("sh sheet 1 2 && touch sim/reads/P0002/00000_R1*");
+    job.run("--nodes 1").assert_success();
+    job.sh("printf x | dd of=$(ls sim/reads/P0002/00000_R1*) bs=1 seek=5 conv=notrunc");
     job.run("--nodes 1").assert_refused(&["sample P0002 has changed"]);
 }
 
@@ -423,22 +425,66 @@ pub fn hidden_edit(line: &str) -> String {
 }
 
 #[test]
-fn an_edit_that_keeps_a_lanes_size_date_and_excerpts_is_noticed_and_a_copy_is_not() {
+fn an_edit_that_keeps_a_lanes_size_and_date_is_noticed_and_a_copy_is_not() {
     let _turn = machine::take_turn(2);
     for (options, line) in [("", "202"), ("--task-size 1MiB", "$(($(wc -l <L1.fq) - 202))")] {
         let job = with_one_plain_lane(options);
-        job.sh("cp -p L1.fq new; mv new L1.fq");
-        job.run("--threads 2").assert_success();
-        assert_eq!(job.reported("total_tasks"), 1.0);
-        job.sh("rm -r old out.state; mv out old");
+        for chore in ["cp -p L1.fq new; mv new L1.fq", "tar cf t L1.fq; tar xf t", "touch L1.fq"] {
+            job.sh(chore);
+            job.run("--threads 2").assert_success();
+            assert_eq!(job.reported("total_tasks"), 1.0);
+            job.sh("chmod g+w L1.fq");
+            job.run("--threads 2").assert_success();
+            job.sh("rm -r old out.state; mv out old");
+        }
 
         job.sh(&hidden_edit(line));
-        job.run("--threads 2").assert_refused(&["L1.fq has other content", "`touch` it"]);
-        job.sh("touch L1.fq");
-        job.run("--threads 2 --overwrite").assert_success();
+        let exit = job.run("--threads 2");
+        assert!(exit.stderr.contains("is not taken from old"), "{}", exit.stderr);
+        exit.assert_success();
         job.sh(&format!("{CALL} --samples sheet.csv {options} --serial --output scratch"));
         job.sh("diff -r -x evidence -x checksums.tsv scratch out");
     }
+}
+
+#[test]
+fn the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_and_date() {
+    let (_turn, job) = (machine::take_turn(2), with_one_plain_lane(""));
+    job.run("--threads 1").assert_success();
+    job.sh(&hidden_edit("202"));
+    job.run("--threads 1").assert_refused(&["L1.fq"]);
+}
+
+/// The same job on a lane that is too large to read while it is listed, with a byte edited and its date put back.
+pub fn with_an_edited_large_lane() -> Job {
+    let job = with_one_plain_lane("--task-size 2GiB");
+    job.sh(&format!(
+        "gzip -1n <L1.fq >new; mv new L1.fq; truncate -s 1025M L1.fq; rm -r old old.state
+         {CALL} --samples sheet.csv --task-size 2GiB --threads 2 --output old
+         touch -r L1.fq date; printf x | dd of=L1.fq bs=1 seek=5 conv=notrunc; touch -r date L1.fq"
+    ));
+    job
+}
+
+#[test]
+fn a_large_lane_is_compared_by_the_task_that_loads_its_evidence() {
+    let (_turn, job) = (machine::take_turn(2), with_an_edited_large_lane());
+    job.run("--threads 2").assert_refused(&["L1.fq has other content", "`touch` it"]);
+    job.sh("touch L1.fq");
+    let exit = job.run("--threads 2 --overwrite");
+    assert!(exit.stderr.contains("is not taken from old"), "{}", exit.stderr);
+    exit.assert_success();
+}
+
+#[test]
+fn a_rerun_notices_an_edited_lane_on_a_mount_with_nocto() {
+    let job = with_one_plain_lane("");
+    job.sh("mkdir cache; rm -r old; mv L1.fq 1.lane.fq; sed -i s/L1/1.lane/ sheet.csv");
+    let call = format!("{CALL} --samples sheet.csv --threads 1 --output out");
+    let call = format!("env NOCTO=1 {} {call}", job.preload("cached_attributes"));
+    job.sh(&call);
+    job.sh("printf N | dd of=1.lane.fq bs=1 seek=50000 conv=notrunc");
+    assert!(job.sh(&format!("{call} || echo refused")).contains("refused"));
 }
 
 #[test]
@@ -450,9 +496,9 @@ fn only_a_lane_that_has_been_touched_is_read_again() {
         job.reset();
         job.matching_calls()
     };
-    let untouched = count_opens();
+    assert_eq!(count_opens(), 0);
     job.sh("chmod g+w L1.fq");
-    assert!(count_opens() > untouched);
+    assert!(count_opens() > 0);
 }
 
 #[test]

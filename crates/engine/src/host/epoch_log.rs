@@ -113,9 +113,9 @@ impl<S: Storage> EpochLog<S> {
                 .is_some_and(|first| latest.view.hosts.iter().any(|h| h.id == first.id))
         };
         Ok(match (latest.filter(survives), &self.last) {
-            (Some(latest), Last::Open) => {
-                Next::Continue(Launch { discards: <_>::default(), ..latest.launch.clone() }.into())
-            }
+            (Some(latest), Last::Open) => Next::Continue(
+                Launch { discards: <_>::default(), review: None, ..latest.launch.clone() }.into(),
+            ),
             // No host survives, so start a new launch, unless the log has grown. That would show
             // that the hosts which were taken for dead are alive.
             (None, Last::Open | Last::Halt(_)) if self.len == len_when_judged => Next::Launch,

@@ -89,8 +89,6 @@ pub enum ToNode {
 pub struct Loaded {
     /// A folder with each file under its name.
     pub dir: PathBuf,
-    /// The CRC of each file, in the launch's order.
-    pub crcs: Vec<u32>,
     /// How long loading took.
     pub took: Duration,
     /// What this host took in. Only one of its nodes is told, so that it is counted once.

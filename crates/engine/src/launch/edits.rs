@@ -1,187 +1,125 @@
-//! Edits that leave an input's version as it was.
+//! Which saved tasks an edit of the inputs costs, and whether the user need be asked.
 //!
-//! Each phase records checksums of the bytes that were really read for it: those of the shared files, and
-//! the [`Intake`] of its tasks. No edit keeps a file's [identity](logstep_api::Plan::identities), so only
-//! where that has changed are they compared. A `chmod` or a copy costs that reading, and no saved work.
-//! What can no longer be compared counts as edited.
+//! The tasks of one item, or of one sequence, build on each other, so they are given up together. That
+//! takes `--overwrite`, unless one of them has failed for good: a file that makes the job fail has to change.
 
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::path::Path;
 
-use anyhow::{Context as _, Result};
-use logstep_api::{Checksum, Context, Input, NodeContext, TaskId, parallel};
-use logstep_protocol::{
-    message::record::{Record, SavedPhase},
-    saved::intake::Intake,
-};
+use anyhow::Result;
+use logstep_api::Source;
+use logstep_protocol::{message::record::BadTasks, saved::ledger::Ledger, shape::reserved_for};
 use logstep_store::ranges::RangeSet;
 
-use super::Planned;
 use crate::{
     JobSpec,
-    errors::outlast_trouble,
-    panics,
-    state::{commit_log::CommitLog, plans},
+    listing::{
+        self,
+        pages::{self, Numbered},
+    },
+    receipts::{
+        self, Work,
+        review::{self, Reviewed},
+    },
 };
 
-/// How many tasks are read in one go, and the memory that the job is told it has for them.
-const BATCH: u64 = 4096;
-const MEMORY_BYTES: u64 = 16 << 20;
-
-/// How many records are read in one go.
-const RECORDS: usize = 32;
-
-const EDITED: &str = "was edited, though it has its old size and date";
-const UNCHECKABLE: &str =
-    "may have been edited, and shares its checksum with an input that has changed";
-
-/// Saved work that is to be held against a new plan.
-pub struct Work<'a> {
-    pub commit_log: &'a CommitLog,
-    pub records: u64,
-    /// The launch that it is numbered by. That has made this check in its turn.
-    pub launch: u64,
-    /// The tasks that it depends on.
-    pub tasks: RangeSet,
-}
-
-/// The edits that have been found.
-#[derive(Default)]
+/// What the receipts of saved work have shown.
 pub struct Edits {
-    /// The tasks that may have read the old bytes.
-    pub tasks: RangeSet,
-    /// For the user.
+    pub reviewed: Reviewed,
+    /// The tasks whose input has been mended, and that are done again unasked.
+    pub mended: RangeSet,
+    /// The other tasks that have read old bytes.
+    pub stale: RangeSet,
+    /// How the input of those has changed, for the user.
     pub differences: Vec<String>,
 }
 
-/// What the log says has been read.
-#[derive(Default)]
-struct Readings {
-    /// The latest first, each with those of its tasks that have not been given up or done again since.
-    intakes: Vec<(Intake, RangeSet)>,
-    /// The latest record that is damaged or missing, and the tasks that no later one tells of.
-    loss: Option<(u64, RangeSet)>,
-    /// The CRC of each shared file, as of the last phase.
-    shared: BTreeMap<PathBuf, u32>,
+/// Finds the edits that have left the inputs their sizes.
+pub fn find(spec: &JobSpec, work: Work, bad: &BadTasks) -> Result<Edits> {
+    let failed = with_their_fellows(&bad.all, work.ledger, &spec.state);
+    let mut reviewed = review::of_unfinished(spec, work, &failed)?;
+    let changed = with_their_fellows(&reviewed.findings.changed_tasks(), work.ledger, &spec.state);
+    reviewed.findings.changed.retain(|(reading, _)| !failed.covers(&reading.tasks));
+    let differences = receipts::differences(&reviewed.findings);
+    Ok(Edits {
+        reviewed,
+        mended: changed.within(&failed),
+        stale: changed.minus(&failed),
+        differences,
+    })
 }
 
-/// Finds the edits of inputs whose versions the caller has compared already.
-pub fn find(spec: &JobSpec, work: &Work, planned: &Planned) -> Result<Edits> {
-    let (mut edits, new) = (Edits::default(), &planned.dependencies);
-    if new.identities.is_empty() || work.tasks.is_empty() {
-        return Ok(edits);
-    }
-    let old = plans::read_dependencies(&spec.state, work.launch)?;
-    let is_touched = |it: &&Input| {
-        new.identities.get(&it.name).is_some_and(|now| old.identities.get(&it.name) != Some(now))
-            && work.tasks.meets(&it.tasks.clone().into())
-    };
-    let touched = Vec::from_iter(new.inputs.iter().filter(is_touched));
-    if touched.is_empty() {
-        return Ok(edits);
-    }
-    let Readings { intakes, loss, shared } = Readings::of(work)?;
-    let (shared_files, own_files): (Vec<_>, Vec<_>) =
-        touched.into_iter().partition(|it| shared.contains_key(Path::new(&it.name)));
-    for file in shared_files {
-        let path = Path::new(&file.name);
-        if outlast_trouble(|| Checksum::crc32_of(path))? != shared[path] {
-            edits.add(&(0..u64::MAX).into(), &[file], EDITED);
+/// The tasks of each large item that has a `bad` task, if that has found damage or the item has another
+/// size now. Damage may show only at a checksum at the file's end, and a restored file may keep its stamp.
+pub fn repaired(
+    spec: &JobSpec,
+    sources: &[Source],
+    ledger: &Ledger,
+    bad: &BadTasks,
+) -> Result<RangeSet> {
+    let (saved, mut redone) = (ledger.saved_tasks(), RangeSet::default());
+    for listing in ledger.listings() {
+        let (place, tasks) = (listing.source, listing.task_range().into());
+        let is_at_stake = bad.all.meets(&tasks) && saved.meets(&tasks);
+        let Some(source) = sources.get(place as usize).filter(|_| is_at_stake) else { continue };
+        // If the old listing is damaged, the comparison that follows decides what that means.
+        let old = pages::items(listing, &spec.state).map_while(Result::ok);
+        let old = Vec::from_iter(old.filter(|(tasks, _)| bad.all.meets(&tasks.clone().into())));
+        let mut new = Vec::new();
+        listing::list(&*spec.job, (place, source), |tasks, item| {
+            new.extend(old.iter().any(|it| it.0.start == tasks.start).then_some((tasks, item)));
+            Ok(())
+        })?;
+        for old in &old {
+            let new = new.iter().find(|new| new.0.start == old.0.start);
+            let is_damaged = bad.damaged.meets(&old.0.clone().into());
+            redone.add(&to_redo(old, new, is_damaged, reserved_for(place).end));
         }
     }
-
-    let in_doubt: RangeSet = own_files.iter().map(|it| it.tasks.clone()).collect();
-    if let Some((position, mut unknown)) = loss {
-        let is_shared =
-            |it: &&Input| planned.shared.iter().any(|file| file.path == Path::new(&it.name));
-        if own_files.iter().any(is_shared) {
-            unknown = (0..u64::MAX).into();
-        }
-        let why = format!("may have been edited: record {position} of the log is damaged or gone");
-        edits.add(&unknown.within(&in_doubt), &own_files, &why);
-    }
-    let cx =
-        Context::new(NodeContext::new(planned.plan.data.clone(), PathBuf::new(), 1, MEMORY_BYTES));
-    let unplanned = RangeSet::from(planned.plan.tasks..u64::MAX);
-    for (intake, standing) in intakes.iter().filter(|(_, it)| it.meets(&in_doubt)) {
-        if intake.tasks.meets(&unplanned) || read_again(spec, &intake.tasks, &cx)? != *intake {
-            // Tasks that have been given up may rightly have another input, and the sum is theirs too.
-            let why = if *standing == intake.tasks { EDITED } else { UNCHECKABLE };
-            edits.add(standing, &own_files, why);
-        }
-    }
-    Ok(edits)
+    Ok(redone)
 }
 
-fn read_again(spec: &JobSpec, tasks: &RangeSet, cx: &Context) -> Result<Intake> {
-    let (mut left, mut intake) = (tasks.clone(), Intake::default());
-    // So that an outage is waited for once, and not for each task.
-    let has_failed = AtomicBool::new(false);
-    let read = |&task: &u64| {
-        let attempt = || panics::catch("plan", || spec.job.read_input(TaskId(task), &cx.fork()));
-        (!has_failed.load(Relaxed)).then(|| {
-            let checksum =
-                outlast_trouble(attempt).inspect_err(|_| has_failed.store(true, Relaxed));
-            Ok((task, checksum.with_context(|| format!("cannot check the input of task {task}"))?))
-        })
-    };
-    while !left.is_empty() {
-        let batch = parallel::map(&Vec::from_iter(left.take(BATCH).iter()), read);
-        let checksums: Vec<_> = batch.into_iter().flatten().collect::<Result<_>>()?;
-        intake = intake.plus(&Intake::of(&checksums));
-    }
-    Ok(intake)
-}
-
-impl Edits {
-    /// Those of `files` that `tasks` have read are not known to be the same, for the reason `why`.
-    fn add(&mut self, tasks: &RangeSet, files: &[&Input], why: &str) {
-        let suspects =
-            Vec::from_iter(files.iter().filter(|it| tasks.meets(&it.tasks.clone().into())));
-        let name = match suspects[..] {
-            [only] => only.name.clone(),
-            [first, .., last] => format!("one of the inputs from {} to {}", first.name, last.name),
-            [] => return,
-        };
-        let difference = format!("{name} {why}");
-        if !self.differences.contains(&difference) {
-            self.differences.push(difference);
-        }
-        self.tasks.add(tasks);
+/// If a repair gives the later items of the source other numbers, their work is dropped too, up to its `end`.
+fn to_redo(old: &Numbered, new: Option<&Numbered>, is_damaged: bool, end: u64) -> RangeSet {
+    let is_large = old.1.sequence.is_some() || new.is_some_and(|new| new.1.sequence.is_some());
+    match new {
+        _ if !is_large => RangeSet::default(),
+        Some(new) if new.0 == old.0 && new.1.is_like(&old.1) && !is_damaged => RangeSet::default(),
+        Some(new) if new.0 == old.0 => old.0.clone().into(),
+        _ => (old.0.start..end).into(),
     }
 }
 
-impl Readings {
-    fn of(work: &Work) -> Result<Self> {
-        let (mut readings, mut unexplained) = (Self::default(), work.tasks.clone());
-        let mut last_crcs = None;
-        let positions = Vec::from_iter((0..work.records).rev());
-        let read = |&position: &u64| (position, work.commit_log.read_unless_lost(position));
-        for (position, record) in positions.chunks(RECORDS).flat_map(|it| parallel::map(it, read)) {
-            match record? {
-                Some(Record::Epoch(opening)) => {
-                    unexplained.remove(&opening.launch.discards);
-                    if let Some(crcs) = last_crcs.take() {
-                        let paths = opening.launch.shared.iter().map(|file| file.path.clone());
-                        readings.shared = paths.zip(crcs).collect();
-                    }
-                }
-                Some(Record::Phase(SavedPhase { intake, shared_crcs, .. })) => {
-                    if readings.intakes.is_empty() {
-                        last_crcs = Some(shared_crcs);
-                    }
-                    let standing = intake.tasks.within(&unexplained);
-                    unexplained.remove(&standing);
-                    readings.intakes.push((intake, standing));
-                }
-                Some(_) => {}
-                // It may have done any earlier task again, from other bytes, so no earlier sum is sure.
-                None => return Ok(Self { loss: Some((position, unexplained)), ..readings }),
-            }
-        }
-        Ok(readings)
+/// Some tasks, and all that share an item or a sequence with one of them.
+fn with_their_fellows(tasks: &RangeSet, ledger: &Ledger, state: &Path) -> RangeSet {
+    let mut all = ledger.shape().sequences().tasks().ranges().to_vec();
+    for listing in ledger.listings().filter(|it| tasks.meets(&it.task_range().into())) {
+        let items = pages::items(listing, state);
+        all.extend(items.map(|item| item.map_or(listing.task_range(), |(tasks, _)| tasks)));
+    }
+    tasks.plus(&all.into_iter().filter(|it| tasks.meets(&it.clone().into())).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_api::{FileStamp, Item, Width};
+
+    use super::*;
+
+    fn item(bytes: u64, tasks: u64) -> Numbered {
+        let files = vec![("b".into(), FileStamp { bytes, ..FileStamp::default() })];
+        let sequence = (tasks > 1).then_some(Width::Narrow);
+        (10..10 + tasks, Item { files, tasks, sequence, data: Vec::new() })
+    }
+
+    #[test]
+    fn a_large_file_may_be_repaired_after_it_has_made_a_task_fail() {
+        let redone = |old, new: Option<_>| to_redo(&old, new.as_ref(), false, 99);
+        assert_eq!(redone(item(1, 10), Some(item(1, 10))), RangeSet::default());
+        assert_eq!(to_redo(&item(1, 10), Some(&item(1, 10)), true, 99), (10..20).into());
+        assert_eq!(redone(item(1, 10), Some(item(2, 10))), (10..20).into());
+        assert_eq!(redone(item(1, 10), Some(item(2, 12))), (10..99).into());
+        assert_eq!(redone(item(1, 1), Some(item(2, 12))), (10..99).into());
+        assert_eq!(redone(item(1, 10), None), (10..99).into());
+        assert_eq!(redone(item(1, 1), Some(item(2, 1))), RangeSet::default());
     }
 }

@@ -10,8 +10,6 @@ use logstep_store::{anchor::Anchor, run::Traffic};
 
 use super::{
     command::check_is_same_job,
-    edits,
-    edits::Work,
     look::is_seen,
     planned::{Planned, complete, plan},
     rerun,
@@ -24,7 +22,9 @@ use crate::{
     listing::checks::{self},
     names::{self, file::Reader},
     output::{self, Fate, Whereabouts},
-    panics, shared,
+    panics,
+    receipts::{self, Work, review},
+    report, shared,
     state::{
         commit_log::CommitLog,
         excuses::Excuses,
@@ -231,7 +231,7 @@ fn check_is_unchanged(
     match plan(spec) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
             refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
-            check_sources(spec, commit_log, &planned.plan, excuses)
+            check_files(spec, commit_log, &planned)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned, excuses),
         Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
@@ -259,7 +259,7 @@ pub(crate) fn check_by_output(spec: &JobSpec, launch: u64, commit_log: &CommitLo
 }
 
 /// Refuses any change to a job that `launch` has finished.
-pub(super) fn check_finished(
+pub(crate) fn check_finished(
     spec: &JobSpec,
     launch: u64,
     commit_log: &CommitLog,
@@ -268,28 +268,23 @@ pub(super) fn check_finished(
 ) -> Result<()> {
     resume::check_finished(&spec.state, launch, &planned.dependencies, excuses)?;
     refuse(&spec.state, used::changes_since_finished(spec, launch)?)?;
-    if !planned.dependencies.identities.is_empty() {
-        let work =
-            Work { commit_log, records: commit_log.count()?, launch, tasks: (0..u64::MAX).into() };
-        refuse(&spec.state, edits::find(spec, &work, planned)?.differences)?;
-    }
-    check_sources(spec, commit_log, &planned.plan, excuses)
+    check_files(spec, commit_log, planned)
 }
 
-/// Refuses any change to the files of a finished job's sources.
-fn check_sources(
-    spec: &JobSpec,
-    commit_log: &CommitLog,
-    plan: &Plan,
-    excuses: Excuses,
-) -> Result<()> {
-    if !plan.sources.is_empty() {
-        let records = commit_log.count()?;
-        commit_log.check_has_no_gap(records)?;
-        // A finished job has listed its sources, so a log that says otherwise is not the job's.
-        let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
-        let ledger = commit_log.ledger(records)?.ok_or_else(hidden)?;
-        checks::all_of_finished(&*spec.job, &plan.sources, Some(&ledger), &spec.state, excuses)?;
+/// Refuses any change to the files of a finished job's sources, and to what its tasks have read.
+fn check_files(spec: &JobSpec, commit_log: &CommitLog, planned: &Planned) -> Result<()> {
+    let Planned { plan: Plan { sources, .. }, dependencies, .. } = planned;
+    if sources.is_empty() && dependencies.stamps.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    let records = commit_log.count()?;
+    commit_log.check_has_no_gap(records)?;
+    // A finished job has saved work, so a log that says otherwise is not the job's.
+    let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
+    let ledger = &commit_log.ledger(records)?.ok_or_else(hidden)?;
+    checks::all(&*spec.job, sources, Some(ledger), &spec.state)?;
+    let findings =
+        review::of_finished(spec, Work { commit_log, records, ledger, planned: dependencies })?;
+    report::warn(receipts::warning_of(&findings.gone).as_slice());
+    refuse(&spec.state, receipts::differences(&findings))
 }

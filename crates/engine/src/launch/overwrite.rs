@@ -17,14 +17,15 @@ use logstep_store::ranges::RangeSet;
 use super::{
     Planned,
     command::check_build,
-    edits::{self, Work},
+    edits,
     finished::{check_by_output, check_finished},
     resume,
 };
 use crate::{
     JobSpec,
-    listing::{checks, repairs, touched::Doubt},
+    listing::checks,
     output,
+    receipts::Work,
     state::{
         commit_log::CommitLog,
         excuses::Excuses,
@@ -116,18 +117,13 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
                 check_finished(spec, *launch, commit_log, planned, Excuses::AfterLaunch(*launch))
             }
         });
-    let (mut reasons, doubt) = match checked {
-        Err(doubt) if doubt.is::<Doubt>() => (Vec::new(), Some(doubt)),
-        checked => (differences_in(checked)?, None),
-    };
+    let mut reasons = differences_in(checked)?;
     if reasons.is_empty() {
         reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
     }
     if reasons.is_empty() {
         reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
     }
-    // A doubt is no reason to discard, and no obstacle if there is another.
-    doubt.filter(|_| reasons.is_empty()).map_or(Ok(()), Err)?;
     // A finished job has no saved work left but its output. It is for the job to take in what it can of that.
     let account = format!(
         "the finished job in {}, since {}",
@@ -141,12 +137,12 @@ fn assess_unfinished(
     spec: &JobSpec,
     mut saved: Ledger,
     &History { commit_log, records, .. }: &History,
-    planned @ Planned { plan, dependencies: new, .. }: &Planned,
+    Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
     let (state, bad) = (&spec.state, &commit_log.bad_tasks(records)?);
     let old = relocation::dependencies_of(saved.launch(), state, new)?;
     // A resume drops these in any case.
-    saved.redo(&repairs::find(&*spec.job, &plan.sources, Some(&saved), bad, state)?.tasks);
+    saved.redo(&edits::repaired(spec, &plan.sources, &saved, bad)?);
     let without = |tasks: &RangeSet| {
         let mut ledger = saved.clone();
         ledger.overwrite(tasks);
@@ -174,9 +170,12 @@ fn assess_unfinished(
         tasks.add(&source_tasks.into());
         reasons.extend(differences);
     }
-    let work = Work { commit_log, records, launch: saved.launch(), tasks: kept.settled_tasks() };
-    let edits = edits::find(spec, &work, planned)?;
-    tasks.add(&edits.tasks);
+    let edits = edits::find(
+        spec,
+        Work { commit_log, records, ledger: &without(&tasks)?, planned: new },
+        bad,
+    )?;
+    tasks.add(&edits.stale);
     reasons.extend(edits.differences);
     let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
     let (all, left) = (count(&saved), count(&without(&tasks)?));

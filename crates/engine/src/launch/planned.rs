@@ -18,17 +18,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     command::settings,
-    edits,
-    edits::Work,
-    makers,
+    edits, makers,
     overwrite::{Discard, History},
     resume,
     slots::Slots,
 };
 use crate::{
-    JobSpec,
-    listing::{self, repairs},
-    panics,
+    JobSpec, listing, panics,
+    receipts::{Work, review::Reviewed},
     state::{
         commit_log::CommitLog,
         plans::{self, Dependencies},
@@ -43,7 +40,9 @@ pub(crate) struct Planned {
     pub plan: Plan,
     pub dependencies: Dependencies,
     pub shared: Vec<SharedFile>,
-    /// See [`Repairs`](repairs::Repairs).
+    /// What has been made of the saved work's receipts.
+    pub(super) receipts: Reviewed,
+    /// A sequence may find cursors that were made from other bytes, and would pass those on.
     pub(super) distrusts_cursors: bool,
     /// It goes on from some saved work.
     pub(super) keeps_work: bool,
@@ -79,28 +78,35 @@ impl Planned {
     /// up, or refuses the plan.
     pub fn resume(
         &mut self,
-        spec @ JobSpec { job, state, .. }: &JobSpec,
+        spec @ JobSpec { state, .. }: &JobSpec,
         &History { commit_log, records, .. }: &History,
         discards: &RangeSet,
     ) -> Result<Option<Ledger>> {
         let (sources, bad) = (&self.plan.sources, commit_log.bad_tasks(records)?);
+        self.distrusts_cursors = !(bad.damaged.is_empty() && discards.is_empty());
         let mut ledger = commit_log.ledger(records)?;
-        ledger.iter_mut().for_each(|ledger| ledger.overwrite(discards));
-        let repairs = repairs::find(&**job, sources, ledger.as_ref(), &bad, state)?;
-        (self.dependencies.repaired, self.distrusts_cursors) =
-            (repairs.tasks, repairs.distrusts_cursors);
+        if let Some(ledger) = &mut ledger {
+            ledger.overwrite(discards);
+            self.dependencies.repaired = edits::repaired(spec, sources, ledger, &bad)?;
+        }
         let parts = ledger.as_ref().map_or(0, |it| it.parts().len());
         let ledger = ledger.map(|it| resume::check(state, it, &self.dependencies)).transpose()?;
-        let Some(ledger) = self.review_uses(spec, ledger)? else { return Ok(None) };
-        self.drops_parts = ledger.parts().len() < parts;
-        let (launch, tasks) = (ledger.launch(), ledger.settled_tasks());
-        let edits = edits::find(spec, &Work { commit_log, records, launch, tasks }, self)?;
+        let Some(mut ledger) = self.review_uses(spec, ledger)? else { return Ok(None) };
+        let edits = edits::find(
+            spec,
+            Work { commit_log, records, ledger: &ledger, planned: &self.dependencies },
+            &bad,
+        )?;
         refuse(state, edits.differences)?;
+        self.distrusts_cursors |= !edits.mended.is_empty();
+        ledger.redo(&edits.mended);
+        self.dependencies.repaired.add(&edits.mended);
+        (self.receipts, self.drops_parts) = (edits.reviewed, ledger.parts().len() < parts);
         self.keeps_work = ledger.has_work();
         if self.keeps_work && self.dependencies.shape.has_named_groups() {
-            let old = plans::read_dependencies(state, launch)?;
+            let old = plans::read_dependencies(state, ledger.launch())?;
             self.dependencies.earlier_makers =
-                makers::check(&**job, &ledger, old, &self.dependencies)?;
+                makers::check(&*spec.job, &ledger, old, &self.dependencies)?;
         }
         Ok(Some(ledger))
     }
@@ -156,7 +162,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     let slots = Slots::assign(&mut plan, &slots)?;
     listing::set_numbers_aside(&mut plan)?;
     let mut inputs = mem::take(&mut plan.inputs);
-    let mut identities = mem::take(&mut plan.identities);
+    let mut stamps = mem::take(&mut plan.stamps);
     let settings = [settings(spec), mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();
     for (name, file) in name_shared_files(&plan)? {
@@ -166,14 +172,13 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         if let Some(Checksum { crc32, .. }) = checksum {
             input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
         } else {
-            input.version += &format!(", with excerpts {:08x}", Checksum::of_excerpts(file)?);
-            identities.insert(input.name.clone(), (stamp.inode, stamp.changed_ns));
+            input.version = format!("{} bytes", stamp.bytes);
+            stamps.insert(input.name.clone(), stamp);
         }
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
         }
-        let changed_ns = checksum.is_none().then_some(stamp.changed_ns);
-        shared.push(SharedFile { name: name.to_owned(), path, stamp, changed_ns, checksum });
+        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum });
     }
     let shape = earlier.iter().fold(Shape::of(&plan)?, |shape, it| shape.following(&it.shape));
     let (repaired, earlier_makers) = Default::default();
@@ -181,7 +186,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         shape,
         settings,
         inputs,
-        identities,
+        stamps,
         repaired,
         slots,
         earlier_makers,
@@ -191,6 +196,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         plan,
         dependencies,
         shared,
+        receipts: Reviewed::default(),
         distrusts_cursors: false,
         keeps_work: false,
         drops_parts: false,

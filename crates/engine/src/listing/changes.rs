@@ -1,6 +1,7 @@
 //! Compares a new listing with the last one, an item at a time.
 //!
-//! What saved work has read must be as it was. Any other file may change or appear, but not vanish:
+//! What saved work has read must have its name and its size. Its [receipts](crate::receipts) tell the rest.
+//! Any other file may change or appear, but not vanish:
 //! that is how a folder looks when no host has its mount.
 
 use std::{
@@ -10,15 +11,11 @@ use std::{
 };
 
 use anyhow::{Error, Result};
-use logstep_api::{Item, Job, Source};
+use logstep_api::{FileStamp, Item, Job, Source};
 use logstep_protocol::saved::listing::{Expected, Listing, Totals};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    Known, list_closely,
-    pages::{self, Numbered},
-    touched::Touched,
-};
+use super::pages::{self, Numbered};
 use crate::{
     errors::{is_not_found, system_errors},
     state::refusal::{refusal, refuse},
@@ -27,56 +24,36 @@ use crate::{
 /// So many files of a source are named.
 const NAMED: usize = 100;
 
-/// What becomes of a file whose excerpts cannot be read, if no saved work has read it.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Unreadable {
-    FailsListing,
-    /// The file is listed without them.
-    FailsItsTask,
-}
-
-/// Lists source number `place` with the excerpts of its files. If it differs from what is
+/// Lists source number `place`. If it differs from what is
 /// `expected`, fails with an error that names the file.
 pub fn list_checked(
     job: &dyn Job,
     source: (u32, &Source),
     expected: Option<&Expected>,
     state: &Path,
-    unreadable: Unreadable,
     mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
 ) -> Result<Totals> {
-    let is_strict = unreadable == Unreadable::FailsListing;
     let Some(Expected { listing, tasks: settled }) = expected else {
-        return list_closely(job, source, &Known::default(), |tasks, item, unread| {
-            unread.filter(|_| is_strict).map_or_else(|| add(tasks, item), Err)
-        });
+        return super::list(job, source, add);
     };
     let is_settled = |tasks: &Range<u64>| settled.meets(&tasks.clone().into());
     let mut old = pages::items(listing, state)
         .filter(|item| item.as_ref().map_or(true, |(tasks, _)| is_settled(tasks)));
-    let (mut damage, mut touched) = (None, Touched::default());
+    let mut damage = None;
     let mut compare = |new: Option<&Numbered>| {
         if damage.is_some() || settled.is_empty() {
             return None;
         }
         match old.next().transpose() {
-            Ok(old) => {
-                old.iter().zip(new).for_each(|((_, old), (_, new))| touched.add(old, new));
-                difference(old.as_ref(), new)
-            }
+            Ok(old) => difference(job, old.as_ref(), new),
             Err(error) => {
                 damage = Some(error);
                 None
             }
         }
     };
-    let (mut files, mut passed_over, mut change) = (HashSet::new(), None, None);
-    let totals = list_closely(job, source, &Known::from(listing, state), |tasks, item, unread| {
-        match unread {
-            Some(error) if is_strict || is_settled(&tasks) => return Err(error),
-            Some(error) => passed_over = Some(error),
-            None => {}
-        }
+    let (mut files, mut change) = (HashSet::new(), None);
+    let totals = super::list(job, source, |tasks, item| {
         files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
         let new = (tasks, item);
         if change.is_none() && is_settled(&new.0) {
@@ -89,13 +66,11 @@ pub fn list_checked(
         return Err(refusal(state, vec![change]));
     }
     let totals = totals?;
-    match (damage, passed_over) {
+    match damage {
         // An old listing that cannot be read is not needed, if the new one has the same digest.
         _ if totals == listing.totals => Ok(()),
-        (Some(error), _) if !is_lost(&error) => Err(error),
-        // That alone changes the digest.
-        (Some(_), Some(unread)) => Err(unread),
-        (Some(error), None) => Err(refusal(
+        Some(error) if !is_lost(&error) => Err(error),
+        Some(error) => Err(refusal(
             state,
             vec![format!(
                 "the files of {} have changed, and it is unknown whether saved work has read \
@@ -104,10 +79,10 @@ pub fn list_checked(
             )],
         )),
         // Files may have been taken off the source on purpose.
-        (None, _) if digest_of(source.1)? != listing.source_digest => Ok(()),
-        (None, _) => refuse(state, vanished(listing, &files, state)?),
+        None if digest_of(source.1)? != listing.source_digest => Ok(()),
+        None => refuse(state, vanished(listing, &files, state)?),
     }?;
-    touched.check(job, listing.launch, state).map(|()| totals)
+    Ok(totals)
 }
 
 /// Names the files that this host finds in a source, and that are not in its `old` listing as they are
@@ -135,7 +110,7 @@ pub fn new_or_edited(
                 _ if changed.len() >= NAMED => None,
                 None => Some(format!("{path} is a new input")),
                 Some(was) => {
-                    (!was.is_like(is)).then(|| format!("{path} was {was}, and is now {is}"))
+                    has_changed(job, *was, is).then(|| format!("{path} was {was}, and is now {is}"))
                 }
             });
         }
@@ -174,28 +149,30 @@ fn hash_of(path: &Path) -> u64 {
     xxh3_64(path.as_os_str().as_encoded_bytes())
 }
 
-fn difference(old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> {
+/// Whether a listing can tell that a file has changed. If tasks leave receipts, those settle any doubt.
+fn has_changed(job: &dyn Job, was: FileStamp, is: FileStamp) -> bool {
+    if job.takes_receipts() { was.bytes != is.bytes } else { !was.is_like(is) }
+}
+
+fn difference(job: &dyn Job, old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> {
     let name = |(tasks, item): &Numbered| match item.files.first() {
         Some((path, _)) => path.display().to_string(),
         None => format!("task {}", tasks.start),
     };
     let (old, new) = match (old, new) {
-        (Some(old), Some(new)) if old.0 == new.0 && old.1.is_like(&new.1) => return None,
         (Some(old), Some(new)) => (old, new),
         (Some(old), None) => return Some(format!("{} is no longer an input", name(old))),
         (None, new) => return new.map(|new| format!("{} is a new input", name(new))),
     };
     let mut files = old.1.files.iter().zip(&new.1.files);
-    Some(match files.find(|(was, is)| was.0 != is.0 || !was.1.is_like(is.1)) {
+    Some(match files.find(|(was, is)| was.0 != is.0 || has_changed(job, was.1, is.1)) {
         Some(((path, was), (now, is))) if path == now => {
             format!("{} was {was}, and is now {is}", path.display())
         }
         Some(((was, _), (is, _))) => {
             format!("{} is now in the place of {} among the inputs", is.display(), was.display())
         }
-        None if old.1.excerpts != new.1.excerpts => {
-            format!("{} or its mate has other content, though the same size and date", name(new))
-        }
+        None if old.0 == new.0 && old.1.is_like(&new.1) => return None,
         None => format!("{} is read by other tasks than it was", name(new)),
     })
 }

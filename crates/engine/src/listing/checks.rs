@@ -7,7 +7,7 @@ use std::{
     vec,
 };
 
-use anyhow::{Error, Result};
+use anyhow::Result;
 use logstep_api::{Item, Job, Source, parallel};
 use logstep_protocol::{
     saved::{ledger::Ledger, listing::Listing},
@@ -15,11 +15,8 @@ use logstep_protocol::{
 };
 use logstep_store::ranges::RangeSet;
 
-use super::{
-    changes::{self, Unreadable::FailsItsTask, list_checked},
-    touched,
-};
-use crate::state::{excuses::Excuses, refusal::differences_in};
+use super::changes::{self, list_checked};
+use crate::state::refusal::differences_in;
 
 /// The most files that the planning host looks at before a launch.
 const PREVIEW_FILES: u64 = 1 << 15;
@@ -72,20 +69,6 @@ pub fn all(
     Ok(check.size())
 }
 
-/// The same for a finished job. Any change that is sure comes before a doubt.
-pub fn all_of_finished(
-    job: &dyn Job,
-    sources: &[Source],
-    saved: Option<&Ledger>,
-    state: &Path,
-    excuses: Excuses,
-) -> Result<Size> {
-    let check = Check::new(job, saved, state, u64::MAX);
-    let errors = check.list(&Vec::from_iter((0..).zip(sources)), THREADS).filter_map(Result::err);
-    touched::check_finished(errors.map(Error::downcast).collect::<Result<_>>()?, excuses)?;
-    Ok(check.size())
-}
-
 /// The task numbers of each source whose `saved` tasks have changed, and how they have.
 pub fn changed(
     job: &dyn Job,
@@ -96,8 +79,7 @@ pub fn changed(
     let settled = saved.settled_tasks();
     let check = |&(place, source): &(u32, &Source)| {
         let Some(expected) = saved.expected_of(place, &settled) else { return Ok(None) };
-        let listed =
-            list_checked(job, (place, source), Some(&expected), state, FailsItsTask, |_, _| Ok(()));
+        let listed = list_checked(job, (place, source), Some(&expected), state, |_, _| Ok(()));
         let differences = differences_in(listed)?;
         Ok((!differences.is_empty()).then(|| (reserved_for(place), differences)))
     };
@@ -156,14 +138,7 @@ impl<'a> Check<'a> {
             let expected = self.saved.and_then(|ledger| ledger.expected_of(place, &self.settled));
             let count = |_, item| Ok(self.count(&item)?);
             let listed = match &expected {
-                Some(it) => list_checked(
-                    self.job,
-                    (place, source),
-                    Some(it),
-                    self.state,
-                    FailsItsTask,
-                    count,
-                ),
+                Some(it) => list_checked(self.job, (place, source), Some(it), self.state, count),
                 None => super::list(self.job, (place, source), count),
             };
             listed.map(drop)

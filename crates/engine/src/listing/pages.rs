@@ -7,6 +7,7 @@ use std::{iter, ops::Range, path::Path};
 use anyhow::{Result, ensure};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use logstep_api::Item;
+use logstep_protocol::stored::Stored;
 use logstep_protocol::{saved::listing::Listing, stored};
 use logstep_store::{
     anchor::Anchor,
@@ -108,6 +109,14 @@ impl Pages {
 
 /// The items of a listing in the folder `state`.
 pub fn items(listing: &Listing, state: &Path) -> impl Iterator<Item = Result<Numbered>> + use<> {
+    items_as(listing, state)
+}
+
+/// The same as another type, which may have fields that only an earlier format has stored.
+pub fn items_as<T: Stored>(
+    listing: &Listing,
+    state: &Path,
+) -> impl Iterator<Item = Result<T>> + use<T> {
     let items = |Pages { file, directory }| {
         directory.into_iter().flat_map(move |(_, page)| each_of(read_page(&file, page)))
     };
@@ -128,7 +137,7 @@ fn read_directory(file: &Reader, listing: &Listing) -> Result<Directory> {
     Ok(postcard::from_bytes(&file.read(listing.directory).map_err(unreadable)?)?)
 }
 
-fn read_page(file: &Reader, extent: Extent) -> Result<Page> {
+fn read_page<T: Stored>(file: &Reader, extent: Extent) -> Result<Vec<T>> {
     stored::decode(&unpack(&file.read(extent).map_err(unreadable)?)?)
 }
 

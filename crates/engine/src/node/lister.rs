@@ -118,27 +118,16 @@ fn list(
 ) -> Result<Vec<Listing>> {
     let (state, mut listings) = (&runtime.node_state.spec.state, Vec::new());
     let sources = runtime.sources.select(batch.sources.iter().map(|(place, _)| *place))?;
-    // A job that would end at that task anyway ends sooner, and hosts cannot come to differ over the file.
-    let unreadable = match runtime.node_state.spec.options.keep_going {
-        true => changes::Unreadable::FailsItsTask,
-        false => changes::Unreadable::FailsListing,
-    };
     for (place, expected) in &batch.sources {
         let source = sources.get(place).context("the leader named a source that the plan lacks")?;
         let mut sequences = Vec::new();
         let (job, expected) = (runtime.job(), expected.as_ref());
-        let totals = changes::list_checked(
-            job,
-            (*place, source),
-            expected,
-            state,
-            unreadable,
-            |tasks, item| {
+        let totals =
+            changes::list_checked(job, (*place, source), expected, state, |tasks, item| {
                 sequences.extend(item.sequence.map(|width| (tasks.clone(), width)));
                 writer.add(tasks, item)?;
                 write(writer.take_bytes(WRITE_BYTES))
-            },
-        )?;
+            })?;
         let source_digest = changes::digest_of(source)?;
         let (source, directory) = (*place, writer.end_listing()?);
         let sequences = Sequences::summary(&sequences, SEQUENCE_RANGES);

@@ -41,7 +41,7 @@ impl LoneLeader {
         let node_state = Arc::new(NodeState::new(spec, config, &endpoint, to_host));
         node_state.enter(&opening.view);
         let (took, tally) = Default::default();
-        let loaded = Loaded { dir: shared, crcs: Vec::new(), took, tally };
+        let loaded = Loaded { dir: shared, took, tally };
         let runtime = RuntimeSlot::default();
         let _ = runtime.set(JobRuntime::open(&node_state, loaded)?);
         let leader = Leader::new(node_state, runtime, opening, position);

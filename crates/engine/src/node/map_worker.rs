@@ -21,7 +21,7 @@ use logstep_timing::BATCH_TIME;
 
 use super::{
     collector::Collector, map_output::LocalRuns, monitor::Call, pair_reader::PairReader,
-    runtime::JobRuntime,
+    receipt_book::TaskReceipts, runtime::JobRuntime,
 };
 use crate::{attempt, errors::SeemedToHang, panics};
 
@@ -68,6 +68,7 @@ struct Output {
     done: RangeSet,
     local_runs: LocalRuns,
     counters: Counters,
+    receipts: Vec<TaskReceipts>,
 }
 
 impl<'a> Worker<'a> {
@@ -86,7 +87,7 @@ impl<'a> Worker<'a> {
             let started = Instant::now();
             let output = self.attempt(&batch, &cx);
             let failed = output.is_none();
-            let Output { done, local_runs, counters } = output.unwrap_or_default();
+            let Output { done, local_runs, counters, receipts } = output.unwrap_or_default();
             node_state.uplink.usage().add_tasks(done.len(), started.elapsed());
             // Hold the queue's lock while storing the pairs, so that no task is claimed before its
             // pairs are stored.
@@ -100,6 +101,7 @@ impl<'a> Worker<'a> {
                 &done,
                 node_state.mapper.started.elapsed(),
             );
+            self.runtime.receipt_book.add(&kept, receipts);
             node_state.map_output.add(&kept, local_runs, counters);
             if state.task_queue.is_idle() || failed {
                 node_state.uplink.news.notify_one();
@@ -150,6 +152,7 @@ impl<'a> Worker<'a> {
         let deadline = Instant::now() + 2 * BATCH_TIME;
         let (mut out, mut count, mut counters) =
             (Collector::new(runtime, cx, sorter), 0, Counters::new());
+        let mut receipts = Vec::new();
         for task in tasks.iter() {
             match run_task(task, &mut out, combine_sorter, runtime, cx) {
                 Ok(()) => count += 1,
@@ -161,13 +164,14 @@ impl<'a> Worker<'a> {
                 }
             }
             add_counters(&mut counters, cx.take_counters());
+            receipts.extend(Some((task, cx.take_receipts())).filter(|(_, it)| !it.is_empty()));
             if cx.is_cancelled() || Instant::now() > deadline {
                 break;
             }
         }
         runtime.use_table.iter().try_for_each(|table| cx.await_storage(|| table.sync()))?;
         let done = tasks.clone().take(count);
-        Ok(Output { local_runs: out.finish(&done)?, done, counters })
+        Ok(Output { local_runs: out.finish(&done)?, done, counters, receipts })
     }
 }
 

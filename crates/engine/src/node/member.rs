@@ -310,7 +310,7 @@ impl Member<'_> {
                         map_output.release(&task_queue.handle_saved(&saved))
                     });
                     map_output.release_copies(&consumed);
-                    self.runtime.get().inspect(|it| it.node_context.forget_inputs(saved.ranges()));
+                    self.runtime.get().inspect(|it| it.receipt_book.forget(&saved));
                 }
                 Command::List(batches) => {
                     for (_, batch) in batches {
@@ -373,21 +373,21 @@ impl Member<'_> {
             (self.node_state.clone(), self.view.epoch, Awaited::new());
         let (tasks, has_more) = local_runs::tasks_of(slice, &node_state);
         let local_runs = node_state.map_output.select(&tasks);
-        let tasks = runtime.get().map(|it| it.used(tasks.clone())).unwrap_or_else(|| tasks.into());
         self.save = Awaited { under_way: true, ..awaited };
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
             // A node without the plan has run no task.
             let saved = runtime.get().map(|runtime| {
-                local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
+                let saved_runs =
+                    local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)?;
+                anyhow::Ok((runtime.used(tasks.clone())?, saved_runs))
             });
             let saved = match saved.transpose() {
-                Ok(saved_runs) => {
+                Ok(saved) => {
                     drop(watched);
-                    Ok((tasks, saved_runs.unwrap_or_default()))
+                    Ok(saved.unwrap_or_else(|| (tasks.into(), <_>::default())))
                 }
                 Err(error) => {
-                    let error = error.into();
                     let message = node_state.uplink.describe(&error);
                     watched.fail(origin_of(&error), message.clone());
                     Err(message)

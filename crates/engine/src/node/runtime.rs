@@ -8,7 +8,6 @@ use logstep_collective::view::Epoch;
 use logstep_protocol::{
     file_names::Own,
     message::{answer::UsedTasks, health::Work, orders::WriteId, usage::Usage},
-    saved::intake::Intake,
 };
 use logstep_store::{
     ranges::RangeSet,
@@ -16,11 +15,13 @@ use logstep_store::{
 };
 use tokio::sync::SetOnce;
 
+use super::receipt_book::ReceiptBook;
 use super::{node_state::NodeState, pack::Pack};
 use crate::{
     host::messages::{Loaded, ToHost},
     names::file::OnDemand,
     output::linked::Linker,
+    receipts::store,
     state::{
         files::{self, Folders},
         plans::{self, NodePlan, Section},
@@ -37,8 +38,7 @@ pub struct JobRuntime {
     pub linker: Linker,
     /// The plan's sources.
     pub sources: Section,
-    /// See [`Loaded::crcs`].
-    pub shared_crcs: Vec<u32>,
+    pub receipt_book: ReceiptBook,
     /// For a job that is watching.
     pub use_table: Option<Arc<used::Table>>,
 }
@@ -64,10 +64,10 @@ impl JobRuntime {
         Context::new(self.node_context.clone())
     }
 
-    /// Describes some of the unsaved tasks that this node holds.
-    pub fn used(&self, tasks: RangeSet) -> UsedTasks {
-        let intake = Intake::of(&self.node_context.noted_inputs(tasks.ranges()));
-        UsedTasks::new(tasks, intake)
+    /// Describes some of the unsaved tasks that this node holds. If they have many receipts, it stores those.
+    pub fn used(&self, tasks: RangeSet) -> Result<UsedTasks> {
+        let (intake, state) = (self.receipt_book.intake_of(&tasks), &self.node_state.files.anchor);
+        Ok(UsedTasks::new(tasks, store::save(intake, store::IN_AN_ANSWER, state)?))
     }
 
     /// Opens this host's pack for a phase.
@@ -140,7 +140,7 @@ impl JobRuntime {
 
     /// Reads the plan from the shared files.
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
-        let Loaded { dir, crcs, took, tally } = loaded;
+        let Loaded { dir, took, tally } = loaded;
         let (plan, [data, sources]) = plans::open_node_plan(&dir)?;
         let (files, witness) = (&node_state.files, plan.witness.as_ref().unwrap_or(&plan.out));
         let folders =
@@ -161,7 +161,7 @@ impl JobRuntime {
             linker: Linker::default(),
             plan,
             sources,
-            shared_crcs: crcs,
+            receipt_book: ReceiptBook::default(),
         });
         let names = OnDemand::new(files.anchor.clone(), runtime.plan.launch);
         runtime.job().use_names(Arc::new(names));

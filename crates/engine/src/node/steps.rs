@@ -39,8 +39,10 @@ use crate::{
         assembly::{self, Site},
         read_back::Bookmarks,
     },
+    receipts,
     state::{cleanup, commit_log::CommitLog, files},
 };
+use logstep_protocol::saved::intake::Reading;
 
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
 pub struct Order {
@@ -183,6 +185,9 @@ impl Steps {
                     move || assemble((launch, epoch), write_id, &assembly, &cx, &runtime);
                 (blocking(assemble).await?, WaveState::Idle)
             }
+            (Step::Audit(readings), _) => {
+                (blocking(move || audit(readings, &cx, &runtime)).await?, WaveState::Idle)
+            }
             (Step::Publish(work), _) => {
                 let log = CommitLog::anchored(runtime.folders.runs.anchor(), "node");
                 let log = log.expecting(self.log);
@@ -299,7 +304,7 @@ fn survey(
     let recalled = saved.pieces.into_iter().flat_map(|piece| map_output.recall(piece));
     let mut outbox = Outbox::new(recalled.chain(unsaved.pieces).collect(), stage, keys, runtime);
     let (groups, sketch) = (outbox.scope().groups.clone(), sketch(&mut outbox, None, runtime)?);
-    Ok((Survey { tasks: runtime.used(tasks), pieces: saved.count, groups, sketch }, outbox))
+    Ok((Survey { tasks: runtime.used(tasks)?, pieces: saved.count, groups, sketch }, outbox))
 }
 
 fn sketch(
@@ -349,6 +354,21 @@ fn assemble(
     if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(errors.into()) }
 }
 
+fn audit(
+    readings: Vec<(Rank, Reading)>,
+    cx: &Context,
+    runtime: &JobRuntime,
+) -> Result<Answer, Trouble> {
+    let JobRuntime { node_state, .. } = runtime;
+    let progress = |bytes| {
+        node_state.monitor.note_progress();
+        cx.count_read(bytes);
+        cx.check_wanted().map_err(std::io::Error::other)
+    };
+    let readings = Vec::from_iter(readings.into_iter().map(|(_, reading)| reading));
+    Ok(Answer::Audited(receipts::audit::check(&node_state.spec, &readings, &progress)?))
+}
+
 /// Gives this host's opinion of files that have been reported as damaged.
 fn verify(reported: &[(Rank, Damage)], runtime: &JobRuntime) -> Result<Answer, Trouble> {
     let look = |(_, Damage { file, flaw, .. }): &(_, Damage)| {
@@ -386,6 +406,6 @@ fn work_of(step: &Step) -> Work {
         Step::Survey { .. } | Step::Sample(..) | Step::Verify(_) => Work::Plan,
         Step::Shuffle { .. } | Step::Write { .. } => Work::Shuffle,
         Step::Reduce { .. } => Work::Store,
-        Step::Assemble { .. } | Step::Publish(_) => Work::Assemble,
+        Step::Audit(_) | Step::Assemble { .. } | Step::Publish(_) => Work::Assemble,
     }
 }

@@ -3,7 +3,7 @@
 use std::{io, ops::Range};
 
 use anyhow::{Context, Result};
-use logstep_api::{FileStamp, KnownContent, KnownFile};
+use logstep_api::FileStamp;
 use logstep_io::{
     fs::{Advice, File},
     thread,
@@ -13,10 +13,7 @@ use logstep_protocol::message::record::SharedFile;
 use logstep_store::anchor::Anchor;
 use logstep_timing::UNSEEN;
 
-use crate::{
-    errors::{is_not_found, is_trouble, wrong_mount_in},
-    state::files::SCRATCH,
-};
+use crate::errors::{is_not_found, is_trouble, wrong_mount_in};
 
 /// Reads the shared files from storage. A file is opened only when this host has to read some of
 /// it, which most hosts never do.
@@ -39,7 +36,7 @@ impl Originals {
         buffer: &mut [u8],
         sequential: bool,
     ) -> Result<()> {
-        let SharedFile { ref path, stamp, changed_ns, .. } = self.files[index];
+        let SharedFile { ref path, stamp, .. } = self.files[index];
         let unreadable = || format!("cannot read {}", path.display());
         let open = || match path.starts_with(self.state.home()) {
             true => self.state.find(path)?.ok_or(io::ErrorKind::NotFound.into()),
@@ -51,13 +48,10 @@ impl Originals {
         };
         advise(&file, at..at + buffer.len() as u64, sequential);
         let read = file.read_exact_at(buffer, at);
-        // Check that the file is unchanged before any host gets these bytes. It is opened again
-        // since that makes NFS drop its cached attributes.
+        // Check its size and date before any host gets these bytes. It is opened again since that makes
+        // NFS drop its cached attributes. An edit that keeps both is found by the audit.
         let found = open().and_then(|file| file.metadata()).with_context(unreadable)?;
-        let now = FileStamp::from(found);
-        let changed_ns = changed_ns.unwrap_or(now.changed_ns);
-        let known = KnownFile { stamp, changed_ns, content: KnownContent::Nothing };
-        known.check(now, path, &self.state.home().join(SCRATCH))?;
+        stamp.check_same(FileStamp::from(found), path)?;
         self.open = Some((index, file));
         read.with_context(unreadable)
     }

@@ -8,7 +8,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{Excuse, FileStamp};
+use logstep_api::Excuse;
 use logstep_io::fs::{self, Metadata};
 use logstep_store::storage::{patiently, refresh, sync_dir};
 
@@ -35,7 +35,7 @@ impl Excuses {
     pub fn cover(self, state: &Path, subject: Excuse, difference: &str) -> Result<bool> {
         let single = subject.only_for(difference);
         // The looks follow an excuse's own way, so that they cannot pass it by.
-        if date_of(state, single)?.is_some() || date_of(state, subject)?.is_some() {
+        if is_given(state, single)? || is_given(state, subject)? {
             return Ok(true);
         }
         let is_spent = |launch, excuse: Excuse| {
@@ -49,10 +49,8 @@ impl Excuses {
     }
 }
 
-/// When an excuse was given, in nanoseconds since 1970, unless it has not been or is spent.
-pub fn date_of(state: &Path, excuse: Excuse) -> Result<Option<i64>> {
-    let found = look(&state.join(SCRATCH).join(excuse.folder()))?;
-    Ok(found.map(|it| FileStamp::from(it).modified_ns))
+fn is_given(state: &Path, excuse: Excuse) -> Result<bool> {
+    Ok(look(&state.join(SCRATCH).join(excuse.folder()))?.is_some())
 }
 
 fn look(path: &Path) -> Result<Option<Metadata>> {

@@ -59,8 +59,8 @@ pub struct Dependencies {
     pub shape: Shape,
     pub settings: Vec<Setting>,
     pub inputs: Vec<Input>,
-    /// See [`Plan::identities`](logstep_api::Plan::identities). Those of shared files are among them.
-    pub identities: BTreeMap<String, (u64, i64)>,
+    /// See [`Plan::stamps`](logstep_api::Plan::stamps). Those of shared files are among them.
+    pub stamps: BTreeMap<String, FileStamp>,
     /// The tasks whose earlier work it drops, since their input has been repaired.
     pub repaired: RangeSet,
     #[serde(default)]
@@ -104,7 +104,7 @@ pub fn write(
     };
     let stamp =
         write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
-    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, changed_ns: None, checksum: None })
+    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None })
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
@@ -151,11 +151,11 @@ fn open_patiently(link: &Path) -> io::Result<File> {
 }
 
 impl Dependencies {
-    /// Equal only for plans that a finished job does not tell apart, and that hide no edit. It leaves out
+    /// Equal only for plans that a finished job does not tell apart. It leaves out
     /// the settings that may vary as the job runs, such as a file that a command names and makes.
     pub fn digest(&self) -> Result<u64> {
         let sure = Vec::from_iter(self.settings.iter().filter(|it| it.binding.mark().is_none()));
-        Ok(xxh3_64(&postcard::to_stdvec(&(&self.shape, sure, &self.inputs, &self.identities))?))
+        Ok(xxh3_64(&postcard::to_stdvec(&(&self.shape, sure, &self.inputs))?))
     }
 
     /// The size of the inputs, apart from the shared files among them.

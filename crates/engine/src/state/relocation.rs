@@ -5,7 +5,9 @@
 //! stayed, so a stored path is taken to have moved only if the command names its new place.
 
 use std::{
+    borrow::Borrow,
     collections::HashSet,
+    hash::Hash,
     path::{Path, PathBuf},
 };
 
@@ -20,7 +22,7 @@ use super::plans::{self, Dependencies};
 pub const OUTPUT: &str = "--output";
 
 /// A folder that had one path, and has another.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Relocation {
     from: PathBuf,
     to: PathBuf,
@@ -49,6 +51,13 @@ impl Relocation {
         Ok(Self::since(&plans::read_node_plan(state, launch)?.out, state))
     }
 
+    /// Since a `launch` was recorded.
+    pub fn since_record(launch: &Launch, state: &Path) -> Self {
+        let plan = launch.shared.iter().find(|file| file.name == plans::SHARED_NAME);
+        let then = plan.and_then(|plan| plan.path.ancestors().nth(2));
+        then.map(|then| Self::between(then, state)).unwrap_or_default()
+    }
+
     /// Where a stored path leads if it has come along, unless that makes no difference.
     pub fn of(&self, path: &Path) -> Option<PathBuf> {
         let below = path.strip_prefix(&self.from).ok().filter(|_| self.from != self.to)?;
@@ -56,7 +65,7 @@ impl Relocation {
     }
 
     /// Gives a stored name its new place, if that is among those that are `wanted` and the old is not.
-    fn follow(&self, name: &mut String, wanted: &HashSet<&str>) {
+    pub fn follow(&self, name: &mut String, wanted: &HashSet<impl Borrow<str> + Eq + Hash>) {
         if let Some(moved) = self.of(name.as_ref()).map(|it| it.display().to_string())
             && wanted.contains(&*moved)
             && !wanted.contains(&**name)
@@ -66,7 +75,8 @@ impl Relocation {
     }
 
     fn follow_output(&self, stored: &mut [Setting], new: &[Setting]) {
-        let outputs = new.iter().filter(|it| it.name == OUTPUT).map(|it| &*it.value).collect();
+        let outputs: HashSet<_> =
+            new.iter().filter(|it| it.name == OUTPUT).map(|it| &*it.value).collect();
         let stored = stored.iter_mut().filter(|it| it.name == OUTPUT);
         stored.for_each(|it| self.follow(&mut it.value, &outputs));
     }
@@ -75,10 +85,7 @@ impl Relocation {
 /// The settings of a `launch`, to be compared with the `new` ones.
 pub fn settings_of(launch: &Launch, state: &Path, new: &[Setting]) -> Vec<Setting> {
     let mut settings = launch.settings.clone();
-    let plan = launch.shared.iter().find(|file| file.name == plans::SHARED_NAME);
-    if let Some(then) = plan.and_then(|plan| plan.path.ancestors().nth(2)) {
-        Relocation::between(then, state).follow_output(&mut settings, new);
-    }
+    Relocation::since_record(launch, state).follow_output(&mut settings, new);
     settings
 }
 
@@ -92,6 +99,9 @@ pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<
         let relocation = Relocation::since_launch(state, launch)?;
         relocation.follow_output(&mut old.settings, &new.settings);
         old.inputs.iter_mut().for_each(|it| relocation.follow(&mut it.name, &names));
+        let mut stamps = Vec::from_iter(old.stamps);
+        stamps.iter_mut().for_each(|(name, _)| relocation.follow(name, &names));
+        old.stamps = stamps.into_iter().collect();
     }
     Ok(old)
 }

@@ -60,8 +60,7 @@ fn progress(saved_phases: u64, saved_tasks: u64) -> Progress {
 fn phase(saved_phases: u64, saved_tasks: u64) -> Record {
     Record::Phase(SavedPhase {
         launch: 0,
-        intake: <_>::default(),
-        shared_crcs: Vec::new(),
+        receipts: <_>::default(),
         entry: Entry::Discarded(Default::default()),
         snapshot: None,
         usage: Usage::default(),

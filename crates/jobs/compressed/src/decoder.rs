@@ -1,7 +1,5 @@
 //! Turns a file's bytes into text, a piece of one block at a time.
 
-use std::fs::File;
-
 use anyhow::{Context, Result, ensure};
 use libdeflater::Decompressor;
 use zstd::stream::raw::{self, Operation};
@@ -10,7 +8,7 @@ use crate::{
     Format,
     bookmark::{Block, State},
     gzip::{self, Member},
-    input::Input,
+    input::{File, Input},
 };
 
 /// The room that [`Decoder::decode`] needs: the text of one BGZF block.

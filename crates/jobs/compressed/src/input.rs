@@ -1,6 +1,6 @@
 //! The bytes of a file, through a buffer.
 
-use std::{fs::File, os::unix::fs::FileExt};
+use std::{os::unix::fs::FileExt, sync::Arc};
 
 use anyhow::Result;
 
@@ -9,6 +9,9 @@ const BUFFER_BYTES: u64 = 128 << 10;
 
 /// Beyond the expected end, reads start this small and grow.
 const CAUTIOUS_BYTES: u64 = 16 << 10;
+
+/// Anything that can be read at an offset, by several readers.
+pub type File = Arc<dyn FileExt + Send + Sync>;
 
 pub struct Input {
     file: File,
@@ -20,18 +23,13 @@ pub struct Input {
     filled_to: u64,
     /// The file offset from which few bytes are likely to be wanted.
     pub expected_end: u64,
-    pub read_bytes: u64,
 }
 
 impl Input {
     pub fn new(file: File, size: u64, offset: u64) -> Self {
         let buffer = vec![0; size.min(BUFFER_BYTES) as usize].into();
         let filled_to = offset.min(size);
-        Self { file, size, buffer, start: 0, end: 0, filled_to, expected_end: size, read_bytes: 0 }
-    }
-
-    pub fn file(&self) -> &File {
-        &self.file
+        Self { file, size, buffer, start: 0, end: 0, filled_to, expected_end: size }
     }
 
     /// The file offset of the first unread byte.
@@ -65,7 +63,6 @@ impl Input {
             self.file.read_exact_at(&mut room[..bytes as usize], self.filled_to)?;
             self.end += bytes as usize;
             self.filled_to += bytes;
-            self.read_bytes += bytes;
         }
         Ok(&self.buffer[self.start..self.end])
     }

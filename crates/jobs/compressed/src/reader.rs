@@ -1,11 +1,12 @@
 //! The text of a file, through a buffer.
 
 use std::{
-    fs::File,
+    fs,
     io::{self, BufRead},
-    mem,
     ops::Range,
+    os::unix::fs::FileExt,
     path::Path,
+    sync::Arc,
 };
 
 use anyhow::{Result, ensure};
@@ -14,6 +15,7 @@ use crate::{
     Bookmark, Format,
     bookmark::Block,
     decoder::{Decoder, LEAST_ROOM},
+    input::File,
 };
 
 /// Reads a file's text. It holds about 300 KiB, and a zstd frame's window.
@@ -50,7 +52,7 @@ impl BufRead for Stream {
 impl Reader {
     /// Reads the regular file at `path` from its start.
     pub fn open(path: &Path) -> Result<Self> {
-        let file = File::open(path)?;
+        let file = fs::File::open(path)?;
         let metadata = file.metadata()?;
         ensure!(metadata.is_file(), "it is not a regular file");
         Self::new(file, metadata.len())
@@ -62,13 +64,17 @@ impl Reader {
     }
 
     /// Reads a file of `size` bytes from its start.
-    pub fn new(file: File, size: u64) -> Result<Self> {
+    pub fn new(file: impl FileExt + Send + Sync + 'static, size: u64) -> Result<Self> {
         Self::at(file, size, &Bookmark::default())
     }
 
     /// Reads a file of `size` bytes from a bookmark that was made in it.
-    pub fn at(file: File, size: u64, bookmark: &Bookmark) -> Result<Self> {
-        Self::in_block(file, size, bookmark.unpack()?, bookmark.text_offset)
+    pub fn at(
+        file: impl FileExt + Send + Sync + 'static,
+        size: u64,
+        bookmark: &Bookmark,
+    ) -> Result<Self> {
+        Self::in_block(Arc::new(file), size, bookmark.unpack()?, bookmark.text_offset)
     }
 
     pub(crate) fn in_block(file: File, size: u64, block: Block, text_offset: u64) -> Result<Self> {
@@ -95,11 +101,6 @@ impl Reader {
         self.decoder.format()
     }
 
-    /// The file.
-    pub fn file(&self) -> &File {
-        self.decoder.input.file()
-    }
-
     /// How much text lies before the next byte.
     pub fn text_offset(&self) -> u64 {
         self.decoder.text_offset - self.unread.len() as u64
@@ -110,9 +111,9 @@ impl Reader {
         self.decoder.input.offset()
     }
 
-    /// The bytes that have been read from the file since this was last asked.
-    pub fn take_read_bytes(&mut self) -> u64 {
-        mem::take(&mut self.decoder.input.read_bytes)
+    /// How far into the file it has read, which is a little further.
+    pub fn fetched_to(&self) -> u64 {
+        self.decoder.input.filled_to()
     }
 
     /// Some of the next text, which stays unread. It is empty only at the end.

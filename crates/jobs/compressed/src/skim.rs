@@ -9,7 +9,7 @@ mod scout;
 mod store;
 mod text;
 
-use std::{collections::BTreeMap, fs::File, ops::Range};
+use std::{collections::BTreeMap, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
 use anyhow::{Result, ensure};
 use crc32fast::Hasher;
@@ -20,6 +20,7 @@ pub use self::text::Text;
 use crate::{
     Bookmark, Format,
     decoder::{Decoder, LEAST_ROOM},
+    input::File,
 };
 
 /// About what a stretch takes, without its text.
@@ -40,7 +41,7 @@ pub enum End {
 
 /// One slice of a file whose records have a fixed number of lines.
 pub struct Skim<'a> {
-    file: &'a File,
+    file: File,
     size: u64,
     /// Fails if the work should stop.
     check_wanted: &'a dyn Fn() -> Result<()>,
@@ -49,8 +50,6 @@ pub struct Skim<'a> {
     most_stretches: usize,
     /// The bytes in which blocks have been looked for.
     scouted: Option<Range<u64>>,
-    /// Those that have been read.
-    read: Option<Range<u64>>,
     text: Text,
 }
 
@@ -64,8 +63,6 @@ pub struct Skimmed {
     pub checksum: u32,
     /// The records.
     pub text: Text,
-    /// How much of the file was read.
-    pub read_bytes: u64,
     /// How much of the text was leapt over.
     pub scouted_bytes: u64,
 }
@@ -74,7 +71,7 @@ impl<'a> Skim<'a> {
     /// For a file of `size` bytes. It keeps `memory_bytes` at most, and takes 3 MB more while it
     /// scouts. Text for which there is no room is decoded again when it is read.
     pub fn new(
-        file: &'a File,
+        file: impl FileExt + Send + Sync + 'static,
         size: u64,
         memory_bytes: usize,
         check_wanted: &'a dyn Fn() -> Result<()>,
@@ -83,15 +80,15 @@ impl<'a> Skim<'a> {
             ..4 => 0,
             most => most.min(4 + most / 4).min(MOST_STRETCHES),
         };
+        let file: File = Arc::new(file);
         let room = memory_bytes - most_stretches * STRETCH_BYTES;
-        let (text, stretches) = (Text::new(file.try_clone()?, size, room), BTreeMap::new());
-        let (scouted, read) = (None, None);
-        Ok(Self { file, size, check_wanted, stretches, most_stretches, scouted, read, text })
+        let (text, stretches) = (Text::new(file.clone(), size, room), BTreeMap::new());
+        Ok(Self { file, size, check_wanted, stretches, most_stretches, scouted: None, text })
     }
 
     /// Goes from `start`, which is that of a record, to `end`.
     pub fn walk(mut self, start: &Bookmark, end: End, record_lines: u64) -> Result<Skimmed> {
-        let mut decoder = Decoder::new(self.file.try_clone()?, self.size, start.unpack()?)?;
+        let mut decoder = Decoder::new(self.file.clone(), self.size, start.unpack()?)?;
         let (mut buffer, mut scouted_bytes) = (vec![0; 2 * LEAST_ROOM], 0);
         let mut lines = Lines { end, record_lines, count: 0, is_mid_line: false };
         let (mut checksum, mut line_bytes) = (Hasher::new(), 0);
@@ -133,7 +130,6 @@ impl<'a> Skim<'a> {
                 break before + skipped + wanted.len() as u64;
             }
         };
-        self.note_read(start.file_offset()..decoder.input.filled_to());
         let mut block = decoder.block.clone();
         if decoder.format() == Format::Plain {
             (block.file_offset, block.text_offset) = (text_offset, text_offset);
@@ -144,7 +140,6 @@ impl<'a> Skim<'a> {
             end: Bookmark::new(block, text_offset),
             checksum: checksum.finalize(),
             text: self.text,
-            read_bytes: self.read.map_or(0, |read| read.end.saturating_sub(read.start)),
             scouted_bytes,
         })
     }
@@ -162,10 +157,6 @@ impl<'a> Skim<'a> {
         self.stretches.remove(&offset);
         decoder.restart(leap.next)?;
         Ok(true)
-    }
-
-    fn note_read(&mut self, bytes: Range<u64>) {
-        self.read = Some(span(self.read.take(), bytes));
     }
 }
 

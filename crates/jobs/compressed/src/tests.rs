@@ -79,7 +79,7 @@ fn skim_in_slices(
     let (file, size) = (file(bytes), bytes.len() as u64);
     let (mut text, mut ends, mut scouted_bytes) = (Vec::new(), Vec::<Bookmark>::new(), 0);
     for start in (0..size).step_by(slice as usize) {
-        let mut skim = Skim::new(&file, size, memory_bytes, &|| Ok(()))?;
+        let mut skim = Skim::new(file.try_clone()?, size, memory_bytes, &|| Ok(()))?;
         guess(start..start + slice)
             .into_iter()
             .try_for_each(|bytes| skim.scout(bytes, &mut || false))?;
@@ -93,7 +93,7 @@ fn skim_in_slices(
 
         // The same slice again, by its records. The last may end in the middle of one. This time
         // scouting is stopped early.
-        let mut skim = Skim::new(&file, size, memory_bytes, &|| Ok(()))?;
+        let mut skim = Skim::new(file.try_clone()?, size, memory_bytes, &|| Ok(()))?;
         let mut looks = 0..start / slice % 16;
         let can_walk = &mut || looks.next().is_none();
         guess(start..start + slice)

@@ -11,7 +11,7 @@ mod cram;
 mod header;
 mod input;
 
-use std::{fs::File, os::unix::fs::FileExt};
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
 
@@ -72,11 +72,17 @@ enum Format<'a> {
 }
 
 impl<'a> Reader<'a> {
-    /// Reads the header. Refuses any other format, and a file that lacks its end marker.
-    pub fn open(file: File, reference: &'a dyn Reference, limits: Limits<'a>) -> Result<Self> {
+    /// Reads the header of a file of `size` bytes. Refuses any other format, and a file that lacks its end marker.
+    pub fn open(
+        file: impl FileExt + Send + 'static,
+        size: u64,
+        reference: &'a dyn Reference,
+        limits: Limits<'a>,
+    ) -> Result<Self> {
         let mut magic = [0; 4];
-        ensure!(file.metadata()?.len() >= magic.len() as u64, OTHER_FORMAT);
+        ensure!(size >= magic.len() as u64, OTHER_FORMAT);
         file.read_exact_at(&mut magic, 0)?;
+        let file = input::File::new(Box::new(file), size);
         let (first, origins, format) = if magic == *b"CRAM" {
             let (cram, origins) = Cram::open(file, reference, limits)?;
             (cram.first(), origins, Format::Cram(cram))

@@ -122,7 +122,7 @@ impl Sample {
     fn read(&self, step: u64, limits: Limits, mut take: impl FnMut(String)) -> Result<()> {
         let file = File::open(self.folder.path().join("logstep"))?;
         let size = file.metadata()?.len();
-        let mut reader = Reader::open(file, &self.genome, limits)?;
+        let mut reader = Reader::open(file, size, &self.genome, limits)?;
         let mut start = reader.first();
         for end in (1..=size.div_ceil(step)).map(|count| count * step) {
             let next = reader.skim(start, end)?;

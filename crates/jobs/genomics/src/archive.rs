@@ -17,7 +17,7 @@ pub use self::{
     catalogue::{Archived, Candidate, Catalogue},
     choice::{Choice, choose},
     chunk::Chunk,
-    contents::Contents,
+    contents::{Contents, excerpts_vouch_for},
     maker::Maker,
     manifest::Manifest,
     pack::{Receipt, Section, read},

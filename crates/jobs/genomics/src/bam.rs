@@ -12,10 +12,13 @@ mod sorter;
 mod strays;
 mod templates;
 
-use std::{collections::HashMap, fs, path::PathBuf};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, Cursor, Handover, KnownFile, SequenceId};
+use logstep_api::{Context, Cursor, FileStamp, Handover, InputFile, Receipt, SequenceId};
 use logstep_cram::{Bookmark, Limits, Reader, flags};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -39,8 +42,10 @@ const LARGE_DECODER_BYTES: usize = 32 << 20;
 
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
-    pub path: PathBuf,
-    pub known: KnownFile,
+    /// The folder that the file's path starts from.
+    pub folder: &'a Path,
+    /// As it was listed.
+    pub file: &'a (PathBuf, FileStamp),
     /// An index past the last slice stands for a share of the strays.
     pub slice: Slice,
     pub reference: Reference<'a>,
@@ -62,49 +67,56 @@ pub fn stray_tasks(slices: u64) -> u64 {
 }
 
 impl Task<'_> {
-    /// Gives `align` the task's pairs, and then its single reads if there are any.
-    pub fn run(&self, mut align: impl FnMut(&mut dyn Reads, bool) -> Result<()>) -> Result<()> {
-        let sorted = match self.slice.index.checked_sub(self.slice.count) {
-            None => self.sort_slice(self.slice)?,
-            Some(share) => self.sort_strays(share)?,
+    /// Gives `align` the task's pairs, and then its single reads if there are any. Gives the receipt
+    /// for its share of the file, unless it has paired strays.
+    pub fn run(
+        &self,
+        mut align: impl FnMut(&mut dyn Reads, bool) -> Result<()>,
+    ) -> Result<Option<Receipt>> {
+        let (sorted, receipt) = match self.slice.index.checked_sub(self.slice.count) {
+            None => self.sort_slice(self.slice).map(|(sorted, it)| (sorted, Some(it)))?,
+            Some(share) => (self.sort_strays(share)?, None),
         };
         let passes_on_strays = self.slice.count > 1 && self.slice.index < self.slice.count;
         let singles: &[_] = match passes_on_strays {
             true => &[Kind::Single],
             false => &[Kind::Single, Kind::Stray],
         };
-        let mut pairs = Templates::new(&sorted, &[Kind::Pair], &self.path)?;
+        let path = self.folder.join(&self.file.0);
+        let mut pairs = Templates::new(&sorted, &[Kind::Pair], &path)?;
         align(&mut pairs, true)?;
         if singles.iter().any(|&kind| pairs.has_seen(kind)) {
-            align(&mut Templates::new(&sorted, singles, &self.path)?, false)?;
+            align(&mut Templates::new(&sorted, singles, &path)?, false)?;
         }
-        Ok(())
+        Ok(receipt)
     }
 
     /// Sorts a slice's reads, and writes its strays.
-    fn sort_slice(&self, slice: Slice) -> Result<Sorted> {
+    fn sort_slice(&self, slice: Slice) -> Result<(Sorted, Receipt)> {
         let join = |sequence| anyhow::Ok(self.cx.handover(self.id(sequence)?, slice.index));
         let mut handovers = match slice.count {
             1 => None,
             _ => Some((join(Sequence::Starts)?, join(Sequence::Strays)?)),
         };
-        let (file, known) = source::open(&self.path, self.known, slice, self.cx)?;
+        let file = InputFile::open(self.folder, &self.file.0, self.file.1, self.cx)?;
         let sorted =
             self.read_slice(&file, slice, handovers.as_mut().map(|(starts, _)| &mut **starts));
-        source::check(&file, &self.path, known, self.cx)?;
-        let sorted = sorted.with_context(|| source::unreadable(&self.path))?;
+        file.check()?;
+        let sorted = sorted.with_context(|| source::unreadable(file.path()))?;
+        let receipt = file.receipt_of(slice.range())?;
+        file.close()?;
 
         if let Some((_, written)) = &mut handovers {
-            let mates = Templates::new(&sorted, &[Kind::Stray, Kind::Pair], &self.path)?;
+            let mates = Templates::new(&sorted, &[Kind::Stray, Kind::Pair], file.path())?;
             self.stray_files()?.write(slice.index, mates)?;
             written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
         }
-        Ok(sorted)
+        Ok((sorted, receipt))
     }
 
     fn read_slice(
         &self,
-        file: &fs::File,
+        file: &InputFile,
         slice: Slice,
         starts: Option<&mut (dyn Handover + 'static)>,
     ) -> Result<Sorted> {
@@ -115,11 +127,12 @@ impl Task<'_> {
             most_bytes: self.cx.max_pair_bytes() + LARGE_DECODER_BYTES,
             take_turn: &|| Box::new(self.cx.hold_large_pair()),
         };
-        let mut reader = Reader::open(
-            source::open(&self.path, self.known, slice, self.cx)?.0,
-            &self.reference,
-            limits,
-        )?;
+        let bytes = slice.range().start..slice.range().end.min(file.bytes());
+        match slice.count {
+            1 => file.expect(bytes.clone()),
+            _ => file.read_part_keeping(source::room_for(slice.bytes, self.cx)),
+        }
+        let mut reader = Reader::open(file.clone(), file.bytes(), &self.reference, limits)?;
         let samples = reader.samples();
         ensure!(
             samples.len() < 2,
@@ -128,11 +141,10 @@ impl Task<'_> {
         );
         let library = |[group, name]: &[Box<[u8]>; 2]| (group.clone(), Library::named(name));
         let libraries: HashMap<_, _> = reader.libraries().iter().map(library).collect();
-        let bytes = slice.range().start..slice.range().end.min(self.known.stamp.bytes);
-        self.cx.count_read(bytes.end - bytes.start);
         let mut start = reader.first();
         if let Some(starts) = starts {
-            source::prefetch(file, bytes, self.cx)?;
+            file.fetch(bytes.clone())?;
+            file.expect(bytes);
             start = find_start(&mut reader, slice, starts, self.cx)?;
         }
 
@@ -182,8 +194,7 @@ impl Task<'_> {
     }
 
     fn id(&self, sequence: Sequence) -> Result<SequenceId> {
-        let identity =
-            (digests::EVIDENCE, sequence, &self.path, self.known.stamp, self.slice.bytes);
+        let identity = (digests::EVIDENCE, sequence, self.file, self.slice.bytes);
         Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
     }
 }

@@ -35,12 +35,13 @@ use self::{
 use crate::{
     Options,
     align::{self, Router},
+    archive::Contents,
     archive::Maker,
     bam, bcftools,
     cram::{Bin, Cram},
     crew::Crew,
     digests,
-    fastq::{LaneReads, Reader, Reads, source},
+    fastq::{LaneReads, Reader, Reads},
     grid::Regions,
     index::{self, Dictionary},
     pileup,
@@ -148,7 +149,7 @@ impl Campaign {
 
     fn align(&self, lane: &Lane, slice: Slice, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         if slice.index == 0 {
-            relay::name_files(lane, self.folders.root(), out)?;
+            relay::name_files(lane, out)?;
         }
         let (index, folder) = (self.index(cx)?, self.folders.root());
         let mut align = |reads: &mut dyn Reads, paired| {
@@ -160,17 +161,20 @@ impl Campaign {
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
             hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
         };
-        match (lane.format, &lane.known_files()[..]) {
-            (Format::Bam, &[(ref path, known)]) => {
+        let receipts = match (lane.format, &lane.files[..]) {
+            (Format::Bam, [file]) => {
                 let reference = bam::Reference::new(index.genome(), self.dictionary(cx)?);
-                bam::Task { path: folder.join(path), known, slice, reference, cx }.run(align)
+                Vec::from_iter(bam::Task { folder, file, slice, reference, cx }.run(align)?)
             }
             (_, files) => {
                 let mut reader = Reader::open_slice(folder, files, slice, cx)?;
                 align(&mut reader, files.len() == 2)?;
-                relay::note_seams(lane.sample, reader.seams(), out)
+                relay::note_seams(lane.sample, reader.seams(), out)?;
+                reader.finish()?
             }
-        }
+        };
+        let mut contents = lane.files.iter().zip(receipts).map(|(file, it)| Contents::of(file, it));
+        contents.try_for_each(|contents| relay::emit_contents(lane.sample, &contents, out))
     }
 
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
@@ -228,7 +232,7 @@ impl Job for Campaign {
 
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         let rows: Rows = postcard::from_bytes(&source.data)?;
-        let items = rows.list(source.group.try_into()?, &self.folders, self.options.task_size);
+        let items = rows.list(source.group.try_into()?, &self.folders, &self.options);
         items.with_context(|| self.sheet.display().to_string())?.into_iter().try_for_each(add)
     }
 
@@ -248,8 +252,12 @@ impl Job for Campaign {
         }
     }
 
-    fn excerpts_vouch_for(&self, file: &Path) -> Result<bool> {
-        source::is_one_sound_gzip_stream(&self.path_of(file))
+    fn takes_receipts(&self) -> bool {
+        true
+    }
+
+    fn excerpts_vouch_for(&self, file: &Path, excerpts: u32) -> Result<bool> {
+        crate::archive::excerpts_vouch_for(&self.path_of(file), excerpts)
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
@@ -262,17 +270,14 @@ impl Job for Campaign {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, self.options.task_size, cx)? {
-            Work::Lane(lane, slice) => {
-                relay::with_contents(&lane, slice, self.folders.root(), out, cx, |out| {
-                    self.align(&lane, slice, out, cx)
-                })
-            }
+            Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),
             Work::Archived { sample, archived } => {
                 let Rows { sets, candidates } =
                     plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(sample)?)?;
+                let note = |file: &Path, receipts: &[_]| cx.note_receipts(file, receipts);
                 relay::emit_contents(
                     sample,
-                    &archived.checked_contents(&sets, &self.folders)?,
+                    &archived.checked_contents(&sets, &self.folders, cx.trust(), note)?,
                     out,
                 )?;
                 relay::reload(sample, &archived, candidates.maker_of(&archived)?, out, cx)

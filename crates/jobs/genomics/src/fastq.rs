@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, Damage, FileStamp, KnownFile, print_line};
+use logstep_api::{Context, Damage, FileStamp, Receipt, print_line};
 
 pub(crate) use self::lane_reads::LaneReads;
 use self::{buffer::Buffer, source::Source};
@@ -34,8 +34,8 @@ pub(crate) trait Reads: Send {
 }
 
 /// Reads one file of single reads, or two of mates.
-pub struct Reader<'a> {
-    files: Vec<File<'a>>,
+pub struct Reader {
+    files: Vec<File>,
     has_ended: bool,
 }
 
@@ -62,28 +62,26 @@ pub struct Read<'a> {
     pub library: Library,
 }
 
-impl<'a> Reader<'a> {
+impl Reader {
     /// Opens the files, which must still be as they were stamped.
-    pub fn open(folder: &Path, files: &[(PathBuf, FileStamp)], cx: &'a Context) -> Result<Self> {
-        let files =
-            Vec::from_iter(files.iter().map(|(path, stamp)| (path.clone(), (*stamp).into())));
-        Self::open_slice(folder, &files, Slice::WHOLE, cx)
+    pub fn open(folder: &Path, files: &[(PathBuf, FileStamp)], cx: &Context) -> Result<Self> {
+        Self::open_slice(folder, files, Slice::WHOLE, cx)
     }
 
     /// The same for one slice of them.
     pub fn open_slice(
         folder: &Path,
-        files: &[(PathBuf, KnownFile)],
+        files: &[(PathBuf, FileStamp)],
         slice: Slice,
-        cx: &'a Context,
+        cx: &Context,
     ) -> Result<Self> {
-        let whole = |(path, known): &(PathBuf, _)| Source::whole(folder.join(path), *known, cx);
+        let whole = |file| Source::whole(folder, file, cx);
         let sources = match slice.count {
             1 => files.iter().map(whole).collect::<Result<_>>()?,
             _ => slices::open(folder, files, slice, cx)?,
         };
-        let file = |source: Source<'a>| File {
-            path: source.path.clone(),
+        let file = |source: Source| File {
+            path: source.file.path().to_owned(),
             records: source.records_before,
             source,
             text: Buffer::new(TEXT_BYTES),
@@ -96,6 +94,11 @@ impl<'a> Reader<'a> {
     /// then does a checksum at the end of the file vouch for them all.
     pub fn seams(&self) -> Wrapping<u64> {
         self.files.iter().map(|file| file.source.seams).sum()
+    }
+
+    /// Closes the files, and gives the receipt for the slice's share of each.
+    pub fn finish(self) -> Result<Vec<Receipt>> {
+        self.files.iter().map(|file| file.source.finish()).collect()
     }
 
     /// Replaces `batch` with the next reads. It is left empty at the end.
@@ -150,9 +153,13 @@ impl<'a> Reader<'a> {
     }
 }
 
-impl Reads for Reader<'_> {
+impl Reads for Reader {
     fn fill(&mut self, batch: &mut Batch) -> Result<()> {
-        Reader::fill(self, batch).map_err(Damage::unless_io)
+        Reader::fill(self, batch).or_else(|error| {
+            // A file that is being written is not damaged.
+            self.files.iter().try_for_each(|file| file.source.file.check().map(drop))?;
+            Err(Damage::unless_io(error))
+        })
     }
 }
 
@@ -235,14 +242,14 @@ const BATCH_BYTES: usize = 256 << 10;
 /// Room for the longest record and one more BGZF block.
 const TEXT_BYTES: usize = 160 << 10;
 
-struct File<'a> {
+struct File {
     path: PathBuf,
-    source: Source<'a>,
+    source: Source,
     text: Buffer,
     records: u64,
 }
 
-impl File<'_> {
+impl File {
     /// Adds the next record to `batch`, if there is one.
     fn next(&mut self, batch: &mut Batch) -> Result<bool> {
         loop {

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU64, path::PathBuf};
 
-use logstep_api::{Setting, size::parse_task_size};
+use logstep_api::{Setting, Trust, size::parse_task_size};
 
 use crate::Caller;
 
@@ -80,6 +80,10 @@ pub struct Options {
     /// The output that `--overwrite` is to replace. Samples that have not changed are taken from it.
     #[arg(skip)]
     pub replaces: Option<PathBuf>,
+
+    /// What the cluster options vouch for, of the files that `--reuse` compares.
+    #[arg(skip)]
+    pub trust: Trust,
 }
 
 impl Options {

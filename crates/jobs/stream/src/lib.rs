@@ -220,17 +220,7 @@ impl Job for Stream {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let (commands, table) = self.planned(cx)?;
-        let source = |sink: Sink| {
-            let checksum = read::task(&table, task, &self.parked, sink, cx)?;
-            // Planning reads all of a compressed file in any case.
-            let has_plain_file = table.task(task).is_some_and(|(first, _)| {
-                !first.is_compressed || table.batched_with(&first, task).any(|it| !it.is_compressed)
-            });
-            if has_plain_file {
-                cx.note_input(task, checksum);
-            }
-            anyhow::Ok(())
-        };
+        let source = |sink: Sink| read::task(&table, task, &self.parked, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
         let shell =
@@ -239,19 +229,17 @@ impl Job for Stream {
             (None, _) => source(sink)?,
             // The command may read the file for itself.
             (Some(_), Some((file, _))) if self.options.task_size == TaskSize::WholeFile => {
-                let path = file.path;
-                let known = cx.await_storage(|| file.known().as_of(FileStamp::of(path)?, path))?;
-                let shell = shell.input(Some(path));
+                let shell = shell.input(Some(file.path));
                 commands.run(&commands.map, cx, || shell.filter(source, sink))?;
-                cx.await_storage(|| known.check(FileStamp::of(path)?, path, cx.scratch_dir()))?;
+                cx.await_storage(|| file.note_stamp(FileStamp::of(file.path)?, cx))?;
             }
             (Some(_), _) => commands.run(&commands.map, cx, || shell.filter(source, sink))?,
         }
         splitter.finish()
     }
 
-    fn read_input(&self, task: TaskId, cx: &Context) -> Result<u64> {
-        read::task(&self.planned(cx)?.1, task, &Parked::default(), &mut |_| Ok(()), cx)
+    fn takes_receipts(&self) -> bool {
+        true
     }
 
     fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {

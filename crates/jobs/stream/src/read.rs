@@ -2,7 +2,6 @@
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, TaskId};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
     Sink,
@@ -13,14 +12,8 @@ use crate::{
 /// The first read past a task's end. Most lines end within it.
 const FIRST_OVERREAD_BYTES: u64 = 512;
 
-/// Gives `sink` the lines that start in the task, exactly as they stand in the files' text, and returns
-/// their checksum.
-pub fn task(table: &Table, task: TaskId, parked: &Parked, sink: Sink, cx: &Context) -> Result<u64> {
-    let mut sum = Xxh3Default::new();
-    let sink: Sink = &mut |bytes| {
-        sum.update(bytes);
-        sink(bytes)
-    };
+/// Gives `sink` the lines that start in the task, exactly as they stand in the files' text.
+pub fn task(table: &Table, task: TaskId, parked: &Parked, sink: Sink, cx: &Context) -> Result<()> {
     let (first, range) = table.task(task).with_context(|| format!("there is no task {task}"))?;
     let rest = table.batched_with(&first, task).map(|file| (0..file.text_bytes, file));
     let (mut line_open, mut last_index) = (false, first.index);
@@ -43,7 +36,7 @@ pub fn task(table: &Table, task: TaskId, parked: &Parked, sink: Sink, cx: &Conte
         line_open = finish_line(&mut text, sink)?;
         text.check()?;
     }
-    Ok(sum.digest())
+    Ok(())
 }
 
 /// Passes on bytes up to the next newline. Says whether the file ended before one came.

@@ -3,10 +3,18 @@
 //! A plain file that is cut by size is only glanced at. Any other is read to its end, which also
 //! finds damage before a command has run.
 
-use std::{fs::File, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slice};
+use std::{
+    fs::File,
+    io,
+    num::NonZeroU64,
+    os::unix::fs::FileExt,
+    path::Path,
+    slice,
+    sync::{Arc, Mutex, PoisonError},
+};
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{Checksum, FileStamp, KnownContent};
+use logstep_api::{FileStamp, Sum, Summer};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
 use memchr::memchr_iter;
 use xxhash_rust::xxh3::Xxh3;
@@ -14,15 +22,10 @@ use xxhash_rust::xxh3::Xxh3;
 /// As much as it takes to recognise a format.
 const HEAD_BYTES: usize = 512;
 
-/// A file server takes about as long for so much as for a few excerpts.
-pub const SMALL_BYTES: u64 = 1 << 20;
-
 /// An input file that has been recognised.
 pub struct InputFile<'a> {
     pub path: &'a Path,
     pub stamp: FileStamp,
-    /// See [`Checksum::of_excerpts`]. A small file is one excerpt.
-    pub excerpts: u32,
     pub format: Format,
     /// Of the file, and so of its text if it is plain.
     last_byte: Option<u8>,
@@ -48,6 +51,8 @@ pub struct Survey {
     pub last_byte: Option<u8>,
     /// That of all the text, if planning has had to read it.
     pub checksum: Option<u64>,
+    /// That of the file's own bytes, in the same case.
+    pub sum: Sum,
     /// Where each task starts, if they are cut by lines.
     pub starts: Vec<u64>,
     /// In a compressed file, the byte before the start of a task, now and then.
@@ -58,8 +63,7 @@ impl<'a> InputFile<'a> {
     /// A file whose content is none of our business.
     pub fn opaque(path: &'a Path) -> Result<Self> {
         let stamp = FileStamp::of(path)?;
-        let excerpts = excerpts_of(path, stamp)?;
-        Ok(Self { path, stamp, excerpts, format: Format::Plain, last_byte: None })
+        Ok(Self { path, stamp, format: Format::Plain, last_byte: None })
     }
 
     /// Refuses a file that plainly does not hold lines.
@@ -69,7 +73,7 @@ impl<'a> InputFile<'a> {
         let glanced = glance(&file, path, stamp);
         stamp.check(&file, path)?;
         let (format, last_byte) = glanced.with_context(|| unreadable(path))?;
-        Ok(Self { path, stamp, excerpts: excerpts_of(path, stamp)?, format, last_byte })
+        Ok(Self { path, stamp, format, last_byte })
     }
 
     /// Roughly how much text it holds.
@@ -94,7 +98,8 @@ impl<'a> InputFile<'a> {
     fn read_through(&self, file: &File, cut: Cut) -> Result<Survey> {
         // Skipping this much text takes less time than starting a command.
         let spacing = (self.stamp.bytes / 1024).clamp(256 << 10, 1 << 20);
-        let mut reader = Reader::new(file.try_clone()?, self.stamp.bytes)?;
+        let summer = Arc::<Mutex<Summer>>::default();
+        let mut reader = Reader::new(Summed(file.try_clone()?, summer.clone()), self.stamp.bytes)?;
         let (mut survey, mut next_bookmark) = (Survey::default(), spacing);
         // Bytes or line ends up to the next task's start, counting the one just before it.
         let mut left = match cut {
@@ -129,6 +134,7 @@ impl<'a> InputFile<'a> {
             }
         }
         (survey.bytes, survey.checksum) = (reader.text_offset(), Some(sum.digest()));
+        survey.sum = summer.lock().unwrap_or_else(PoisonError::into_inner).sum();
         survey.starts.pop_if(|start| *start == survey.bytes);
         Ok(survey)
     }
@@ -156,15 +162,18 @@ impl Cut {
     }
 }
 
-fn excerpts_of(path: &Path, stamp: FileStamp) -> Result<u32> {
-    if stamp.bytes <= SMALL_BYTES { Checksum::crc32_of(path) } else { Checksum::of_excerpts(path) }
-}
+/// A file that is summed as it is read from its start to its end.
+struct Summed(File, Arc<Mutex<Summer>>);
 
-/// What those `excerpts` tell of a file.
-pub fn known_by(excerpts: u32, stamp: FileStamp) -> KnownContent {
-    match stamp.bytes {
-        ..=SMALL_BYTES => KnownContent::Whole(excerpts),
-        _ => KnownContent::Excerpts(excerpts),
+impl FileExt for Summed {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let read = self.0.read_at(buffer, offset)?;
+        self.1.lock().unwrap_or_else(PoisonError::into_inner).add(&buffer[..read]);
+        Ok(read)
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 }
 

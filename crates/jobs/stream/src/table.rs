@@ -7,10 +7,8 @@
 use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt, path::Path};
 
 use anyhow::{Context as _, Result};
-use logstep_api::{FileStamp, KnownFile, TaskId};
+use logstep_api::{FileStamp, Sum, TaskId};
 use logstep_compressed::Bookmark;
-
-use crate::survey;
 
 const DAMAGED: &str = "the plan is damaged";
 
@@ -18,7 +16,7 @@ type Word = [u8; 8];
 /// The numbers of files, of bytes in a task, of starts and of marks.
 type Header = [Word; 4];
 /// The fields of a [`File`], with its tasks first, and where its path lies.
-type Row = [Word; 11];
+type Row = [Word; 13];
 /// A bookmark's file, its place in the text, and where it is encoded.
 type Mark = [Word; 3];
 
@@ -35,9 +33,8 @@ pub struct File<'a> {
     pub index: usize,
     pub path: &'a Path,
     pub stamp: FileStamp,
-    pub changed_ns: i64,
-    /// See [`InputFile::excerpts`](survey::InputFile::excerpts).
-    pub excerpts: u32,
+    /// What planning has read from its start: all of it, or nothing.
+    pub surveyed: Sum,
     /// Tiny files share a task. An empty file may have none.
     pub tasks: Range<u64>,
     pub text_bytes: u64,
@@ -49,7 +46,7 @@ pub struct File<'a> {
 /// Makes a table, file by file.
 #[derive(Default)]
 pub struct Builder {
-    rows: Vec<[u64; 11]>,
+    rows: Vec<[u64; 13]>,
     starts: Vec<u64>,
     marks: Vec<[u64; 3]>,
     heap: Vec<u8>,
@@ -70,11 +67,6 @@ impl<'a> Table<'a> {
         };
         let table = parse().context(DAMAGED)?;
         Ok(Self { heap: data, ..table })
-    }
-
-    /// Whether each file is a task of its own.
-    pub fn has_whole_files(&self) -> bool {
-        self.task_bytes == 0 && self.starts.is_empty()
     }
 
     /// The files from number `first` on.
@@ -121,7 +113,8 @@ impl<'a> Table<'a> {
 
     fn file(&self, index: usize) -> Option<File<'a>> {
         let row = self.rows.get(index)?.map(u64::from_le_bytes);
-        let [first, end, bytes, modified_ns, changed_ns, excerpts, rest @ ..] = row;
+        let [first, end, bytes, modified_ns, changed_ns, inode, rest @ ..] = row;
+        let [surveyed_bytes, crc, rest @ ..] = rest;
         let [text_bytes, is_compressed, mid_line, path, path_end] = rest;
         Some(File {
             index,
@@ -130,22 +123,14 @@ impl<'a> Table<'a> {
                 bytes,
                 modified_ns: modified_ns as i64,
                 changed_ns: changed_ns as i64,
-                inode: 0,
+                inode,
             },
-            changed_ns: changed_ns as i64,
-            excerpts: excerpts as u32,
+            surveyed: Sum { bytes: surveyed_bytes, crc },
             tasks: first..end,
             text_bytes,
             is_compressed: is_compressed != 0,
             opens_mid_line: mid_line != 0,
         })
-    }
-}
-
-impl File<'_> {
-    pub fn known(&self) -> KnownFile {
-        let Self { stamp, changed_ns, excerpts, .. } = *self;
-        KnownFile { stamp, changed_ns, content: survey::known_by(excerpts, stamp) }
     }
 }
 
@@ -160,8 +145,10 @@ impl Builder {
             tasks.end,
             stamp.bytes,
             stamp.modified_ns as u64,
-            file.changed_ns as u64,
-            file.excerpts.into(),
+            stamp.changed_ns as u64,
+            stamp.inode,
+            file.surveyed.bytes,
+            file.surveyed.crc,
             text_bytes,
             file.is_compressed.into(),
             file.opens_mid_line.into(),

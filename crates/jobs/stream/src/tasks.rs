@@ -17,7 +17,7 @@ use logstep_compressed::Format;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    survey::{Cut, InputFile, SMALL_BYTES, Survey},
+    survey::{Cut, InputFile, Survey},
     table::{Builder, File},
 };
 
@@ -98,7 +98,7 @@ struct Batch {
 
 impl Planner {
     fn add(&mut self, index: usize, file: &InputFile, mut survey: Survey) -> Result<()> {
-        let InputFile { path, stamp, excerpts, format, .. } = *file;
+        let InputFile { path, stamp, format, .. } = *file;
         let (name, opens_mid_line) = (path::absolute(path)?, self.is_mid_line);
         let (tasks, how) = match self.cut {
             Cut::Whole => (self.new_tasks(1), format!("passed whole as {}", path.display())),
@@ -122,8 +122,10 @@ impl Planner {
         // The next task skips the rest of a line that this file leaves open.
         let readers = self.first_reader.min(tasks.start)..tasks.end + u64::from(self.is_mid_line);
         let mut version = match survey.checksum {
-            Some(checksum) => format!("{stamp}, with checksum {checksum:016x}, {how}"),
-            None => format!("{stamp}, with excerpts {excerpts:08x}, {how}"),
+            Some(checksum) => {
+                format!("{} bytes, with checksum {checksum:016x}, {how}", stamp.bytes)
+            }
+            None => format!("{} bytes, {how}", stamp.bytes),
         };
         // If its readers begin in an earlier file, they do not show that its own tasks have moved.
         if readers.start < tasks.start {
@@ -141,8 +143,9 @@ impl Planner {
             name += &format!(" (occurrence {occurrence})");
         }
         self.last_name.clone_from(&name);
-        if survey.checksum.is_none() && stamp.bytes > SMALL_BYTES {
-            self.plan.identities.insert(name.clone(), (stamp.inode, stamp.changed_ns));
+        // The plan itself has the checksum of a file that it has read.
+        if survey.checksum.is_none() && *occurrence == 1 {
+            self.plan.stamps.insert(name.clone(), stamp);
         }
         self.plan.inputs.push(Input { name, version, bytes: stamp.bytes, tasks: readers });
         // A line that this file leaves open may be its own task's, even if it shares that.
@@ -153,8 +156,7 @@ impl Planner {
             index,
             path,
             stamp,
-            changed_ns: stamp.changed_ns,
-            excerpts,
+            surveyed: survey.sum,
             tasks,
             text_bytes: survey.bytes,
             is_compressed: format != Format::Plain,

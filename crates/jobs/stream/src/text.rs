@@ -1,15 +1,16 @@
 //! A place in the text of one input file, plain or compressed.
 
 use std::{
-    fs,
+    fs, mem,
     ops::Range,
     os::unix::fs::FileExt,
+    path::{self, PathBuf},
     sync::{Mutex, PoisonError},
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, FileStamp, KnownFile};
-use logstep_compressed::Reader;
+use logstep_api::{Context, FileStamp, InputFile, Receipt};
+use logstep_compressed::{Bookmark, Reader};
 use memchr::memchr;
 
 use crate::{
@@ -20,8 +21,6 @@ use crate::{
 
 pub struct Text<'a> {
     file: File<'a>,
-    /// The version that is being read.
-    known: KnownFile,
     cursor: Cursor,
     cx: &'a Context,
 }
@@ -38,9 +37,19 @@ struct ParkedCursor {
     cursor: Cursor,
 }
 
+/// Where the text comes from.
+enum Supply {
+    Plain(InputFile),
+    /// It may pass from task to task, so the plan's receipt stands for what it reads.
+    Decoder {
+        file: fs::File,
+        decoder: Box<Reader>,
+        counted: u64,
+    },
+}
+
 struct Cursor {
-    handle: fs::File,
-    decoder: Option<Reader>,
+    supply: Supply,
     offset: u64,
     is_mid_line: bool,
     buffer: Vec<u8>,
@@ -59,34 +68,27 @@ impl<'a> Text<'a> {
     ) -> Result<Self> {
         // A line starts after a newline, so look from one byte before.
         let from = start.saturating_sub(1);
-        let handle = cx.await_storage(|| fs::File::open(file.path));
-        let handle = handle.with_context(|| unreadable(file.path))?;
-        let known = cx.await_storage(|| {
-            let (known, now) = (file.known(), FileStamp::of_open(&handle, file.path)?);
-            if table.has_whole_files() {
-                known.as_of(now, file.path)
-            } else {
-                known.check(now, file.path, cx.scratch_dir()).map(|()| known)
-            }
-        })?;
-        let is_mid_line = start > 0 || file.opens_mid_line;
-        let (buffer, unread) = (Vec::new(), 0..0);
-        let mut cursor =
-            Cursor { handle, decoder: None, offset: from, is_mid_line, buffer, unread };
-        if file.is_compressed {
+        let (is_mid_line, buffer) = (start > 0 || file.opens_mid_line, Vec::new());
+        let cursor = if file.is_compressed {
             let bookmark = table.bookmark(&file, from)?;
             match parked.take(file.index, bookmark.block_text_offset().max(1)..start + 1) {
-                Some(earlier) => cursor = Cursor { handle: cursor.handle, ..earlier },
+                Some(earlier) => earlier,
                 None => {
-                    let handle = cursor.handle.try_clone()?;
-                    let decoder =
-                        cx.await_storage(|| Reader::at(handle, file.stamp.bytes, &bookmark));
-                    cursor.decoder = Some(decoder.with_context(|| unreadable(file.path))?);
-                    cursor.offset = bookmark.text_offset();
+                    let supply = cx.await_storage(|| Supply::decoder(&file, &bookmark))?;
+                    Cursor {
+                        supply,
+                        offset: bookmark.text_offset(),
+                        is_mid_line,
+                        buffer,
+                        unread: 0..0,
+                    }
                 }
             }
-        }
-        let mut text = Self { file, known, cursor, cx };
+        } else {
+            let supply = Supply::Plain(cx.await_storage(|| file.open(cx))?);
+            Cursor { supply, offset: from, is_mid_line, buffer, unread: 0..0 }
+        };
+        let mut text = Self { file, cursor, cx };
         if text.offset() < start {
             while text.next(from)?.is_some() {}
             text.cursor.is_mid_line = true;
@@ -115,12 +117,22 @@ impl<'a> Text<'a> {
         Ok(self.cursor.take(bytes))
     }
 
-    /// Fails if the file is not the one that was planned. What was read counts only after this.
+    /// Fails if the file has another size or date than was planned, and otherwise hands in the receipts.
+    /// What was read counts only after this.
     pub fn check(&self) -> Result<()> {
-        let Self { file, known, cursor, cx } = self;
-        cx.await_storage(|| {
-            known.check(FileStamp::of_open(&cursor.handle, file.path)?, file.path, cx.scratch_dir())
-        })
+        let Self { file, cursor, cx } = self;
+        cx.await_storage(|| match &cursor.supply {
+            Supply::Plain(input) => input.close(),
+            Supply::Decoder { file: open, .. } => {
+                file.note_stamp(FileStamp::of_open(open, file.path)?, cx)
+            }
+        })?;
+        // Where its tasks start was worked out from all of it.
+        if file.surveyed.bytes > 0 {
+            let receipt = Receipt { stamp: file.stamp, offset: 0, sum: Some(file.surveyed) };
+            cx.note_receipts(&file.name()?, &[receipt]);
+        }
+        Ok(())
     }
 
     /// Checks the file, and leaves its decoder to a task that starts at or after `task_end`.
@@ -152,6 +164,39 @@ impl<'a> Text<'a> {
     }
 }
 
+impl File<'_> {
+    /// As the plan's inputs have it.
+    fn name(&self) -> Result<PathBuf> {
+        Ok(path::absolute(self.path)?)
+    }
+
+    fn open(&self, cx: &Context) -> Result<InputFile> {
+        InputFile::open("".as_ref(), &self.name()?, self.stamp, cx)
+    }
+
+    /// Fails if a task has met it with another size or date than was planned. Any other new stamp is noted,
+    /// so that the file is checked before the output is made.
+    pub fn note_stamp(&self, now: FileStamp, cx: &Context) -> Result<()> {
+        self.stamp.check_same(now, self.path)?;
+        if now != self.stamp {
+            cx.note_receipts(&self.name()?, &[Receipt::of_stamp(now)]);
+        }
+        Ok(())
+    }
+}
+
+impl Supply {
+    fn decoder(planned: &File, bookmark: &Bookmark) -> Result<Self> {
+        let unreadable = || unreadable(planned.path);
+        let file = fs::File::open(planned.path).with_context(unreadable)?;
+        planned.stamp.check(&file, planned.path)?;
+        let decoder = Reader::at(file.try_clone()?, planned.stamp.bytes, bookmark);
+        let (decoder, counted) =
+            (Box::new(decoder.with_context(unreadable)?), bookmark.file_offset());
+        Ok(Self::Decoder { file, decoder, counted })
+    }
+}
+
 impl Parked {
     /// The furthest cursor in a file whose last task ended within `task_ends`.
     fn take(&self, file: usize, task_ends: Range<u64>) -> Option<Cursor> {
@@ -166,14 +211,17 @@ impl Parked {
 impl Cursor {
     fn refill(&mut self, wanted: usize, cx: &Context) -> Result<()> {
         self.buffer.resize(wanted, 0);
-        let Some(decoder) = &mut self.decoder else {
-            self.handle.read_exact_at(&mut self.buffer, self.offset)?;
-            cx.count_read(wanted as u64);
-            self.unread = 0..wanted;
-            return Ok(());
-        };
-        self.unread = 0..decoder.read(&mut self.buffer)?;
-        cx.count_read(decoder.take_read_bytes());
+        match &mut self.supply {
+            Supply::Plain(input) => {
+                input.read_exact_at(&mut self.buffer, self.offset)?;
+                self.unread = 0..wanted;
+            }
+            Supply::Decoder { decoder, counted, .. } => {
+                self.unread = 0..decoder.read(&mut self.buffer)?;
+                let fetched = decoder.fetched_to();
+                cx.count_read(fetched.saturating_sub(mem::replace(counted, fetched)));
+            }
+        }
         ensure!(!self.unread.is_empty(), "its text ends sooner than when the job was planned");
         Ok(())
     }

@@ -158,6 +158,7 @@ impl Branch {
                 bytes_per_pair: *bytes_per_pair,
             },
             Step::Verify(damage) => Step::Verify(addressed(ranks, damage)),
+            Step::Audit(readings) => Step::Audit(addressed(ranks, readings)),
             Step::Publish(ops) => Step::Publish(addressed(ranks, ops)),
             Step::Assemble { write_id, assembly } => {
                 Step::Assemble { write_id: *write_id, assembly: addressed(ranks, assembly) }

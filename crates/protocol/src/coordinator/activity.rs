@@ -42,6 +42,8 @@ pub enum Activity {
     AwaitingEpoch,
     /// The committer makes the folder that will become the output, or plans the next round in it.
     Staging(WriteId),
+    /// The nodes read inputs that are in doubt.
+    Auditing(WriteId, Option<Answers>),
     /// The nodes join a few of its files, or read them back.
     Joining(WriteId, Option<Answers>),
     /// The nodes link its other files.
@@ -88,6 +90,7 @@ impl Activity {
             Self::Idle | Self::AwaitingSave(..) | Self::Halted => return None,
             Self::Wave(wave) => wave.describe(members.nodes()),
             Self::Verifying(_) => "checking files that seem damaged".to_owned(),
+            Self::Auditing(..) => "checking inputs that may have changed".to_owned(),
             Self::AwaitingEpoch => "recovering from a failure".to_owned(),
             _ => "writing the output".to_owned(),
         })
@@ -98,6 +101,7 @@ impl Activity {
         match self {
             Self::Wave(wave) => Some(&mut wave.answers),
             Self::Verifying(answers)
+            | Self::Auditing(_, answers)
             | Self::Joining(_, answers)
             | Self::Assembling(answers)
             | Self::Publishing(answers) => Some(answers),
@@ -152,6 +156,10 @@ impl Coordinator {
                 let confirmed = BTreeSet::from_iter(confirmed);
                 self.repair(opinions.damaged.iter().filter(|it| confirmed.contains(&it.file)));
             }
+            (Activity::Auditing(write_id, _), Answer::Audited(findings)) => {
+                self.commits.request(Effect::Audited(findings));
+                self.activity = Activity::Staging(write_id);
+            }
             (Activity::Joining(write_id, _), Answer::Assembled(stretches)) => {
                 self.commits.request(Effect::Joined(stretches));
                 self.activity = Activity::Staging(write_id);
@@ -170,6 +178,10 @@ impl Coordinator {
                 self.activity = Activity::Idle;
                 self.handle_damage(&damage);
             }
+            (OutputOutcome::Auditing(readings), &Activity::Staging(write_id)) => {
+                let step = Step::Audit(self.members.spread(readings));
+                self.start_step(step, Activity::Auditing(write_id, None));
+            }
             (OutputOutcome::Joining(assembly), &Activity::Staging(write_id)) => {
                 let step = Step::Assemble { write_id, assembly: self.members.assign(assembly) };
                 self.start_step(step, Activity::Joining(write_id, None));
@@ -180,7 +192,10 @@ impl Coordinator {
             }
             // The launch has halted or failed meanwhile.
             (
-                OutputOutcome::Joining(_) | OutputOutcome::Staged(_) | OutputOutcome::Damaged(_),
+                OutputOutcome::Auditing(_)
+                | OutputOutcome::Joining(_)
+                | OutputOutcome::Staged(_)
+                | OutputOutcome::Damaged(_),
                 _,
             ) => {}
             (OutputOutcome::Delegated(ops), Activity::Sealing) => {

@@ -10,6 +10,7 @@ use crate::{
     },
     saved::{
         files::{Change, Content},
+        intake::{Findings, Reading},
         ledger::Ledger,
         progress::Progress,
     },
@@ -30,6 +31,8 @@ pub enum Effect {
         /// Names the folder.
         write_id: WriteId,
     },
+    /// Take what the nodes have found in a round of [`OutputOutcome::Auditing`], and plan the next.
+    Audited(Findings),
     /// Keep what the nodes have done in a round of [`OutputOutcome::Joining`], and plan the next.
     Joined(Vec<Content>),
     /// Append the seal, and publish the output. This ends the job, unless the final check of the
@@ -63,6 +66,8 @@ pub enum Outcome {
 pub enum OutputOutcome {
     /// The output cannot be prepared, since a manifest of its parts seems damaged.
     Damaged(Vec<Damage>),
+    /// The nodes are first to hold these readings against their files.
+    Auditing(Vec<Reading>),
     /// The nodes are to join a few files in the folder, or to read them back.
     Joining(Vec<AssemblyOp>),
     /// The folder lacks only these operations.

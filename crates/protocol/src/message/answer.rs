@@ -14,7 +14,7 @@ use crate::{
     file_names::WriteId,
     saved::{
         files::{Content, SavedPart, SavedRuns},
-        intake::Intake,
+        intake::{Findings, Intake},
     },
 };
 
@@ -45,6 +45,8 @@ pub enum Answer {
         /// Or, from the last stage, the parts of the output.
         parts: Vec<SavedPart>,
     },
+    /// The nodes have held some readings against their files.
+    Audited(Findings),
     /// These are in the output folder.
     Assembled(Vec<Content>),
     /// The nodes have tried their share in deleting the work.
@@ -204,6 +206,7 @@ impl Answer {
                 }
             }
             (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),
+            (Audited(a), Audited(b)) => Audited(a.plus(b)),
             (Published, Published) => Published,
             (Verified(a), Verified(b)) => Verified(Opinions {
                 damaged: joined(a.damaged, b.damaged),
@@ -260,7 +263,7 @@ impl UsedTasks {
 }
 
 impl From<RangeSet> for UsedTasks {
-    /// One node's, if they have noted no input.
+    /// One node's, if they have no receipts.
     fn from(set: RangeSet) -> Self {
         Self::new(set, Intake::default())
     }

@@ -26,6 +26,7 @@ use crate::{
     appended::Placement,
     saved::{
         files::{Body, Content},
+        intake::Reading,
         listing::{Batch, Listing},
         manifest::{Manifest, ManifestId, Scan},
     },
@@ -189,6 +190,8 @@ pub enum Step {
     },
     /// Delete folders of work, now that the output is in place.
     Publish(Vec<(Rank, PathBuf)>),
+    /// Hold readings against their files, before the output is made.
+    Audit(Vec<(Rank, Reading)>),
     /// Fill the folder that will become the output.
     Assemble {
         /// Names the folder.

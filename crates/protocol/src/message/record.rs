@@ -8,7 +8,12 @@ use logstep_store::{log::LogId, ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
-use crate::saved::{entry::Entry, intake::Intake, ledger::Ledger, progress::Progress};
+use crate::saved::{
+    entry::Entry,
+    intake::{Intake, Review},
+    ledger::Ledger,
+    progress::Progress,
+};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
 /// seen all that came before.
@@ -86,8 +91,19 @@ pub struct Launch {
     pub shared: Vec<SharedFile>,
     /// The tasks whose saved work `--overwrite` gives up. Only the launch's first record has them.
     pub discards: RangeSet,
+    /// What planning has made of earlier launches' receipts. Only the launch's first record has it.
+    #[serde(default)]
+    pub review: Option<Review>,
     /// What the job's output is to replace.
     pub replaces: Option<OldOutput>,
+}
+
+impl Launch {
+    /// The job's shared files that come with no checksum of their own.
+    pub fn files_with_receipts(&self) -> impl Iterator<Item = &SharedFile> {
+        let of_the_job = self.shared.split_last().map_or(&[][..], |(_plan, others)| others);
+        of_the_job.iter().filter(|file| file.checksum.is_none())
+    }
 }
 
 /// Two facts about a state folder, or the hidden one beside the output, that a copy cannot keep. Either
@@ -136,8 +152,6 @@ pub struct SharedFile {
     pub path: PathBuf,
     /// The version that the job was planned with.
     pub stamp: FileStamp,
-    /// Its [change time](FileStamp::changed_ns) then, unless a checksum shows any edit.
-    pub changed_ns: Option<i64>,
     /// What it must hold, if the job knows.
     pub checksum: Option<Checksum>,
 }
@@ -153,9 +167,8 @@ pub struct SavedPhase {
     /// [`snapshot`](crate::snapshot).
     pub snapshot: Option<Box<Ledger>>,
     /// What the tasks have read whose work it is the first to save.
-    pub intake: Intake,
-    /// The CRC of each of the launch's shared files, as the leader's host has loaded it.
-    pub shared_crcs: Vec<u32>,
+    #[serde(default)]
+    pub receipts: Intake,
     /// What the nodes have used since the last record.
     pub usage: Usage,
     /// Where the job stands with this phase, so that one record tells its status.

@@ -1,32 +1,74 @@
-//! Checksums of the input that saved work was made from, in a few bytes for each phase.
+//! The [receipts](Receipt) for the input that saved work was made from.
 
-use logstep_store::ranges::RangeSet;
+use std::path::PathBuf;
+
+use logstep_api::Receipt;
+use logstep_store::{ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// What some tasks have [read](logstep_api::Context::note_input). It is a sum, so that it adds up on its
-/// way through the tree, and does not depend on which node ran which task.
+/// What some tasks have read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intake {
+    /// The tasks, including any that have no receipts.
+    pub tasks: RangeSet,
+    /// Some of their receipts.
+    pub readings: Vec<Reading>,
+    /// The sums of the files that hold the rest, each as another intake.
+    pub files: Vec<Sum>,
+}
+
+/// One stretch of an input, and the tasks that have read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    /// As the job names it. See [`Job::path_of`](logstep_api::Job::path_of).
+    pub file: PathBuf,
+    /// What the stretch held.
+    pub receipt: Receipt,
     /// The tasks.
     pub tasks: RangeSet,
-    sum: u64,
+}
+
+/// What planning has made of the receipts that earlier launches left.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Review {
+    /// How many records the log had.
+    pub records: u64,
+    /// Whether it has settled all their receipts. If not, that is done before the output is made.
+    pub is_complete: bool,
+    /// These take the place of all that those records have of the same files.
+    pub renewed: Intake,
+}
+
+/// What has come of holding some readings against their files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// Those whose files have changed, each with words for the user.
+    pub changed: Vec<(Reading, String)>,
+    /// The files that are gone or offline.
+    pub gone: Vec<PathBuf>,
 }
 
 impl Intake {
-    /// That of some tasks, each with its checksum.
-    pub fn of(checksums: &[(u64, u64)]) -> Self {
-        let term =
-            |&(task, checksum): &(u64, u64)| xxh3_64_with_seed(&checksum.to_le_bytes(), task);
-        Self {
-            tasks: checksums.iter().map(|&(task, _)| task..task + 1).collect(),
-            sum: checksums.iter().map(term).fold(0, u64::wrapping_add),
-        }
-    }
-
     /// That of these tasks and some others.
     #[must_use]
     pub fn plus(&self, other: &Self) -> Self {
-        Self { tasks: self.tasks.plus(&other.tasks), sum: self.sum.wrapping_add(other.sum) }
+        let readings = [&self.readings[..], &other.readings].concat();
+        let files = [&self.files[..], &other.files].concat();
+        Self { tasks: self.tasks.plus(&other.tasks), readings, files }
+    }
+}
+
+impl Findings {
+    /// These and some others.
+    #[must_use]
+    pub fn plus(mut self, other: Self) -> Self {
+        self.changed.extend(other.changed);
+        self.gone.extend(other.gone);
+        self
+    }
+
+    /// The tasks that have read what has changed.
+    pub fn changed_tasks(&self) -> RangeSet {
+        self.changed.iter().map(|(reading, _)| &reading.tasks).collect()
     }
 }

@@ -40,12 +40,8 @@ pub struct Totals {
     pub tasks: u64,
     /// The size of their files.
     pub bytes: u64,
-    /// Changes if any item does, but for its excerpts.
+    /// Changes if any item does.
     pub digest: u64,
-    /// Changes if those do.
-    pub excerpts: u64,
-    /// Whether some of them could not be read.
-    pub lacks_excerpts: bool,
 }
 
 /// Names one attempt at listing some sources, and the file that it may begin.
@@ -95,10 +91,9 @@ impl Listing {
 }
 
 impl Totals {
-    /// Whether two hosts have found the same. A file that one of them cannot read is no difference.
+    /// Whether two hosts have found the same.
     pub fn is_like(&self, other: &Self) -> bool {
         (self.tasks, self.bytes, self.digest) == (other.tasks, other.bytes, other.digest)
-            && (self.excerpts == other.excerpts || self.lacks_excerpts || other.lacks_excerpts)
     }
 }
 

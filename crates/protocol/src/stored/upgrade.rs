@@ -1,5 +1,7 @@
 //! What has changed since each released format, beyond fields that have come or gone.
 
+mod stamps;
+
 use ciborium::Value;
 
 /// Turns a value of the type that had this `name` in format 9 into one of today's.
@@ -21,6 +23,10 @@ pub(super) fn from_format_9(name: &str, value: &mut Value) {
     }
     if name == "Dependencies" {
         give_a_campaign_its_third_stage(value);
+        stamps::of_inputs(value);
+    }
+    if name == "Item" {
+        stamps::of_item(value);
     }
 }
 

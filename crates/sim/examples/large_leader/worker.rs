@@ -153,8 +153,7 @@ impl Worker {
             let first = reserved_for(source).start;
             let sequence = self.options.width().map(|width| (first..first + tasks, width));
             let sequences = Sequences::summary(sequence.as_slice(), SEQUENCE_RANGES);
-            let totals =
-                Totals { tasks, bytes: 1 << 40, digest: fastrand::u64(..), ..Totals::default() };
+            let totals = Totals { tasks, bytes: 1 << 40, digest: fastrand::u64(..) };
             let (launch, batch, directory) = (LAUNCH, batch.id, extent());
             Listing {
                 source,
@@ -228,7 +227,7 @@ impl Worker {
                 Answer::Assembled(done.collect())
             }
             Step::Write { .. } => Answer::Shuffled(Shuffled::default()),
-            Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
+            Step::Audit(_) | Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
         }
     }
 

@@ -1,6 +1,6 @@
 // Preloaded, this is a client that remembers a lane's attributes, in the folder `cache`. Like an NFS
 // client, it gives those when it is asked by name, and the true ones for a file that has been opened,
-// unless `NOCTO` is set.
+// unless `NOCTO` is set. A request that forces it to ask the server gets the true ones in any case.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -14,7 +14,7 @@ int cached_statx(int, const char *, int, unsigned, struct statx *) __asm__("stat
 int cached_statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
     int (*real)(int, const char *, int, unsigned, struct statx *) = dlsym(RTLD_NEXT, "statx");
     int result = real(folder, path, flags, mask, found);
-    if (result != 0) return result;
+    if (result != 0 || flags & AT_STATX_FORCE_SYNC) return result;
     char name[64], opened[4096] = "";
     if (!*path && getenv("NOCTO")) {
         snprintf(name, sizeof name, "/proc/self/fd/%d", folder);

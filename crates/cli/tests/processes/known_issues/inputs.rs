@@ -64,55 +64,10 @@ fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {
 
 #[test]
 #[should_panic(expected = "the edit went unnoticed")]
-fn the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_date_and_excerpts() {
-    let job = crate::reuse::with_one_plain_lane("");
-    job.run("--threads 1").assert_success();
-    job.sh(&crate::reuse::hidden_edit("202"));
-    assert!(!job.run("--threads 1").status.success(), "the edit went unnoticed");
-}
-
-#[test]
-#[should_panic(expected = "the edit went unnoticed")]
-fn reuse_notices_such_an_edit_though_the_lanes_are_hidden_from_its_task() {
-    let job = crate::reuse::with_one_plain_lane("");
-    job.sh(&crate::reuse::hidden_edit("202"));
+fn reuse_notices_a_hidden_edit_of_a_large_sample_though_its_lanes_are_hidden_from_its_task() {
+    let job = crate::reuse::with_an_edited_large_lane();
     job.run("--threads 1").assert_refused(&["has other content"]);
     // The listing has been saved. So the lane is now hidden from the task alone, as on a host without its mount.
     job.sh("mv L1.fq hidden");
     assert!(!job.run("--threads 1").status.success(), "the edit went unnoticed");
-}
-
-#[test]
-#[should_panic(expected = "an edited lane has passed")]
-fn a_rerun_notices_an_edited_lane_on_a_mount_with_nocto() {
-    let job = crate::reuse::with_one_plain_lane("");
-    job.sh("mkdir cache; rm -r old; mv L1.fq 1.lane.fq; sed -i s/L1/1.lane/ sheet.csv");
-    let call = "logstep call --reference sim/ref.fa --samples sheet.csv --threads 1 --output out";
-    let call = format!("env NOCTO=1 {} {call}", job.preload("cached_attributes"));
-    job.sh(&call);
-    job.sh("printf N | dd of=1.lane.fq bs=1 seek=50000 conv=notrunc");
-    assert!(
-        job.sh(&format!("{call} || echo refused")).contains("refused"),
-        "an edited lane has passed"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the excuse has covered a later edit")]
-fn the_way_out_for_a_touched_lane_covers_no_later_edit_on_a_server_whose_clock_lags() {
-    let _turn = machine::take_turn(8);
-    let (job, options) =
-        (crate::large_files::campaign("cat"), "--nodes 1 --threads 1 --save-every 1ms");
-    job.write("hold", "");
-    let host = job.start_under(&["env", &job.preload("held_reads")], options);
-    job.await_saved_over(10);
-    host.kill();
-    job.sh("rm hold; chmod g+w R1");
-    job.run(options).assert_refused(&["R1 may have been edited"]);
-    crate::edits::take_the_way_out(&job);
-    // The state folder's server is this far ahead of the lanes'.
-    job.sh("touch -d '1 hour' out.state/scratch/*");
-    job.sh("touch -r R1 date; printf N | dd of=R1 bs=1 seek=5000 conv=notrunc; touch -r date R1");
-    let said = job.run(options).stderr;
-    assert!(said.contains("R1 may have been edited"), "the excuse has covered a later edit");
 }

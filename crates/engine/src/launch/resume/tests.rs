@@ -25,7 +25,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
         shape,
         settings: Vec::new(),
         inputs,
-        identities: BTreeMap::new(),
+        stamps: BTreeMap::new(),
         repaired: RangeSet::default(),
         watched_tasks: None,
     }

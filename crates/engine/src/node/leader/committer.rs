@@ -16,6 +16,7 @@ use logstep_protocol::{
     },
     saved::{
         files::{Change, Content},
+        intake::{Intake, Reading},
         ledger::Ledger,
         manifest::Manifest,
         progress::Progress,
@@ -34,8 +35,11 @@ use crate::{
     errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     host::messages::{Ending, ToHost},
     launch::resume,
-    node::{blocking::blocking, runtime::JobRuntime, steps::damage_in},
+    node::{
+        blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
+    },
     output::{self, Fate, Filled, Round, Staged, Staging},
+    receipts::{Work, audit::Audit, store},
     shared,
     state::{cleanup, files, manifests, plans},
     used,
@@ -53,6 +57,10 @@ pub struct Committer {
     usage: Usage,
     /// The last folder that it sealed was withdrawn for a file that this host could not read.
     has_failed_to_read_a_seal: bool,
+    /// What every task has read of the shared files, once that has been worked out.
+    shared_readings: Option<Vec<Reading>>,
+    /// What the audit of the inputs has to tell the user.
+    warning: Option<String>,
 }
 
 /// How far the output has come.
@@ -60,6 +68,7 @@ pub struct Committer {
 enum Output {
     #[default]
     Unstaged,
+    Auditing(WriteId, Box<Audit>),
     Staged(String, Box<Staged>),
     Sealed(Box<Publication>),
 }
@@ -82,7 +91,17 @@ impl Committer {
             (PhaseWriter::new(ledger.clone()), Output::Unstaged, Usage::default());
         let has_failed_to_read_a_seal = false;
         Some((
-            Self { writer, runtime, phases, output, stale_links, usage, has_failed_to_read_a_seal },
+            Self {
+                writer,
+                runtime,
+                phases,
+                output,
+                stale_links,
+                usage,
+                has_failed_to_read_a_seal,
+                shared_readings: None,
+                warning: None,
+            },
             ledger,
         ))
     }
@@ -103,9 +122,14 @@ impl Committer {
                 self.output = output;
                 self.commit(&change, progress)
             }
-            (Effect::PrepareOutput { write_id }, Output::Unstaged | Output::Staged(..)) => {
-                self.stage(write_id)
-            }
+            (
+                Effect::PrepareOutput { write_id },
+                Output::Unstaged | Output::Auditing(..) | Output::Staged(..),
+            ) => self.start_audit(write_id),
+            (Effect::Audited(findings), Output::Auditing(write_id, mut audit)) => audit
+                .handle(findings)
+                .map_err(Stop::Halt)
+                .and_then(|()| self.audit(write_id, audit)),
             (Effect::Joined(stretches), Output::Staged(name, staged)) => {
                 self.next_round(name, staged, stretches).map_err(Stop::from)
             }
@@ -133,9 +157,9 @@ impl Committer {
         let damage =
             damage.map(|error| damage_in(error.into(), host)).collect::<Result<Vec<_>>>()?;
         let manifest = entry.manifest().map(Manifest::file);
-        let read = (change.intake(), self.runtime.shared_crcs.clone());
+        let receipts = self.save_receipts(change.intake())?;
         let (record, released) =
-            self.phases.record(entry, read, progress, mem::take(&mut self.usage), unix_ms());
+            self.phases.record(entry, receipts, progress, mem::take(&mut self.usage), unix_ms());
         self.writer.append(&record).inspect_err(|why| {
             // If the job is complete by now, nobody else will sweep.
             if let (Stop::Fenced, Some(manifest)) = (why, manifest) {
@@ -164,6 +188,38 @@ impl Committer {
         } else {
             Outcome::Unlocated(ledger, damage)
         })
+    }
+
+    fn save_receipts(&mut self, mut intake: Intake) -> Result<Intake> {
+        if !intake.tasks.is_empty() {
+            let (launch, cx) = (&self.writer.opening.launch, self.runtime.context());
+            let shared = self.shared_readings.take();
+            let shared = shared.map_or_else(|| of_shared_files(launch, cx.shared_dir()), Ok)?;
+            intake.readings.extend_from_slice(self.shared_readings.insert(shared));
+        }
+        store::save(intake, store::IN_A_RECORD, &self.runtime.node_state.files.anchor)
+    }
+
+    fn start_audit(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {
+        let (spec, launch) = (&self.runtime.node_state.spec, &self.writer.opening.launch);
+        if !spec.job.takes_receipts() && launch.files_with_receipts().next().is_none() {
+            return self.stage(write_id);
+        }
+        let (commit_log, records) = (&self.writer.log(), self.writer.log_len());
+        let planned = &plans::read_dependencies(&spec.state, launch.id)?;
+        let work = Work { commit_log, records, ledger: self.phases.ledger(), planned };
+        let audit = Audit::new(spec, launch, work)?;
+        self.audit(write_id, Box::new(audit))
+    }
+
+    fn audit(&mut self, write_id: WriteId, mut audit: Box<Audit>) -> Result<Outcome, Stop> {
+        let round = audit.next_round(self.writer.opening.view.node_count())?;
+        if round.is_empty() {
+            self.warning = audit.warning();
+            return self.stage(write_id);
+        }
+        self.output = Output::Auditing(write_id, audit);
+        Ok(Outcome::Output(OutputOutcome::Auditing(round)))
     }
 
     fn stage(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {
@@ -227,7 +283,7 @@ impl Committer {
             progress,
             usage: mem::take(&mut self.usage),
             tables: staged.tables,
-            warnings: staged.warnings,
+            warnings: staged.warnings.into_iter().chain(self.warning.take()).collect(),
             unix_ms: unix_ms(),
         };
         self.writer.append(&Record::Sealed(sealed.clone()))?;

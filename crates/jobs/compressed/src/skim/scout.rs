@@ -1,6 +1,6 @@
 //! Decodes stretches of a file before the text that precedes them is known.
 
-use std::{ops::Range, os::unix::fs::FileExt};
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use memchr::memchr_iter;
@@ -127,7 +127,7 @@ impl Skim<'_> {
         limits.push(bytes.end);
         limits.sort_unstable();
 
-        let mut input = Input::new(self.file.try_clone()?, self.size, bytes.start);
+        let mut input = Input::new(self.file.clone(), self.size, bytes.start);
         let mut start = match format {
             Format::Plain => Start::known(bytes.start, State::Plain),
             _ => Start::Unknown((8 * bytes.start).saturating_sub(7)),
@@ -154,13 +154,12 @@ impl Skim<'_> {
                 });
             }
         }
-        self.note_read(bytes.start..input.filled_to());
         Ok(())
     }
 
     fn decode_known(&mut self, first: Block, limit: u64) -> Result<Start> {
         let (offset, state) = (first.file_offset, first.state.clone());
-        let mut decoder = Decoder::new(self.file.try_clone()?, self.size, first)?;
+        let mut decoder = Decoder::new(self.file.clone(), self.size, first)?;
         decoder.input.expected_end = limit;
         let (mut buffer, mut kept) = (vec![0; 2 * LEAST_ROOM], Some(self.text.mark()));
         let (mut newlines, mut last_byte) = (0, None);
@@ -179,7 +178,6 @@ impl Skim<'_> {
             last_byte = text.last().copied().or(last_byte);
             kept = kept.and_then(|mark| self.text.keep_since(mark, text));
         };
-        self.note_read(offset..decoder.input.filled_to());
         let start = Start::known(next.file_offset, next.state.clone());
         let kind = Kind::Known { first: state, leap: Leap { next, newlines, last_byte } };
         let kept = kept.map(|mark| Kept::Text(mark..self.text.mark()));

@@ -1,6 +1,6 @@
 //! The text of a slice that has been skimmed, kept in whichever form there was room for.
 
-use std::{collections::VecDeque, fs::File, ops::Range};
+use std::{collections::VecDeque, ops::Range};
 
 use anyhow::{Result, ensure};
 
@@ -9,6 +9,7 @@ use crate::{
     Reader,
     blind::{Token, Window},
     bookmark::Block,
+    input::File,
 };
 
 /// The text of a slice.
@@ -82,7 +83,7 @@ impl Text {
                     give(window.chunk(), given, out)
                 }
                 Part::Dropped { block, text } => {
-                    let (file, block) = (self.file.try_clone()?, std::mem::take(block));
+                    let (file, block) = (self.file.clone(), std::mem::take(block));
                     let reader = Box::new(Reader::in_block(file, self.size, block, text.start)?);
                     *part = Part::Decoding { reader, end: text.end };
                     continue;

@@ -1,6 +1,6 @@
 //! BAM's header and records.
 
-use std::fs::File;
+use super::input::File;
 
 use anyhow::{Context, Result, bail, ensure};
 

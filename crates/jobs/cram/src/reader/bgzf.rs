@@ -1,6 +1,8 @@
 //! BGZF, the compression of BAM: gzip members that each hold at most 64 KiB, and state their size.
 
-use std::{fs::File, mem};
+use std::mem;
+
+use super::input::File;
 
 use anyhow::{Context, Result, ensure};
 use libdeflater::Decompressor;
@@ -30,7 +32,7 @@ pub struct Bgzf {
 
 impl Bgzf {
     pub fn open(file: File) -> Result<Self> {
-        let mut source = Source::new(file)?;
+        let mut source = Source::new(file);
         ensure!(source.file_bytes() >= END_MARKER.len() as u64, OTHER_FORMAT);
         packed_bytes(&source.array()?).context(OTHER_FORMAT)?;
         source.seek(source.file_bytes() - END_MARKER.len() as u64)?;

@@ -9,7 +9,9 @@ pub mod genome;
 mod records;
 mod scheme;
 
-use std::{fs::File, ops::Range};
+use std::ops::Range;
+
+use super::input::File;
 
 use anyhow::{Context, Result, anyhow, ensure};
 
@@ -184,7 +186,7 @@ impl<'a> Cram<'a> {
 
 impl Containers {
     fn open(file: File) -> Result<Self> {
-        let mut source = Source::new(file)?;
+        let mut source = Source::new(file);
         let [.., major, minor] = source.array::<6>()?;
         ensure!(
             major == 2 || major == 3,

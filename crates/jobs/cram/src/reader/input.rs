@@ -1,8 +1,8 @@
 //! Numbers as BAM and CRAM write them, from memory or from the file.
 
 use std::{
-    fs::File,
-    io::{BufReader, Read},
+    io::{self, BufReader, Read, Seek, SeekFrom},
+    os::unix::fs::FileExt,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -104,11 +104,39 @@ pub struct Source {
     offset: u64,
 }
 
+/// Anything of a known size that can be read at an offset.
+pub struct File {
+    bytes: Box<dyn FileExt + Send>,
+    size: u64,
+    offset: u64,
+}
+
+impl File {
+    pub fn new(bytes: Box<dyn FileExt + Send>, size: u64) -> Self {
+        Self { bytes, size, offset: 0 }
+    }
+}
+
+impl Read for File {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.bytes.read_at(buffer, self.offset).inspect(|&read| self.offset += read as u64)
+    }
+}
+
+impl Seek for File {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.offset = match to {
+            SeekFrom::Start(offset) => offset,
+            SeekFrom::Current(by) => self.offset.saturating_add_signed(by),
+            SeekFrom::End(by) => self.size.saturating_add_signed(by),
+        };
+        Ok(self.offset)
+    }
+}
+
 impl Source {
-    /// The file must be at its start.
-    pub fn new(file: File) -> Result<Self> {
-        let size = file.metadata()?.len();
-        Ok(Self { file: BufReader::with_capacity(32 << 10, file), size, offset: 0 })
+    pub fn new(file: File) -> Self {
+        Self { size: file.size, file: BufReader::with_capacity(32 << 10, file), offset: 0 }
     }
 
     pub fn file_bytes(&self) -> u64 {

@@ -4,65 +4,88 @@
 //! stand for it only if none is gone that one of its rows once named. If neither does, it is refused.
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{parallel, print_line};
+use logstep_api::{Trust, print_line};
 
-use super::{Archived, Candidate, catalogue::Likeness};
-use crate::sheet::{Digest, Folders, Inventory, Lane, RowSet};
+use super::{Archived, Candidate, catalogue::Likeness, contents::Recogniser};
+use crate::sheet::{Digest, Folders, Found, Inventory, Lane, RowSet};
 
 pub enum Choice {
     Evidence(Archived),
     Reads(Vec<Lane>),
 }
 
+/// One candidate, and what it makes of the files that are there.
+struct Compared<'c> {
+    candidate: &'c Candidate,
+    /// The files that it was made from.
+    files: Inventory,
+    /// Those that are there. Each has a version from `files` if it holds what that did.
+    left: Inventory,
+    /// The same of the sample's lanes, if none has lost a file.
+    digest: Option<Digest>,
+}
+
 /// Chooses for the sample that has these `sets` of rows.
-pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> Result<Choice> {
+pub fn choose(
+    candidates: &[Candidate],
+    sets: &[RowSet],
+    folders: &Folders,
+    trust: &Trust,
+) -> Result<Choice> {
     let lanes = sets.iter().map(|set| set.lanes(folders)).collect::<Result<Vec<_>>>();
     let lanes = lanes.map(|lanes| lanes.concat());
     let (Some(first), Some(rows)) = (candidates.first(), sets.first()) else {
         return lanes.map(Choice::Reads);
     };
     let sample = format!("the sample with {}", rows.name().display());
-    let found = lanes.as_ref().ok().map(|lanes| digest(lanes, folders)).transpose();
-    let found = found.with_context(|| {
-        format!("--reuse must compare the files of {sample}, unless they are taken away")
-    })?;
-    let is_unchanged =
-        |it: &&Candidate| found.is_some_and(|found| found.files == it.archived.receipt.reads.files);
-
-    let left = || sets.iter().map(|set| set.files_left(folders)).collect::<Result<Inventory>>();
-    let has_same_rows = |it: &&Candidate| it.likeness != Likeness::Name;
-    let of_same_rows: Vec<_> = candidates.iter().filter(has_same_rows).collect();
-    let evidence = if of_same_rows.iter().all(is_unchanged) {
-        let mut unchanged = candidates.iter().filter(is_unchanged);
-        unchanged.find(|it| it.will_do(found == Some(it.archived.receipt.reads)))
-    } else {
-        choose_by_files(&of_same_rows, &left()?, &sample)?
+    let files = match &lanes {
+        Ok(lanes) => lanes.iter().flat_map(Lane::found).collect(),
+        Err(_) => RowSet::files_left(sets, folders)?,
     };
-    if let Some(candidate) = evidence {
+    let compare = |candidate| {
+        let candidate: &Candidate = candidate;
+        let recogniser = Recogniser::new(&candidate.archived, folders.root(), trust);
+        Compared::new(candidate, &recogniser.context("--reuse")?, &files, lanes.as_deref().ok())
+            .with_context(|| {
+                format!("--reuse must compare the files of {sample}, unless they are taken away")
+            })
+    };
+    let all = candidates.iter().map(compare).collect::<Result<Vec<_>>>()?;
+
+    let has_same_rows = |it: &&Compared| it.candidate.likeness != Likeness::Name;
+    let of_same_rows: Vec<_> = all.iter().filter(has_same_rows).collect();
+    let mut unchanged = all.iter().filter(|it| it.is_unchanged());
+    let evidence = if of_same_rows.iter().all(|it| it.is_unchanged()) {
+        let will_do = |it: &&Compared| {
+            it.candidate.will_do(it.digest == Some(it.candidate.archived.receipt.reads))
+        };
+        unchanged.clone().find(will_do)
+    } else {
+        choose_by_files(&of_same_rows, &sample)?
+    };
+    if let Some(chosen @ Compared { candidate, files, left, .. }) = evidence {
         if !candidate.has_same_libraries {
             let why = format!("{} was made with other libraries for {sample}", candidate.output());
-            ensure!(is_unchanged(&candidate), "{why}: restore its files, or its `library` cells");
+            ensure!(chosen.is_unchanged(), "{why}: restore its files, or its `library` cells");
             print_line(&format!("logstep: warning: {why}, so it is aligned again"));
             return lanes.map(Choice::Reads);
         }
         let mut archived = candidate.archived.clone();
         // The next reuse must know the patterns as they are spelt now, to see if they lose files.
-        if !candidate.is_spelt_alike && is_unchanged(&candidate) {
-            let (now, then) = (left()?, archived.inventory().context("--reuse")?);
+        if !candidate.is_spelt_alike && chosen.is_unchanged() {
             archived.respelt =
-                (now.includes(&then) && then.includes(&now)).then(|| now.bytes().to_vec());
+                (left.includes(files) && files.includes(left)).then(|| left.bytes().to_vec());
         }
         return Ok(Choice::Evidence(archived));
     }
     let lanes = lanes?;
     // Other rows may have come or gone beside a pattern that has lost files.
-    for old in candidates.iter().filter(|it| !has_same_rows(it) && !is_unchanged(it)) {
-        let files = old.archived.inventory().context("--reuse")?;
+    for old in all.iter().filter(|it| !has_same_rows(it) && !it.is_unchanged()) {
         let aliases = RowSet::aliases(sets, folders)?;
-        let has_lost = left()?.has_pattern_that_lost_files_of(&files, &aliases);
-        ensure!(!has_lost, old.neither_is_whole(&sample));
+        let has_lost = old.left.has_pattern_that_lost_files_of(&old.files, &aliases);
+        ensure!(!has_lost, old.candidate.neither_is_whole(&sample));
     }
-    let why = match candidates.iter().find(is_unchanged) {
+    let why = match unchanged.next() {
         Some(_) => "that has no CRAM file with its names for the sample and the lanes",
         None => "its files are not the same, or have changed",
     };
@@ -70,47 +93,46 @@ pub fn choose(candidates: &[Candidate], sets: &[RowSet], folders: &Folders) -> R
     Ok(Choice::Reads(lanes))
 }
 
-/// The evidence, among some that was made from the same rows, for a sample of which these files are
-/// `left`. There is none if those are the whole sample, and must be aligned.
-fn choose_by_files<'c>(
-    candidates: &[&'c Candidate],
-    left: &Inventory,
+/// The evidence, among some that was made from the same rows. There is none if the files that are there
+/// are the whole sample, and must be aligned.
+fn choose_by_files<'a, 'c>(
+    all: &[&'a Compared<'c>],
     sample: &str,
-) -> Result<Option<&'c Candidate>> {
-    let read = |&it: &&'c Candidate| Ok((it, it.archived.inventory()?));
-    let all = candidates.iter().map(read).collect::<Result<Vec<_>>>().context("--reuse")?;
-    let fitting: Vec<_> = all.iter().filter(|(_, files)| files.includes(left)).collect();
-    let Some((fullest, files)) = fitting.iter().max_by_key(|(_, files)| files.files()) else {
-        if let Some((old, _)) = all.iter().find(|(_, files)| !left.includes_names_of(files)) {
-            bail!(old.neither_is_whole(sample));
+) -> Result<Option<&'a Compared<'c>>> {
+    let fitting = Vec::from_iter(all.iter().copied().filter(|it| it.files.includes(&it.left)));
+    let Some(fullest) = fitting.iter().max_by_key(|it| it.files.files()) else {
+        if let Some(old) = all.iter().find(|it| !it.left.includes_names_of(&it.files)) {
+            bail!(old.candidate.neither_is_whole(sample));
         }
         return Ok(None);
     };
-    if let Some((rival, _)) = fitting.iter().find(|(_, other)| !files.includes(other)) {
+    let Compared { files, left, .. } = fullest;
+    if let Some(rival) = fitting.iter().find(|other| !files.includes(&other.files)) {
         bail!(
             "{} and {} have evidence from different files for {sample}, and those are gone. Make an \
              output without that sample from one of them, and reuse that in its place",
-            rival.output(),
-            fullest.output()
+            rival.candidate.output(),
+            fullest.candidate.output()
         );
     }
 
     let gone = files.files() - left.files();
-    let equals = fitting.iter().filter(|(_, other)| other.includes(files));
-    let will_do =
-        |it: &&Candidate| it.will_do(it.likeness == Likeness::Rows { has_same_lanes: true });
-    let Some(chosen) = equals.map(|&&(it, _)| it).find(will_do) else {
+    let mut equals = fitting.iter().copied().filter(|other| other.files.includes(files));
+    let will_do = |Compared { candidate, .. }: &&Compared| {
+        candidate.will_do(candidate.likeness == Likeness::Rows { has_same_lanes: true })
+    };
+    let Some(chosen) = equals.find(will_do) else {
         ensure!(
             gone == 0,
             "{} has no CRAM file for {sample} with its names for the sample and the lanes, and {gone} \
              of its files are gone. Restore those or the names, or leave out --cram",
-            fullest.output()
+            fullest.candidate.output()
         );
         return Ok(None);
     };
-    let output = chosen.output();
-    if let Some((lesser, _)) = fitting.iter().find(|(_, other)| !other.includes(files)) {
-        let lesser = lesser.output();
+    let output = chosen.candidate.output();
+    if let Some(lesser) = fitting.iter().find(|other| !other.files.includes(files)) {
+        let lesser = lesser.candidate.output();
         print_line(&format!(
             "logstep: warning: {sample} is taken from {output}, which has more of it than {lesser}"
         ));
@@ -122,15 +144,30 @@ fn choose_by_files<'c>(
     Ok(Some(chosen))
 }
 
-fn digest(lanes: &[Lane], folders: &Folders) -> Result<Digest> {
-    // On a network file system each mostly waits.
-    const THREADS: usize = 8;
-    let mut sum = Digest::default();
-    let versions = parallel::map_on(THREADS, lanes, |lane| lane.versions(folders.root()));
-    for (lane, versions) in lanes.iter().zip(versions) {
-        sum += Digest::of(lane, &versions?);
+impl<'c> Compared<'c> {
+    /// If there are `lanes`, the `files` are theirs, in order.
+    fn new(
+        candidate: &'c Candidate,
+        recogniser: &Recogniser,
+        files: &[Found],
+        lanes: Option<&[Lane]>,
+    ) -> Result<Self> {
+        let versions = recogniser.versions(files)?;
+        let digest = lanes.map(|lanes| {
+            let (mut sum, mut rest) = (Digest::default(), &versions[..]);
+            for lane in lanes {
+                sum += Digest::of(lane, rest.split_off(..lane.files.len()).unwrap_or_default());
+            }
+            sum
+        });
+        let (files, left) = (recogniser.inventory().clone(), Inventory::of(files, &versions));
+        Ok(Self { candidate, files, left, digest })
     }
-    Ok(sum)
+
+    /// Whether the sample's lanes are those that it was made from.
+    fn is_unchanged(&self) -> bool {
+        self.digest.is_some_and(|it| it.files == self.candidate.archived.receipt.reads.files)
+    }
 }
 
 impl Candidate {

@@ -1,136 +1,251 @@
-//! What the files of a sample held, so that `--reuse` notices an edit that keeps a file's [`Version`].
-//!
-//! No edit keeps a file's change time. So only files that have a new one are read again.
+//! What the files of a sample held, so that `--reuse` can tell an edit from a `chmod` or a restore.
+
+mod format_4;
 
 use std::{
-    fs::File,
-    io::{self, Read, Seek, SeekFrom},
-    ops::Range,
-    path::Path,
+    collections::{BTreeMap, HashMap, HashSet},
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, KnownFile, parallel};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+use anyhow::{Context as _, Result, bail};
+use logstep_api::{FileStamp, Receipt, Settled, Trust, Verdict, parallel};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub use self::format_4::excerpts_vouch_for;
 use super::{Archived, pack};
-use crate::{
-    fastq::source,
-    sheet::{Folders, RowSet, Version},
-    slice::Slice,
-};
+use crate::sheet::{Folders, Found, Inventory, RowSet, Version};
 
-/// Files are hashed in pieces of this size, whatever their tasks.
-const PIECE_BYTES: u64 = 4 << 20;
+/// Starts each stored [`Record`]. It is followed by the record's size, and the record in whole words.
+const MARK: [u8; 8] = *b"receipts";
 
-/// Pieces that one task reads at once.
+/// The files of a sample of this size are read as soon as they are in doubt, which takes a second or two.
+const QUICK_BYTES: u64 = 1 << 30;
+
+/// A file is held against so many records of files with its name and size. Each takes a reading.
+const MOST_NAMESAKES: usize = 8;
+
+/// Files that are looked at together. On a network file system each mostly waits.
 const THREADS: usize = 8;
 
-/// A hash of each piece of some files, with its place and its file's version. There is also one of each
-/// version with each change time at which its file has been read.
+/// The receipts of some files.
 #[derive(Default)]
-pub struct Contents(Vec<[u8; 8]>);
+pub struct Contents {
+    records: Vec<Record>,
+    /// Sorted. Evidence that release 0.1.0 has made has these instead.
+    old_hashes: Vec<[u8; 8]>,
+}
+
+/// Some receipts of one file. All of them together are for each of its bytes once.
+#[derive(Clone, Serialize, Deserialize)]
+struct Record {
+    /// A hash of its path, as the sheet had it.
+    path: u64,
+    /// A hash of its name and size, which survive a move.
+    outline: u64,
+    version: Version,
+    receipts: Vec<Receipt>,
+}
+
+/// Holds files against those that some evidence was made from.
+pub struct Recogniser<'a> {
+    contents: Contents,
+    inventory: Inventory,
+    /// The places of the records, by their paths and by their outlines.
+    by_hash: HashMap<u64, Vec<usize>>,
+    root: &'a Path,
+    trust: &'a Trust,
+}
+
+/// What a file is to some evidence.
+enum Recognition {
+    /// It holds what the file of this version did. Any receipts are for the file as it is now.
+    Same(Version, Vec<Receipt>),
+    /// It has the name, the size and the date of one that the evidence was made from, and other content.
+    Edited,
+    Other,
+}
 
 impl Contents {
-    /// That of a slice's share of a file. It fails unless the file is still as `known` once that is read.
-    pub fn of(
-        path: &Path,
-        known: KnownFile,
-        version: Version,
-        slice: Slice,
-        cx: &Context,
-    ) -> Result<Self> {
-        let pieces = u128::from(known.stamp.bytes.div_ceil(PIECE_BYTES));
-        let start = |index: u64| {
-            let index = u128::from(index.min(slice.count));
-            (pieces * index).div_ceil(slice.count.into()) as u64
-        };
-        let (pieces, mut hashes) = (start(slice.index)..start(slice.index + 1), Vec::new());
-        if !pieces.is_empty() {
-            let file;
-            (hashes, file) = read_hashes(path, version, pieces)?;
-            source::check(&file, path, known, cx)?;
+    /// That of one stretch of a `file`, as it was listed.
+    pub fn of(file: &(PathBuf, FileStamp), receipt: Receipt) -> Self {
+        Self {
+            records: vec![Record::new(file, Version::of(file), vec![receipt])],
+            ..Self::default()
         }
-        hashes.extend((slice.index == 0).then(|| as_of(version, known.changed_ns)));
-        Ok(Self(hashes))
     }
 
     /// That of any number of others' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
-    pub fn from_bytes(bytes: &[u8]) -> Self {
-        let mut hashes = bytes.as_chunks().0.to_vec();
-        hashes.sort_unstable();
-        Self(hashes)
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let (mut words, mut old_hashes) = (bytes.as_chunks().0, Vec::new());
+        let mut files = BTreeMap::<_, Vec<Receipt>>::new();
+        while let Some(&word) = words.split_off_first() {
+            if word != MARK {
+                old_hashes.push(word);
+                continue;
+            }
+            let size = words.split_off_first().map(|&size| u64::from_le_bytes(size) as usize);
+            let bytes = size.and_then(|size| words.split_off(..size));
+            let Record { path, outline, version, receipts } =
+                postcard::from_bytes(bytes.context("a receipt is cut short")?.as_flattened())?;
+            files.entry((path, outline, version)).or_default().extend(receipts);
+        }
+        old_hashes.sort_unstable();
+        let record = |((path, outline, version), receipts)| Record {
+            path,
+            outline,
+            version,
+            receipts: Receipt::joined(receipts),
+        };
+        Ok(Self { records: files.into_iter().map(record).collect(), old_hashes })
     }
 
     /// As it is stored.
-    pub fn bytes(&self) -> &[u8] {
-        self.0.as_flattened()
+    pub fn bytes(&self) -> Result<Vec<u8>> {
+        Ok(self.pieces()?.concat())
     }
 
-    /// Its bytes, in pieces that are small enough for a pair.
-    pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
-        self.bytes().chunks(4096)
+    /// Its bytes, in pieces that are small enough for a pair, and may be joined in any order.
+    pub fn pieces(&self) -> Result<Vec<Vec<u8>>> {
+        let mut pieces = Vec::from_iter(self.old_hashes.chunks(512).map(<[_]>::concat));
+        for record in &self.records {
+            let mut bytes = postcard::to_stdvec(record)?;
+            let words = bytes.len().div_ceil(MARK.len());
+            bytes.resize(words * MARK.len(), 0);
+            pieces.push([&MARK[..], &(words as u64).to_le_bytes(), &bytes].concat());
+        }
+        Ok(pieces)
+    }
+}
+
+impl Record {
+    fn new((path, stamp): &(PathBuf, FileStamp), version: Version, receipts: Vec<Receipt>) -> Self {
+        let outline =
+            xxh3_64_with_seed(path.file_name().unwrap_or_default().as_bytes(), stamp.bytes);
+        Self { path: xxh3_64(path.as_os_str().as_bytes()), outline, version, receipts }
+    }
+}
+
+impl<'a> Recogniser<'a> {
+    /// For files whose paths start from `root`.
+    pub fn new(archived: &Archived, root: &'a Path, trust: &'a Trust) -> Result<Self> {
+        let contents = pack::read_contents(&archived.path(), &archived.receipt)?;
+        let mut by_hash = HashMap::<_, Vec<_>>::new();
+        for (at, record) in contents.records.iter().enumerate() {
+            by_hash.entry(record.path).or_default().push(at);
+            by_hash.entry(record.outline).or_default().push(at);
+        }
+        Ok(Self { contents, inventory: archived.inventory()?, by_hash, root, trust })
+    }
+
+    /// The files that the evidence was made from.
+    pub fn inventory(&self) -> &Inventory {
+        &self.inventory
+    }
+
+    /// The version of each of a sample's files, which is one of the inventory's only if the file holds what
+    /// that did. A large sample's files that have their old dates are left to [`Archived::checked_contents`].
+    pub fn versions(&self, files: &[Found]) -> Result<Vec<Version>> {
+        let found = self.recognise_all(files, is_quick(files))?;
+        let version = |(recognition, found): (_, &Found)| match recognition {
+            Recognition::Same(version, _) => version,
+            Recognition::Edited | Recognition::Other => Version::of(&found.file).edited(),
+        };
+        Ok(found.into_iter().zip(files).map(version).collect())
+    }
+
+    fn recognise_all(&self, files: &[Found], is_thorough: bool) -> Result<Vec<Recognition>> {
+        parallel::map_on(THREADS, files, |it| self.recognise(it, is_thorough)).into_iter().collect()
+    }
+
+    fn recognise(&self, found: &Found, is_thorough: bool) -> Result<Recognition> {
+        let ((name, now), own) =
+            (&found.file, Record::new(&found.file, Version::of(&found.file), vec![]));
+        let places = [own.path, own.outline].into_iter().filter_map(|it| self.by_hash.get(&it));
+        let records = places.flatten().map(|&at| &self.contents.records[at]);
+        let path = self.root.join(name);
+        let is_sure = |it: &Receipt| self.trust.verdict(&path, it.stamp, *now) == Verdict::Stands;
+        let has_its_date = |record: &&Record| {
+            record.receipts.iter().all(|it| it.stamp.check_same(*now, &path).is_ok())
+        };
+
+        let sure = records.clone().find(|record| record.receipts.iter().all(is_sure));
+        let unread = sure.or_else(|| records.clone().find(has_its_date).filter(|_| !is_thorough));
+        if let Some(Record { version, receipts, .. }) = unread
+            && !(is_thorough && self.trust.assumes(&path))
+        {
+            return Ok(Recognition::Same(*version, receipts.clone()));
+        }
+        let mut tried = Vec::new();
+        for record in records.clone().filter(|it| it.receipts.iter().all(|it| it.sum.is_some())) {
+            if tried.len() == MOST_NAMESAKES || tried.contains(&&record.receipts) {
+                continue;
+            }
+            tried.push(&record.receipts);
+            match self.trust.settle(&path, &record.receipts)? {
+                Settled::Stands(receipts) => {
+                    return Ok(Recognition::Same(record.version, receipts));
+                }
+                // It is not recalled from tape.
+                Settled::Gone => {
+                    return Ok(Recognition::Same(record.version, record.receipts.clone()));
+                }
+                Settled::Changed(_) => {}
+            }
+        }
+        Ok(match &self.contents.old_hashes[..] {
+            _ if !tried.is_empty() && records.clone().any(|it| has_its_date(&it)) => {
+                Recognition::Edited
+            }
+            hashes if hashes.is_empty() || !tried.is_empty() => Recognition::Other,
+            _ => format_4::recognise(self, found, is_thorough)?,
+        })
     }
 }
 
 impl Archived {
-    /// What its files held. It is refused if any that the `sets` of rows still find holds something else.
-    pub fn checked_contents(&self, sets: &[RowSet], folders: &Folders) -> Result<Contents> {
-        const BATCH: u64 = 16;
-        let (mut contents, files) =
-            (pack::read_contents(&self.path(), &self.receipt)?, self.inventory()?);
-        let is_known = |hash: &[u8; 8]| contents.0.binary_search(hash).is_ok();
-        let (mut batches, mut times) = (Vec::new(), Vec::new());
-        for set in sets {
-            for ((path, stamp), version) in set.versions_left(folders)? {
-                let time = as_of(version, stamp.changed_ns);
-                // One of another version has been changed since the listing, which a rerun will notice.
-                if is_known(&time) || !files.has(version) {
-                    continue;
+    /// What its files held. It is refused if any that the `sets` of rows still find has been edited. It gives
+    /// `note` their receipts, so that the engine can notice a later edit too.
+    pub fn checked_contents(
+        &self,
+        sets: &[RowSet],
+        folders: &Folders,
+        trust: &Trust,
+        note: impl Fn(&Path, &[Receipt]),
+    ) -> Result<Contents> {
+        let recogniser = Recogniser::new(self, folders.root(), trust)?;
+        let files = RowSet::files_left(sets, folders)?;
+        let recognitions = recogniser.recognise_all(&files, true)?;
+        let mut records = Vec::new();
+        for (Found { file, .. }, recognition) in files.iter().zip(recognitions) {
+            match recognition {
+                Recognition::Same(_, receipts) if receipts.is_empty() => {}
+                Recognition::Same(version, receipts) => {
+                    // Without a checksum, the engine would take a chmod for an edit. A small sample
+                    // can do without, since each listing reads it.
+                    if receipts.iter().all(|it| it.sum.is_some()) || !is_quick(&files) {
+                        note(&file.0, &receipts);
+                    }
+                    records.push(Record::new(file, version, receipts));
                 }
-                times.push(time);
-                let pieces = stamp.bytes.div_ceil(PIECE_BYTES);
-                let path = folders.root().join(path);
-                let batch = |start| (path.clone(), version, start..pieces.min(start + BATCH));
-                batches.extend((0..pieces).step_by(BATCH as usize).map(batch));
-            }
-        }
-        for batches in batches.chunks(THREADS) {
-            let found = parallel::map(batches, |(path, version, pieces)| {
-                read_hashes(path, *version, pieces.clone()).map(|(hashes, _)| hashes)
-            });
-            for ((path, ..), found) in batches.iter().zip(found) {
-                ensure!(
-                    found?.iter().all(is_known),
+                Recognition::Edited => bail!(
                     "{} has other content than when {} was made, though the same size and date. If it \
                      was edited, `touch` it, and give --overwrite. If it is damaged, move it away",
-                    path.display(),
+                    folders.root().join(&file.0).display(),
                     self.output.display()
-                );
+                ),
+                // It has changed since the listing, which a rerun will notice.
+                Recognition::Other => {}
             }
         }
-        contents.0.extend(times);
-        Ok(contents)
+        let Contents { records: mut others, old_hashes } = recogniser.contents;
+        let renewed = HashSet::<_>::from_iter(records.iter().map(|it| it.version));
+        others.retain(|old| !renewed.contains(&old.version));
+        Ok(Contents { records: [records, others].concat(), old_hashes })
     }
 }
 
-fn as_of(version: Version, changed_ns: i64) -> [u8; 8] {
-    xxh3_64_with_seed(&version.bytes(), changed_ns as u64).to_le_bytes()
-}
-
-/// Also gives the file, still open.
-fn read_hashes(path: &Path, version: Version, pieces: Range<u64>) -> Result<(Vec<[u8; 8]>, File)> {
-    let read = || {
-        let mut file = File::open(path)?;
-        file.seek(SeekFrom::Start(pieces.start * PIECE_BYTES))?;
-        let mut file = io::BufReader::with_capacity(128 << 10, file);
-        let hash = |piece: u64| {
-            let mut hash = Xxh3::new();
-            hash.update(&[version.bytes(), piece.to_le_bytes()].concat());
-            io::copy(&mut file.by_ref().take(PIECE_BYTES), &mut hash)?;
-            Ok(hash.digest().to_le_bytes())
-        };
-        io::Result::Ok((pieces.map(hash).collect::<io::Result<_>>()?, file.into_inner()))
-    };
-    read().with_context(|| format!("cannot read {}", path.display()))
+fn is_quick(files: &[Found]) -> bool {
+    files.iter().map(|it| it.file.1.bytes).sum::<u64>() <= QUICK_BYTES
 }

@@ -72,6 +72,7 @@ impl Section {
         files: &Inventory,
         contents: &Contents,
     ) -> Result<Receipt> {
+        let contents = contents.bytes()?;
         self.push(&[])?;
         self.push(&tally.encode()?)?;
         let Self { mut out, file, checksum } = self;
@@ -84,11 +85,11 @@ impl Section {
             reads: tally.files,
             inventory_bytes: files.bytes().len() as u64,
             inventory_xxh64: xxh3_64(files.bytes()),
-            contents_bytes: contents.bytes().len() as u64,
-            contents_xxh64: xxh3_64(contents.bytes()),
+            contents_bytes: contents.len() as u64,
+            contents_xxh64: xxh3_64(&contents),
         };
         out.write_all(files.bytes())?;
-        out.write_all(contents.bytes())?;
+        out.write_all(&contents)?;
         out.finish().map(|()| receipt)
     }
 }
@@ -147,7 +148,7 @@ pub fn read_contents(path: &Path, receipt: &Receipt) -> Result<Contents> {
     let start =
         receipt.offset.saturating_add(receipt.bytes).saturating_add(receipt.inventory_bytes);
     let bytes = read_checked(path, start, receipt.contents_bytes, receipt.contents_xxh64)?;
-    Ok(Contents::from_bytes(&bytes))
+    Contents::from_bytes(&bytes)
 }
 
 fn read_checked(path: &Path, start: u64, length: u64, xxh64: u64) -> Result<Vec<u8>> {

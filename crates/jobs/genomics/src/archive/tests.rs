@@ -76,7 +76,7 @@ fn file_of_one_window(window: u32, evidence: &[u8]) -> Result<Vec<u8>> {
     section.finish(
         &Tally::default(),
         &Inventory::from_bytes(INVENTORY),
-        &Contents::from_bytes(CONTENTS),
+        &Contents::from_bytes(CONTENTS)?,
     )?;
     Ok(file.0.lock().unwrap().clone())
 }

@@ -43,10 +43,13 @@ pub fn check_samples(
         };
         let changed =
             format!("sample {} has changed since {} was made", sample.name, output.display());
-        let stands = candidates.choose(sets, folders).and_then(|choice| match choice {
-            Choice::Evidence(archived) => archived.checked_contents(sets, folders).map(|_| true),
-            Choice::Reads(_) => Ok(false),
-        });
+        let stands =
+            candidates.choose(sets, folders, &options.trust).and_then(|choice| match choice {
+                Choice::Evidence(archived) => archived
+                    .checked_contents(sets, folders, &options.trust, |_, _| {})
+                    .map(|_| true),
+                Choice::Reads(_) => Ok(false),
+            });
         match stands {
             Ok(stands) => Ok((!stands).then_some(changed)),
             Err(error) if is_trouble(&error) => Err(error),

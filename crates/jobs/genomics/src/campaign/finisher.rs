@@ -116,7 +116,7 @@ impl Finisher<'_> {
         let receipt = section.finish(
             &profile.tally,
             &Inventory::from_bytes(&inventory),
-            &Contents::from_bytes(&contents),
+            &Contents::from_bytes(&contents)?,
         )?;
         self.tell(column, &SampleNote::Evidence(Box::new((profile, receipt, maker))), out)
     }

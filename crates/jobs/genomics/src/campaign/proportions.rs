@@ -45,7 +45,7 @@ pub fn estimate(sources: &[Source], folders: &Folders, options: &Options) -> Res
     let mut lanes = Vec::new();
     for source in sources.iter().step_by(sources.len().div_ceil(LANES).max(1)) {
         let rows: Rows = postcard::from_bytes(&source.data)?;
-        let items = rows.list(0, folders, options.task_size)?;
+        let items = rows.list(0, folders, options)?;
         let bytes = items.iter().map(Item::bytes).sum::<u64>() as f64;
         if let Some(first) = items.into_iter().next() {
             lanes.push((bytes, of_item(first, folders.root(), options)?));

@@ -3,7 +3,7 @@
 //! Each task says what it has read under the sample's tally key. Under `--reuse`, one task loads the
 //! evidence of an earlier output, and that crosses the first shuffle as it is.
 
-use std::{num::Wrapping, path::Path};
+use std::num::Wrapping;
 
 use anyhow::ensure;
 use logstep_api::{Context, Emit, Result, Values};
@@ -17,10 +17,9 @@ use crate::{
     archive::{self, Archived, Chunk, Contents, Maker},
     baseline::REGION_WINDOWS,
     cram::ArchivedCram,
-    fastq::source,
     grid::ReadKey,
     qc::Tally,
-    sheet::{Digest, Inventory, Lane},
+    sheet::{Digest, Inventory, Lane, Version},
     slice::Slice,
 };
 
@@ -59,41 +58,16 @@ pub fn note_seams(sample: u32, Wrapping(seams): Wrapping<u64>, out: &mut dyn Emi
 }
 
 /// Says that the sample's evidence is made from the files of `lane`, among others.
-pub fn name_files(lane: &Lane, root: &Path, out: &mut dyn Emit) -> Result<()> {
-    let versions = lane.versions(root)?;
+pub fn name_files(lane: &Lane, out: &mut dyn Emit) -> Result<()> {
+    let versions = Vec::from_iter(lane.files.iter().map(Version::of));
     let tally = Tally { files: Digest::of(lane, &versions), ..Tally::default() };
-    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files, &versions, lane.source), out)
-}
-
-/// Runs `align`, and then says what the slice's share of its lane's files holds. That takes a second
-/// reading, so it fails if a file has changed since before the first.
-pub fn with_contents(
-    lane: &Lane,
-    slice: Slice,
-    root: &Path,
-    out: &mut dyn Emit,
-    cx: &Context,
-    align: impl FnOnce(&mut dyn Emit) -> Result<()>,
-) -> Result<()> {
-    let mut files = lane.known_files();
-    for (path, known) in &mut files {
-        *path = root.join(&path);
-        // The slices of a larger lane must all see the version that was listed.
-        if slice.count == 1 && known.stamp.bytes > 0 {
-            *known = source::open(path, *known, slice, cx)?.1;
-        }
-    }
-    align(out)?;
-    for ((path, known), version) in files.iter().zip(lane.versions(root)?) {
-        emit_contents(lane.sample, &Contents::of(path, *known, version, slice, cx)?, out)?;
-    }
-    Ok(())
+    emit_tally(lane.sample, &tally, &Inventory::of(&lane.found(), &versions), out)
 }
 
 /// Adds to what the sample's files are known to hold.
 pub fn emit_contents(sample: u32, contents: &Contents, out: &mut dyn Emit) -> Result<()> {
     let key = ReadKey::Tally { sample }.encode();
-    contents.pieces().try_for_each(|piece| out.emit_ordered(&key, CONTENTS, piece))
+    contents.pieces()?.iter().try_for_each(|piece| out.emit_ordered(&key, CONTENTS, piece))
 }
 
 fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit) -> Result<()> {

@@ -4,13 +4,13 @@
 use std::{io, slice};
 
 use anyhow::{Context as _, Error, Result};
-use logstep_api::print_line;
+use logstep_api::{Trust, print_line};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Options,
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
-    sheet::{Folders, Inventory, RowSet},
+    sheet::{Folders, RowSet},
     study::{Sample, Study},
 };
 
@@ -82,13 +82,13 @@ impl Candidates {
     }
 
     /// Chooses for the sample that has these `sets` of rows.
-    pub fn choose(&self, sets: &[RowSet], folders: &Folders) -> Result<Choice> {
+    pub fn choose(&self, sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Choice> {
         for candidate in &self.own {
-            if let Some(archived) = stands_for_the_reads(candidate, sets, folders)? {
+            if let Some(archived) = stands_for_the_reads(candidate, sets, folders, trust)? {
                 return Ok(Choice::Evidence(archived));
             }
         }
-        archive::choose(&self.named, sets, folders)
+        archive::choose(&self.named, sets, folders, trust)
     }
 
     /// Whether the evidence that has been chosen is that of the job's own output.
@@ -113,19 +113,20 @@ fn stands_for_the_reads(
     candidate: &Candidate,
     sets: &[RowSet],
     folders: &Folders,
+    trust: &Trust,
 ) -> Result<Option<Archived>> {
     let choose = || {
         candidate.archived.check_is_whole(&candidate.sample)?;
-        let left = sets.iter().map(|set| set.files_left(folders)).collect::<Result<Inventory>>()?;
-        if ![0, candidate.archived.inventory()?.files()].contains(&left.files()) {
+        let left = RowSet::files_left(sets, folders)?.len();
+        if ![0, candidate.archived.inventory()?.files()].contains(&left) {
             return Ok(None);
         }
         let Choice::Evidence(archived) =
-            archive::choose(slice::from_ref(candidate), sets, folders)?
+            archive::choose(slice::from_ref(candidate), sets, folders, trust)?
         else {
             return Ok(None);
         };
-        if left.files() == 0 {
+        if left == 0 {
             print_line(&format!(
                 "logstep: warning: the files of sample {} are gone, so its evidence in {} stands for them",
                 candidate.sample,

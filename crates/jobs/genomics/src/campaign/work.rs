@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reuse::Candidates;
 use crate::{
+    Options,
     archive::{Archived, Choice},
     sheet::{Folders, Lane, RowSet},
     slice::Slice,
@@ -51,13 +52,8 @@ impl Rows {
     }
 
     /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.
-    pub fn list(
-        self,
-        slot: u32,
-        folders: &Folders,
-        task_size: Option<NonZeroU64>,
-    ) -> Result<Vec<Item>> {
-        let lanes = match self.candidates.choose(&self.sets, folders)? {
+    pub fn list(self, slot: u32, folders: &Folders, options: &Options) -> Result<Vec<Item>> {
+        let lanes = match self.candidates.choose(&self.sets, folders, &options.trust)? {
             Choice::Reads(lanes) => lanes,
             Choice::Evidence(archived) => {
                 let data = postcard::to_stdvec(&(slot, &archived, ARCHIVED))?;
@@ -70,7 +66,7 @@ impl Rows {
             }
         };
         let item = |lane: Lane| {
-            let mut item = Lane { sample: slot, ..lane }.into_item(task_size)?;
+            let mut item = Lane { sample: slot, ..lane }.into_item(options.task_size)?;
             item.data.push(LANE);
             Ok(item)
         };

@@ -6,14 +6,13 @@
 //! less each has left to do before it can publish the next cursor.
 
 use std::{
-    fs::File,
     num::Wrapping,
     ops::Range,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, Cursor, Damage, Handover, KnownFile, SequenceId};
+use logstep_api::{Context, Cursor, Damage, FileStamp, Handover, InputFile, SequenceId};
 use logstep_compressed::{Bookmark, End, Reader, Skim, Skimmed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -30,35 +29,41 @@ use crate::{digests, slice::Slice};
 const MOST_LEAD: u64 = 16;
 
 /// The slice's records in each of a lane's files.
-pub fn open<'a>(
+pub fn open(
     folder: &Path,
-    files: &[(PathBuf, KnownFile)],
+    files: &[(PathBuf, FileStamp)],
     slice: Slice,
-    cx: &'a Context,
-) -> Result<Vec<Source<'a>>> {
+    cx: &Context,
+) -> Result<Vec<Source>> {
     // Later tasks wait for this one only once it has joined, so that comes before anything slow.
     let join = |file: usize| {
-        let stamps = Vec::from_iter(files[..=file].iter().map(|(path, known)| (path, known.stamp)));
-        let identity = postcard::to_stdvec(&(digests::EVIDENCE, stamps, slice.bytes))?;
+        // Cursors outlast a chmod or a restore. One that an edit has outdated shows in the seams.
+        let outline = |(name, it): &(PathBuf, FileStamp)| {
+            (name.clone(), it.bytes, it.modified_ns / 1_000_000_000)
+        };
+        let outlines = Vec::from_iter(files[..=file].iter().map(outline));
+        let identity = postcard::to_stdvec(&(digests::EVIDENCE, outlines, slice.bytes))?;
         anyhow::Ok(cx.handover(SequenceId(xxh3_128(&identity)), slice.index))
     };
     let handovers = (0..files.len()).map(join).collect::<Result<Vec<_>>>()?;
 
     let (mut sources, mut records) = (Vec::new(), None);
-    for ((path, listed), handover) in files.iter().zip(handovers) {
-        let (path, size) = (folder.join(path), listed.stamp.bytes);
-        let (file, known) = source::open(&path, *listed, slice, cx)?;
-        let pace = Pace::new(slice.bytes as f64 * size as f64 / files[0].1.stamp.bytes as f64);
+    for ((name, listed), handover) in files.iter().zip(handovers) {
+        let file = InputFile::open(folder, name, *listed, cx)?;
+        let slice_bytes = slice.bytes as f64 * listed.bytes as f64 / files[0].1.bytes as f64;
+        let (pace, room) = (Pace::new(slice_bytes), source::room_for(slice_bytes as u64, cx));
+        file.read_part_keeping(room);
         let check_wanted = &|| cx.check_wanted();
-        let mut part = Part { file: &file, size, pace, slice, handover, check_wanted, cx };
+        let mut part = Part { file: &file, room, pace, slice, handover, check_wanted, cx };
         let found = match records {
             None => part.in_first_file(),
             Some(records) => part.in_second_file(records),
         };
-        source::check(&file, &path, known, cx)?;
-        let (text, found, seams) =
-            found.with_context(|| unreadable(&path)).map_err(Damage::unless_io)?;
-        sources.push(Source { path, known, records_before: found.start, text, seams });
+        // A file that is being written is not damaged.
+        file.check()?;
+        let (source, found) =
+            found.with_context(|| unreadable(file.path())).map_err(Damage::unless_io)?;
+        sources.push(source);
         records = Some(found);
     }
     Ok(sources)
@@ -87,28 +92,29 @@ impl Start {
     }
 }
 
-/// A slice of one file: its text, the numbers of its records, and its last seam less its first.
-type Found<'a> = (Text<'a>, Range<u64>, Wrapping<u64>);
+/// A slice of one file, and the numbers of its records.
+type Found = (Source, Range<u64>);
 
 /// One task's work on one file.
-struct Part<'f, 'a> {
-    file: &'f File,
-    size: u64,
+struct Part<'f> {
+    file: &'f InputFile,
+    /// How much of the file is kept in memory.
+    room: u64,
     /// That of the file as a whole.
     pace: Pace,
     slice: Slice,
     handover: Box<dyn Handover>,
     check_wanted: &'f dyn Fn() -> Result<()>,
-    cx: &'a Context,
+    cx: &'f Context,
 }
 
-impl<'f, 'a> Part<'f, 'a> {
-    fn in_first_file(&mut self) -> Result<Found<'a>> {
+impl<'f> Part<'f> {
+    fn in_first_file(&mut self) -> Result<Found> {
         let (Slice { index, .. }, mut skim) = (self.slice, self.skim()?);
         let near = index.saturating_sub(MOST_LEAD);
         let mut start = self.wait_for(near)?;
         if start.slice >= near {
-            source::prefetch(self.file, self.slice.range(), self.cx)?;
+            self.file.fetch(self.slice.range())?;
             if start.slice < index {
                 start = self.wait_for(start.slice)?;
             }
@@ -121,26 +127,23 @@ impl<'f, 'a> Part<'f, 'a> {
             let missed = Slice { index: start.slice, ..self.slice };
             start = self.catch_up(&start, End::Offset(missed.range().end), missed.index + 1)?;
         }
+        self.file.expect(self.slice.range());
         self.read(skim, start, End::Offset(self.slice.range().end))
     }
 
     /// Where these `records` lie can only be guessed from an earlier cursor. So it begins with the
     /// middle of the guess, and works outwards as nearer cursors make it surer.
-    fn in_second_file(&mut self, records: Range<u64>) -> Result<Found<'a>> {
+    fn in_second_file(&mut self, records: Range<u64>) -> Result<Found> {
         let (Slice { index, .. }, mut skim) = (self.slice, self.skim()?);
         let (mut near, mut is_fetched) = (index.saturating_sub(MOST_LEAD), false);
         let mut start = self.wait_for(near)?;
-        source::set_read_ahead(self.file, false);
         while (near..index).contains(&start.slice) {
             let lead = index - start.slice;
             let sure = start.pace.guess(start.bookmark.file_offset(), lead);
-            if !is_fetched {
-                source::prefetch(self.file, sure.clone(), self.cx)?;
+            // Later tasks would wait while this one fetched what is left once its cursor has come.
+            if !is_fetched || self.room > sure.end.saturating_sub(sure.start) {
+                self.file.fetch(sure.clone())?;
                 is_fetched = !sure.is_empty();
-            }
-            if lead == 1 {
-                // Otherwise later tasks would wait while this one reads its slice's two ends.
-                source::request(self.file, start.pace.likely(start.bookmark.file_offset(), lead));
             }
             self.scout(&mut skim, sure)?;
             near = index - lead / 2;
@@ -150,15 +153,14 @@ impl<'f, 'a> Part<'f, 'a> {
             let missed = End::Records(records.start.saturating_sub(start.records));
             start = self.catch_up(&start, missed, index)?;
         }
-        if !is_fetched {
-            source::request(self.file, start.pace.likely(start.bookmark.file_offset(), 0));
-        }
+        self.file.expect(start.pace.likely(start.bookmark.file_offset(), 0));
         let own = End::Records(records.end.saturating_sub(start.records));
         self.read(skim, start, own)
     }
 
     fn skim(&self) -> Result<Skim<'f>> {
-        Skim::new(self.file, self.size, self.cx.scratch_bytes() / 3, self.check_wanted)
+        let memory_bytes = (self.cx.scratch_bytes() / 3).saturating_sub(self.room as usize / 2);
+        Skim::new(self.file.clone(), self.file.bytes(), memory_bytes, self.check_wanted)
     }
 
     /// No task waits for the last, which need not skim.
@@ -183,21 +185,27 @@ impl<'f, 'a> Part<'f, 'a> {
         })
     }
 
-    fn read(&mut self, skim: Skim, start: Start, end: End) -> Result<Found<'a>> {
-        if self.slice.is_last() {
-            source::set_read_ahead(self.file, true);
+    fn read(&mut self, skim: Skim, start: Start, end: End) -> Result<Found> {
+        let (file, offset) = (self.file.clone(), start.bookmark.file_offset());
+        let (text, end, last_record, last_seam) = if self.slice.is_last() {
+            file.expect(offset..file.bytes());
             // Reading to the very end verifies the last checksum, and finds reads without mates.
-            let reader = Reader::at(self.file.try_clone()?, self.size, &start.bookmark)?;
-            return Ok((Text::rest(reader, self.cx), start.records..u64::MAX, -start.seam()));
-        }
-        let (next, text) = self.advance(skim, &start, end, self.slice.index + 1)?;
-        Ok((Text::Skimmed(text), start.records..next.records, next.seam() - start.seam()))
+            let reader = Reader::at(file.clone(), file.bytes(), &start.bookmark)?;
+            (Text::Unread(reader.allow_missing_end()), file.bytes(), u64::MAX, Wrapping(0))
+        } else {
+            let (next, text) = self.advance(skim, &start, end, self.slice.index + 1)?;
+            (Text::Skimmed(text), next.bookmark.file_offset(), next.records, next.seam())
+        };
+        let (records_before, seams) = (start.records, last_seam - start.seam());
+        let source = Source { file, share: offset..end, records_before, text, seams };
+        Ok((source, records_before..last_record))
     }
 
     /// Does what earlier tasks should have.
     fn catch_up(&mut self, start: &Start, end: End, slice: u64) -> Result<Start> {
-        source::set_read_ahead(self.file, true);
-        let skim = Skim::new(self.file, self.size, 0, self.check_wanted)?;
+        let offset = start.bookmark.file_offset();
+        self.file.expect(offset..start.pace.likely(offset, slice - start.slice).start);
+        let skim = Skim::new(self.file.clone(), self.file.bytes(), 0, self.check_wanted)?;
         Ok(self.advance(skim, start, end, slice)?.0)
     }
 
@@ -209,13 +217,12 @@ impl<'f, 'a> Part<'f, 'a> {
         end: End,
         slice: u64,
     ) -> Result<(Start, logstep_compressed::Text)> {
-        let Skimmed { records, end, checksum, text, read_bytes, scouted_bytes } =
+        let Skimmed { records, end, checksum, text, scouted_bytes } =
             skim.walk(&start.bookmark, end, 4)?;
         let bytes = end.file_offset().saturating_sub(start.bookmark.file_offset());
         let pace = start.pace.after(bytes, slice - start.slice);
         let next = Start { slice, records: start.records + records, bookmark: end, checksum, pace };
         self.handover.publish(&Cursor::new(slice, postcard::to_stdvec(&next)?)?);
-        self.cx.count_read(read_bytes);
         self.cx.count("text_bytes_inflated_ahead", scouted_bytes);
         Ok((next, text))
     }

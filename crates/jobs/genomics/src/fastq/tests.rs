@@ -14,7 +14,7 @@ fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
     let write = |(number, bytes): (usize, &&[u8])| {
         let name = PathBuf::from(format!("file{number}"));
         fs::write(folder.path().join(&name), bytes).unwrap();
-        (name.clone(), KnownFile::from(FileStamp::of(&folder.path().join(name)).unwrap()))
+        (name.clone(), FileStamp::of(&folder.path().join(name)).unwrap())
     };
     let files: Vec<_> = contents.iter().enumerate().map(write).collect();
     let read_all = |slices: &[Slice], memory_bytes| {
@@ -26,7 +26,7 @@ fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
         }
         anyhow::Ok((lines.concat(), node.take_read_bytes() as usize))
     };
-    let size = files[0].1.stamp.bytes;
+    let size = files[0].1.bytes;
     let slices = |count| {
         let first = Slice::first(&[size], NonZeroU64::new(size / count + 1));
         (0..first.count).map(|index| Slice { index, ..first }).collect::<Vec<_>>()

@@ -1,17 +1,12 @@
 //! A lane, and the item that stands for it in the engine's listings.
 
-use std::{
-    num::NonZeroU64,
-    path::{Path, PathBuf},
-};
+use std::{num::NonZeroU64, path::PathBuf};
 
 use anyhow::Result;
-use logstep_api::{FileStamp, Item, KnownContent, KnownFile, Width};
-
+use logstep_api::{FileStamp, Item, Width};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::origin::{Source, Version};
+use super::origin::{Found, Source};
 use crate::{bam, slice::Slice};
 
 /// The files of one read group.
@@ -25,10 +20,6 @@ pub struct Lane {
     pub format: Format,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
-    /// Those of each file, if the engine has read them for its listing.
-    pub excerpts: Vec<u32>,
-    /// [`FileStamp::changed_ns`] of each file, as it was listed.
-    pub changed_ns: Vec<i64>,
     /// What its sample's inventory keeps of its row.
     pub source: Source,
 }
@@ -46,8 +37,7 @@ impl Lane {
     /// The lane of an item, and its task's slice. See `bam::Task` for indexes past the last.
     pub fn of_item(item: Item, index: u64, size: Option<NonZeroU64>) -> Result<(Self, Slice)> {
         let (sample, name, format, source) = postcard::from_bytes(&item.data)?;
-        let Item { files, excerpts, changed_ns, .. } = item;
-        let lane = Self { sample, name, format, files, excerpts, changed_ns, source };
+        let lane = Self { sample, name, format, files: item.files, source };
         let slice = Slice { index, ..lane.first_slice(size) };
         Ok((lane, slice))
     }
@@ -61,38 +51,12 @@ impl Lane {
             Format::Fastq => Width::Wide,
             Format::Bam => Width::Narrow,
         };
-        let identity = xxh3_64(&postcard::to_stdvec(&self.files)?);
-        Ok(Item {
-            files: self.files,
-            excerpts: Vec::new(),
-            identity: Some(identity),
-            changed_ns: self.changed_ns,
-            tasks,
-            sequence: (tasks > 1).then_some(width),
-            data,
-        })
+        Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(width), data })
     }
 
-    /// The versions of its files, whose paths start from `root`.
-    pub fn versions(&self, root: &Path) -> Result<Vec<Version>> {
-        let version = |(at, file)| match self.excerpts.get(at) {
-            Some(&excerpts) => Ok(Version::new(file, excerpts)),
-            None => Version::read(file, root),
-        };
-        self.files.iter().enumerate().map(version).collect()
-    }
-
-    /// Its files, with all that is known of each.
-    pub fn known_files(&self) -> Vec<(PathBuf, KnownFile)> {
-        let files = self.files.iter().cloned().zip(&self.changed_ns).enumerate();
-        let known = files.map(|(at, ((path, stamp), &changed_ns))| {
-            let content = self
-                .excerpts
-                .get(at)
-                .map_or(KnownContent::Nothing, |&it| KnownContent::Excerpts(it));
-            (path, KnownFile { stamp, changed_ns, content })
-        });
-        known.collect()
+    /// Its files, each with its row.
+    pub fn found(&self) -> Vec<Found> {
+        self.files.iter().map(|file| Found { file: file.clone(), source: self.source }).collect()
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Checksum, FileStamp};
+use logstep_api::FileStamp;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -37,9 +37,17 @@ pub struct Digest {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory(Vec<Mark>);
 
-/// A hash of a file's name, stamp and [excerpts](Checksum::of_excerpts), all of which survive a move.
-#[derive(Clone, Copy)]
+/// A hash of a file's name, size and date, as it was when its reads were aligned. It only names the file:
+/// whether another holds the same is for its [receipts](crate::archive::Contents) to say.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version([u8; 8]);
+
+/// A file that a row has found.
+pub struct Found {
+    /// Its path, from the sheet's folder.
+    pub file: (PathBuf, FileStamp),
+    pub(super) source: Source,
+}
 
 /// A file's version, and hashes of its place among the files of its sample, of its row's
 /// [pattern](Pattern::spelling), and of that pattern's [tail](Pattern::tail) with what it has matched.
@@ -136,18 +144,17 @@ impl AddAssign for Digest {
 }
 
 impl Inventory {
-    /// That of some files of one row, with their `versions`.
-    pub fn of(files: &[(PathBuf, FileStamp)], versions: &[Version], source: Source) -> Self {
-        let mark = |((path, _), version): (&(PathBuf, _), &Version)| {
-            let path = tidy(path);
-            let hash = |steps: usize, seed: u64| {
-                let end: PathBuf = path.iter().rev().take(steps).collect();
-                xxh3_64_with_seed(end.as_os_str().as_bytes(), seed).to_le_bytes()
-            };
-            let Pattern { spelling, tail, tail_steps } = source.pattern.unwrap_or(PLAIN);
-            [version.0, hash(source.own_steps, 0), spelling.to_le_bytes(), hash(tail_steps, tail)]
-        };
-        Self::sorted(files.iter().zip(versions).map(mark).collect())
+    /// That of some files, with their `versions`.
+    pub fn of(files: &[Found], versions: &[Version]) -> Self {
+        Self::sorted(
+            files.iter().zip(versions).map(|(file, &version)| file.mark(version)).collect(),
+        )
+    }
+
+    /// The versions of its files that had the place of this one among the sample's.
+    pub fn versions_in_place_of(&self, file: &Found) -> impl Iterator<Item = Version> {
+        let [_, place, ..] = file.mark(Version([0; 8]));
+        self.0.iter().filter(move |mark| mark[1] == place).map(|mark| Version(mark[0]))
     }
 
     /// That of any number of inventories' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
@@ -223,9 +230,15 @@ impl Inventory {
     }
 }
 
-impl FromIterator<Self> for Inventory {
-    fn from_iter<T: IntoIterator<Item = Self>>(parts: T) -> Self {
-        Self::sorted(parts.into_iter().flat_map(|part| part.0).collect())
+impl Found {
+    fn mark(&self, version: Version) -> Mark {
+        let path = tidy(&self.file.0);
+        let hash = |steps: usize, seed: u64| {
+            let end: PathBuf = path.iter().rev().take(steps).collect();
+            xxh3_64_with_seed(end.as_os_str().as_bytes(), seed).to_le_bytes()
+        };
+        let Pattern { spelling, tail, tail_steps } = self.source.pattern.unwrap_or(PLAIN);
+        [version.0, hash(self.source.own_steps, 0), spelling.to_le_bytes(), hash(tail_steps, tail)]
     }
 }
 
@@ -235,16 +248,20 @@ impl Version {
         self.0
     }
 
-    pub(super) fn new((path, stamp): &(PathBuf, FileStamp), excerpts: u32) -> Self {
+    /// That of a file as it was listed.
+    pub fn of((path, stamp): &(PathBuf, FileStamp)) -> Self {
         let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
-        let content = xxh3_64_with_seed(&excerpts.to_le_bytes(), stamp);
-        let name = path.file_name().unwrap_or_default();
-        Self(xxh3_64_with_seed(name.as_bytes(), content).to_le_bytes())
+        Self::from_hash(xxh3_64_with_seed(path.file_name().unwrap_or_default().as_bytes(), stamp))
     }
 
-    /// Reads the excerpts of a file whose path starts from `root`.
-    pub(super) fn read(file: &(PathBuf, FileStamp), root: &Path) -> Result<Self> {
-        Ok(Self::new(file, Checksum::of_excerpts(&root.join(&file.0))?))
+    /// One that no inventory has, for a file that may have kept its size and its date through an edit.
+    #[must_use]
+    pub fn edited(self) -> Self {
+        Self::from_hash(xxh3_64(&self.0))
+    }
+
+    pub(crate) fn from_hash(hash: u64) -> Self {
+        Self(hash.to_le_bytes())
     }
 }
 

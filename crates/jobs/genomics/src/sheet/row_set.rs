@@ -12,8 +12,8 @@ use logstep_api::{FileStamp, print_line};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cell, Inventory, Lane, Place, Row, mates,
-    origin::{self, Alias, Source, Version},
+    Cell, Lane, Place, Row, mates,
+    origin::{self, Alias, Found, Source},
     pattern::{DeadLinks, Folders, Glob},
     stamps,
 };
@@ -88,33 +88,21 @@ impl RowSet {
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = Vec::from_iter(paths.into_iter().zip(&mut stamps));
-            let changed_ns = files.iter().map(|(_, stamp)| stamp.changed_ns).collect();
             let (name, source) = (row.lane.clone(), self.source);
-            Lane {
-                sample: row.sample,
-                name,
-                format: row.format,
-                files,
-                excerpts: Vec::new(),
-                changed_ns,
-                source,
-            }
+            Lane { sample: row.sample, name, format: row.format, files, source }
         };
         Ok(found.into_iter().map(lane).collect())
     }
 
-    /// Those of its files that are there, with or without their mates.
-    pub fn files_left(&self, folders: &Folders) -> Result<Inventory> {
-        let (left, versions): (Vec<_>, Vec<_>) = self.versions_left(folders)?.into_iter().unzip();
-        Ok(Inventory::of(&left, &versions, self.source))
-    }
-
-    /// The same files, each with its version.
-    pub fn versions_left(&self, folders: &Folders) -> Result<Vec<((PathBuf, FileStamp), Version)>> {
-        let matches = self.matches(folders, DeadLinks::Skip)?;
-        let left = stamps::of_those_left(&self.with_places(&matches), folders.root())?;
-        let versions = stamps::in_parallel(&left, |file| Version::read(file, folders.root()))?;
-        Ok(left.into_iter().zip(versions).collect())
+    /// Those files of some `sets` that are there, with or without their mates.
+    pub fn files_left(sets: &[Self], folders: &Folders) -> Result<Vec<Found>> {
+        let mut found = Vec::new();
+        for set in sets {
+            let matches = set.matches(folders, DeadLinks::Skip)?;
+            let left = stamps::of_those_left(&set.with_places(&matches), folders.root())?;
+            found.extend(left.into_iter().map(|file| Found { file, source: set.source }));
+        }
+        Ok(found)
     }
 
     /// The ways to spell each pattern of `sets`.
@@ -192,7 +180,7 @@ fn shared_steps(rows: &[Row], root: &Path) -> usize {
 
 /// One file may have two paths, by way of a link or `..`. That is allowed, but seldom meant.
 fn warn_of_aliases(files: &[(&Path, &Place)], stamps: &[FileStamp], root: &Path) -> Result<()> {
-    let key = |stamp: &FileStamp| (stamp.bytes, stamp.modified_ns);
+    let key = |stamp: &FileStamp| *stamp;
     let (mut counts, mut by_inode) = (HashMap::<_, u32>::new(), HashMap::new());
     stamps.iter().for_each(|stamp| *counts.entry(key(stamp)).or_default() += 1);
     let is_in_doubt = |stamp: &FileStamp| stamp.bytes > 0 && counts[&key(stamp)] > 1;

@@ -156,7 +156,7 @@ fn a_link_that_leads_nowhere_is_no_empty_folder() {
     assert!(error.contains("line 2") && error.contains("runs/2 is a link that leads"), "{error}");
     // Reads that `--reuse` does without may well have been deleted from behind a link.
     let sets = Sheet::parse(text.as_bytes(), folder.path()).unwrap().row_sets();
-    assert_eq!(sets[0].files_left(&Folders::new(folder.path().into())).unwrap().files(), 1);
+    assert_eq!(RowSet::files_left(&sets, &Folders::new(folder.path().into())).unwrap().len(), 1);
 }
 
 #[test]

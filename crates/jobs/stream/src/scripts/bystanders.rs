@@ -13,13 +13,13 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Checksum, Context, FileStamp, Setting};
+use logstep_api::{Context, FileStamp, Setting};
 use serde::{Deserialize, Serialize};
 
 use super::{conventions, value_of, version_of};
 use crate::{look, survey::unreadable};
 
-/// A larger file is known as an input is, by its size, its date and some excerpts. Hardly any
+/// A larger file is known by its size and its date. Hardly any
 /// program is, whose date may differ from host to host.
 const READ_BYTES: u64 = 256 << 20;
 
@@ -46,7 +46,7 @@ impl Bystander {
             ..=READ_BYTES => {
                 File::open(path).and_then(version_of).with_context(|| unreadable(path))?
             }
-            _ => format!("{stamp}, with excerpts {:08x}", Checksum::of_excerpts(path)?),
+            _ => stamp.to_string(),
         };
         let kind = Kind::File(path.to_owned(), stamp);
         Ok(Self { setting: Setting::while_still(name, version), kind })

@@ -1,0 +1,137 @@
+//! The files of evidence that release 0.1.0 has made, which has no receipts.
+//!
+//! A file's version was a hash of its name, size, date and a few excerpts. The evidence has a hash of
+//! each 4 MiB of the file, with its place and that version. It also has one of the version with each
+//! change time at which the file was read, so only a file with another change time is read again.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io,
+    os::unix::{ffi::OsStrExt, fs::FileExt},
+    path::Path,
+};
+
+use anyhow::{Context as _, Result};
+use logstep_api::{Damage, FileStamp, Receipt, Sum, Summer};
+use logstep_compressed::{Format, Reader};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+
+use super::{MOST_NAMESAKES, Recogniser, Recognition};
+use crate::{
+    fastq::source::unreadable,
+    sheet::{Found, Version},
+};
+
+const PIECE_BYTES: u64 = 4 << 20;
+const EXCERPT_BYTES: u64 = 4 << 10;
+
+/// Unless it `is_thorough`, a file that has its old version is not read.
+pub(super) fn recognise(
+    evidence: &Recogniser,
+    found: &Found,
+    is_thorough: bool,
+) -> Result<Recognition> {
+    let (path, stamp) = (evidence.root.join(&found.file.0), found.file.1);
+    let is_known =
+        |hash: u64| evidence.contents.old_hashes.binary_search(&hash.to_le_bytes()).is_ok();
+    let same = |version, sum| Recognition::Same(version, vec![Receipt { stamp, offset: 0, sum }]);
+    let mut namesakes = evidence.inventory.versions_in_place_of(found).take(MOST_NAMESAKES);
+    if evidence.trust.assumes(&path)
+        && let Some(version) = namesakes.next()
+    {
+        return Ok(Recognition::Same(version, vec![Receipt::of_file(&path)?]));
+    }
+    let read = || {
+        let file = File::open(&path)?;
+        let version = version_of(&file, &path, stamp)?;
+        if evidence.inventory.has(version) {
+            return Ok(if is_known(xxh3_64_with_seed(&version.bytes(), stamp.changed_ns as u64)) {
+                same(version, None)
+            } else if !is_thorough || evidence.trust.dates {
+                Recognition::Same(version, Vec::new())
+            } else {
+                let sum = sum_if_known(&file, stamp.bytes, version, &is_known)?;
+                sum.map_or(Recognition::Edited, |sum| same(version, Some(sum)))
+            });
+        }
+        // It may only have another date. Its old size is not known, so its last piece must show that.
+        for version in namesakes.filter(|_| !stamp.bytes.is_multiple_of(PIECE_BYTES)) {
+            if let Some(sum) = sum_if_known(&file, stamp.bytes, version, &is_known)? {
+                return Ok(same(version, Some(sum)));
+            }
+        }
+        io::Result::Ok(Recognition::Other)
+    };
+    read().with_context(|| unreadable(&path))
+}
+
+/// Whether a file has these `excerpts`, and they are all of it, or hold a checksum of all its text that is right.
+pub fn excerpts_vouch_for(path: &Path, excerpts: u32) -> Result<bool> {
+    let read = || {
+        let (file, mut reader) = (File::open(path)?, Reader::open(path)?);
+        let size = file.metadata()?.len();
+        let is_alike = excerpts_of(&file, size)? == excerpts;
+        if !is_alike || size <= 3 * EXCERPT_BYTES || reader.format() != Format::Gzip {
+            return Ok(is_alike && size <= 3 * EXCERPT_BYTES);
+        }
+        let (mut sum, mut trailer) = (crc32fast::Hasher::new(), [0; 8]);
+        while let text @ [_, ..] = reader.fill()? {
+            sum.update(text);
+            let bytes = text.len();
+            reader.consume(bytes);
+        }
+        // A file of several members ends with the last one's checksum.
+        file.read_exact_at(&mut trailer, size - 8)?;
+        let expected = [sum.finalize(), reader.text_offset() as u32].map(u32::to_le_bytes);
+        anyhow::Ok(trailer == expected.as_flattened())
+    };
+    match read().map_err(Damage::unless_io) {
+        Err(error) if error.is::<Damage>() => Ok(false),
+        read => read.with_context(|| unreadable(path)),
+    }
+}
+
+/// The CRC of the first, the middle and the last few bytes.
+fn excerpts_of(file: &File, size: u64) -> io::Result<u32> {
+    let (mut sum, last) = (crc32fast::Hasher::new(), size.saturating_sub(EXCERPT_BYTES));
+    let mut excerpt = vec![0; EXCERPT_BYTES.min(size) as usize];
+    for start in BTreeSet::from([0, last / 2, last]) {
+        file.read_exact_at(&mut excerpt, start)?;
+        sum.update(&excerpt);
+    }
+    Ok(sum.finalize())
+}
+
+fn version_of(file: &File, path: &Path, stamp: FileStamp) -> io::Result<Version> {
+    let excerpts = excerpts_of(file, stamp.bytes)?;
+    let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
+    let content = xxh3_64_with_seed(&excerpts.to_le_bytes(), stamp);
+    Ok(Version::from_hash(xxh3_64_with_seed(
+        path.file_name().unwrap_or_default().as_bytes(),
+        content,
+    )))
+}
+
+/// The file's checksum, if each of its pieces is known to be one of that `version`.
+fn sum_if_known(
+    file: &File,
+    size: u64,
+    version: Version,
+    is_known: &dyn Fn(u64) -> bool,
+) -> io::Result<Option<Sum>> {
+    let (mut buffer, mut summer) = (vec![0; PIECE_BYTES.min(size) as usize], Summer::default());
+    for number in 0..size.div_ceil(PIECE_BYTES) {
+        let start = number * PIECE_BYTES;
+        let (piece, mut hash) =
+            (&mut buffer[..PIECE_BYTES.min(size - start) as usize], Xxh3::new());
+        file.read_exact_at(piece, start)?;
+        hash.update(&[version.bytes(), number.to_le_bytes()].concat());
+        hash.update(piece);
+        if !is_known(hash.digest()) {
+            return Ok(None);
+        }
+        summer.add(piece);
+    }
+    Ok(Some(summer.sum()))
+}

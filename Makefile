@@ -45,6 +45,7 @@ test-file-systems:
 # Far more seeds and fuzz cases than `make test` runs. It takes about an hour and a half of one core.
 simulate:
 	cargo run --locked -p logstep-sim -- seeds 100000
+	cargo run --locked -p logstep-sim -- seeds 20000 --first 500000000000
 	cargo run --locked -p logstep-membership-sim -- seeds 10000
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-cram --test reading

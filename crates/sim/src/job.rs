@@ -48,7 +48,9 @@ impl Job for Spec {
                 ..Plan::new(self.tasks)
             },
         };
+        let named = if self.names_groups { self.groups.len() } else { 0 };
         Ok(Plan {
+            group_names: (0..named).map(|group| format!("group {group}")).collect(),
             stages: self.stages,
             combine: self.combines,
             shared: self.shared_files(),

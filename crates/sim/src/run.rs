@@ -44,6 +44,9 @@ const CLEAN_UP: Duration = Duration::from_secs(10);
 /// The job is edited in one seed of so many.
 const EDITED: u64 = 4;
 
+/// From this seed up to the next limit, the job has three stages and names its groups, as a campaign does.
+const FIRST_WITH_NAMED_GROUPS: u64 = 500_000_000_000;
+
 /// In this seed and all later ones, a few hosts lack a mount from the start, and nothing else goes
 /// wrong. Other faults could leave one of those alone with the job, and it has no way to know.
 const FIRST_WITHOUT_MOUNTS: u64 = 1_000_000_000_000;
@@ -57,6 +60,9 @@ pub fn seed(seed: u64) -> ! {
     fake::install();
     verdict::watch_for_panics();
     let mut job = Spec::draw();
+    if (FIRST_WITH_NAMED_GROUPS..FIRST_WITHOUT_MOUNTS).contains(&seed) {
+        (job.names_groups, job.has_sources, job.stages) = (true, true, 3);
+    }
     job.has_more_inputs = seed >= FIRST_WITHOUT_MOUNTS;
     note!(Events, "{job:?}");
     prepare(&job);

@@ -40,6 +40,11 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
 }
 
 #[test]
+fn named_groups_keep_the_promises_too() {
+    assert!(simulate("seeds 200 --first 500000000000").contains("repairs"));
+}
+
+#[test]
 fn most_hosts_finish_the_job_though_the_others_lack_a_mount() {
     assert!(simulate("seeds 200 --first 1000000000000").contains("mounts left out"));
 }

@@ -34,8 +34,7 @@ pub fn answer(spec: &Spec) -> Output {
             let combine = |(key, items): (_, Vec<_>)| (key, 0, spec::combined(key, &items));
             pairs = by_key(pairs).into_iter().map(combine).collect();
         }
-        let group = spec.groups.partition_point(|&first| first <= task);
-        groups.entry(if spec.stages > 1 { group } else { 0 }).or_default().extend(pairs);
+        groups.entry(spec.group_in(0, task)).or_default().extend(pairs);
     }
     let mut keys: Vec<_> = groups.into_values().flat_map(by_key).collect();
     let mut appended = Output::new();
@@ -44,8 +43,11 @@ pub fn answer(spec: &Spec) -> Output {
         {
             *appended.entry(name).or_default() += &line;
         }
-        let pairs = keys.iter().flat_map(|(key, items)| spec.chained(*key, items)).collect();
-        keys = by_key(pairs).into_iter().collect();
+        let mut groups = BTreeMap::<usize, Vec<Pair>>::new();
+        for pair @ (.., item) in keys.iter().flat_map(|(key, items)| spec.chained(*key, items)) {
+            groups.entry(spec.group_in(stage + 1, item.task.into())).or_default().push(pair);
+        }
+        keys = groups.into_values().flat_map(by_key).collect();
     }
     let lines: String = keys.iter().map(|(key, items)| spec::line(*key, items)).collect();
     let main = match &spec.layout {

@@ -33,6 +33,8 @@ pub struct Spec {
     pub is_edited: bool,
     pub tasks: u64,
     pub groups: Vec<u64>,
+    /// If so, the second stage too reduces each group by itself.
+    pub names_groups: bool,
     pub stages: u8,
     pub combines: bool,
     pub layout: Layout,
@@ -90,6 +92,7 @@ impl Spec {
             is_edited: false,
             tasks,
             groups,
+            names_groups: false,
             stages: chance::among([1, 1, 2, 2, 3]),
             combines: chance::one_in(4),
             layout: if chance::one_in(2) { Layout::Parts } else { Layout::Joined("joined".into()) },
@@ -193,12 +196,20 @@ impl Spec {
     }
 
     /// In one job of three, the reducers of the stage before the last append each key's line to a file
-    /// of their group's.
+    /// of their group's. If groups have names, so do those of the first stage, in one job of two.
     pub(super) fn appended(&self, stage: u8, key: u64, items: &[Item]) -> Option<(String, String)> {
         let task = items[0].task.into();
-        let group = if stage == 0 { self.groups.partition_point(|&it| it <= task) } else { 0 };
-        (self.seed.is_multiple_of(3) && stage + 2 == self.stages)
-            .then(|| (format!("groups/{group}"), line(key, items)))
+        let (folder, appends) = match stage + 2 == self.stages {
+            true => ("groups", self.seed.is_multiple_of(3)),
+            false => ("kept", self.names_groups && self.seed.is_multiple_of(2)),
+        };
+        appends.then(|| (format!("{folder}/{}", self.group_in(stage, task)), line(key, items)))
+    }
+
+    /// The group with which a stage reduces what has come of a task.
+    pub(super) fn group_in(&self, stage: u8, task: u64) -> usize {
+        let has_groups = stage + 1 < self.stages && (stage == 0 || self.names_groups);
+        if has_groups { self.groups.partition_point(|&first| first <= task) } else { 0 }
     }
 
     /// Keys sort as their numbers do. In some jobs the lowest few are long.

@@ -1,7 +1,7 @@
 //! How deep a sample usually is, for a last stage that sees only one block of the genome at a time.
 //!
-//! No reducer of that stage sees a whole sample. So the stage before counts each
-//! region's windows by their depth, and sends the counts to every block within a megabase.
+//! No reducer of that stage sees a whole sample. So the stage before counts each region's windows by their
+//! depth, and sends the counts to every block within a megabase.
 //!
 //! A block hears from only a few samples, its *witnesses*, so this costs little in a large cohort.
 
@@ -34,6 +34,10 @@ const BINS_PER_DOUBLING: f64 = 8.0;
 /// The number of one sample's windows, by how they are inherited and by their depth before thinning.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Histogram(BTreeMap<(Inheritance, u8), u32>);
+
+/// The bin of a window's depth.
+#[derive(Clone, Copy)]
+pub struct Level(u8);
 
 /// Counts one sample's windows, in the genome's order, and tells the blocks that it is a witness of.
 pub struct Counter<'a> {
@@ -74,19 +78,18 @@ impl Histogram {
         let bins = self.0.range((inheritance, 0)..=(inheritance, u8::MAX));
         bins.map(|(&(_, bin), &windows)| (bin, windows))
     }
+}
 
-    /// Counts a window if it has reads nearly throughout. An exon's or an amplicon's has not.
-    fn add(&mut self, inheritance: Inheritance, evidence: &Evidence) {
+impl Level {
+    /// A window has one if it has reads nearly throughout. An exon's or an amplicon's has not.
+    pub fn of(evidence: &Evidence) -> Option<Self> {
         let (mut sum, mut bare) = (0.0, 0);
         for probe in 0..PROBES {
             let depth = evidence.full_depth_at(probe * WINDOW as u32 / PROBES);
             sum += depth;
             bare += u32::from(depth == 0.0);
         }
-        if bare <= PROBES / 8 {
-            let bin = (BINS_PER_DOUBLING * libm::log2(sum)) as u8;
-            *self.0.entry((inheritance, bin)).or_default() += 1;
-        }
+        (bare <= PROBES / 8).then(|| Self((BINS_PER_DOUBLING * libm::log2(sum)) as u8))
     }
 }
 
@@ -97,7 +100,7 @@ impl<'a> Counter<'a> {
         Self { study, sample, genome_windows, region, counts, unsent }
     }
 
-    pub fn add(&mut self, window: u32, evidence: &Evidence, out: &mut dyn Emit) -> Result<()> {
+    pub fn add(&mut self, window: u32, Level(bin): Level, out: &mut dyn Emit) -> Result<()> {
         let region = window / REGION_WINDOWS;
         if region != self.region {
             self.end_region();
@@ -105,7 +108,7 @@ impl<'a> Counter<'a> {
             self.send_before(region.saturating_sub(REACH), out)?;
         }
         let middle = grid::window_start(window) + WINDOW as u64 / 2;
-        self.counts.add(self.study.karyotype.at(middle), evidence);
+        *self.counts.0.entry((self.study.karyotype.at(middle), bin)).or_default() += 1;
         Ok(())
     }
 

@@ -3,10 +3,13 @@
 //! It runs as soon as the sample is weighed, and again if the cohort, a sex or `--par` changes. It
 //! cannot tell a sample that this launch has aligned from one that is resumed or reused.
 
-use anyhow::{Context as _, ensure};
+mod windows;
+
+use anyhow::Context as _;
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Pairs, Result, Values};
 
+use self::windows::Windows;
 use super::{
     artefact::{Counts, Piece},
     joint::SampleNote,
@@ -14,12 +17,9 @@ use super::{
 use crate::{
     Options,
     archive::{Chunk, Contents, Maker, Section},
-    baseline,
     cram::Checksums,
     crew::Crew,
-    evidence::Evidence,
-    grid::{ArtefactKey, Blocks, EvidenceKey, Kind, window_start},
-    qc::Profile,
+    grid::{ArtefactKey, EvidenceKey, Kind},
     sheet::Inventory,
     study::Study,
     vcf::Gvcf,
@@ -29,7 +29,10 @@ pub struct Finisher<'a> {
     pub genome: &'a Genome,
     pub study: &'a Study,
     pub options: &'a Options,
+    /// The threads that may help with a gVCF.
     pub crew: &'a Crew,
+    /// The same threads, as they help to decode. A reducer does the two by turns, so each counts apart.
+    pub decoders: &'a Crew,
     pub cx: &'a Context,
 }
 
@@ -57,7 +60,7 @@ impl Finisher<'_> {
 
     /// Writes the sample's file of evidence and its gVCF, while each window goes on to its block.
     fn take_evidence(&self, column: u32, values: &mut Values, out: &mut dyn Emit) -> Result<()> {
-        let Self { genome, study, options, crew, cx } = *self;
+        let Self { genome, study, options, crew, cx, .. } = *self;
         let sample = &study.samples[column as usize];
         let maker = match ArtefactKey::is_of_format_9(values.key()) {
             true => Maker::of_format_9(options),
@@ -75,33 +78,23 @@ impl Finisher<'_> {
             .gvcf
             .then(|| Gvcf::create(sample, &maker, study, genome, options.diploid_gvcf, crew, cx));
         let mut gvcf = gvcf.transpose()?;
-        let mut depths = baseline::Counter::new(column, study, genome.size());
-        let blocks = Blocks::new(study.samples.len());
-        let (mut profile, mut evidence) = (Profile::default(), Evidence::default());
+        let (mut windows, mut counts) = (Windows::new(self, column), Counts::default());
         let (mut inventory, mut contents) = (Vec::new(), Vec::new());
         while let Some(pair) = values.next_pair()? {
             match Piece::of_order(pair.order)? {
                 Piece::Windows => {
                     section.push(pair.value)?;
+                    windows.add(pair.value, out)?;
+                    let Some(gvcf) = &mut gvcf else { continue };
                     for window in Chunk::windows(pair.value) {
                         let (window, bytes) = window?;
-                        evidence.decode(bytes)?;
-                        ensure!(
-                            lies_within(genome, window, &evidence),
-                            "the evidence of {} reaches past the genome's end: it is damaged",
-                            sample.name
-                        );
-                        profile.add_window(window, &evidence, study);
-                        depths.add(window, &evidence, out)?;
-                        gvcf.iter_mut().try_for_each(|gvcf| gvcf.add(window, bytes))?;
-                        let (key, order) = blocks.place(window, column);
-                        out.emit_ordered(&key.encode(), order, bytes)?;
+                        gvcf.add(window, bytes)?;
                     }
                 }
                 Piece::Counts => {
                     let Counts { tally, twins } = postcard::from_bytes(pair.value)?;
-                    profile.tally += tally;
-                    profile.twins = profile.twins.take().or(twins);
+                    counts.tally += tally;
+                    counts.twins = counts.twins.or(twins);
                 }
                 Piece::ArchivedCram => {
                     let note = SampleNote::ArchivedCram(postcard::from_bytes(pair.value)?);
@@ -111,7 +104,8 @@ impl Finisher<'_> {
                 Piece::Contents => contents.extend_from_slice(pair.value),
             }
         }
-        depths.finish(out)?;
+        let mut profile = windows.finish(out)?;
+        (profile.tally, profile.twins) = (counts.tally, counts.twins);
         gvcf.map_or(Ok(()), Gvcf::finish)?;
         let receipt = section.finish(
             &profile.tally,
@@ -125,9 +119,4 @@ impl Finisher<'_> {
         let key = EvidenceKey::of_sample(column, self.study.samples.len(), self.genome.size());
         out.emit(&key.encode(), &postcard::to_stdvec(note)?)
     }
-}
-
-fn lies_within(genome: &Genome, window: u32, evidence: &Evidence) -> bool {
-    let mut offsets = evidence.sites.iter().map(|site| site.offset).chain([0]);
-    offsets.all(|offset| window_start(window) + u64::from(offset) < genome.size())
 }

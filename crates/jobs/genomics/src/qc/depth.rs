@@ -48,6 +48,12 @@ impl Depths {
         }
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        self.deep += other.deep;
+        self.autosomes.merge(&other.autosomes);
+        self.x.merge(&other.x);
+    }
+
     /// The depth of the autosomes, where they have reads.
     pub fn typical(&self) -> f64 {
         self.autosomes.bases as f64 / self.autosomes.positions.max(1) as f64

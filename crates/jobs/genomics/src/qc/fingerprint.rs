@@ -41,6 +41,11 @@ impl Fingerprint {
         }
     }
 
+    pub fn merge(&mut self, other: Self) {
+        other.buckets.into_iter().enumerate().for_each(|(bucket, sum)| self.add_to(bucket, sum));
+        self.heterozygous += other.heterozygous;
+    }
+
     /// 0.5 for one person, 0.25 for a parent and child, and about 0 for strangers.
     pub fn kinship(&self, other: &Self) -> f64 {
         let differences = self.buckets.iter().zip(&other.buckets).map(|(a, b)| a.wrapping_sub(*b));

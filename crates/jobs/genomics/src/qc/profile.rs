@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Tally, depth::Depths, fingerprint::Fingerprint};
 use crate::{evidence::Evidence, grid, study::Study};
 
-/// Sums over one sample's reads and windows.
+/// Sums over some of one sample's reads and windows.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Profile {
     pub tally: Tally,
@@ -20,5 +20,11 @@ impl Profile {
         let origin = grid::window_start(window);
         self.depths.add(origin, evidence, study);
         self.fingerprint.add(origin, evidence);
+    }
+
+    /// Adds the sums over other windows.
+    pub fn merge(&mut self, other: Self) {
+        self.depths.merge(&other.depths);
+        self.fingerprint.merge(other.fingerprint);
     }
 }

@@ -12,6 +12,8 @@ a MooseFS file server on one machine.
 
 ## Design
 
+- [Opening what earlier releases stored](formats.md): schemas in place of frozen types, and makers in place of refusals.
+- [Projects that move](moves.md): paths that follow the state folder, and a trial rename.
 - [The shuffle](shuffle.md): one streaming router, how many rounds, and where direct wins.
 - [Crossing the network once](gateways.md): gateways, for hosts with many nodes.
 - [Ten times the messages](small-frames.md): why small nodes sent so many frames, and how that was halved.

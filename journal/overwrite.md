@@ -37,6 +37,20 @@ A test of two paused hosts showed that, and now it exits.
 
 Only the files in the old output's own list are deleted. A folder that holds others is refused.
 
+## Taking it back
+The first design deleted the discarded work in the new launch's first sweep. So it had to know that the old job was dead and not paused, and it asked a lock on the file server.
+That was [wrong both ways](bugs/new-state-paused-job-overwritten.md), and no help against a mistyped command, which is the likelier way to lose a campaign.
+
+Now a launch lists the log's lengths at which a ledger was superseded, and later launches carry the list on. Sweeps and releases spare those ledgers' files, and the last clean-up takes all.
+
+| How the work comes back | Outcome |
+| --- | --- |
+| The old command finds that it fits a superseded ledger, and resumes that | Not built. Planning depends on the ledger, for the samples' slots, and every host that plans would have to reach the same guess before any record said so. A command that fits both would need a rule too. |
+| Copy the old phases to the end of the log | Not built. A campaign has thousands, and a kill would leave half. |
+| **`logstep undo` appends one record, which says how many of the earlier ones count** | Chosen. It fences a running launch like any record. All who read the log backwards share one iterator, which jumps there, so receipts and listings follow with no code of their own. |
+
+A finished job needs none of this: its old output stays until the new one is in place.
+
 ## Tests
 A preloaded library kills or pauses a whole run just before its n-th change to a name, for every n (`crates/cli/tests/processes/overwrite.rs`).
 The paused run is itself replacing an output, and wakes during or after a third run. It fails if the clean-up passes the seal's epoch, or if the marker is left out.

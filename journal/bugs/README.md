@@ -69,7 +69,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [`chmod g+rx` on the state folder lets the group write in it](new-state-opened-folder-is-writable.md).
 - new: [A new output had the group and ACL of the folder around `--state`](new-state-output-takes-access-from-the-state.md).
 - new: [A clean-up that is paused deletes the next job's work](new-state-paused-clean-up.md).
-- new: [`--overwrite` discards the work of a job that is paused on another machine](new-state-paused-job-overwritten.md). **Open.**
+- new: [`--overwrite` discards the work of a job that is paused on another machine](new-state-paused-job-overwritten.md).
 - new: [A paused `--overwrite` deleted another job's output](new-state-paused-run-buries-another-output.md).
 - new: [A power cut can hide an output that has been seen](new-state-power-cut-hides-the-output.md). **Open.**
 - new: [A job failed, or could never be finished, once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md). **Open.**
@@ -80,7 +80,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A job that was killed just before its rename published the answer of an old table](new-state-sealed-job-ignores-an-edit.md).
 - new: [An excuse that was spent on another job hides the same change from that one](new-state-spent-excuse-hides-a-change.md). **Open.**
 - new: [Another account's empty folder cost a job all its work](new-state-stranger-takes-the-outputs-name.md).
-- new: [Folders are known across mounts by inode and change time alone](new-state-twin-folders-taken-for-one.md). **Open.**
+- new: [Folders are known across mounts by inode and change time alone](new-state-twin-folders-taken-for-one.md).
 - new: [One unreadable lane failed its sample's listing, even with `--keep-going`](new-state-unreadable-lane-fails-listing.md).
 - new: [A leader that wakes as the job ends may leave a manifest](new-state-woken-leader-leaves-a-manifest.md).
 - new: [A wrong mount misled `--overwrite` as it watched the last run](new-state-wrong-mount-during-the-wait.md).

@@ -7,8 +7,9 @@ an output in a bind mount of the state folder passed the check in 10 runs of 60,
 
 **Cause.** The roots of two file systems may have the same inode, and one `mkdir` gives both the same time. And one folder's time may change between two looks.
 
-**Open.** No fix has been tried. To compare devices too would mend both, but miss a second mount of one export. `touch` either root to get past the refusal.
+**Fix.** The planner makes a new name in the state folder, and looks for it in each folder above the output. No inode is compared. A state folder in another mount
+of the output needs no such check, since it makes the output a folder that is not empty.
 
-**Test.** None, since each needs two events within one tick of the kernel's clock.
+**Test.** `publishing::an_output_in_another_mount_of_the_state_folder_is_refused`, and `places::the_same_paths_on_two_file_systems_are_not_taken_for_nested`.
 
-**Cost.** None.
+**Cost.** A folder is made and removed by each host that plans, and there is one look for each folder above the output. `--dry-run` makes nothing, so it sees only links.

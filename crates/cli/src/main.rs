@@ -14,6 +14,7 @@ mod command {
     pub mod simulate;
     pub mod status;
     pub mod stream;
+    pub mod undo;
     pub mod verify;
 }
 
@@ -40,6 +41,7 @@ enum Command {
     Stream(command::stream::Args),
     Status(command::status::Args),
     Logs(command::logs::Args),
+    Undo(command::undo::Args),
     Verify(command::verify::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
@@ -79,6 +81,7 @@ fn main() -> ExitCode {
         Command::Stream(args) => args.run(),
         Command::Status(args) => args.run(),
         Command::Logs(args) => args.run(),
+        Command::Undo(args) => args.run(),
         Command::Verify(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),

@@ -169,8 +169,8 @@ fn exit_status(ending: Ending) -> ExitCode {
     match ending {
         Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
         Ending::Halted(Halt::Stopped) => ExitCode::from(STOPPED),
-        Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. }) => {
-            process::print_line(&format!("logstep: {cause}"));
+        Ending::Halted(halt) => {
+            process::print_line(&format!("logstep: {}", halt.cause().unwrap_or_default()));
             ExitCode::FAILURE
         }
     }

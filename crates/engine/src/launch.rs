@@ -19,6 +19,7 @@ pub(crate) mod safeguards;
 mod shared_folders;
 pub(crate) mod slots;
 mod survey;
+pub(crate) mod undo;
 mod vanished;
 
 use std::sync::Arc;
@@ -83,7 +84,8 @@ pub fn prepare(
     let ((started, named), unix_ms) = (outset.hosts, unix_ms());
     let Settled { id, frozen, survey, witnesses, heard, stranger } =
         freeze::settle(spec, anchor, outset, peers)?;
-    let Survey { planned, discard, replaces, last_mark, sealed, out, preview, .. } = survey;
+    let Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, .. } =
+        survey;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
     if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
         ensure!(
@@ -110,7 +112,11 @@ pub fn prepare(
     let sight = planned.sight(spec, &out, None)?;
     frozen.warn();
     if let Some(discard) = &discard {
-        report::warn(&[format!("--overwrite discards {}", discard.account)]);
+        let way_back = match superseded.last() == Some(&outset.records) {
+            true => ". Until the new output is in place, `logstep undo` takes that back",
+            false => "",
+        };
+        report::warn(&[format!("--overwrite discards {}{way_back}", discard.account)]);
     }
 
     let Planned {
@@ -170,6 +176,7 @@ pub fn prepare(
         shared,
         discards: discard.map(|it| it.tasks).unwrap_or_default(),
         review: Some(receipts.save(outset.records, anchor)?),
+        superseded,
         replaces,
     })
 }

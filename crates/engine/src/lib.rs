@@ -58,6 +58,7 @@ pub mod internals {
 }
 
 pub use job_spec::JobSpec;
+pub use launch::undo::undo;
 pub use logstep_api::{self as job, Job};
 pub use logstep_launcher::options::{self, ClusterOptions};
 pub use output::{Verification, check_sizes, verify};

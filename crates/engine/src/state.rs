@@ -12,7 +12,6 @@ pub mod manifests;
 pub mod ownership;
 pub(crate) mod pinned;
 pub mod plans;
-pub mod presence;
 pub mod refusal;
 pub mod relocation;
 pub mod waiting;

@@ -58,6 +58,7 @@ mod state_folder;
 mod strangers;
 mod strays;
 mod streaming;
+mod undoing;
 mod unreadable;
 mod upgrades;
 mod verify;

@@ -234,8 +234,6 @@ fn a_run_that_is_paused_at_any_step_harms_no_later_one() {
         job.finish([job.start(ONE)]);
         change(job, "paused");
         let (paused, has_tripped) = trip(job, step, Signal::STOP, AGAIN);
-        // As a user would who took it for dead.
-        job.sh("rm -f out.state/plans/lock");
         change(job, "new");
         job.write("fail-5", "");
         let options = "--threads 1 --overwrite --keep-going --suspect-after 200ms";
@@ -326,8 +324,6 @@ fn paused_hosts_of_an_unfinished_run_are_fenced() {
     let old = job.start_numbered(2, options);
     job.await_saved_over(0);
     old.iter().for_each(|host| host.signal_all(Signal::STOP));
-    // As a user would who took them for dead.
-    job.sh("rm -f out.state/plans/lock");
     job.set("--map", "touch new; until [ -e end ]; do sleep 0.1; done; sed s/^0/1/");
     job.sh("sed s/^0/1/ in0 >expected");
     let new = job.start_numbered(2, options);

@@ -13,7 +13,7 @@ const MAP: &str = r#"echo $LOGSTEP_TASK >>ran
 while [ $LOGSTEP_TASK -ge 5 ] && [ "$(uname -n)" = held ]; do sleep 0.05; done; sh "$LOGSTEP_SHARED/tag.sh""#;
 
 const STREAM: &str = r#"logstep stream --input in --task-lines 1 --share tag.sh --map "$(cat map)" \
-    --output out --threads 1 --save-every 10ms"#;
+    --output out --threads 1 --save-every 10ms --suspect-after 1s"#;
 
 /// Each takes the project from `old` to `new`.
 const MOVES: [&str; 4] = [
@@ -78,6 +78,33 @@ fn a_finished_project_is_complete_wherever_it_is_taken() {
         finish_in(&job, "new");
         job.sh("[ ! -e new/ran ]");
     }
+}
+
+#[test]
+fn every_host_finds_a_moved_project_complete() {
+    let job = project();
+    let on_three_hosts = |folder: &str| {
+        let hosts = Job::loopback_hosts(3);
+        job.sh(&format!(
+            "cd {folder}; for index in 0 1 2; do {STREAM} {hosts} --host-index $index & all=\"$all $!\"; done
+             for host in $all; do wait $host || exit; done"
+        ));
+    };
+    on_three_hosts("old");
+    job.sh("mv old new && rm new/ran");
+    on_three_hosts("new");
+    job.sh("[ ! -e new/ran ]");
+}
+
+#[test]
+fn a_project_that_has_lost_an_input_on_its_way_is_refused() {
+    let job = Job::new();
+    let stream = "logstep stream --input in --whole-files --map 'grep -v bad' --output out";
+    job.sh(&format!(
+        "mkdir -p old/in; cd old; echo good >in/1; echo bad >in/2; ! {stream} --keep-going 2>/dev/null"
+    ));
+    let said = job.sh(&format!("mv old new; cd new; rm in/2; ! {stream} 2>&1"));
+    assert!(said.contains("in/2") && said.contains("vanished"), "{said}");
 }
 
 #[test]

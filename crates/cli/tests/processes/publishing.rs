@@ -5,7 +5,7 @@ use rustix::io::Errno;
 use tempfile::TempDir;
 
 use crate::harness::{
-    Host, Job, Signal,
+    Job, Signal,
     file_faults::{Calls, Fault},
     machine, wait_until,
 };
@@ -313,88 +313,6 @@ fn a_running_job_outlasts(change: impl FnOnce(&mut Job), overwrite: &str) {
     );
     job.finish([running]);
     assert_eq!(job.count("epoch"), 1);
-}
-
-/// Starts so many hosts of the job `old`, which stays in its map, and waits until each holds its lock.
-pub fn start_locking(job: &Job, hosts: usize) -> Vec<Host> {
-    job.write("hold-old", "");
-    let list = Job::loopback_hosts(hosts);
-    let start = |index| {
-        job.start(&format!("{ONE} {list} --host-index {index} --start-wait 5m --suspect-after 5m"))
-    };
-    let hosts = Vec::from_iter((0..hosts).map(start));
-    let is_locking = |host: &Host| {
-        !job.sh(&format!("grep -s POSIX /proc/{}/fdinfo/* || true", host.pid())).is_empty()
-    };
-    wait_until("they hold their locks", || hosts.iter().all(is_locking));
-    hosts
-}
-
-#[test]
-fn a_wrong_mount_during_the_wait_of_overwrite_hides_no_lock() {
-    if !crate::harness::machine::have_root() {
-        return;
-    }
-    let mut job = job("old");
-    let paused = start_locking(&job, 1);
-    paused[0].signal_all(Signal::STOP);
-    job.set("--map", "sed s/^/new/");
-    job.write("hold", "");
-    let outer = [&["unshare", "--mount"], &ON_ANOTHER_MACHINE[..]].concat();
-    let calls = Calls::first("open64", "*/plans/lock");
-    let host = job.start_faulty_under(&outer, calls, Fault::Hold, "--overwrite --suspect-after 1s");
-    wait_until("it asks for the lock", || job.matching_calls() > 0);
-    let pid = host.pid();
-    job.sh(&format!(
-        "nsenter --target {pid} --mount --wd mount -t tmpfs none out.state/plans; rm hold"
-    ));
-    host.wait().assert_refused(&["out.state/plans/lock", "check that host's mounts"]);
-}
-
-#[test]
-fn the_last_of_many_paused_hosts_keeps_its_job_from_being_overwritten() {
-    if !machine::have_root() {
-        return;
-    }
-    let (_turn, mut job) = (machine::take_turn(8), job("old"));
-    let mut paused = start_locking(&job, 17);
-    paused.iter().for_each(|host| host.signal_all(Signal::STOP));
-    let has_second_file =
-        |host: &Host| job.sh(&format!("ls -l /proc/{}/fd", host.pid())).contains("plans/lock-1");
-    let _last = paused.remove(paused.iter().position(has_second_file).unwrap());
-    paused.into_iter().for_each(Host::kill);
-    job.sh("rm -f out.state/heartbeat");
-    job.set("--map", "sed s/^/new/");
-    let exit = job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
-    exit.assert_refused(&["still holds a lock", "plans/lock*"]);
-}
-
-#[test]
-fn a_job_that_is_paused_on_another_machine_is_not_overwritten_until_its_lock_is_gone() {
-    if !crate::harness::machine::have_root() {
-        return;
-    }
-    for is_killed in [true, false] {
-        let mut job = job("old");
-        let mut paused = start_locking(&job, 2);
-        // No other account may lock it.
-        assert_eq!(job.sh("stat -c %a out.state/plans/lock"), "600\n");
-        paused.iter().for_each(|host| host.signal_all(Signal::STOP));
-        // The leader is not the only one to tell.
-        paused.remove(0).kill();
-        // It would have the job watched for ten minutes.
-        job.sh("rm -f out.state/heartbeat");
-        job.set("--map", "sed s/^/new/");
-        let overwrite =
-            || job.start_under(&ON_ANOTHER_MACHINE, "--overwrite --suspect-after 1s").wait();
-        overwrite().assert_refused(&["still holds a lock", "out.state/plans/lock"]);
-        match is_killed {
-            true => paused.remove(0).kill(),
-            false => drop(job.sh("rm out.state/plans/lock")),
-        }
-        overwrite().assert_success();
-        assert_eq!(job.sh("cat out/part-*"), "new1\nnew2\n");
-    }
 }
 
 #[test]

@@ -61,10 +61,7 @@ use super::{
     watchdog::alive_period,
     witness::Witness,
 };
-use crate::{
-    errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in},
-    state::presence::Presence,
-};
+use crate::errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in};
 
 /// So many of the most senior members [look after the hidden folder](super::hidden_folder).
 const KEEPERS: usize = 16;
@@ -189,8 +186,6 @@ impl EventLoop {
     /// host.
     pub async fn run(mut self, mut signals: StopSignals) -> Result<Ending> {
         let mut ending = self.turn(&mut signals).await;
-        // Left to the exit, giving up the lock would wait for storage that has stalled.
-        self.storage_threads.hold(None);
         self.peers.close().await;
         self.supervisor.kill_all().await;
         if let Ok(Ending::Complete) = ending {
@@ -705,7 +700,6 @@ impl EventLoop {
             }
             Action::Leave => {
                 self.progress_reporter.step_down();
-                self.storage_threads.hold(None);
                 self.storage_threads.keep_hidden_folder(None);
                 if self.nodes.inability().is_some() {
                     // The links to the shared files may have gone with a wrong mount.
@@ -762,7 +756,6 @@ impl EventLoop {
             let (status, epoch) =
                 (self.status(), ToNode::Epoch { opening: Arc::clone(&opening), position });
             self.nodes.enter(&host.nodes, opening.view.hosts.len(), status, &epoch);
-            self.storage_threads.hold(Some(Presence::of(self.workload.state(), &opening, index)));
             self.storage_threads.keep_hidden_folder((index < KEEPERS).then_some(opening.launch.id));
         }
         // It may have resigned for want of the shared files, and be needed all the same.

@@ -51,7 +51,6 @@ use crate::{
     state::{
         commit_log::CommitLog,
         heartbeat::{Heartbeat, HeartbeatReader},
-        presence::Presence,
         waiting::Waiting,
     },
 };
@@ -76,7 +75,6 @@ pub(super) struct StorageThreads {
     log_requests: mpsc::Sender<LogRequest>,
     probes: mpsc::Sender<()>,
     signs: mpsc::SyncSender<Sign>,
-    presences: mpsc::Sender<Option<Presence>>,
     launches: mpsc::Sender<Option<u64>>,
     planning_since: Arc<Mutex<Option<Instant>>>,
     /// The latest epoch that this host has entered.
@@ -150,14 +148,6 @@ impl StorageThreads {
                 tracing::debug!(%error, "cannot write a sign of life");
             }
         })?;
-        let ((presences, presence_queue), mut lock) = (mpsc::channel(), None);
-        serve("presence", presence_queue, move |presence: Option<Presence>| {
-            // First, since closing the file ends all of this process's locks on it.
-            drop(lock.take());
-            lock = presence.and_then(|it| {
-                it.show().inspect_err(|error| tracing::debug!(%error, "cannot take a lock")).ok()
-            });
-        })?;
         let launches = super::hidden_folder::keep(log_client.workload.state())?;
         let planning_since = Arc::clone(&log_client.planning_since);
         let entered = Arc::clone(&log_client.entered);
@@ -185,7 +175,7 @@ impl StorageThreads {
                 Err(error) => Event::Fatal(error),
             });
         })?;
-        Ok(Self { log_requests, probes, signs, presences, launches, planning_since, entered })
+        Ok(Self { log_requests, probes, signs, launches, planning_since, entered })
     }
 
     pub fn ask(&self, request: LogRequest) {
@@ -205,11 +195,6 @@ impl StorageThreads {
 
     pub fn probe(&self) {
         let _ = self.probes.send(());
-    }
-
-    /// Holds this lock, if any, in the place of the last. Nothing waits for that.
-    pub fn hold(&self, presence: Option<Presence>) {
-        let _ = self.presences.send(presence);
     }
 
     /// Looks after the hidden folder of this launch, if any, in the place of the last.

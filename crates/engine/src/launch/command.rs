@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use logstep_api::Setting;
-use logstep_protocol::message::record::Launch;
+use logstep_protocol::message::record::{Halt, Launch, Record};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::resume;
@@ -51,7 +51,13 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let (ours, state) = (settings(spec), &spec.state);
     let theirs = relocation::settings_of(launch, state, &ours);
     let changed = resume::changed_settings(&theirs, &ours, |it| !it.last_reduce_only);
-    if changed.is_empty() || CommitLog::open(state, "checker").last_progress()?.saved_tasks == 0 {
+    let commit_log = CommitLog::open(state, "checker");
+    // After an undo, the saved work is that of an earlier launch.
+    let is_undone = || {
+        let last = commit_log.backwards(commit_log.count()?).next().transpose()?;
+        anyhow::Ok(matches!(last, Some(Record::Halt(Halt::Undone { .. }))))
+    };
+    if changed.is_empty() || commit_log.last_progress()?.saved_tasks == 0 || is_undone()? {
         return Ok(());
     }
     check_build(spec, &launch.settings, |it| !it.last_reduce_only && !it.is_maker)?;

@@ -31,6 +31,7 @@ use crate::{
         files::{self},
         plans::{self},
         refusal::{refusal, refuse},
+        relocation,
     },
     used,
 };
@@ -129,7 +130,7 @@ fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<
 /// unless it cannot plan.
 fn check_visible_plan(spec: &JobSpec, launch: &Launch) -> Result<Option<Vec<Source>>> {
     let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(None) };
-    if let Ok(old) = plans::read_dependencies(state, launch.id) {
+    if let Ok(old) = relocation::dependencies_of(launch.id, state, &new.dependencies) {
         refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
     }
     Ok(Some(new.plan.sources))

@@ -1,8 +1,8 @@
 //! `--overwrite`: which saved work and which output a new launch gives up.
 //!
 //! The launch goes into the job's own log, and its first record says what is discarded. So the old
-//! launch is fenced like any other, and a kill leaves the work either kept or discarded. Nothing here
-//! deletes anything.
+//! launch is fenced like any other, and a kill leaves the work either kept or discarded. Its files stay
+//! until the new output is in place, so the user can [`undo`](super::undo) a mistake.
 
 use std::path::Path;
 
@@ -62,6 +62,8 @@ pub struct History<'a> {
     pub old_output: Option<OldOutput>,
     /// Whether the last launch was to replace an output.
     pub has_replaced: bool,
+    /// See [`Launch::superseded`](logstep_protocol::message::record::Launch::superseded).
+    pub superseded: Vec<u64>,
     /// The state folder that the last launch ran in.
     pub state_mark: Option<FolderMark>,
 }
@@ -75,6 +77,7 @@ impl<'a> History<'a> {
             finished: None,
             old_output: None,
             has_replaced: false,
+            superseded: Vec::new(),
             state_mark: None,
         };
         let mut sealed = None;
@@ -90,6 +93,9 @@ impl<'a> History<'a> {
                     history.old_output = own.or(launch.replaces);
                     history.has_replaced = launch.replaces.is_some();
                     history.state_mark = launch.state_mark;
+                    if sealed.is_none() {
+                        history.superseded = launch.superseded;
+                    }
                     history.finished = sealed.map(|it| (launch.id, it));
                     break;
                 }

@@ -14,17 +14,13 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Input, Item, Job, Plan, Setting, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{Launch, OldOutput, Record, SharedFile};
-use logstep_store::{
-    anchor::Anchor,
-    storage::{patiently, refresh},
-    stuck::Patience,
-};
+use logstep_store::storage::{patiently, refresh};
 use logstep_timing::{FALTERING, LOOK_OFTEN, NOTABLE_WAIT};
 
 use super::{Planned, overwrite::History, resume::changed_settings, settings};
 use crate::{
     JobSpec, listing, output, report,
-    state::{files, heartbeat::Heartbeat, plans, presence::Presence},
+    state::{files, heartbeat::Heartbeat, plans},
 };
 
 /// Sources that are listed at once. Each may take some megabytes.
@@ -110,8 +106,8 @@ impl Doomed {
 }
 
 /// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it
-/// takes to replace a leader, and none of its hosts holds its lock. This command undoes it if it `discards`
-/// work, or [is another](is_another_command).
+/// takes to replace a leader. This command undoes it if it `discards` work, or [is another](is_another_command).
+/// A job that is only paused is fenced then, and its work can be [taken back](super::undo).
 ///
 /// That its hosts refuse connections is enough for the same command, but proves nothing: a firewall may reject
 /// this machine, and a job of one host listens only on its own.
@@ -170,9 +166,7 @@ pub fn await_stillness(
         // While storage does not answer, the heartbeat cannot move.
         still_for += began.elapsed().min(2 * LOOK_OFTEN);
     }
-    let all = Presence::all(state, &opening);
-    let files = format!("{}{}", all[0].path.display(), if all.len() > 1 { "*" } else { "" });
-    all.iter().try_for_each(|it| check_is_absent(it, &files, anchor, || look().map(drop)))
+    Ok(())
 }
 
 /// Whether its options, scripts or shared files differ from those of a `launch`. Files that have come into
@@ -196,35 +190,4 @@ fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Res
         || launch.input_options != spec.job.input_options()
         || !planned.shared.iter().all(was_shared)
         || (planned.dependencies.digest()? != launch.basis && has_other_scripts()))
-}
-
-/// Refuses if a lock is held, or if the file system will not tell though it answers a `look`. The user
-/// may delete these `files`.
-fn check_is_absent(
-    presence: &Presence,
-    files: &str,
-    state: &Anchor,
-    look: impl Fn() -> Result<()>,
-) -> Result<()> {
-    let (patience, lock) = (Patience::default(), presence.path.display());
-    let ask = || {
-        let (presence, state) = (presence.clone(), state.clone());
-        patience.wait_for(move || presence.is_shown(&state))
-    };
-    let mut answer = ask();
-    if let Ok(None) = answer {
-        // All of storage may have stalled.
-        look()?;
-        answer = ask();
-    }
-    let finding = match answer.with_context(|| format!("cannot read {lock}"))? {
-        Some(false) => return Ok(()),
-        Some(true) => "is silent, but one of its hosts still holds a lock, as when it is paused",
-        None => "may only be paused, and the file system's server of locks does not answer",
-    };
-    bail!(
-        "the job in {} {finding}. So this changed command leaves it alone: stop it first. If you know \
-         that it is dead, as after a machine has crashed, delete {files}",
-        state.home().display()
-    )
 }

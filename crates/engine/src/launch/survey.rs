@@ -33,6 +33,8 @@ pub(super) struct Survey {
     pub planned: Planned,
     pub discard: Option<Discard>,
     pub replaces: Option<OldOutput>,
+    /// See [`History::superseded`]. It has this launch too, if that discards unfinished work.
+    pub superseded: Vec<u64>,
     /// The state folder that the last launch ran in.
     pub last_mark: Option<FolderMark>,
     /// The epoch that has finished the job, if one has.
@@ -106,6 +108,8 @@ pub(super) fn survey(
     };
     let sight = planned.sight(spec, &out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
+    let mut superseded = history.superseded.clone();
+    superseded.extend((sealed.is_none() && !discards.is_empty()).then_some(records));
     let (replaces, last_mark) = (history.old_output, history.state_mark);
-    Ok(Survey { planned, discard, replaces, last_mark, sealed, out, preview, sight })
+    Ok(Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, sight })
 }

@@ -12,7 +12,7 @@ use logstep_io::fs;
 use logstep_protocol::message::record::Record;
 
 use super::{Planned, overwrite::History};
-use crate::{JobSpec, state::plans};
+use crate::{JobSpec, state::relocation};
 
 /// Names each such file, if the command still names its inputs as that of the last launch did.
 pub fn find(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Vec<String>> {
@@ -24,11 +24,14 @@ pub fn find(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Vec<
         record.map(|it| if let Record::Epoch(epoch) = it { Some(epoch.launch) } else { None })
     });
     let last = launches.filter_map(Result::transpose).next().transpose()?;
-    let Some(last) = last.filter(|last| last.input_options == options) else {
+    let Some(last) =
+        last.filter(|last| relocation::names_inputs_alike(last, &spec.state, &options))
+    else {
         return Ok(Vec::new());
     };
     let kept: HashSet<_> = planned.dependencies.inputs.iter().map(|input| &input.name).collect();
-    let mut dropped = plans::read_dependencies(&spec.state, last.id)?.inputs;
+    let mut dropped =
+        relocation::dependencies_of(last.id, &spec.state, &planned.dependencies)?.inputs;
     dropped.retain(|input| !kept.contains(&input.name) && input.tasks.end != u64::MAX);
     // One that is still there has been taken off a list on purpose.
     let gone = parallel::map(&dropped, |input| match fs::metadata(&input.name) {

@@ -15,10 +15,10 @@ use logstep_protocol::{
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
 use super::{Work, store};
-use crate::state::relocation::Relocation;
+use crate::state::{commit_log::unless_lost, relocation::Relocation};
 
 /// How many records are read at once, and how many files of receipts, which may be megabytes each.
-const RECORDS_AT_ONCE: usize = 32;
+const RECORDS_AT_ONCE: u64 = 32;
 const FILES_AT_ONCE: usize = 8;
 
 /// The receipts of some saved tasks. It gives those of one record at a time, the latest first.
@@ -60,10 +60,7 @@ impl Trail {
         let (mut relocation, mut placed) = (Relocation::default(), 0);
         // The reviews that have been passed, and how many records the last launch's has settled.
         let (mut reviews, mut settled) = (Vec::<(Review, _)>::new(), None);
-        let positions = Vec::from_iter((0..records).rev());
-        let read = |&position: &u64| (position, log.read_unless_lost(position));
-        let records = positions.chunks(RECORDS_AT_ONCE).flat_map(|it| parallel::map(it, read));
-        for (position, record) in records {
+        for (position, record) in log.read_back(records, RECORDS_AT_ONCE) {
             let is_current = settled.is_none_or(|records| position < records);
             // The launch before may have saved more while a review was made, which that does not cover.
             for (review, relocation) in reviews.extract_if(.., |(it, _)| position < it.records) {
@@ -71,7 +68,7 @@ impl Trail {
                 unexplained.remove(&intake.tasks);
                 unread.push_back(Source { intake, tasks, is_review: true, is_current, relocation });
             }
-            match record? {
+            match unless_lost(record)? {
                 Some(Record::Epoch(opening)) => {
                     unexplained.remove(&opening.launch.discards);
                     relocation = Relocation::since_record(&opening.launch, state.home());

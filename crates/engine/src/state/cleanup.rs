@@ -63,13 +63,14 @@ pub fn remove_manifest(name: &str, folders: &Folders, commit_log: &CommitLog) {
     let _ = pinned.remove_root(pinned.folders.manifests.path());
 }
 
-/// Deletes what earlier epochs left behind: whatever `ledger` does not name, and no member of
-/// `view` can still be holding.
-pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders, commit_log: &CommitLog) {
+/// Deletes what earlier epochs left behind: whatever none of the `ledgers` names, and no member of
+/// `view` can still be holding. The last ledger is the one in force.
+pub fn sweep(view: &View, ledgers: &[Ledger], folders: &Folders, commit_log: &CommitLog) {
     let Some(pinned @ Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
     let is_old = |name: &str| epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
     // While any part is saved, only the assembly can tell which joined files are of use.
-    let keeps_joined = !ledger.parts().is_empty() || ledger.appended().next().is_some();
+    let keeps_joined =
+        ledgers.last().is_some_and(|it| !it.parts().is_empty() || it.appended().next().is_some());
     let (mut phases, mut hosts) = (Vec::new(), Vec::new());
     for root in folders.roots() {
         let loose = leftovers(root, |name| {
@@ -88,12 +89,14 @@ pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders, commit_log: &Commi
         delete_all(&loose);
     }
     let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
-    let listings = ledger.listings().map(|listing| folders.path_of(&listing.batch.file()));
-    let live: BTreeSet<_> = ledger.all_manifests().flat_map(paths_of).chain(listings).collect();
+    let listings = ledgers.iter().flat_map(Ledger::listings);
+    let listings = listings.map(|listing| folders.path_of(&listing.batch.file()));
+    let manifests = Vec::from_iter(ledgers.iter().flat_map(Ledger::all_manifests));
+    let live: BTreeSet<_> = manifests.iter().copied().flat_map(paths_of).chain(listings).collect();
     phases.retain(|path| !live.contains(path));
     delete_all(&phases);
 
-    let Some(saved) = (!hosts.is_empty()).then(|| all_loose_files(ledger, folders)).flatten()
+    let Some(saved) = (!hosts.is_empty()).then(|| all_loose_files(manifests, folders)).flatten()
     else {
         return;
     };
@@ -252,8 +255,8 @@ pub fn remove_marks(state: &Path) -> io::Result<()> {
 }
 
 /// Gives nothing if they are too many, or if a manifest cannot be read.
-fn all_loose_files(ledger: &Ledger, folders: &Folders) -> Option<HashSet<String>> {
-    let manifests: Vec<_> = ledger.all_manifests().filter(|it| it.loose_files > 0).collect();
+fn all_loose_files(mut manifests: Vec<&Manifest>, folders: &Folders) -> Option<HashSet<String>> {
+    manifests.retain(|it| it.loose_files > 0);
     if manifests.iter().map(|manifest| manifest.loose_files).sum::<u64>() > MOST_LOOSE_FILES {
         return None;
     }

@@ -1,6 +1,7 @@
 //! Reading and writing the commit log as records.
 
 use std::{
+    iter,
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -82,20 +83,36 @@ impl CommitLog {
         })
     }
 
-    /// As [`Self::read`], but gives `None` for a record that is damaged or missing.
-    pub fn read_unless_lost(&self, position: u64) -> Result<Option<Record>> {
-        match self.read(position) {
-            Err(error) if error.is::<Missing>() => Ok(None),
-            Err(error) if matches!(error.downcast_ref(), Some(LogError::Damaged { .. })) => {
-                Ok(None)
-            }
-            read => read.map(Some),
-        }
+    /// Those of the first `records` that count, from the last to the first. Each is read only when it
+    /// is asked for.
+    pub fn backwards(&self, records: u64) -> impl Iterator<Item = Result<Record>> {
+        self.read_back(records, 1).map(|(_, record)| record)
     }
 
-    /// The first `records`, from the last to the first. Each is read only when it is asked for.
-    pub fn backwards(&self, records: u64) -> impl Iterator<Item = Result<Record>> {
-        (0..records).rev().map(|position| self.read(position))
+    /// The same with their positions. It reads ahead in batches that grow to `most_at_once`, so that a
+    /// short tail takes few reads and a long one few round trips.
+    ///
+    /// Records that have been [undone](Halt::Undone) do not count.
+    pub fn read_back(
+        &self,
+        records: u64,
+        most_at_once: u64,
+    ) -> impl Iterator<Item = (u64, Result<Record>)> {
+        let (mut unread, mut at_once, mut ahead) = (records, 1, Vec::new());
+        iter::from_fn(move || {
+            if ahead.is_empty() {
+                at_once = most_at_once.min(2 * at_once);
+                let batch = Vec::from_iter(unread.saturating_sub(at_once)..unread);
+                ahead = parallel::map(&batch, |&position| self.read(position));
+            }
+            let record = ahead.pop()?;
+            unread -= 1;
+            let position = unread;
+            if let Ok(Record::Halt(Halt::Undone { records })) = record {
+                (unread, ahead) = (records.min(position), Vec::new());
+            }
+            Some((position, record))
+        })
     }
 
     /// The seal that the log ends with, if it ends with one.
@@ -166,22 +183,12 @@ impl CommitLog {
         records: u64,
         is_wanted: impl Fn() -> bool,
     ) -> Result<Option<Ledger>> {
-        let (mut recovery, mut unread) = (Recovery::default(), (0..records).rev());
-        // Read in growing batches, so that a short tail takes few reads and a long one few round
-        // trips.
-        let mut batch_size = 2;
-        while !recovery.is_complete() {
-            let batch: Vec<_> = unread.by_ref().take(batch_size).collect();
-            if batch.is_empty() {
-                break;
-            }
+        let (mut recovery, mut earlier) = (Recovery::default(), self.read_back(records, 8));
+        while !recovery.is_complete()
+            && let Some((_, record)) = earlier.next()
+        {
             anyhow::ensure!(is_wanted(), "the reading of the log was given up");
-            for record in parallel::map(&batch, |&position| self.read(position)) {
-                if !recovery.is_complete() {
-                    recovery.handle_earlier(record?);
-                }
-            }
-            batch_size = (2 * batch_size).min(8);
+            recovery.handle_earlier(record?);
         }
         Ok(recovery.finish()?)
     }
@@ -204,6 +211,15 @@ impl CommitLog {
             Record::Sealed(_) => Ok(true),
             Record::Epoch(_) | Record::Halt(_) => Ok(false),
         }
+    }
+}
+
+/// Gives `None` in the place of the error for a record that is damaged or missing.
+pub fn unless_lost(read: Result<Record>) -> Result<Option<Record>> {
+    match read {
+        Err(error) if error.is::<Missing>() => Ok(None),
+        Err(error) if matches!(error.downcast_ref(), Some(LogError::Damaged { .. })) => Ok(None),
+        read => read.map(Some),
     }
 }
 

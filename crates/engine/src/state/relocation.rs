@@ -89,6 +89,16 @@ pub fn settings_of(launch: &Launch, state: &Path, new: &[Setting]) -> Vec<Settin
     settings
 }
 
+/// Whether the `new` options name the inputs as those of a `launch` did, wherever those are now.
+pub fn names_inputs_alike(launch: &Launch, state: &Path, new: &[Setting]) -> bool {
+    let Relocation { from, to } = Relocation::since_record(launch, state);
+    let [from, to] = [from, to].map(|folder| folder.join("").display().to_string());
+    let is_alike = |(old, new): (&Setting, &Setting)| {
+        old == new || old.name == new.name && old.value.replace(&from, &to) == new.value
+    };
+    launch.input_options.len() == new.len() && launch.input_options.iter().zip(new).all(is_alike)
+}
+
 /// What the work of a `launch` depends on, to be compared with a `new` plan.
 pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<Dependencies> {
     let mut old = plans::read_dependencies(state, launch)?;

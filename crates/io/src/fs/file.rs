@@ -106,16 +106,6 @@ impl File {
         self.0.lasting_path()
     }
 
-    /// See [`OpenFile::share_lock`].
-    pub fn share_lock(&self, byte: u32) -> io::Result<()> {
-        self.0.share_lock(byte)
-    }
-
-    /// See [`OpenFile::is_locked`].
-    pub fn is_locked(&self, byte: u32) -> io::Result<bool> {
-        self.0.is_locked(byte)
-    }
-
     /// Sets when the file was last written.
     pub fn set_modified(&self, date: SystemTime) -> io::Result<()> {
         self.0.set_modified(date)

@@ -16,10 +16,7 @@ use std::{
 };
 
 use memmap2::Mmap;
-use nix::{
-    fcntl::{FcntlArg, fcntl},
-    libc,
-};
+use nix::libc;
 use rustix::{
     fs::{
         AtFlags, CWD, FileType, MemfdFlags, OFlags, SealFlags, Statx, StatxFlags, StatxTimestamp,
@@ -273,17 +270,6 @@ impl OpenFile for File {
         Some(format!("/proc/self/fd/{}", self.as_raw_fd()).into())
     }
 
-    // GPFS keeps `flock` to one machine, so these are the locks of `fcntl`.
-    fn share_lock(&self, byte: u32) -> io::Result<()> {
-        call_on_locks(self, FcntlArg::F_SETLK(&lock_on(byte, libc::F_RDLCK)))
-    }
-
-    fn is_locked(&self, byte: u32) -> io::Result<bool> {
-        let mut lock = lock_on(byte, libc::F_WRLCK);
-        call_on_locks(self, FcntlArg::F_GETLK(&mut lock))?;
-        Ok(i32::from(lock.l_type) != libc::F_UNLCK)
-    }
-
     fn set_modified(&self, date: SystemTime) -> io::Result<()> {
         File::set_modified(self, date)
     }
@@ -320,20 +306,6 @@ impl OpenFile for File {
         #[expect(unsafe_code)]
         // SAFETY: a sealed file can neither change nor shrink.
         Ok(Box::new(unsafe { Mmap::map(self) }?))
-    }
-}
-
-fn lock_on(byte: u32, kind: i32) -> libc::flock {
-    let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
-    libc::flock { l_type, l_whence, l_start: byte.into(), l_len: 1, l_pid: 0 }
-}
-
-fn call_on_locks(file: &File, call: FcntlArg) -> io::Result<()> {
-    use nix::errno::Errno::{EINVAL, ENOLCK, ENOSYS, EOPNOTSUPP};
-    count_request();
-    match fcntl(file, call) {
-        Err(EINVAL | ENOLCK | ENOSYS | EOPNOTSUPP) => Err(io::ErrorKind::Unsupported.into()),
-        result => Ok(result.map(drop)?),
     }
 }
 

@@ -186,18 +186,6 @@ pub trait OpenFile: Debug + Send + Sync {
         None
     }
 
-    /// Takes a shared lock on one byte, without waiting for another holder. No child inherits it, and it
-    /// ends once this process closes any handle of the file. A mount may have no locks, and a simulated
-    /// machine has none: the error is then [`ErrorKind::Unsupported`].
-    fn share_lock(&self, _byte: u32) -> io::Result<()> {
-        Err(ErrorKind::Unsupported.into())
-    }
-
-    /// Whether another process has such a lock.
-    fn is_locked(&self, _byte: u32) -> io::Result<bool> {
-        Err(ErrorKind::Unsupported.into())
-    }
-
     /// Sets when the file was last written.
     fn set_modified(&self, date: SystemTime) -> io::Result<()>;
 

@@ -94,6 +94,10 @@ pub struct Launch {
     /// What planning has made of earlier launches' receipts. Only the launch's first record has it.
     #[serde(default)]
     pub review: Option<Review>,
+    /// How many records the log had before each launch that has discarded unfinished work. The files of
+    /// those ledgers are kept until the output is in place.
+    #[serde(default)]
+    pub superseded: Vec<u64>,
     /// What the job's output is to replace.
     pub replaces: Option<OldOutput>,
 }
@@ -182,6 +186,11 @@ pub struct SavedPhase {
 pub enum Halt {
     /// On request, with its work saved.
     Stopped,
+    /// The user has taken back an `--overwrite`.
+    Undone {
+        /// Only so many of the earlier records count from here on.
+        records: u64,
+    },
     /// With this message for the user.
     Failed(String),
     /// Because of tasks that have failed for good.
@@ -207,6 +216,7 @@ impl Halt {
     pub fn cause(&self) -> Option<&str> {
         match self {
             Self::Stopped => None,
+            Self::Undone { .. } => Some("`logstep undo` has taken this run back"),
             Self::Failed(cause) | Self::BadTasks { cause, .. } => Some(cause),
         }
     }

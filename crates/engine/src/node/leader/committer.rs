@@ -1,6 +1,7 @@
 //! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
 
 use std::{
+    collections::BTreeSet,
     io, mem,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -18,7 +19,7 @@ use logstep_protocol::{
         files::{Change, Content},
         intake::{Intake, Reading},
         ledger::Ledger,
-        manifest::Manifest,
+        manifest::{Manifest, ManifestId},
         progress::Progress,
     },
     snapshot::PhaseWriter,
@@ -53,6 +54,8 @@ pub struct Committer {
     output: Output,
     /// The links to shared files that earlier launches left, as of when the log was read.
     stale_links: Vec<PathBuf>,
+    /// The manifests of work that `--overwrite` has superseded. They are not released.
+    spared: BTreeSet<ManifestId>,
     /// The resources used since the last record.
     usage: Usage,
     /// The last folder that it sealed was withdrawn for a file that this host could not read.
@@ -85,7 +88,7 @@ impl Committer {
         if !is_wanted() {
             return None;
         }
-        let (ledger, stale_links) =
+        let (ledger, stale_links, spared) =
             recovered.map_err(|error| stop(&writer, &runtime, error.into())).ok()?;
         let (phases, output, usage) =
             (PhaseWriter::new(ledger.clone()), Output::Unstaged, Usage::default());
@@ -97,6 +100,7 @@ impl Committer {
                 phases,
                 output,
                 stale_links,
+                spared,
                 usage,
                 has_failed_to_read_a_seal,
                 shared_readings: None,
@@ -158,7 +162,7 @@ impl Committer {
             damage.map(|error| damage_in(error.into(), host)).collect::<Result<Vec<_>>>()?;
         let manifest = entry.manifest().map(Manifest::file);
         let receipts = self.save_receipts(change.intake())?;
-        let (record, released) =
+        let (record, mut released) =
             self.phases.record(entry, receipts, progress, mem::take(&mut self.usage), unix_ms());
         self.writer.append(&record).inspect_err(|why| {
             // If the job is complete by now, nobody else will sweep.
@@ -175,6 +179,7 @@ impl Committer {
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
         let stale_links = mem::take(&mut self.stale_links);
+        released.retain(|manifest| !self.spared.contains(&manifest.id));
         if !released.is_empty() || !stale_links.is_empty() {
             let log = self.writer.log();
             drop(blocking(move || {
@@ -314,12 +319,12 @@ impl Committer {
     }
 }
 
-/// Gives the ledger for this launch, and the links that earlier launches have left.
+/// Gives the ledger for this launch, the links that earlier launches have left, and the manifests to spare.
 fn read_ledger(
     writer: &EpochWriter,
     runtime: &Arc<JobRuntime>,
     is_wanted: impl Fn() -> bool,
-) -> Result<(Ledger, Vec<PathBuf>)> {
+) -> Result<(Ledger, Vec<PathBuf>, BTreeSet<ManifestId>)> {
     let (state, log) = (&runtime.node_state.spec.state, writer.log());
     let (launch, shape) = (writer.opening.launch.id, &runtime.plan.shape);
     let logged = log
@@ -336,8 +341,12 @@ fn read_ledger(
     // Sweep by the ledger as it is in the log. Work that this launch drops must keep its files
     // until a record says so.
     let (opening, runtime) = (writer.opening.clone(), runtime.clone());
-    drop(blocking(move || cleanup::sweep(&opening.view, &logged, &runtime.folders, &log)));
-    Ok((ledger, stale_links))
+    let superseded = opening.launch.superseded.iter().flat_map(|&at| log.ledger(at).transpose());
+    let mut kept: Vec<_> = superseded.collect::<Result<_>>()?;
+    let spared = kept.iter().flat_map(Ledger::all_manifests).map(|it| it.id).collect();
+    kept.push(logged);
+    drop(blocking(move || cleanup::sweep(&opening.view, &kept, &runtime.folders, &log)));
+    Ok((ledger, stale_links, spared))
 }
 
 /// Records why the epoch is over, where that is possible, and tells the host.

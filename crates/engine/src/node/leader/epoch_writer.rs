@@ -60,10 +60,13 @@ impl EpochWriter {
         Ok(())
     }
 
-    /// Only a new epoch may take a leader's position. Its host would wait for one for ever.
+    /// Only a new epoch or an undo may take a leader's position. Its host would wait for an epoch for ever.
     fn why_overtaken(&self) -> Stop {
         match self.log().read(self.next) {
             Ok(Record::Epoch(_)) | Err(_) => Stop::Fenced,
+            Ok(Record::Halt(undone @ Halt::Undone { .. })) => {
+                Stop::Astray(anyhow!("{}", undone.cause().unwrap_or_default()))
+            }
             Ok(_) => Stop::Astray(anyhow!(
                 "record {} of the log in {} is not this launch's: if a record was missing there, \
                  restore it, or else start again with another --state",

@@ -1,0 +1,28 @@
+//! `logstep undo`
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use logstep_engine::job::print_line;
+
+use super::status::state_folder;
+
+/// Take back an --overwrite that has not finished, with the saved work that it discarded
+///
+/// That run's own work is given up. If it is still going, it ends as it next tries to save.
+/// Then run the earlier command again.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  logstep undo calls.state")]
+pub struct Args {
+    /// The job's state folder, or its output if the state folder is OUT.state
+    #[arg(value_name = "STATE_DIR")]
+    state: PathBuf,
+}
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let saved = logstep_engine::undo(&state_folder(&self.state))?;
+        print_line(&format!("logstep: {saved} tasks are saved again: run the earlier command"));
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,88 @@
+//! `--overwrite` deletes nothing until its output is in place, and `logstep undo` takes it back.
+
+use crate::{
+    harness::{Host, Job, MIB, Signal, data, machine, wait_until},
+    publishing::ON_ANOTHER_MACHINE,
+};
+
+const SMALL: &str = "--threads 1 --save-every 10ms --suspect-after 1s";
+const TASKS: usize = 30;
+
+/// Starts a job on so many hosts, which saves some of its tasks and then waits.
+fn half_done(hosts: usize) -> (Job, Vec<Host>) {
+    let job = Job::paced(&data::skewed(MIB), TASKS).unbatched();
+    job.allow(10);
+    let hosts = job.start_hosts(&vec![1; hosts], SMALL);
+    job.await_saved_over(5);
+    (job, hosts)
+}
+
+/// Starts another command in the job's place, and waits until that has saved two of its three tasks.
+fn overwrite(job: &Job, wrapper: &[&str], word: &str) -> Host {
+    let map = format!(
+        "touch {word}; while [ $LOGSTEP_TASK = 2 ] && [ ! -e go ]; do sleep 0.1; done; sleep 0.1; sed s/^/{word}/"
+    );
+    job.write("three", "1\n2\n3\n");
+    let mut command = job.command("/usr/bin/env");
+    command.args(wrapper).args(["logstep", "stream", "--input", "three", "--task-lines", "1"]);
+    command.args(["--map", &map, "--output", "out", "--overwrite"]).args(SMALL.split(' '));
+    let host = Host::spawn(&mut command, job.path(&format!("{word}.log")));
+    wait_until("it has saved", || job.path(word).exists() && job.count("saved_tasks") == 2);
+    assert!(host.stderr().contains("`logstep undo` takes that back"), "{}", host.stderr());
+    host
+}
+
+/// Checks that the first command finishes without doing again what it had `saved`.
+#[track_caller]
+fn assert_resumes(job: &Job, saved: usize) {
+    assert!(job.count("saved_tasks") >= saved);
+    let attempts = job.attempts().len();
+    job.allow_all();
+    job.finish([job.start(SMALL)]);
+    assert!(job.tasks_since(attempts) <= TASKS - saved);
+}
+
+#[test]
+fn a_job_that_was_only_paused_on_other_machines_gets_its_work_back() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, paused) = half_done(2);
+    paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+    let saved = job.count("saved_tasks");
+    let mistake = overwrite(&job, &ON_ANOTHER_MACHINE, "new");
+    job.sh("logstep undo out && touch go");
+    mistake.wait().assert_refused(&["`logstep undo` has taken this run back"]);
+    paused.into_iter().for_each(Host::kill);
+    assert_resumes(&job, saved);
+}
+
+#[test]
+fn each_of_several_overwrites_is_undone_in_turn() {
+    let (job, hosts) = half_done(1);
+    hosts.into_iter().for_each(Host::kill);
+    let saved = job.count("saved_tasks");
+    // A new leader sweeps away all that it need not keep.
+    let first = overwrite(&job, &[], "first");
+    let epoch = job.count("epoch");
+    first.nodes()[0].signal(Signal::KILL);
+    wait_until("there is a new epoch", || job.count("epoch") > epoch);
+    first.kill();
+    overwrite(&job, &[], "second").kill();
+
+    assert!(job.sh("logstep undo out 2>&1").contains("2 tasks are saved again"));
+    job.run(SMALL).assert_refused(&["--map", "first"]);
+    job.sh("logstep undo out");
+    assert!(job.sh("! logstep undo out 2>&1").contains("no --overwrite has discarded"));
+    assert_resumes(&job, saved);
+}
+
+#[test]
+fn the_discarded_work_goes_once_the_new_output_is_in_place() {
+    let (mut job, hosts) = half_done(1);
+    hosts.into_iter().for_each(Host::kill);
+    job.set("--map", "cat");
+    job.finish([job.start(&format!("{SMALL} --overwrite"))]);
+    assert_eq!(job.sh("find out.state -name '*.pack' -o -name '*.manifest'"), "");
+    assert!(job.sh("! logstep undo out 2>&1").contains("is finished"));
+}

@@ -1,0 +1,30 @@
+# Opening what earlier releases stored
+
+Code: `crates/protocol/src/stored`, `crates/jobs/genomics/src/digests.rs` and `scripts/record-release.sh`.
+
+## The problem
+Nothing that bc4a6a6 had saved opened in 74314151: not its state folders, its index or its evidence. And within one format, a digest of the source barred every other build, so that
+rewriting one line of the caller, with the same VCF, made a consortium align everybody again. Of 503 commits, 56 had touched source under that digest.
+
+## State folders
+Records are postcard, which has no field names. Five redesigns were about to change the stored types at the same time.
+
+| Option | Outcome |
+| --- | --- |
+| Freeze format 9's types in a module, with conversions | Not built. That is a copy of 77 types, and a change to a leaf needs a conversion for each type above it. |
+| Rewrite the folder once, at the first launch | Not built. Records are never replaced, `status` may not write, and a kill would need a recovery of its own. |
+| A format with field names, from now on | Not built. Format 9 would still need one of the above, and every host reads records. |
+| **Keep the schema, and decode by it into named fields** | Chosen. The schema is 11 KB that `serde-reflection` traced at 74314151, and the decoder about 100 lines. A field that goes needs nothing, and a new one a default. Nothing is rewritten, so no kill matters. |
+
+The named values are CBOR's and not JSON's. JSON is "human readable" to serde, so it wants a socket address as a string, and it has no numbers as keys.
+
+Plans, manifests and listings had no version of their own, and one ledger may now name files of both formats. So each new value starts with two bytes that postcard never writes.
+The first record of format 10 keeps the old build out.
+
+A test makes 500 values of each stored type from the schema, with random variants, and reads them all. Another unpacks folders that the release itself made.
+
+## Makers
+A digest of logstep's own code is now a *maker*. It is recorded, and the hosts of one launch must agree on it, but it refuses no resume. For `stream` and Python that is sound for as long as tasks are cut
+and keys are coded alike, which the released folders test. A table of versions would not do there: each commit has a new digest, so CI could never have resumed them.
+
+The caller's evidence does depend on the code. `caller-versions.tsv` gives each released digest a version, and any other digest is a version of its own.

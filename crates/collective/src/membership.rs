@@ -3,7 +3,8 @@
 //! Every host runs one [`Membership`]. None is a master, and each talks to O(log H) others. A host
 //! in the current view is a *member*. Any other is an *outsider*, and becomes an *applicant* when
 //! it asks to join. A host's *seat* is its place in the *roster*, the list of hosts that the user
-//! named. A member's *seniority* is its place in the view.
+//! named. Hosts of one roster launch the job, and those of any other may join it, as *guests*. A member's
+//! *seniority* is its place in the view.
 //!
 //! - Members exchange heartbeats with their two neighbours in the view, and with nobody else.
 //! - Whoever has a reason for a change posts a notice and starts a roll call. Both spread by
@@ -31,6 +32,7 @@ mod message;
 mod outsider;
 mod probe;
 mod roll;
+mod seats;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -49,10 +51,11 @@ use self::{
     haste::Haste,
     links::Links,
     member::{Member, Tenure},
-    message::{Author, Body, Header},
+    message::{Body, Header},
     outsider::Outsider,
     probe::Probe,
-    roll::RollCall,
+    roll::{Author, RollCall},
+    seats::Seats,
 };
 use crate::view::{Epoch, Exclusion, Host, View};
 
@@ -106,6 +109,7 @@ struct HostState {
     settling: bool,
     /// Whether this host is excluded, and has yet to pass its trial.
     is_on_probation: bool,
+    seats: Seats,
     links: Links,
     roll: RollCall,
     probe: Probe,
@@ -143,10 +147,10 @@ struct LogRequests {
 impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     /// Starts as an outsider, given a first look at the commit log.
     pub fn new(config: Config, now: Duration, first: LogStatus<O, E>) -> Self {
-        let timing = Timing::new(&config);
         let view = first.opening.as_ref().map(AsRef::as_ref);
-        let host_state = HostState {
-            timing,
+        let mut host_state = HostState {
+            timing: Timing::new(&config, None),
+            seats: Seats::new(config.roster.clone()),
             now: Duration::ZERO,
             woke_at: None,
             entry: config.host.clone(),
@@ -159,6 +163,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             haste: Haste::default(),
             config,
         };
+        view.filter(|_| first.ending.is_none()).inspect(|view| host_state.make_room_for(view));
         Self {
             host_state,
             role: Role::Outsider(Outsider::newcomer(first.ending.is_some(), first.heartbeat)),
@@ -182,21 +187,26 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     pub fn handle_message(&mut self, now: Duration, message: Message<O, E>) {
         self.advance(now);
         let Message { header, body } = message;
-        let HostState { config, links, timing, now, .. } = &mut self.host_state;
+        let HostState { config, seats, links, timing, now, .. } = &mut self.host_state;
         if !config.is_peer(&header) {
             return;
         }
-        let news = links.handle_header(&header, *now);
+        let (seat, is_same_roster) =
+            (seats.give(header.address), config.shares_roster_with(&header));
+        let news = links.handle_header(seat, &header, *now);
         self.has_input |= news || !matches!(body, Body::Beat);
         match body {
             Body::Beat => {}
-            Body::Ping => links.handle_ping(header.seat, *now + timing.suspect_after),
+            Body::Ping => links.handle_ping(seat, *now + timing.suspect_after),
             Body::Opened(opening) => self.adopt(opening),
             Body::Gossip(gossip) if header.epoch == self.epoch() => {
-                self.host_state.roll.merge(&gossip, self.host_state.now);
+                let HostState { roll, seats, now, .. } = &mut self.host_state;
+                roll.merge(&gossip, is_same_roster, seats, *now);
             }
             Body::Gossip(_) => {}
             Body::Ended { epoch, ending } => self.end_epoch(epoch, ending),
+            // That is another command, which may have other options or other mounts.
+            Body::Refused(_) | Body::GaveUp(_) if !is_same_roster => {}
             Body::Refused(ending) if header.epoch == self.epoch() => self.refuse(ending),
             Body::GaveUp(ending) if header.epoch == self.epoch() => self.hearsay = Some(ending),
             Body::Refused(_) | Body::GaveUp(_) => {}
@@ -492,8 +502,8 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
 
     fn talk(&mut self) {
         let header = self.host_state.config.header(self.epoch());
-        let HostState { links, roll, now, .. } = &mut self.host_state;
-        links.maintain(*now, &mut self.actions);
+        let HostState { links, seats, roll, now, .. } = &mut self.host_state;
+        links.maintain(seats, *now, &mut self.actions);
         links.flush(header, self.opening.as_ref(), roll, &mut self.actions);
     }
 
@@ -535,6 +545,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             haste.handle_view((before, view), roll, timing, *now);
         }
         host_state.evictions.handle_applicants(host_state.roll.able_applicants().map(|it| it.1));
+        host_state.make_room_for(view);
         let index = view.hosts.iter().position(|host| host.id == host_state.entry.id);
         self.role = match (&mut self.role, before, index) {
             (Role::Member(member), Some(before), Some(index)) => {
@@ -627,6 +638,12 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
 }
 
 impl HostState {
+    /// Gives every member of a view a seat, and allows for their number.
+    fn make_room_for(&mut self, view: &View) {
+        view.hosts.iter().for_each(|host| _ = self.seats.give(host.address));
+        self.timing = Timing::new(&self.config, Some(view));
+    }
+
     /// Whether every host within reach has answered the roll call, and none could launch the job.
     fn has_no_launcher(&self) -> bool {
         let Self { roll, config, timing, now, .. } = self;

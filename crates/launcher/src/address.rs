@@ -26,12 +26,14 @@ pub(super) fn choose(options: &ClusterOptions, job: u64, nodes: u32) -> Result<S
     Ok(SocketAddr::new(ip, port))
 }
 
-/// If all hosts have the same IP address, and so are one machine, gives each its own loopback
-/// address.
-pub(super) fn separate_on_loopback(roster: &mut [SocketAddr]) {
-    if roster.iter().all(|host| host.ip() == roster[0].ip()) {
-        for (host, ip) in roster.iter_mut().zip(Ipv4Addr::LOCALHOST.to_bits()..) {
-            host.set_ip(Ipv4Addr::from_bits(ip).into());
+/// If several hosts all have the same IP address, and so are one machine, gives each the loopback
+/// address of its rank.
+pub(super) fn separate_on_loopback(roster: &mut [SocketAddr], ranks: impl Iterator<Item = u32>) {
+    if roster.len() > 1 && roster.iter().all(|host| host.ip() == roster[0].ip()) {
+        for (host, rank) in roster.iter_mut().zip(ranks) {
+            host.set_ip(
+                Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits().wrapping_add(rank)).into(),
+            );
         }
     }
 }

@@ -47,8 +47,8 @@ pub struct Placement {
     pub names: Vec<String>,
     /// This host's place in the roster.
     pub index: usize,
-    /// Whether a launcher's other hosts have started without this one. Its roster has only itself,
-    /// so it follows their job as a second start of the same command would.
+    /// Whether a launcher's other hosts have started without this one. Its roster has only those that
+    /// came as late, and it joins the job as a second start of the same command would.
     pub is_left_out: bool,
     /// Node processes to start.
     pub nodes: u32,
@@ -251,17 +251,12 @@ impl HostEntry {
         state: &Path,
         is_under_way: &mut dyn FnMut() -> bool,
     ) -> Result<Self> {
-        // Choose the address even if this host is alone, so that a wrong --interface shows in the
-        // smallest test run.
         let address = address::choose(options, task.job, nodes)?;
         if task.tasks == task.local_tasks {
-            return Ok(Self::alone(task.host_name(), options.port));
+            // It may be joining the hosts of another allocation, or be joined by them.
+            return Ok(Self { roster: vec![address], ..Self::alone(task.host_name(), None) });
         }
-        let mut seat = rendezvous::meet(state, task, address, options.start_wait, is_under_way)?;
-        if seat.roster.len() > 1 {
-            address::separate_on_loopback(&mut seat.roster);
-        }
-        Ok(seat)
+        rendezvous::meet(state, task, address, options.start_wait, is_under_way)
     }
 
     fn hosts_on_this_machine(&self) -> usize {

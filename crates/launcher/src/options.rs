@@ -116,8 +116,7 @@ pub struct ClusterOptions {
 
     /// How long to wait for every host before starting; a later one joins the running job
     ///
-    /// Under srun or mpirun it counts from the latest host that has come, and a later one only
-    /// stands by.
+    /// Under srun or mpirun it counts from the latest host that has come.
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub start_wait: Duration,
 

@@ -13,7 +13,8 @@
 //! Any host may fail to start, the first too. So once the answers have stopped for `--start-wait`,
 //! the list is posted with those that have come, if they are most of the tasks. And a host that sees
 //! nothing happen for longer makes a call of its own, which replaces any other. That is also how a
-//! host that comes too late finds out: few answer it, and the job is under way.
+//! host that comes too late finds out: few answer it, and the job is under way. Those few get a list of
+//! their own, and join the job as guests.
 
 use std::{
     fmt, fs,
@@ -29,7 +30,7 @@ use logstep_store::storage::is_local;
 use logstep_timing::{POLL, RENDEZVOUS};
 use serde::{Deserialize, Serialize};
 
-use super::{HostEntry, task::LauncherRank, wait_for};
+use super::{HostEntry, address::separate_on_loopback, task::LauncherRank, wait_for};
 
 /// Finds the hosts, and lists them in the order of their ranks.
 pub(super) fn meet(
@@ -44,7 +45,8 @@ pub(super) fn meet(
         board: Board { dir: state.join("rendezvous"), job: task.job, writer: nonce },
         mine: HostAnswer { rank, tasks, nonce, address, name: task.host_name() },
         all_tasks: task.tasks.into(),
-        patience: start_wait.max(2 * POLL.limit),
+        // A job that runs can be joined by few at a time.
+        patience: if is_under_way() { Duration::ZERO } else { start_wait }.max(2 * POLL.limit),
         latest: (None, Instant::now()),
         own_file: None,
     };
@@ -184,13 +186,13 @@ impl Meeting {
     fn entry(&self, post: &Post) -> Option<HostEntry> {
         let (hosts, is_left_out) = match post {
             Post::List(answers) => (&answers[..], false),
-            Post::TooLate(answers) if answers.contains(&self.mine) => {
-                (std::slice::from_ref(&self.mine), true)
-            }
+            Post::TooLate(answers) => (&answers[..], true),
             _ => return None,
         };
         let index = hosts.iter().position(|answer| *answer == self.mine)?;
-        let (roster, names) = hosts.iter().map(|host| (host.address, host.name.clone())).unzip();
+        let (mut roster, names): (Vec<_>, _) =
+            hosts.iter().map(|host| (host.address, host.name.clone())).unzip();
+        separate_on_loopback(&mut roster, hosts.iter().map(|host| host.rank));
         Some(HostEntry { roster, names, index, is_left_out })
     }
 }

@@ -234,7 +234,7 @@ impl<N: NodeSide> World<N> {
     fn act(&mut self, pid: Pid, action: Action<LoggedEpoch, Ending>) {
         let machine = self.hosts[pid].machine;
         match action {
-            Action::Dial(seat) => self.dial(pid, seat),
+            Action::Dial(seat, address) => self.dial(pid, seat, address),
             Action::HangUp(seat) => drop(self.hosts[pid].links.remove(&seat)),
             Action::Send(seat, message) => self.send(pid, seat, message),
             Action::Knock(hosts) => self.knock(pid, &hosts),
@@ -334,8 +334,12 @@ impl<N: NodeSide> World<N> {
                 nodes: vec![],
             };
             let config = Config {
-                seat: process.roster.seat_of(&host).expect("a command runs on its own machines"),
+                seat: process
+                    .roster
+                    .seat_at(host.address)
+                    .expect("a command runs on its own machines"),
                 roster: Arc::clone(&process.roster),
+                job: 0,
                 host,
                 suspect_after: setup.suspect_after,
                 start_wait: Some(setup.start_wait),

@@ -1,6 +1,6 @@
 //! Membership's links, as TCP carries them: in order, held back by a cut, given up after a while.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
@@ -49,10 +49,10 @@ pub struct Traffic {
 }
 
 impl<N: NodeSide> World<N> {
-    pub(crate) fn dial(&mut self, pid: Pid, seat: Seat) {
+    pub(crate) fn dial(&mut self, pid: Pid, seat: Seat, address: SocketAddr) {
         let dial = self.events();
         let host = &mut self.hosts[pid];
-        let id = LinkId { pid, seat, target: Network::machine(host.roster.address(seat)), dial };
+        let id = LinkId { pid, seat, target: Network::machine(address), dial };
         let (held_back, last_arrival) = (VecDeque::new(), Duration::ZERO);
         let link = Link { id, peer: None, held_back, is_retransmitting: false, last_arrival };
         host.links.insert(seat, link);

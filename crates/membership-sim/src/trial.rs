@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use logstep_engine::internals::messages::Ending;
 
-use crate::{Clockwork, Command, Fault, Machine, Network, Setup, World, storage::Sabotage};
+use crate::{Clockwork, Command, Fault, Machine, Setup, World, storage::Sabotage};
 
 /// What a trial went through.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -196,14 +196,12 @@ impl Trial {
     }
 }
 
-/// Whether an epoch works that has all the nodes of one command.
+/// Whether an epoch works that has all the nodes of all commands.
 fn is_whole(world: &World<Clockwork>, commands: &[Command]) -> bool {
     let Some(view) = world.witness.openings().next_back().map(|opening| &opening.view) else {
         return false;
     };
-    let leader = Network::machine(view.hosts[0].address);
-    let command = commands.iter().find(|command| command.machines.contains(&leader));
-    let hosts = command.map_or(0, |command| command.machines.len());
+    let hosts: usize = commands.iter().map(|command| command.machines.len()).sum();
     let is_here = |id| world.hosts[world.witness.pids[&id]].entered.is_some();
     view.node_count() == hosts * world.setup.nodes_per_host as usize
         && view.hosts.iter().all(|host| is_here(host.id))

@@ -1,6 +1,6 @@
 //! Scripted faults: what follows each, and how soon in simulated time.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use logstep_engine::internals::messages::{Ending, ToHost};
 use logstep_membership_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
@@ -364,14 +364,39 @@ fn a_job_that_was_killed_resumes_at_once_even_on_other_machines() {
 }
 
 #[test]
-fn a_job_started_twice_runs_once_and_both_commands_exit_as_it_does() {
+fn a_second_allocation_joins_the_job_and_both_commands_exit_as_it_does() {
     let mut world = working(2, 0);
     world.launch(&Command::new(10..18), Duration::ZERO);
+    expect_work(&mut world, 10, 2 * SOON);
     world.run_for(LONG);
-    assert_eq!(epochs(&world), 1);
+    assert_eq!(epochs(&world), 2);
     world.nodes.finish = true;
     world.run_for(SOON);
     assert!(world.hosts.iter().all(|host| host.ending() == Some(&Ending::Complete)));
+}
+
+#[test]
+fn hosts_of_many_rosters_watch_each_other_and_outlive_those_that_launched_the_job() {
+    let mut world = working(40, 0);
+    // A second allocation, hosts that each know only themselves, and a list that overlaps the first.
+    world.launch(&Command::new(100..140), Duration::ZERO);
+    (200..220).for_each(|machine| world.start(&Command::new(machine..machine + 1), machine));
+    world.start(&Command::new(0..41), 40);
+    expect_work(&mut world, 101, SUSPECT_AFTER);
+    for (victim, left) in [(205, 100), (120, 99), (40, 98)] {
+        world.inject(Fault::Kill(victim));
+        expect_work(&mut world, left, SOON);
+    }
+    world.inject(Fault::Pause(210));
+    expect_work(&mut world, 97, SUSPECT_AFTER + SOON);
+    (0..40).for_each(|machine| world.inject(Fault::Kill(machine)));
+    expect_work(&mut world, 57, 2 * SOON);
+    world.inject(Fault::Wake(210));
+    world.start(&Command::new(0..40), 7);
+    expect_work(&mut world, 59, SUSPECT_AFTER);
+    let launches = world.witness.openings().map(|opening| opening.launch.id);
+    assert_eq!(launches.collect::<BTreeSet<_>>().len(), 1);
+    world.check_safety().expect("safety");
 }
 
 #[test]

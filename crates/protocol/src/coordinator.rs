@@ -223,7 +223,7 @@ impl Coordinator {
         // that is being committed ahead of it.
         let may_deal = !self.commits.has_discard()
             && !self.health.is_swamped(&self.members)
-            && !self.are_waves_behind();
+            && !self.are_waves_behind(now);
         self.map.handle_claims(claims, may_deal, now);
         let unlisted = self.map.handle_listings(listed, &self.members, now).map(|silent| {
             silent.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
@@ -398,10 +398,11 @@ impl Coordinator {
         matches!(self.course, Course::Stopping { .. })
     }
 
-    /// Whether the wave under way has had to leave work for the next, to be short. The map then waits,
-    /// or it would take storage from the waves, and make more than they can reduce before it must be saved.
-    fn are_waves_behind(&self) -> bool {
+    /// Whether the wave under way has had to leave work for the next, to be short, and that work is
+    /// overdue. The map then waits, or it would make more than waves can reduce before it must be saved.
+    fn are_waves_behind(&self, now: Duration) -> bool {
         self.levels.silent == 0
+            && self.pacing.is_overdue(self.map.scheduler.longest_wait(now))
             && matches!(&self.activity, Activity::Wave(it) if it.load().is_some_and(|it| it.is_limited))
     }
 

@@ -216,7 +216,7 @@ fn a_host_that_cannot_leave_its_address_exits_with_the_others() {
 }
 
 #[test]
-fn a_host_that_never_starts_is_left_out_and_a_late_one_stands_by() {
+fn a_host_that_never_starts_is_left_out_and_a_late_one_joins() {
     for missing in [0, 2] {
         let (job, step) = (Job::paced(&data::skewed(MIB), 10), Step::new(3, 1));
         let start = |rank| step.start(&job, rank, "--threads 1 --start-wait 1s");
@@ -224,12 +224,32 @@ fn a_host_that_never_starts_is_left_out_and_a_late_one_stands_by() {
         let mut hosts: Vec<_> = (0..3).filter(|&rank| rank != missing).map(start).collect();
         wait_until("the others run the job", || job.count("live_nodes") == 2);
         hosts.push(start(missing));
-        let said = || fs::read_to_string(job.path("host-2.log")).unwrap();
-        wait_until("the late host knows", || said().contains("came too late"));
-        assert!(!hosts[2].has_exited());
+        wait_until("the late host has joined", || job.count("live_nodes") == 3);
         job.allow_all();
         job.finish(hosts);
     }
+}
+
+#[test]
+fn a_restarted_host_and_a_second_allocation_join_and_finish_the_job_without_the_first() {
+    let (job, first, second) =
+        (Job::paced(&data::skewed(MIB), 20), Step::new(3, 1), Step::new(2, 1));
+    job.allow(0);
+    let mut hosts = Vec::from([0, 1, 2].map(|rank| first.start(&job, rank, "--threads 1")));
+    wait_until("the job runs", || job.count("live_nodes") == 3);
+    hosts.remove(1).kill();
+    wait_until("it goes on without that host", || job.count("live_nodes") == 2);
+    let restarted = first.start(&job, 1, "--threads 1");
+    wait_until("that has joined", || job.count("live_nodes") == 3);
+    let guests = [0, 1].map(|rank| second.start(&job, rank, "--threads 1"));
+    wait_until("so has the second allocation", || job.count("live_nodes") == 5);
+
+    for host in hosts.into_iter().chain([restarted]) {
+        host.signal(Signal::TERM);
+        host.wait().assert_code(75);
+    }
+    job.allow_all();
+    job.finish(guests);
 }
 
 #[test]
@@ -261,7 +281,7 @@ fn a_late_host_does_not_make_the_others_seem_absent_to_the_next_command() {
     let early = [0, 1].map(start);
     wait_until("the others run the job", || job.count("live_nodes") == 2);
     let late = start(2);
-    wait_until("the late host knows", || job.sh("cat host-2.log").contains("came too late"));
+    wait_until("the late host has joined", || job.count("live_nodes") == 3);
     job.allow_all();
     job.finish(early.into_iter().chain([late]));
 

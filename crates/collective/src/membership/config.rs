@@ -14,14 +14,16 @@ use logstep_timing::{
 use serde::{Deserialize, Serialize};
 
 use super::message::Header;
-use crate::view::{Epoch, Host};
+use crate::view::{Epoch, Host, View};
 
 /// One host's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Every host that the user named.
     pub roster: Arc<Roster>,
-    /// This host's place among them.
+    /// A hash of what a host with another roster must agree on, to join.
+    pub job: u64,
+    /// This host's place in the roster.
     pub seat: Seat,
     /// This host, so far without nodes.
     pub host: Host,
@@ -35,7 +37,8 @@ pub struct Config {
     pub absent: BTreeSet<Seat>,
 }
 
-/// The hosts that the user named, in order. Only hosts with the same roster work together.
+/// The hosts that the user named, in order. Hosts with the same roster launch a job together, and
+/// others may join it.
 #[derive(Debug)]
 pub struct Roster {
     addresses: Vec<SocketAddr>,
@@ -43,7 +46,7 @@ pub struct Roster {
     fingerprint: u64,
 }
 
-/// A place in the roster. A restarted host has a new [`HostId`](crate::view::HostId), but the same
+/// A place in the roster, or one after it for a guest. A restarted host has a new [`HostId`](crate::view::HostId), but the same
 /// seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat(pub u32);
@@ -84,13 +87,17 @@ pub(super) struct Timing {
 
 impl Config {
     pub(super) fn header(&self, epoch: Epoch) -> Header {
-        Header { fingerprint: self.roster.fingerprint, seat: self.seat, id: self.host.id, epoch }
+        let (roster, job) = (self.roster.fingerprint, self.job);
+        Header { roster, job, address: self.host.address, id: self.host.id, epoch }
     }
 
     pub(super) fn is_peer(&self, header: &Header) -> bool {
-        header.fingerprint == self.roster.fingerprint
-            && header.seat != self.seat
-            && header.seat.index() < self.roster.size()
+        (self.shares_roster_with(header) || header.job == self.job)
+            && header.address != self.host.address
+    }
+
+    pub(super) fn shares_roster_with(&self, header: &Header) -> bool {
+        header.roster == self.roster.fingerprint
     }
 }
 
@@ -111,22 +118,25 @@ impl Roster {
         self.addresses[seat.index()]
     }
 
-    /// The seat of a host, unless it was started with another roster.
-    pub fn seat_of(&self, host: &Host) -> Option<Seat> {
-        self.seats.get(&host.address).copied()
+    /// The seat of the host that listens at an address, if it is in the roster.
+    pub fn seat_at(&self, address: SocketAddr) -> Option<Seat> {
+        self.seats.get(&address).copied()
     }
 
-    /// The seats that gossip with this one: those at a power of four's distance, either way round.
-    /// A small cluster may well lose half its hosts, so there the nearest seats are added.
+    /// The seats that always gossip with this one.
     pub(super) fn overlay(&self, seat: Seat) -> BTreeSet<Seat> {
-        let size = self.size();
-        let near = if size <= 64 { 1..4 } else { 1..2 };
-        near.chain(successors(Some(4), |offset| Some(offset * 4)))
-            .take_while(|&offset| offset < size)
-            .flat_map(|offset| [offset, size - offset])
-            .map(|offset| Seat(((seat.index() + offset) % size) as u32))
-            .collect()
+        overlay(seat.index(), self.size()).map(|index| Seat(index as u32)).collect()
     }
+}
+
+/// The places among `size` that gossip with the one at `index`: those at a power of four's distance,
+/// either way round. A small cluster may well lose half its hosts, so there the nearest are added.
+pub(super) fn overlay(index: usize, size: usize) -> impl Iterator<Item = usize> {
+    let near = if size <= 64 { 1..4 } else { 1..2 };
+    near.chain(successors(Some(4), |offset| Some(offset * 4)))
+        .take_while(move |&offset| offset < size)
+        .flat_map(move |offset| [offset, size - offset])
+        .map(move |offset| (index + offset) % size)
 }
 
 impl Seat {
@@ -137,8 +147,8 @@ impl Seat {
 }
 
 impl Timing {
-    pub fn new(config: &Config) -> Self {
-        let hosts = config.roster.size() as u32;
+    pub fn new(config: &Config, view: Option<&View>) -> Self {
+        let hosts = config.roster.size().max(view.map_or(0, |view| view.hosts.len())) as u32;
         let suspect_after = config.suspect_after;
         let beat = (suspect_after / 8).clamp(2 * SHORTEST_TICK, HEARTBEAT / 2);
         let idle = beat.min(LONGEST_TICK);

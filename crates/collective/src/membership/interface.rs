@@ -1,5 +1,7 @@
 //! What goes into the state machine, and what comes out.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Message, Seat};
@@ -15,7 +17,7 @@ pub trait Ending: Clone {
 #[derive(Clone, Debug)]
 pub enum Action<O, E> {
     /// Open a link for sending, and report on it with [`LinkEvent`]s. Each direction has its own.
-    Dial(Seat),
+    Dial(Seat, SocketAddr),
     /// Close that link, and report nothing more of it.
     HangUp(Seat),
     /// Send on that link, in order.

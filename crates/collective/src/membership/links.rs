@@ -12,6 +12,7 @@ use super::{
     Action, LinkEvent, Message, Seat,
     message::{Body, Header},
     roll::RollCall,
+    seats::Seats,
 };
 use crate::view::{Epoch, HostId};
 
@@ -59,8 +60,8 @@ impl Links {
 
     /// Notes a message's sender. Returns whether that changed anything but the time it was last
     /// heard.
-    pub fn handle_header(&mut self, header: &Header, now: Duration) -> bool {
-        let peer = self.peers.entry(header.seat).or_default();
+    pub fn handle_header(&mut self, seat: Seat, header: &Header, now: Duration) -> bool {
+        let peer = self.peers.entry(seat).or_default();
         let before = (peer.link, peer.epoch, peer.refused);
         if peer.heard.is_some_and(|(id, _)| id != header.id) {
             peer.epoch = None;
@@ -141,7 +142,12 @@ impl Links {
     }
 
     /// Opens the links that are wanted, and closes the rest.
-    pub fn maintain<O, E>(&mut self, now: Duration, out: &mut VecDeque<Action<O, E>>) {
+    pub fn maintain<O, E>(
+        &mut self,
+        seats: &Seats,
+        now: Duration,
+        out: &mut VecDeque<Action<O, E>>,
+    ) {
         self.peers.retain(|&seat, peer| {
             let wanted = now < peer.wanted_until;
             let (hang_up, dial) = match peer.link {
@@ -155,7 +161,7 @@ impl Links {
             }
             if dial {
                 peer.link = Link::Dialling;
-                out.push_back(Action::Dial(seat));
+                out.push_back(Action::Dial(seat, seats.address(seat)));
             }
             wanted
         });

@@ -11,8 +11,10 @@ use logstep_timing::{FALTERING, REDIAL, SECOND_OPINION};
 
 use super::{
     Admission, HostState, Intent, Seat,
-    message::{Author, Statement, Suspicion},
+    config::overlay,
+    message::{Statement, Suspicion},
     outsider::Past,
+    roll::Author,
     verdict::{ViewPlanner, ring},
 };
 use crate::view::{Exclusion, HostId, View};
@@ -45,6 +47,8 @@ pub(super) struct Member {
     joined: Duration,
     epoch_start: Duration,
     neighbours: Vec<Watched>,
+    /// The guests that it gossips with. The roster's own links join no two rosters.
+    bridges: Vec<Seat>,
     /// Hosts to which a node's link has timed out. They are pinged until they answer.
     doubted: BTreeMap<HostId, Watched>,
     /// Strikes against other hosts: from this epoch's broken links, and from those of the epochs just
@@ -89,7 +93,10 @@ impl Member {
         for neighbour in &neighbours {
             host_state.links.beat(neighbour.seat, host_state.now + host_state.timing.suspect_after);
         }
+        let seats = &host_state.seats;
+        let peers = overlay(index, view.hosts.len()).filter_map(|at| seats.of(&view.hosts[at]));
         Self {
+            bridges: peers.filter(|&seat| seats.is_guest(seat)).collect(),
             called_for: Duration::ZERO,
             first_in_line: 0,
             last_step: host_state.now,
@@ -206,6 +213,9 @@ impl Member {
         let keep_until = host_state.now + host_state.timing.suspect_after;
         for neighbour in self.neighbours.iter().filter(|_| beat) {
             host_state.links.beat(neighbour.seat, keep_until);
+        }
+        for &seat in self.bridges.iter().filter(|_| beat) {
+            host_state.links.ping(seat, keep_until);
         }
         for neighbour in &mut self.neighbours {
             let heard = Some(neighbour.last_heard(host_state)).filter(|&at| at > neighbour.since);
@@ -398,7 +408,7 @@ impl Member {
             }
         }
         for seat in host_state.links.refused() {
-            let address = host_state.config.roster.address(seat);
+            let address = host_state.seats.address(seat);
             let find = || view.hosts.iter().position(|host| host.address == address);
             let occupant = self.occupants.entry(seat).or_insert_with(find);
             suspicions.extend(occupant.map(|index| (index, Suspicion::Gone)));
@@ -418,7 +428,7 @@ impl Watched {
         let host = &view.hosts[index];
         Some(Self {
             index,
-            seat: host_state.config.roster.seat_of(host)?,
+            seat: host_state.seats.of(host)?,
             id: host.id,
             since: host_state.now,
             heard: None,

@@ -1,10 +1,10 @@
 //! What hosts tell each other.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Seat, bits::Bits};
+use super::bits::Bits;
 use crate::view::{Epoch, Exclusion, Host, HostId};
 
 /// From one host to another. It names its sender, so the receiver keeps no state for a link.
@@ -16,8 +16,11 @@ pub struct Message<O, E> {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Header {
-    pub fingerprint: u64,
-    pub seat: Seat,
+    /// The fingerprint of the sender's roster.
+    pub roster: u64,
+    /// See [`Config::job`](super::Config::job).
+    pub job: u64,
+    pub address: SocketAddr,
     pub id: HostId,
     /// The latest that the sender knows.
     pub epoch: Epoch,
@@ -48,6 +51,7 @@ pub(super) enum Body<O, E> {
 pub(super) struct Gossip {
     pub call: u32,
     pub members: Bits,
+    /// By seat, and so only for hosts with the sender's roster.
     pub applicants: Bits,
     pub renew: bool,
     pub stop: bool,
@@ -58,16 +62,12 @@ pub(super) struct Gossip {
 /// ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Notice {
-    pub author: Author,
+    /// The author's place in the view, unless it is an applicant.
+    pub member: Option<usize>,
     pub version: u32,
+    /// The last call that an applicant has answered while members did. They may have other rosters.
+    pub call: Option<u32>,
     pub says: Statement,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Author {
-    /// By its place in the view.
-    Member(usize),
-    Applicant(Seat),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

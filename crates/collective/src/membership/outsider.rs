@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, mem::take, time::Duration};
 
 use logstep_timing::{Backoff, FALTERING, FOR_EVER, LOOK_OFTEN, OVERDUE, ROUND};
 
-use super::{
-    HostState, Intent, Seat, Waiting,
-    message::{Author, Statement},
-};
+use super::{HostState, Intent, Seat, Waiting, message::Statement, roll::Author};
 use crate::view::{Epoch, Exclusion, Host, HostId, Trial, View};
 
 /// How many members are tested for refused connections before all are taken for dead. A wrong guess
@@ -265,8 +262,8 @@ impl Outsider {
     }
 
     fn reach_out(&mut self, host_state: &mut HostState, view: &View, beat: bool) {
-        let HostState { config, roll, links, timing, now, .. } = host_state;
-        let seat_of = |host: &Host| config.roster.seat_of(host).filter(|&seat| seat != config.seat);
+        let HostState { config, seats, roll, links, timing, now, .. } = host_state;
+        let seat_of = |host: &Host| seats.of(host).filter(|&seat| seat != config.seat);
         let lonely = roll.members().first().is_none() && *now > roll.last.of_members + timing.quiet;
         if lonely && self.sponsors.0 != roll.call() && !view.hosts.is_empty() {
             let draw = |n| config.host.id.0.wrapping_add(u64::from(roll.call()) * SPONSORS + n);

@@ -7,7 +7,8 @@ use super::{
     Roster, Seat, Waiting,
     bits::Bits,
     config::Timing,
-    message::{Author, Gossip, Notice, Statement, Suspicion},
+    message::{Gossip, Notice, Statement, Suspicion},
+    seats::Seats,
 };
 use crate::view::View;
 
@@ -31,6 +32,13 @@ pub(super) struct RollCall {
     fresh: Vec<Arc<Notice>>,
     changed: bool,
     pub last: LastNews,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Author {
+    /// By its place in the view.
+    Member(usize),
+    Applicant(Seat),
 }
 
 /// When each kind of news last came.
@@ -76,10 +84,18 @@ impl RollCall {
         }
     }
 
-    pub fn merge(&mut self, gossip: &Gossip, now: Duration) {
+    pub fn merge(
+        &mut self,
+        gossip: &Gossip,
+        is_same_roster: bool,
+        seats: &mut Seats,
+        now: Duration,
+    ) {
         for notice in &gossip.notices {
-            if self.notice(notice.author).is_none_or(|ours| ours.order() < notice.order()) {
-                self.file(Arc::clone(notice), now);
+            let applicant = || Author::Applicant(seats.give(notice.says.host.address));
+            let author = notice.member.map_or_else(applicant, Author::Member);
+            if self.notice(author).is_none_or(|ours| ours.order() < notice.order()) {
+                self.file(author, Arc::clone(notice), now);
             }
         }
         if gossip.call > self.call {
@@ -89,7 +105,7 @@ impl RollCall {
             if self.members.insert_all(&gossip.members) {
                 (self.last.of_members, self.changed) = (now, true);
             }
-            if self.applicants.insert_all(&gossip.applicants) {
+            if is_same_roster && self.applicants.insert_all(&gossip.applicants) {
                 (self.last.of_applicants, self.changed) = (now, true);
             }
         }
@@ -110,10 +126,15 @@ impl RollCall {
     /// Posts this host's notice, unless it already stands.
     pub fn post(&mut self, author: Author, says: Statement, now: Duration) {
         let standing = self.notice(author);
-        if standing.is_none_or(|notice| notice.says != says) {
+        let (member, call) = match author {
+            Author::Member(index) => (Some(index), None),
+            Author::Applicant(_) if self.has_able_member() => (None, Some(self.call)),
+            Author::Applicant(_) => (None, standing.and_then(|notice| notice.call)),
+        };
+        if standing.is_none_or(|notice| notice.says != says || notice.call != call) {
             // The standing notice may be that of an earlier host in this seat.
             let version = standing.map_or(0, |notice| notice.version.saturating_add(1));
-            self.file(Arc::new(Notice { author, version, says }), now);
+            self.file(author, Arc::new(Notice { member, version, call, says }), now);
         }
     }
 
@@ -203,19 +224,22 @@ impl RollCall {
         })
     }
 
-    /// The applicants that have answered this call and could do work, in the roster's order.
+    /// The applicants that have answered this call and could do work, in the order of their seats.
     pub fn able_applicants(&self) -> impl Iterator<Item = (Seat, &Statement)> {
-        let first = self.applicants.first().unwrap_or(self.roster_size);
-        (first..self.applications.len())
-            .filter(|&seat| self.applicants.contains(seat))
-            .filter_map(|seat| Some((Seat(seat as u32), &self.applications[seat].as_ref()?.says)))
+        (self.applications.iter().zip(0..))
+            .filter_map(|(notice, seat)| Some((Seat(seat), notice.as_ref()?)))
+            .filter(|(seat, it)| {
+                self.applicants.contains(seat.index()) || it.call == Some(self.call)
+            })
+            .map(|(seat, notice)| (seat, &notice.says))
             .filter(|(_, says)| !says.stalled && !says.host.nodes.is_empty() && !says.yields_launch)
     }
 
-    /// The applicants that leave the launch of the job to another.
+    /// The roster's applicants that leave the launch of the job to another.
     pub fn failed_launchers(&self) -> impl Iterator<Item = &Statement> {
         self.applications
             .iter()
+            .take(self.roster_size)
             .flatten()
             .map(|notice| &notice.says)
             .filter(|says| says.yields_launch)
@@ -257,11 +281,11 @@ impl RollCall {
         }
     }
 
-    fn file(&mut self, notice: Arc<Notice>, now: Duration) {
+    fn file(&mut self, author: Author, notice: Arc<Notice>, now: Duration) {
         if notice.says.accused.iter().any(|&(index, _)| index >= self.view_size) {
             return;
         }
-        match notice.author {
+        match author {
             Author::Member(index) if index < self.view_size => {
                 let is_early =
                     |says: &Statement| says.accused.iter().any(|a| a.1 >= Suspicion::Silent);
@@ -274,8 +298,9 @@ impl RollCall {
                 }
                 self.last.of_members = now;
             }
-            Author::Applicant(seat) if seat.index() < self.roster_size => {
-                self.applications.resize(self.roster_size, None);
+            Author::Applicant(seat) => {
+                let size = self.applications.len().max(self.roster_size).max(seat.index() + 1);
+                self.applications.resize(size, None);
                 self.applications[seat.index()] = Some(Arc::clone(&notice));
                 self.last.application = now;
                 self.last.first_ready = self.last.first_ready.or(notice.says.ready.then_some(now));

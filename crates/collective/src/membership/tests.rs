@@ -56,6 +56,7 @@ fn config_among(hosts: u16, seat: Seat) -> Config {
             nodes: Vec::new(),
         },
         roster: Arc::new(Roster::new(addresses, 0)),
+        job: 0,
         seat,
         suspect_after: Duration::from_secs(10),
         start_wait: None,

@@ -9,7 +9,8 @@ use logstep_timing::OVERDUE;
 
 use super::{
     Admission, HostState,
-    message::{Author, Statement, Suspicion},
+    message::{Statement, Suspicion},
+    roll::Author,
 };
 use crate::view::{Exclusion, Host, Trial, View};
 
@@ -67,7 +68,7 @@ fn unfit_members<'a>(
 
 /// Whether another host listens at a member's address, which proves the member dead.
 fn is_replaced(host_state: &HostState, view: &View, index: usize) -> bool {
-    let seat = host_state.config.roster.seat_of(&view.hosts[index]);
+    let seat = host_state.seats.of(&view.hosts[index]);
     seat.is_some_and(|seat| host_state.roll.statement(Author::Applicant(seat)).is_some())
 }
 

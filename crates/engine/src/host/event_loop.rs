@@ -162,8 +162,8 @@ impl EventLoop {
             unrecorded: None,
             fitness: Fitness::new((address, mounts), witness, sender.clone(), console.clone()),
             storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
-            namesakes: Namesakes::new(Arc::clone(&roster), launched_before.is_some()),
-            peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
+            namesakes: Namesakes::new(roster, launched_before.is_some()),
+            peers: Peers::start(endpoint.clone(), id, patience, sender.clone()),
             nodes: Nodes::start(
                 &placement,
                 node_config,
@@ -682,7 +682,7 @@ impl EventLoop {
 
     fn act(&mut self, action: Action<LoggedEpoch, Ending>) -> Result<Flow> {
         match action {
-            Action::Dial(seat) => self.peers.dial(seat),
+            Action::Dial(seat, address) => self.peers.dial(seat, address),
             Action::HangUp(seat) => self.peers.hang_up(seat),
             Action::Send(seat, message) => self.peers.send(seat, &message),
             Action::Knock(hosts) => self.peers.knock(hosts),

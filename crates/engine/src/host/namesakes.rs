@@ -30,7 +30,7 @@ impl Namesakes {
     }
 
     pub fn handle_namesake(&mut self, seat: Seat) {
-        self.others.insert(seat);
+        self.others.extend((seat.index() < self.roster.size()).then_some(seat));
     }
 
     /// Fails if a view of so many `hosts` may be working in a `state` folder that is not the shared one.

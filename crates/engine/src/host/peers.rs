@@ -1,9 +1,9 @@
 //! Membership's links to other hosts. They carry nothing else, so they never queue behind data.
 
-use std::{collections::HashMap, io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::HashMap, io::ErrorKind, net::SocketAddr, time::Duration};
 
 use logstep_collective::{
-    membership::{LinkEvent, Message, Reply, Roster, Seat},
+    membership::{LinkEvent, Message, Reply, Seat},
     view::{Epoch, Host, HostId},
 };
 use logstep_io::{
@@ -28,7 +28,6 @@ const MAX_QUEUED: usize = 1024;
 
 pub(super) struct Peers {
     dialer: Dialer,
-    roster: Arc<Roster>,
     links: HashMap<Seat, Outgoing>,
     dials: u64,
     tasks: JoinSet<()>,
@@ -50,22 +49,16 @@ struct Dialer {
 }
 
 impl Peers {
-    pub fn start(
-        endpoint: Endpoint,
-        me: HostId,
-        roster: Arc<Roster>,
-        suspect_after: Duration,
-        events: Events,
-    ) -> Self {
+    pub fn start(endpoint: Endpoint, me: HostId, suspect_after: Duration, events: Events) -> Self {
         task::spawn(answer(endpoint.clone(), events.clone()));
         let dialer = Dialer { endpoint, me, patience: suspect_after.max(KNOCK) };
-        Self { dialer, roster, links: HashMap::new(), dials: 0, tasks: JoinSet::new(), events }
+        Self { dialer, links: HashMap::new(), dials: 0, tasks: JoinSet::new(), events }
     }
 
-    pub fn dial(&mut self, seat: Seat) {
+    pub fn dial(&mut self, seat: Seat, address: SocketAddr) {
         while self.tasks.try_join_next().is_some() {}
         self.dials += 1;
-        let (id, address) = (LinkId(seat, self.dials), self.roster.address(seat));
+        let id = LinkId(seat, self.dials);
         let (queue, messages) = mpsc::channel(MAX_QUEUED);
         let (dialer, events) = (self.dialer.clone(), self.events.clone());
         let task = self.tasks.spawn(async move {

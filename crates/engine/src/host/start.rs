@@ -199,11 +199,6 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         if log_status.ending == Some(Ending::Complete) {
             return Ok(None);
         }
-        let host = placement.host_name();
-        process::print_line(&format!(
-            "logstep: warning: the job has started without {host}, which came too late and only \
-             stands by. A longer --start-wait would wait for it"
-        ));
     }
     log_client.learn_names(&placement);
     // The state folder exists by now, and is the one whose secret this host has.
@@ -382,7 +377,10 @@ fn configure(
     };
     // Nodes that disagreed on the radix would route past each other.
     let fingerprint = xxh3_64(format!("{addresses:?} {}", options.radix).as_bytes());
+    // A copy of the state folder has the same secret, and its log names the same hosts.
+    let job = xxh3_64(format!("{:?} {}", workload.state(), options.radix).as_bytes());
     Config {
+        job,
         roster: Arc::new(Roster::new(addresses, fingerprint)),
         seat: Seat(placement.index as u32),
         host,

@@ -17,7 +17,7 @@ use logstep_timing::{EPOCH_COST, ROUND};
 const CROWDED: u8 = 40;
 
 /// About this many waves should fit in the mean time between two losses of a host.
-const WAVES_A_LOSS: u32 = 3;
+const WAVES_A_LOSS: u32 = 4;
 
 /// The same for slices of a save, whose fixed costs are smaller.
 const SLICES_A_LOSS: u32 = 10;
@@ -155,6 +155,11 @@ impl Pacing {
         self.is_behind || fullest >= CROWDED || since_the_last >= self.period(now)
     }
 
+    /// Whether tasks that have `waited` so long would have been reduced by now, if no hosts were lost.
+    pub fn is_overdue(&self, waited: Option<Duration>) -> bool {
+        waited.is_some_and(|waited| waited > self.save_every / 3)
+    }
+
     /// Gives how much each node is to write in a slice that starts now, among nodes that can each reduce
     /// `inbox_bytes`. One that `is_hurried` is for hosts that may be killed at any moment.
     pub fn start_slice(&mut self, is_hurried: bool, inbox_bytes: u64, now: Duration) -> u64 {
@@ -212,9 +217,12 @@ impl Timing {
         self.add(bytes / 2, lasted, true);
     }
 
-    /// How many bytes should take this long, if any have been timed.
+    /// How many bytes should take about this long, if any have been timed. Work that ended in time is
+    /// at least doubled, since it may have been mostly fixed costs.
     fn bytes_in(self, time: Duration) -> Option<u64> {
-        (self.bytes > 0).then(|| (self.bytes as f64 * time.div_duration_f64(self.took)) as u64)
+        let ratio = time.div_duration_f64(self.took);
+        let factor = if ratio > 1.0 { ratio.max(2.0) } else { ratio };
+        (self.bytes > 0).then_some((self.bytes as f64 * factor) as u64)
     }
 }
 
@@ -275,8 +283,8 @@ mod tests {
         let mut pacing = after_two_losses(Timings::default());
         pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
         let pacing = after_two_losses(pacing.retire(None, seconds(2)));
-        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(5000)));
-        let pacing = after_two_losses(pacing.retire(Some(load), seconds(20)));
+        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(3750)));
+        let pacing = after_two_losses(pacing.retire(Some(load), seconds(15)));
         assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(250)));
     }
 

@@ -46,6 +46,7 @@ test-file-systems:
 simulate:
 	cargo run --locked -p logstep-sim -- seeds 100000
 	cargo run --locked -p logstep-sim -- seeds 20000 --first 500000000000
+	cargo run --locked -p logstep-sim -- seeds 1000 --first 400000000000
 	cargo run --locked -p logstep-membership-sim -- seeds 10000
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-cram --test reading

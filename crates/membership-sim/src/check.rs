@@ -123,7 +123,7 @@ fn read_from(server: Server, first: u64) -> Result<Vec<Record>> {
     let mut reading = pin!(async {
         let mut records = Vec::new();
         while let Some(bytes) = log.read(first + records.len() as u64).await? {
-            records.push(postcard::from_bytes(&bytes)?);
+            records.push(logstep_protocol::stored::decode(&bytes)?);
         }
         Ok(records)
     });

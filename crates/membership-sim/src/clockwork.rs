@@ -155,7 +155,7 @@ impl Shift {
 
     fn commit(mut self, world: &mut World<Clockwork>, log: Rc<Protocol<Mount>>, record: Record) {
         let (pid, position) = (self.pid, self.log_len);
-        let bytes = postcard::to_stdvec(&record).expect("it is plain data");
+        let bytes = logstep_protocol::stored::encode(&record).expect("it is plain data");
         let append = async move {
             loop {
                 if let Ok(appended) = log.append(position, &bytes).await {

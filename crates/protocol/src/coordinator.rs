@@ -463,7 +463,9 @@ impl Coordinator {
         let is_spared = self.is_relief_due()
             && !self.ledger.shape().is_last(Stage::FIRST)
             && self.pacing.has_just_started_a_wave(now);
-        let is_due = !is_spared && self.saves.is_due(scheduler.longest_wait(now));
+        let (waited, hosts) = (scheduler.longest_wait(now), self.members.hosts().len());
+        let is_due =
+            !is_spared && (self.saves.has_more() || self.pacing.is_save_due(waited, hosts, now));
         let is_needed = self.activity.needs_saved(held) || self.health.wants_a_save(now);
         // A wave that waits for its save keeps hosts from joining, so the save must not wait for those.
         let is_wanted = (is_due || is_needed) && (self.is_busy() || !self.is_epoch_near());

@@ -36,7 +36,8 @@ pub struct Cluster {
 impl Cluster {
     /// A cluster from machine `first` on. Its nodes have little memory, so that small jobs spill.
     pub fn draw(job: &Spec, first: MachineId, suspect_after: Duration) -> Self {
-        let machines = first..first + chance::among([1, 2, 2, 3, 3, 3, 4, MAX_HOSTS]);
+        let least = if job.is_long() && first == 0 { 4 } else { 1 };
+        let machines = first..first + chance::among([1, 2, 2, 3, 3, 3, 4, MAX_HOSTS]).max(least);
         for machine in machines.clone() {
             let clock_skew = chance::up_to(2 * Health::MAX_SKEW);
             machines::change(machine, |health| health.clock_skew = clock_skew);

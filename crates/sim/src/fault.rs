@@ -3,6 +3,7 @@
 mod effects;
 mod files;
 pub mod schedule;
+pub mod stream;
 
 use std::{cell::RefCell, time::Duration};
 
@@ -115,6 +116,10 @@ pub fn struck() -> Vec<(Fault, MachineId)> {
     STRUCK.with_borrow(Vec::clone)
 }
 
+fn note_struck(fault: Fault, machine: MachineId) {
+    STRUCK.with_borrow_mut(|struck| struck.push((fault, machine)));
+}
+
 /// Forgets the faults so far, which have all ended.
 pub fn forget_the_past() {
     STRUCK.take();
@@ -140,7 +145,7 @@ impl Fault {
         let term = self.draw_term(machine);
         note!(Events, "FAULT {self:?} of process {victim} on machine {machine}, {term:.3?}");
         trace::count(&format!("fault: {self:?}"), 1);
-        STRUCK.with_borrow_mut(|struck| struck.push((self, machine)));
+        note_struck(self, machine);
         site(|site| site.last_fault = executor::now());
         self.grant_excuses(machine, term);
         excuse_an_unconfirmed_discard();

@@ -129,6 +129,7 @@ impl Job for Spec {
     ) -> Result<()> {
         attempts::work(Call::Reduce, self.reduce_time, cx)?;
         while let Some((key, items)) = self.next_key(pairs)? {
+            self.ponder(&items, cx)?;
             if let Some((name, line)) = self.appended(stage.0, key, &items) {
                 cx.append_output(&name, line.as_bytes())?;
             }
@@ -142,6 +143,7 @@ impl Job for Spec {
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let mut keys = 0u64;
         while let Some((key, items)) = self.next_key(pairs)? {
+            self.ponder(&items, cx)?;
             out.write_all(spec::line(key, &items).as_bytes())?;
             if let Some((name, text)) = self.named_output(key, &items) {
                 let mut file = cx.create_output(&name)?;
@@ -172,6 +174,15 @@ impl Job for Spec {
 impl Spec {
     fn emit(&self, key: u64, order: u64, item: Item, out: &mut dyn Emit) -> Result<()> {
         out.emit_ordered(&self.encode_key(key), order, &self.encode(item))
+    }
+
+    /// Takes a reducer's time for one key.
+    fn ponder(&self, items: &[Item], cx: &Context) -> Result<()> {
+        if !self.value_time.is_zero() {
+            logstep_io::thread::sleep(self.value_time * items.len() as u32);
+            cx.check_wanted()?;
+        }
+        Ok(())
     }
 
     fn next_key(&self, pairs: &mut Pairs) -> Result<Option<(u64, Vec<Item>)>> {

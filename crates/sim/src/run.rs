@@ -5,7 +5,7 @@
 //!
 //! In some seeds the user then edits the job, and does all that again with `--overwrite`.
 
-use std::{mem, process::ExitCode, rc::Rc, time::Duration};
+use std::{mem, ops::Range, process::ExitCode, rc::Rc, time::Duration};
 
 use anyhow::Context;
 use logstep_engine::internals::CommitLog;
@@ -54,12 +54,15 @@ const FIRST_WITHOUT_MOUNTS: u64 = 1_000_000_000_000;
 /// From this seed on, it is most of the hosts.
 const FIRST_WITH_MOST_BLIND: u64 = 2 * FIRST_WITHOUT_MOUNTS;
 
+/// These seeds have a long job, and a [stream](fault::stream) of faults that lasts as long.
+const STREAMS: Range<u64> = 400_000_000_000..500_000_000_000;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64) -> ! {
     chance::seed(seed);
     fake::install();
     verdict::watch_for_panics();
-    let mut job = Spec::draw();
+    let mut job = if STREAMS.contains(&seed) { Spec::draw_long() } else { Spec::draw() };
     if (FIRST_WITH_NAMED_GROUPS..FIRST_WITHOUT_MOUNTS).contains(&seed) {
         (job.names_groups, job.has_sources, job.stages) = (true, true, 3);
     }
@@ -70,6 +73,8 @@ pub fn seed(seed: u64) -> ! {
         fault::hide_inputs_from_most()
     } else if job.has_more_inputs {
         fault::leave_out_mounts()
+    } else if STREAMS.contains(&seed) {
+        fault::stream::begin()
     } else {
         schedule::draw()
     }
@@ -81,7 +86,7 @@ pub fn seed(seed: u64) -> ! {
         schedule::observe(event);
     });
     see_through(&job);
-    let is_edited = seed % EDITED == EDITED - 1 && seed < FIRST_WITHOUT_MOUNTS;
+    let is_edited = seed % EDITED == EDITED - 1 && seed < STREAMS.start;
     if is_edited && checker(|it| it.is_committed() && !it.output_is_taken) {
         see_through(&edit(job));
     }

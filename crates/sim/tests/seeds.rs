@@ -60,6 +60,11 @@ fn no_output_lacks_the_inputs_that_most_hosts_do() {
 }
 
 #[test]
+fn saved_work_keeps_growing_under_a_stream_of_faults() {
+    assert!(simulate("seeds 40 --first 400000000000").contains("faults in streams"));
+}
+
+#[test]
 fn a_seed_replays_identically() {
     simulate("seeds 100 --twice");
 }

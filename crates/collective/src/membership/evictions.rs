@@ -3,7 +3,10 @@
 //! A dropped host rejoins with the next epoch, and each loss costs the wave that is under way. So one
 //! that keeps being dropped is excluded instead, and then stays out for ever longer.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use logstep_timing::{FORGIVEN, OVERDUE};
 
@@ -60,9 +63,20 @@ impl Evictions {
             .any(|it| !seen.insert(it.host) && is_outside(it.host) && seen.contains(&host.id))
     }
 
-    /// The exclusion of a host that is about to be dropped, if that has happened too often.
-    pub fn exclusion(&self, host: &Host, now: Duration) -> Option<Exclusion> {
-        (self.count(host, now) >= TOLERATED).then(|| Exclusion {
+    /// The exclusion of a host that is about to be dropped, if that has happened too often. Where
+    /// most hosts of the `view` keep being dropped, it must stand out among them.
+    pub fn exclusion(&self, host: &Host, view: &View, now: Duration) -> Option<Exclusion> {
+        let usual = || {
+            let mut counts = BTreeMap::<_, usize>::new();
+            self.recent(now).for_each(|it| *counts.entry(it.host).or_default() += 1);
+            let others = view.hosts.iter().filter(|other| other.id != host.id);
+            let mut counts: Vec<_> =
+                others.map(|it| counts.get(&it.id).copied().unwrap_or(0)).collect();
+            counts.sort_unstable();
+            counts.get(counts.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        };
+        let count = self.count(host, now);
+        (count >= TOLERATED && count >= TOLERATED + 2 * usual()).then(|| Exclusion {
             address: host.address,
             mounts: host.mounts,
             reason: "its link keeps failing, or it keeps being paused".into(),

@@ -180,7 +180,7 @@ impl<'a> ViewPlanner<'a> {
             let has_errors = probe.has_errors(*now) || says.is_some_and(|says| says.has_errors);
             if has_errors && (is_stalled || is_passed_over) {
                 // A server in trouble fails calls at random, but not all of one host's and none of another's.
-                let is_relapse = evictions.exclusion(host, *now).is_some();
+                let is_relapse = evictions.exclusion(host, self.view, *now).is_some();
                 let is_its_own = !probe.has_errors(*now) && (is_lasting || is_relapse);
                 return is_its_own
                     .then(|| for_storage("keeps failing, unlike that of other hosts"));
@@ -195,7 +195,9 @@ impl<'a> ViewPlanner<'a> {
             let has_third = self.view.hosts.len() + self.view.excluded.len() > 2
                 || evictions.takes_turns_with_another(host, self.view, *now);
             let is_its_own = has_third || evictions.keeps_being_paused(host, *now);
-            evictions.exclusion(host, *now).filter(|_| is_its_own && !self.is_dead(index))
+            evictions
+                .exclusion(host, self.view, *now)
+                .filter(|_| is_its_own && !self.is_dead(index))
         };
         let new = (0..self.view.hosts.len()).filter(leaves).filter_map(exclusion);
         let all = self

@@ -163,23 +163,24 @@ pub fn remove_all(pinned @ Pinned { folders, .. }: &Pinned, last: Epoch) {
 /// Empties one of the job's folders, and removes it. Gives false if another pass may find more.
 fn clear(pinned: &Pinned, root: &Path, last: Epoch) -> bool {
     let entries = leftovers(root, |name| is_made_by(name, last));
-    let contents = Vec::from_iter(entries.iter().map(|entry| leftovers(entry, |_| true)));
+    let contents = parallel::map(&entries, |entry| leftovers(entry, |_| true));
     if !pinned.owns_entries_of(root) {
         return true;
     }
+    let mut work = Vec::new();
     for (entry, content) in entries.iter().zip(contents) {
         match entry.extension().is_some_and(|it| it == "staging" || it == WITHDRAWN) {
             true => delete_output_files(&content),
-            false => delete_all(&content),
+            false => work.extend(content),
         }
     }
-    for entry in entries {
-        // A later job may have begun to fill an epoch's folder.
-        match pinned.is_hidden_folder(root) && entry.extension().is_none() {
-            true => _ = fs::remove_dir(entry),
-            false => delete_all(&[entry]),
-        }
-    }
+    // All at once, since a job may have had thousands of epochs.
+    delete_all(&work);
+    // A later job may have begun to fill an epoch's folder.
+    let is_shared = |entry: &PathBuf| pinned.is_hidden_folder(root) && entry.extension().is_none();
+    let (shared, own): (Vec<_>, Vec<_>) = entries.into_iter().partition(is_shared);
+    parallel::map(&shared, |entry| _ = fs::remove_dir(entry));
+    delete_all(&own);
     match &leftovers(root, |name| name != MARKER)[..] {
         [] => !remove_empty(pinned, root, last)
             .is_err_and(|it| it.kind() == ErrorKind::DirectoryNotEmpty),

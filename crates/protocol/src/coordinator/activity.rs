@@ -228,7 +228,7 @@ impl Coordinator {
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let wave = wave.limited_to(self.pacing.limit(stage, now));
-            self.pacing.handle_wave_start(now);
+            self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if is_map_over && let Some(failure) = self.health.fatal(&self.members, true) {
             self.stop(Halt::Failed(failure), now);

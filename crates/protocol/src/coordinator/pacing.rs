@@ -66,8 +66,10 @@ struct Timing {
 pub struct Pacing {
     save_every: Duration,
     losses: Option<RecentLosses>,
-    /// When this epoch's last wave started.
+    /// When this epoch's last wave of the first stage started.
     last_wave: Option<Duration>,
+    /// The same for any stage.
+    wave_start: Duration,
     /// Whether it has left work for the next.
     is_behind: bool,
     /// When the slice that is under way began, and what each node may write in it.
@@ -115,12 +117,20 @@ impl Losses {
 
 impl Pacing {
     pub fn new(save_every: Duration, losses: Option<RecentLosses>, times: Timings) -> Self {
-        Self { save_every, losses, last_wave: None, is_behind: false, slice: None, times }
+        Self {
+            save_every,
+            losses,
+            last_wave: None,
+            wave_start: Duration::ZERO,
+            is_behind: false,
+            slice: None,
+            times,
+        }
     }
 
     /// Ends the epoch, and with it any slice, and any wave that is `under_way`.
     pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> Timings {
-        let lasted = now.saturating_sub(self.last_wave.unwrap_or_default());
+        let lasted = now.saturating_sub(self.wave_start);
         let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
         if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
             self.times.waves.entry(stage).or_default().add_unfinished(bytes, lasted);
@@ -131,8 +141,11 @@ impl Pacing {
         self.times
     }
 
-    pub fn handle_wave_start(&mut self, now: Duration) {
-        self.last_wave = Some(now);
+    pub fn handle_wave_start(&mut self, stage: Stage, now: Duration) {
+        self.wave_start = now;
+        if stage == Stage::FIRST {
+            self.last_wave = Some(now);
+        }
     }
 
     pub fn has_just_started_a_wave(&self, now: Duration) -> bool {
@@ -141,7 +154,7 @@ impl Pacing {
 
     /// Takes a wave that has ended, and how long its planning took.
     pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
-        let took = now - self.last_wave.unwrap_or_default();
+        let took = now - self.wave_start;
         self.times.waves.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
         (self.times.planning, self.is_behind) = (planning, load.is_limited);
     }
@@ -153,6 +166,13 @@ impl Pacing {
         let since_the_last =
             self.last_wave.map_or(now.max(waited.unwrap_or_default()), |start| now - start);
         self.is_behind || fullest >= CROWDED || since_the_last >= self.period(now)
+    }
+
+    /// Whether a save is due, if the oldest unsaved task has `waited` so long. Where few `hosts` are lost
+    /// often, most would be lost before `--save-every` is over, so it is due after half their mean life.
+    pub fn is_save_due(&self, waited: Option<Duration>, hosts: usize, now: Duration) -> bool {
+        let half_life = self.share_of_a_gap(2, now).map(|it| it.saturating_mul(hosts as u32));
+        waited >= Some(self.save_every.min(half_life.unwrap_or(Duration::MAX)))
     }
 
     /// Whether tasks that have `waited` so long would have been reduced by now, if no hosts were lost.
@@ -271,7 +291,7 @@ mod tests {
             assert_eq!(pacing.slice_time(Duration::ZERO), seconds(slice));
         }
         let mut pacing = after_two_losses(Timings::default());
-        pacing.handle_wave_start(seconds(3600 - 14));
+        pacing.handle_wave_start(STAGE, seconds(3600 - 14));
         assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
         losses.handle_exclusions(&[host].into());
         assert!(losses.recent(seconds(130)).is_none());

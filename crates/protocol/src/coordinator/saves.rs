@@ -90,11 +90,6 @@ impl Saves {
         }
     }
 
-    /// Whether one is due, if the oldest unsaved task has `waited` so long.
-    pub fn is_due(&self, waited: Option<Duration>) -> bool {
-        self.has_more() || waited.is_some_and(|waited| waited >= self.every)
-    }
-
     pub fn start(&mut self, id: WriteId, sequence: u64, tasks: RangeSet, is_for_leavers: bool) {
         assert!(!self.is_under_way(), "two saves at once");
         self.state = State::UnderWay(Save {

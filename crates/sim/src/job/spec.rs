@@ -41,6 +41,8 @@ pub struct Spec {
     pub shared_bytes: u64,
     pub task_time: Duration,
     pub reduce_time: Duration,
+    /// What each value adds to that.
+    pub value_time: Duration,
     /// A task that emits a pair which no node has room for.
     pub oversized_task: Option<u64>,
     has_large_pairs: bool,
@@ -99,6 +101,7 @@ impl Spec {
             shared_bytes: chance::among([0, 0, 4 << 10, 4 << 10, 4 << 10, 600 << 10]),
             task_time: Duration::from_millis(chance::among([2, 50, 300, 1000])),
             reduce_time: Duration::from_millis(chance::among([0, 0, 30, 500])),
+            value_time: Duration::ZERO,
             oversized_task: (tasks > 0 && chance::one_in(200))
                 .then(|| chance::number(0..=tasks - 1)),
             has_large_pairs,
@@ -128,6 +131,31 @@ impl Spec {
         } else {
             usual
         }
+    }
+
+    /// A job that outlasts many faults, and whose stages each take longer than the time between two.
+    pub fn draw_long() -> Self {
+        let tasks = 120;
+        Self {
+            tasks,
+            groups: (0..tasks).step_by(chance::among([6, 40, 120])).collect(),
+            task_time: Duration::from_secs(2),
+            reduce_time: Duration::ZERO,
+            value_time: Duration::from_millis(200),
+            oversized_task: None,
+            has_large_pairs: false,
+            named_outputs: None,
+            pairs_a_task: 6,
+            keys: 1000,
+            hot_percent: 0,
+            value_bytes: 2000,
+            ..Self::draw()
+        }
+    }
+
+    /// Whether [`Self::draw_long`] has drawn it.
+    pub fn is_long(&self) -> bool {
+        !self.value_time.is_zero()
     }
 
     /// Whether its output has over a thousand files.

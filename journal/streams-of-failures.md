@@ -1,0 +1,60 @@
+# Streams of failures
+
+Code: `pacing.rs`, `saves.rs` and `activity.rs` in `protocol/src/coordinator`, `verdict.rs` and `haste.rs` in `collective/src/membership`, and `engine/src/output/begun.rs`.
+
+## The problem
+
+At 74314151 one failure cost a second or two, but a steady stream of them stopped a job. Each part of the design waited for a calm that never came:
+
+- A save was all or nothing, and any new epoch began it again. With a kill every 20 s, one patient's 0.65 GB of reads caused 3.3 GB of writes, and nothing was saved.
+- A verdict waited until no member was in doubt. While one host after another fell silent, none was dropped and no wave ended.
+- SIGTERM to one host, as from a reboot, stopped them all.
+
+The rule now is that **whatever a loss destroys is kept much shorter than the time between losses.** The leader knows that time from its last four epochs.
+
+## Leaving
+
+A host that gets SIGTERM takes no more tasks, saves what it holds in slices of about a second, and exits with 75. The others go on. Slurm signals all hosts at once, and then
+nobody is left to go on, so the launch ends with all work saved, as before. [An open roster](open-roster.md) has the case of the last to leave.
+
+## Saves in slices
+
+| Option | What came of it |
+| --- | --- |
+| Each node sizes its own slice by its own rate of writing | Built, and dropped. A node's rate depends on its place in its host's queue, and a floor that suited one job livelocked another. |
+| **The leader sizes all slices, by how long the last took** | Kept. A slice is to last a tenth of the gap between losses. One that is cut off counts as half done, so sizes fall until one ends. |
+| Saves as spills that a node owns, which outlive epochs | Not built. It would save the one slice that a loss now destroys, a tenth of the gap, and needs a second way for files to become part of the job. |
+
+So a new epoch keeps what is *committed*, not all that is synced.
+
+## Short waves
+
+A wave of any stage is to last a quarter of the gap. 74314151 limited only the first stage, so a long second stage never ended under a kill every 5 s.
+Short waves alone were not enough either. Maps went on at full speed, took the cores, and made ripe groups wait until `--save-every` had them saved, only to be reduced a moment later.
+So maps are held while the waves are behind.
+
+The other way is a reduce that outlives its epoch, so that a loss costs only the lost host's range. **It is neither built nor measured.** It should win where waves cannot be short:
+on thousands of hosts, whose waves have large fixed costs, and in a job with a few huge keys.
+
+## Verdicts with a deadline
+
+A roll call now ends on time. It drops those that are surely silent, and carries the doubtful into the next view, where their silence goes on counting.
+After two confirmed silences in a row, hosts are also suspected sooner. One silence is not enough: that dropped hosts which were only starved of cores.
+The shorter wait grows again with each gap that turns out to be harmless.
+
+## Joining the output
+
+A file that several hosts join used to start from nothing when one of them was lost, so one large CRAM file never got finished. An epoch now takes over the file that the last began,
+and keeps the stretches that are synced. What is left of the problem is in [its page](bugs/large-outputs-02-assembly-restarts-from-zero.md).
+
+## What the simulator's streams found
+
+Seeds from 500,000,000,000 on have a long job, with kills, pauses, departures and late joiners throughout, and check that saved work keeps growing. They found three things that no single fault shows:
+
+- In a small cluster each host was lost before `--save-every` was over. A save is now due after half a host's mean life.
+- Pauses that hit all hosts in turn had each of them excluded. A host is now compared with the median.
+- The last clean-up removed files one at a time, which on slow storage stalled the end of the job.
+
+## Figures
+
+FIGURES

@@ -26,16 +26,6 @@ def hosts_up(events, since, until):
     return {it["host"] for it in commands if it["t"] < since and it["command"] not in gone}
 
 
-def job_was_stopped(events, signals):
-    """Whether these signals stop every host: SIGINT does, and SIGTERM to the last members."""
-    if any(signal["name"] == "INT" for signal in signals):
-        return True
-    leavers = {it for signal in signals if signal["name"] == "TERM" for it in signal["commands"]}
-    lines = (line["text"] for line in select(events, "stderr"))
-    epochs = filter(None, (re.search(r"epoch \d+: \d+ nodes? on (\d+) host", it) for it in lines))
-    return any(int(epoch[1]) <= len(leavers) for epoch in epochs)
-
-
 def hosts_struck(events, absence):
     """The hosts that one fault paused, sickened, took the mount from or cut off from the rest."""
     cuts = [it for it in select(events, "network") if absence["since"] <= it["t"] < absence["t"]]

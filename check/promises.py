@@ -101,7 +101,7 @@ def honest_exits(events):
         if status == 0:
             excused = end["output"]
         elif status == 75:
-            excused = "TERM" in sent or excuses.job_was_stopped(events, signals)
+            excused = "TERM" in sent or any(signal["name"] == "INT" for signal in signals)
         elif status == -9:
             excused = "KILL" in sent
         elif status < 0:

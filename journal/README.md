@@ -20,6 +20,8 @@ a MooseFS file server on one machine.
 - [Loading shared files](allgather.md): three ways to bring a file to every host in one read.
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
 - [Going on while a host is silent](silent-hosts.md): ticks that wait for nobody, and a reserve of tasks.
+- [Streams of failures](streams-of-failures.md): leaving, verdicts with a deadline, and work that ratchets.
+- [An open roster](open-roster.md): hosts that join from another allocation.
 - [Cells, and what a lost host destroys](cells.md): waves side by side, reduces that outlived an epoch, and why both went.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.
 - [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.

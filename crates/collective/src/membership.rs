@@ -71,8 +71,8 @@ pub struct Membership<O, E> {
     host_state: HostState,
     role: Role,
     opening: Option<O>,
-    /// An epoch that had already ended when this host started. Its ending belongs to an earlier
-    /// launch, and must not make this host exit.
+    /// An epoch that had already ended when this host started, or that its members have deserted. Its
+    /// ending belongs to an earlier launch, and must not make this host exit.
     ended_before_start: Option<Epoch>,
     log_requests: LogRequests,
     /// Why this host could not launch the job. It ends with that if no other host can either.
@@ -592,8 +592,18 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     }
 
     fn end_epoch(&mut self, epoch: Epoch, ending: E) {
-        if epoch >= self.epoch() && Some(epoch) > self.ended_before_start {
-            self.end(Body::Ended { epoch, ending: ending.clone() }, ending);
+        let latest = self.epoch();
+        if epoch < latest || Some(epoch) <= self.ended_before_start {
+            return;
+        }
+        match &mut self.role {
+            // It has yet to learn of the epoch that has left it out.
+            _ if ending.spares_outsiders() && epoch > latest => self.log_requests.look_now = true,
+            Role::Outsider(outsider) if ending.spares_outsiders() => {
+                self.ended_before_start = Some(epoch);
+                outsider.handle_earlier_end();
+            }
+            _ => self.end(Body::Ended { epoch, ending: ending.clone() }, ending),
         }
     }
 

@@ -168,7 +168,7 @@ fn run_to_end(main: impl Future<Output = Result<Ending>>) -> ExitCode {
 fn exit_status(ending: Ending) -> ExitCode {
     match ending {
         Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
-        Ending::Halted(Halt::Stopped) => ExitCode::from(STOPPED),
+        Ending::Halted(Halt::Stopped | Halt::Deserted) => ExitCode::from(STOPPED),
         Ending::Halted(halt) => {
             process::print_line(&format!("logstep: {}", halt.cause().unwrap_or_default()));
             ExitCode::FAILURE

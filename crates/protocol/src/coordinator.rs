@@ -201,7 +201,7 @@ impl Coordinator {
 
     /// Takes the sum of the reports that have come in time.
     pub fn handle_report(&mut self, report: Report, now: Duration) {
-        let asks_to_stop = report.asks_to_stop(self.members.nodes());
+        let requested_halt = report.requested_halt(self.members.nodes());
         let has_one_that_stays = report.has_one_that_stays(self.members.nodes());
         let Report { claims, seen, silent, save, saving, step, listed, fullest, leavers, .. } =
             report;
@@ -245,8 +245,7 @@ impl Coordinator {
         // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
         // stopped and not as failed.
         let failure = || report.failure.or_else(|| self.health.fatal(&self.members, false));
-        if let Some(halt) = asks_to_stop
-            .then_some(Halt::Stopped)
+        if let Some(halt) = requested_halt
             .or(unlisted.err())
             .or_else(|| self.health.host_status.objection.clone())
             .or_else(|| failure().map(Halt::Failed))
@@ -488,7 +487,7 @@ impl Coordinator {
             (Saved::Nothing, _) => {}
             // The next epoch will save again.
             (Saved::Failed(_), Course::ToTheOutput) if self.health.is_renewing() => {}
-            (Saved::Failed(_), Course::Stopping { halt, .. }) if *halt != Halt::Stopped => {
+            (Saved::Failed(_), Course::Stopping { halt, .. }) if halt.cause().is_some() => {
                 self.halt(halt.clone());
             }
             (Saved::Failed(_), Course::Stopping { .. })
@@ -502,10 +501,17 @@ impl Coordinator {
         }
     }
 
-    /// Has the launch end once its finished work is saved. The first cause stands.
+    /// Has the launch end once its finished work is saved. The first cause stands, unless it would
+    /// let other hosts go on with a job that the user has stopped since.
     fn stop(&mut self, halt: Halt, now: Duration) {
-        if !self.is_stopping() {
-            self.course = Course::Stopping { halt, deadline: now + CANCELLATION };
+        match &mut self.course {
+            Course::ToTheOutput => {
+                self.course = Course::Stopping { halt, deadline: now + CANCELLATION }
+            }
+            Course::Stopping { halt: first @ Halt::Deserted, .. } if halt == Halt::Stopped => {
+                *first = halt
+            }
+            Course::Stopping { .. } => {}
         }
     }
 

@@ -316,7 +316,7 @@ impl Checker {
                 self.check_output_is_unchanged();
                 self.check_output_shows_on(machine);
             }
-            (STOPPED, _) if leaving::explains_stop(pid) || excuses::allow_stop() => {
+            (STOPPED, _) if leaving::is_leaver(pid) || excuses::allow_stop() => {
                 trace::count("commands that stopped", 1)
             }
             (1, Some(cause))

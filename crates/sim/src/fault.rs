@@ -301,7 +301,7 @@ fn turn_off(machine: MachineId) {
     processes::on(machine).into_iter().for_each(processes::kill);
 }
 
-/// Tells a host to leave. Only a host that has been told may exit for that, unless it is the last.
+/// Tells a host to leave. No other may exit for that.
 fn terminate(machine: MachineId) {
     let Some(command) = site::command_on(machine) else { return };
     leaving::note_signal(command);

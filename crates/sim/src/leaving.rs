@@ -11,48 +11,29 @@ use crate::{
     verdict::violation,
 };
 
-#[derive(Default)]
-struct Record {
+thread_local! {
     /// When each command was told to leave, and when it exited.
-    leavers: BTreeMap<Pid, (Duration, Option<Duration>)>,
-    /// Whether so many were leaving at once that they may have been all of an epoch's hosts.
-    may_have_been_all: bool,
-    /// The size of the latest epoch.
-    hosts: usize,
+    static LEAVERS: RefCell<BTreeMap<Pid, (Duration, Option<Duration>)>> = RefCell::default();
 }
-
-thread_local!(static RECORD: RefCell<Record> = RefCell::default());
 
 /// Takes in that a command has been told to leave.
 pub fn note_signal(command: Pid) {
-    RECORD.with_borrow_mut(|record| {
-        record.leavers.entry(command).or_insert((executor::now(), None));
-        record.count_leavers();
-    });
+    LEAVERS.with_borrow_mut(|all| _ = all.entry(command).or_insert((executor::now(), None)));
 }
 
-/// Follows the epochs and the exits.
+/// Follows the exits.
 pub fn observe(event: Event<'_>) {
-    RECORD.with_borrow_mut(|record| match event {
-        Event::Printed(_, line) if line.starts_with("logstep: epoch ") => {
-            let hosts = line.split(" on ").nth(1).and_then(|it| it.split(' ').next()?.parse().ok());
-            record.hosts = hosts.unwrap_or(0);
-            record.count_leavers();
-        }
-        Event::Exited(pid, _) => {
-            record.leavers.entry(pid).and_modify(|(_, exit)| *exit = Some(executor::now()));
-        }
-        _ => {}
-    });
+    if let Event::Exited(pid, _) = event {
+        let note = |(_, exit): &mut (_, _)| *exit = Some(executor::now());
+        LEAVERS.with_borrow_mut(|all| _ = all.entry(pid).and_modify(note));
+    }
 }
 
-/// Whether a command may exit with 75: it was told to leave, or the last hosts of the job were.
-pub fn explains_stop(command: Pid) -> bool {
-    RECORD.with_borrow(|record| {
-        let is_leaver = record.leavers.contains_key(&command);
-        trace::count("hosts that left", is_leaver.into());
-        is_leaver || record.may_have_been_all
-    })
+/// Whether a command has been told to leave, and so may exit with 75.
+pub fn is_leaver(command: Pid) -> bool {
+    let is_leaver = LEAVERS.with_borrow(|all| all.contains_key(&command));
+    trace::count("hosts that left", is_leaver.into());
+    is_leaver
 }
 
 /// Unless something else went wrong, no task that a host had finished is done again once it has left.
@@ -61,7 +42,7 @@ pub fn conclude(counted: &[usize]) {
         return;
     }
     let attempts = attempts::all();
-    for (command, (told, exit)) in RECORD.take().leavers {
+    for (command, (told, exit)) in LEAVERS.take() {
         let was_finished_there = |it: &&Attempt| {
             machines::of(it.pid) == machines::of(command)
                 && it.began > processes::started(command)
@@ -78,12 +59,5 @@ pub fn conclude(counted: &[usize]) {
 
 /// Starts afresh, for another job.
 pub fn forget_the_past() {
-    RECORD.take();
-}
-
-impl Record {
-    fn count_leavers(&mut self) {
-        let leaving = self.leavers.values().filter(|(_, exit)| exit.is_none()).count();
-        self.may_have_been_all |= leaving >= self.hosts.max(1);
-    }
+    LEAVERS.take();
 }

@@ -64,6 +64,23 @@ fn the_last_host_to_leave_leaves_the_job_stopped_with_all_work_saved() {
 }
 
 #[test]
+fn a_host_that_was_left_out_goes_on_once_the_last_member_has_left() {
+    let job = Job::paced(b"b\na\n", 2);
+    job.allow(0);
+    let mut hosts = job.start_numbered(2, "--threads 1 --suspect-after 1s");
+    wait_until("both work", || job.count("live_hosts") == 2);
+    let sleeper = hosts.pop().unwrap();
+    sleeper.signal_all(Signal::STOP);
+    wait_until("it is left out", || job.count("live_hosts") == 1);
+    let member = hosts.pop().unwrap();
+    member.signal(Signal::TERM);
+    member.wait().assert_code(75);
+    sleeper.signal_all(Signal::CONT);
+    job.allow_all();
+    job.finish([sleeper]);
+}
+
+#[test]
 fn a_schedulers_warning_to_one_host_stops_them_all() {
     for signal in [Signal::INT, Signal::USR1, Signal::USR2, Signal::XCPU] {
         let (job, hosts) = start();

@@ -11,6 +11,11 @@ use crate::view::{Epoch, Exclusion, Host, Node, NodeId, View};
 pub trait Ending: Clone {
     /// Whether it has failed, as opposed to finished or stopped on request.
     fn is_failure(&self) -> bool;
+
+    /// Whether it ends only the members, so that any other host launches the job anew.
+    fn spares_outsiders(&self) -> bool {
+        false
+    }
 }
 
 /// Something for the caller to do.

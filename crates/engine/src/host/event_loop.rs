@@ -213,7 +213,7 @@ impl EventLoop {
                 let seconds = self.started.elapsed().as_secs_f64();
                 self.console.say(format!("complete after {seconds:.1} s"));
             }
-            Ok(Ending::Halted(Halt::Stopped))
+            Ok(Ending::Halted(Halt::Stopped | Halt::Deserted))
                 if self.progress_reporter.is_leading()
                     || !self.membership.is_member() && self.stop != Some(Stop::Host) =>
             {

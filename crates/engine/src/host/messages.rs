@@ -218,6 +218,10 @@ pub enum Ending {
 }
 
 impl membership::Ending for Ending {
+    fn spares_outsiders(&self) -> bool {
+        *self == Self::Halted(Halt::Deserted)
+    }
+
     fn is_failure(&self) -> bool {
         matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. }))
     }

@@ -156,7 +156,7 @@ impl Leader {
     /// Starts to read the log once the plan is here, or halts the launch if that will never be.
     fn recover(&self, vigil: Vigil, writer: EpochWriter) -> State {
         let (node_state, (done, result)) = (self.node_state.clone(), mpsc::channel());
-        let stopped = vigil.may_stop().then_some(Halt::Stopped);
+        let stopped = vigil.halt_with_nothing_to_save();
         match (
             self.runtime.get().cloned(),
             node_state.uplink.failure().map(Halt::Failed).or(stopped),

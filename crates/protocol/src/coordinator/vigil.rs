@@ -21,6 +21,7 @@ use crate::{
     message::{
         health::Failure,
         orders::{Assignment, Orders, Pace, Supply},
+        record::Halt,
         report::Report,
     },
 };
@@ -33,7 +34,7 @@ pub struct Vigil {
     pub(super) timings: Timings,
     pub(super) second_attempts: SecondAttempts,
     unsaved: Unsaved,
-    is_asked_to_stop: bool,
+    requested_halt: Option<Halt>,
 }
 
 /// Whether any node has finished tasks that are not saved.
@@ -59,7 +60,7 @@ impl Vigil {
             timings: mem::take(&mut memory.timings),
             second_attempts,
             unsaved: Unsaved::Unknown,
-            is_asked_to_stop: false,
+            requested_halt: None,
         }
     }
 
@@ -76,7 +77,7 @@ impl Vigil {
 
     /// Takes a sum of reports. Gives its answer, and perhaps a request for a new epoch.
     pub fn handle_report(&mut self, report: Report, now: Duration) -> (Orders, Option<Renewal>) {
-        self.is_asked_to_stop |= report.asks_to_stop(self.members.nodes());
+        self.requested_halt = report.requested_halt(self.members.nodes());
         let may_leave = report.has_one_that_stays(self.members.nodes());
         let Report { claims, evidence, health, silent, .. } = report;
         if !claims.finished.is_empty() {
@@ -105,8 +106,8 @@ impl Vigil {
         self.health.poll_findings()
     }
 
-    /// Whether the job is to stop, every node has reported, and none has a finished task.
-    pub fn may_stop(&self) -> bool {
-        self.is_asked_to_stop && self.unsaved == Unsaved::Nothing
+    /// The halt that has been asked for, if every node has reported and none has a finished task.
+    pub fn halt_with_nothing_to_save(&self) -> Option<Halt> {
+        self.requested_halt.clone().filter(|_| self.unsaved == Unsaved::Nothing)
     }
 }

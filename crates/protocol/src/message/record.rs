@@ -200,6 +200,8 @@ pub enum Halt {
         /// The tasks.
         tasks: BadTasks,
     },
+    /// Its last hosts were told to leave, and its work is saved. Any other host goes on with the job.
+    Deserted,
 }
 
 /// Tasks that have failed for good.
@@ -215,7 +217,7 @@ impl Halt {
     /// What went wrong, if anything did.
     pub fn cause(&self) -> Option<&str> {
         match self {
-            Self::Stopped => None,
+            Self::Stopped | Self::Deserted => None,
             Self::Undone { .. } => Some("`logstep undo` has taken this run back"),
             Self::Failed(cause) | Self::BadTasks { cause, .. } => Some(cause),
         }

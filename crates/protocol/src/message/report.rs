@@ -9,6 +9,7 @@ use super::{
     answer::{Answers, SaveAnswers},
     evidence::Evidence,
     health::HealthReport,
+    record::Halt,
     usage::Usage,
 };
 use crate::saved::listing::BatchResult;
@@ -110,9 +111,10 @@ impl Report {
         Self { claims, health, evidence, seen, silent, saving, leavers, fullest, ..Self::default() }
     }
 
-    /// Whether the job is to stop: the user says so, or all of its `nodes` are leaving.
-    pub fn asks_to_stop(&self, nodes: u32) -> bool {
-        self.stop || self.leavers.nodes >= nodes
+    /// How the launch is to end, if the user has stopped it or all of its `nodes` are leaving.
+    pub fn requested_halt(&self, nodes: u32) -> Option<Halt> {
+        let deserted = (self.leavers.nodes >= nodes).then_some(Halt::Deserted);
+        self.stop.then_some(Halt::Stopped).or(deserted)
     }
 
     /// Whether one of the job's `nodes` is known not to be leaving. Only then may others go, so that

@@ -32,7 +32,7 @@ That exit is allowed only after three times `--suspect-after` without storage. A
 Four were of bugs that are now mended, three of the simulator's expectations above, and one [an outrun planner](new-control-sound-host-is-excluded.md).
 In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator still takes for a new one.
 Two of the next 7,000 failed too. In one, a host whose writes hung passed on the failure of the only other, as designed.
-The other, 20106342, is the last case below, and hangs at b45064b1 too.
+The other, 20106342, is mended: a retry that had to run alone was given back at every tick, and was counted against the free thread that a hung task needed.
 So did two of 20,000 at 4324aa40. Seed 20109310 is the first case below: a node's listing still showed only the earlier of two withdrawn folders, so a sound group was done again.
 Seed 20115048 is the case of the outsider, by a rule that b45064b1 has too. It found a stray file in the sealed folder, and the only member had lost its storage for good.
 
@@ -42,12 +42,8 @@ Seed 20115048 is the case of the outsider, by a rule that b45064b1 has too. It f
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 - A task that crashes the leader's node three times during one commit gets that host excluded, as a commit that crashes would. In a busy job some task runs beside every commit, so that cannot acquit it.
 - An outsider that cannot publish a sealed folder waits for a member that is paused or has no storage, and says why. It publishes as soon as its own error has passed. If it gave up, it would exit 1 from a job that the member may yet finish.
-- A task that has crashed twice must run alone, so a lone node with a hung task gives it back at every tick. The leader counts it against the free thread, so the hung task gets no second attempt.
-  And since a thread is free, the node is not replaced. The job waits for ever, unless it has `--task-timeout`.
-  Leaving the tasks that were just returned out of that count, in `Scheduler::handle_claims`, let that seed finish. It changes when any job gets second attempts, and was tried on no other seed, so it is not in.
 
 **Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, that page's,
-`health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`,
-and `health::tests::a_hung_task_is_dealt_with_though_a_retry_waits_for_its_whole_node`.
+`health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, and `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`.
 
 **Cost.** About one fresh seed in 11,000 fails. `make test` runs 800, so about one in fourteen of the commits that change their course meets a failure.

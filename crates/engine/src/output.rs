@@ -7,6 +7,7 @@
 //! can become the output, and so that any host can finish if the leader dies.
 
 pub mod assembly;
+mod begun;
 pub mod checksums;
 pub mod delegation;
 mod inspection;

@@ -397,14 +397,6 @@ impl Coordinator {
         matches!(self.course, Course::Stopping { .. })
     }
 
-    /// Whether the wave under way has had to leave work for the next, to be short, and that work is
-    /// overdue. The map then waits, or it would make more than waves can reduce before it must be saved.
-    fn are_waves_behind(&self, now: Duration) -> bool {
-        self.levels.silent == 0
-            && self.pacing.is_overdue(self.map.scheduler.longest_wait(now))
-            && matches!(&self.activity, Activity::Wave(it) if it.load().is_some_and(|it| it.is_limited))
-    }
-
     /// Whether a wave will soon free memory. One that has a silent member will not.
     fn is_relief_due(&self) -> bool {
         self.levels.silent == 0 && matches!(&self.activity, Activity::Wave(it) if it.frees_memory())

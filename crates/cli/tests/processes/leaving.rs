@@ -34,9 +34,10 @@ fn hosts_leave_one_by_one_and_lose_no_work_while_the_others_go_on() {
         let host = hosts.remove(place);
         signal(&host, Signal::TERM);
         host.wait().assert_code(75);
+        wait_until("the others go on", || job.count("live_hosts") == hosts.len());
+        // After a second loss they expect more, and save early.
+        assert!(hosts.len() < HOSTS - 1 || job.count("saved_tasks") < FINISHED, "all have saved");
     }
-    wait_until("the others go on", || job.count("live_hosts") == HOSTS - 2);
-    assert!(job.count("saved_tasks") < FINISHED, "the hosts that stay had no need to save");
     job.allow_all();
     job.finish(hosts);
     assert_finished_tasks_ran_once(&job);

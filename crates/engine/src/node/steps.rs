@@ -340,10 +340,7 @@ fn assemble(
         node_state.monitor.note_progress();
         if cx.is_cancelled() { Err(run::Error::Cancelled) } else { Ok(()) }
     };
-    let run = |(_, op): &(_, AssemblyOp)| {
-        progress().map_err(|cancelled| vec![cancelled])?;
-        assembly::run(op.clone(), &site, &progress)
-    };
+    let run = |(_, op): &(_, AssemblyOp)| assembly::run(op.clone(), &site, &progress);
     let (mut assembled, mut errors) = (Vec::new(), Vec::new());
     for done in parallel::map_on(runtime.node_state.budget.threads, assembly, run) {
         match done {

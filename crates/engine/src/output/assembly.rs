@@ -20,6 +20,7 @@ use logstep_store::{
 };
 
 use super::{
+    begun,
     joining::Recipe,
     packs::{self, PackReader},
     read_back::{Bookmarks, Reading},
@@ -87,9 +88,10 @@ pub fn appended_files(mut files: Vec<AppendedFile>) -> Vec<Making> {
     files.chunk_by(|a, b| (a.group, &a.name) == (b.group, &b.name)).map(assemble).collect()
 }
 
-/// The reading of a joined file, in at most one stretch for each node.
+/// The reading of a joined file, in at most one stretch for each node. A few nodes more or less
+/// seldom change the stretches, so those that an earlier epoch has begun go on.
 pub fn reads(name: &str, bytes: u64, nodes: usize) -> Vec<AssemblyOp> {
-    let stretch = bytes.div_ceil(nodes as u64).max(1).next_multiple_of(STRIPE_BYTES);
+    let stretch = bytes.div_ceil(nodes as u64).next_power_of_two().max(STRIPE_BYTES);
     let read = |at| AssemblyOp::Read { name: name.to_owned(), range: at..bytes.min(at + stretch) };
     (0..bytes).step_by(stretch as usize).map(read).collect()
 }
@@ -104,23 +106,39 @@ pub fn copies(
 ) -> Vec<AssemblyOp> {
     let total: u64 = parts.iter().map(Body::bytes).sum();
     let stretch = total.div_ceil(nodes as u64).next_multiple_of(stripe).max(stripe);
-    let mut stretches = vec![Vec::new(); total.div_ceil(stretch).max(1) as usize];
-    let mut offset = 0;
-    for part in parts {
-        let mut start = 0;
-        while start < part.bytes() {
-            let bytes = (part.bytes() - start).min(stretch - offset % stretch);
-            stretches[(offset / stretch) as usize].push((part.clone(), start..start + bytes));
-            (start, offset) = (start + bytes, offset + bytes);
+    let starts = (0..total.max(1)).step_by(stretch as usize);
+    copies_of(name, parts, starts.map(|at| at..total.min(at + stretch)), is_thorough)
+}
+
+/// The operations that write these stretches of the joined file, which must ascend.
+pub fn copies_of(
+    name: &str,
+    parts: &[Body],
+    stretches: impl Iterator<Item = Range<u64>>,
+    is_thorough: bool,
+) -> Vec<AssemblyOp> {
+    let (mut parts, mut part_start) = (parts.iter().peekable(), 0);
+    let copy = |stretch: Range<u64>| {
+        let mut sources = Vec::new();
+        while let Some(part) = parts.peek().filter(|_| part_start < stretch.end) {
+            let part_end = part_start + part.bytes();
+            let (from, to) = (stretch.start.max(part_start), stretch.end.min(part_end));
+            sources
+                .extend((from < to).then(|| ((*part).clone(), from - part_start..to - part_start)));
+            if part_end > stretch.end {
+                break;
+            }
+            (part_start, _) = (part_end, parts.next());
         }
-    }
-    let copy = |(sources, at): (_, u64)| AssemblyOp::Copy {
-        name: name.to_owned(),
-        offset: at * stretch,
-        sources,
-        is_thorough,
+        AssemblyOp::Copy { name: name.to_owned(), offset: stretch.start, sources, is_thorough }
     };
-    stretches.into_iter().zip(0..).map(copy).collect()
+    stretches.map(copy).collect()
+}
+
+/// The stretch that a copy writes.
+pub fn stretch_of(op: &AssemblyOp) -> Option<Range<u64>> {
+    let AssemblyOp::Copy { offset, sources, .. } = op else { return None };
+    Some(*offset..offset + sources.iter().map(|(_, it)| it.end - it.start).sum::<u64>())
 }
 
 /// Does an operation, and gives what it has put in the staging folder, or found there. It fails
@@ -160,7 +178,10 @@ fn read_on(
 
 fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
     let Site { folders, staging, bookmarks, launch } = site;
+    let is_wanted = progress().is_ok();
     match op {
+        // A copy has to leave its receipt all the same.
+        AssemblyOp::Link { .. } | AssemblyOp::Read { .. } if !is_wanted => Err(Error::Cancelled),
         AssemblyOp::Link { part, name, date } => {
             let (folder, sum) = (&folders.out, part.sum);
             let reading =
@@ -177,24 +198,32 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
             Ok(Content { file: name, ..part })
         }
         AssemblyOp::Copy { name, offset, sources, is_thorough } => {
-            let file = staging.write_from(name.clone(), offset)?;
-            let mut writer = Writer::<_, Summer>::new(&file, 1 << 20);
-            let copied = copy(&sources, is_thorough, folders, &mut |it| writer.push(it), progress);
-            let sum = match copied.and_then(|()| writer.finish()) {
-                // The leader takes this for a wrong sum, and has all such files tried again together.
-                Err(Error::Damaged { .. }) if !is_thorough => {
-                    Sum { bytes: sources.iter().map(|(_, it)| it.end - it.start).sum(), crc: 0 }
-                }
-                copied => copied?.sum(),
+            let bytes = sources.iter().map(|(_, it)| it.end - it.start).sum();
+            let is_resumable =
+                !is_thorough && bookmarks.are_kept_for(Sum { bytes: offset + bytes, crc: 0 });
+            let write = || {
+                let file = staging.write_from(name.clone(), offset)?;
+                let mut writer = Writer::<_, Summer>::new(&file, 1 << 20);
+                let sum =
+                    match copy(&sources, is_thorough, folders, &mut |it| writer.push(it), progress)
+                    {
+                        // The leader takes this for a wrong sum, and has all such files tried again together.
+                        Err(Error::Damaged { .. }) if !is_thorough => Sum { bytes, crc: 0 },
+                        Err(Error::Cancelled) if is_resumable => writer.finish()?.sum(),
+                        copied => copied.and_then(|()| writer.finish())?.sum(),
+                    };
+                file.sync().map(|()| sum)
             };
-            file.sync()?;
-            Ok(Content { file: name, offset, sum })
+            let sum = if is_wanted { write()? } else { Sum::default() };
+            if is_resumable {
+                begun::leave_receipt((staging, &name), offset, sum, bookmarks);
+            }
+            (is_wanted && sum.bytes == bytes)
+                .then_some(Content { file: name, offset, sum })
+                .ok_or(Error::Cancelled)
         }
         AssemblyOp::Read { name, range } => {
-            let read = staging.open(&name).and_then(|file| {
-                file.distrust_cache();
-                file.stream(range.clone(), |_| progress())
-            });
+            let read = bookmarks.read_joined((staging, &name), range.clone(), progress);
             // The last check reads a file that the nodes could not, and judges any error.
             Ok(Content { file: name, offset: range.start, sum: read.unwrap_or_default() })
         }

@@ -3,10 +3,10 @@
 //! All of that may take longer than a cluster goes without a failure, so it is done in *rounds*. In
 //! each, all nodes share a few files, and the next epoch keeps what the finished rounds have done.
 //!
-//! A file is written only in the staging folder in which it was begun. Once each of its writers has
+//! Once each writer of a file has
 //! answered, nobody has it open or will open it again, and the leader gives it a second name beside
-//! that folder. Later staging folders link it from there. A file whose round did not end is never
-//! used, since one of its writers may only be paused.
+//! the staging folder. Later staging folders link it from there. A file whose round did not end is used
+//! only if its writers [have all closed it](super::begun), since one of them may only be paused.
 
 #[cfg(test)]
 mod tests;
@@ -14,8 +14,8 @@ mod tests;
 use std::{
     collections::{BTreeMap, VecDeque},
     io::ErrorKind,
-    mem,
-    path::PathBuf,
+    iter, mem,
+    path::{Path, PathBuf},
     time::SystemTime,
 };
 
@@ -37,6 +37,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     assembly,
+    begun::Begun,
     checksums::List,
     read_back::{Bookmark, Bookmarks, Reading},
 };
@@ -62,6 +63,8 @@ pub struct Recipe {
     /// Whether nodes check each part that they copy from, for which they must read all of it, and report
     /// one that is damaged.
     is_thorough: bool,
+    /// How far it has come, if a later epoch could go on with it.
+    begun: Option<Begun>,
 }
 
 /// Where and when files are joined.
@@ -108,6 +111,16 @@ struct Joined {
 /// Where such a file of an earlier staging folder lies, and its CRC.
 type Earlier = (PathBuf, u64);
 
+/// What earlier staging folders have left.
+#[derive(Default)]
+struct Leftovers {
+    /// The files that were joined, by their keys.
+    kept: BTreeMap<u128, Earlier>,
+    /// Those that were only begun.
+    begun: BTreeMap<u128, Earlier>,
+    withdrawn: Vec<PathBuf>,
+}
+
 /// What the nodes are doing.
 #[derive(Default)]
 enum Round {
@@ -120,7 +133,7 @@ enum Round {
 impl Recipe {
     pub fn new(name: String, bodies: Vec<Body>) -> Self {
         let key = xxh3_128(&postcard::to_stdvec(&(&name, &bodies)).expect("plain data serializes"));
-        let mut recipe = Self { name, bodies, key, is_thorough: false };
+        let mut recipe = Self { name, bodies, key, is_thorough: false, begun: None };
         recipe.is_thorough = recipe.expected().is_none();
         recipe
     }
@@ -149,6 +162,14 @@ impl Recipe {
 
     /// The operations that join it.
     pub fn copies(&self, nodes: usize) -> Vec<AssemblyOp> {
+        if let Some(Begun { stretches, .. }) = &self.begun {
+            return assembly::copies_of(
+                &self.name,
+                &self.bodies,
+                stretches.open.iter().cloned(),
+                false,
+            );
+        }
         // Do not have many nodes read all of one part.
         let read_whole = |body: &&Body| self.is_thorough && matches!(body, Body::File(_));
         let longest = self.bodies.iter().filter(read_whole).map(Body::bytes).max().unwrap_or(0);
@@ -161,19 +182,31 @@ impl Joins {
     /// Links into the staging folder the files that earlier epochs have joined, and deletes those that
     /// are of no more use.
     pub fn new(shop: Workshop, recipes: Vec<Recipe>) -> Result<Self> {
-        let (mut kept, withdrawn) =
+        let Leftovers { mut kept, mut begun, withdrawn } =
             if recipes.is_empty() { Default::default() } else { shop.find_earlier()? };
-        let found: Vec<_> = recipes.iter().map(|it| (it, kept.remove(&it.key))).collect();
-        parallel::map(&Vec::from_iter(kept.into_values()), |(path, _)| fs::remove_file(path));
-        let adopted = parallel::map(&found, |(recipe, kept)| {
+        let found: Vec<_> =
+            recipes.iter().map(|it| (it, kept.remove(&it.key), begun.remove(&it.key))).collect();
+        let useless = kept.into_values().chain(begun.into_values());
+        parallel::map(&Vec::from_iter(useless), |(path, _)| fs::remove_file(path));
+        let adopted = parallel::map(&found, |(recipe, kept, begun)| {
             let earlier = kept.clone().or_else(|| shop.find_withdrawn(recipe, &withdrawn));
-            earlier.map_or(Ok(None), |(path, crc)| shop.adopt(recipe, path, crc))
+            let whole = earlier.map_or(Ok(None), |(path, crc)| shop.adopt(recipe, path, crc))?;
+            let rest = match begun {
+                Some((path, _)) if whole.is_none() => shop.take_over(recipe, path)?,
+                _ => None,
+            };
+            begun
+                .as_ref()
+                .filter(|_| rest.is_none())
+                .inspect(|(path, _)| _ = fs::remove_file(path));
+            anyhow::Ok((whole, rest))
         });
         let (mut unjoined, mut undated) = (VecDeque::new(), Vec::new());
         for (recipe, adopted) in recipes.into_iter().zip(adopted) {
             match adopted? {
-                Some(file) => undated.push(file),
-                None => unjoined.push_back(recipe),
+                (Some(file), _) => undated.push(file),
+                (None, None) => unjoined.push_back(recipe),
+                (None, begun) => unjoined.push_front(Recipe { begun, ..recipe }),
             }
         }
         Ok(Self {
@@ -194,7 +227,7 @@ impl Joins {
     pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Option<Vec<AssemblyOp>>> {
         match mem::take(&mut self.round) {
             Round::None => {}
-            Round::Joining(recipes) => self.keep(recipes, &List::of(stretches)?)?,
+            Round::Joining(recipes) => self.keep(recipes, stretches)?,
             Round::Reading(files) => self.vouch(&files, stretches),
         }
         let nodes = self.shop.nodes;
@@ -210,15 +243,21 @@ impl Joins {
             };
             let files;
             (files, ops, bytes) = take_round(&mut self.unread, budget, reads);
+            parallel::map(&files, |(file, mark)| {
+                self.shop.bookmarks.start(&self.shop.reading(file), *mark)
+            });
             self.round = Round::Reading(files);
         } else {
             let (waiting, budget) = match self.unjoined.is_empty() {
                 true => (&mut self.suspects, u64::MAX),
                 false => (&mut self.unjoined, budget),
             };
-            let recipes;
+            let mut recipes;
             (recipes, ops, bytes) =
                 take_round(waiting, budget, |it| (it.copies(nodes), it.bytes()));
+            let started = parallel::map(&recipes, |recipe| self.shop.start(recipe));
+            iter::zip(&mut recipes, started)
+                .for_each(|(it, new)| it.begun = it.begun.take().or(new));
             self.round = Round::Joining(recipes);
         }
         self.done += bytes;
@@ -227,8 +266,15 @@ impl Joins {
 
     /// Gives the files of a round their second names. One that has the wrong sum is written over, by
     /// nodes that check its parts, and so find the damaged one.
-    fn keep(&mut self, recipes: Vec<Recipe>, written: &List) -> Result<()> {
-        let (staging, mut files) = (&self.shop.staging, Vec::new());
+    fn keep(&mut self, mut recipes: Vec<Recipe>, mut stretches: Vec<Content>) -> Result<()> {
+        let mut needless = Vec::new();
+        for recipe in &mut recipes {
+            let Some(Begun { path, stretches: earlier }) = recipe.begun.take() else { continue };
+            let content = |(offset, sum)| Content { file: recipe.name.clone(), offset, sum };
+            stretches.extend(earlier.written.into_iter().map(content));
+            needless.push(path);
+        }
+        let (staging, written, mut files) = (&self.shop.staging, List::of(stretches)?, Vec::new());
         for recipe in recipes {
             let sum = written.0.get(&recipe.name).filter(|sum| sum.bytes == recipe.bytes());
             match sum.filter(|&&sum| recipe.expected().is_none_or(|expected| expected == sum)) {
@@ -244,6 +290,7 @@ impl Joins {
         }
         // A failure costs only time.
         parallel::map(&files, |file| fs::hard_link(staging.path_of(&file.name), &file.kept));
+        files::delete_all(&needless);
         self.undated.append(&mut files);
         self.last_write = Some(Instant::now());
         Ok(())
@@ -292,6 +339,7 @@ impl Joins {
                 return 0;
             }
             let _ = fs::remove_file(&file.kept);
+            self.shop.bookmarks.remove(&file.name, file.sum);
             file.sum.bytes
         });
         self.unchecked_bytes += unchecked.into_iter().sum::<u64>();
@@ -299,21 +347,21 @@ impl Joins {
 }
 
 impl Workshop {
-    /// The files that were joined earlier, by their keys, and the folders that have been withdrawn.
-    fn find_earlier(&self) -> Result<(BTreeMap<u128, Earlier>, Vec<PathBuf>)> {
+    fn find_earlier(&self) -> Result<Leftovers> {
         let out = self.staging.path().parent().context("a staging folder has no parent")?;
         let paths = files::list(out, |name| name.contains('.'))
             .with_context(|| format!("cannot read {}", out.display()))?;
-        let parse = |path: &PathBuf| {
-            let (key, crc) = files::parse_joined(path.file_name()?.to_str()?)?;
-            Some((key, (path.clone(), crc)))
+        let by_key = |parse: fn(&str) -> Option<(u128, u64)>| {
+            let entry = |path: &PathBuf| {
+                let (key, number) = parse(path.file_name()?.to_str()?)?;
+                Some((key, (path.clone(), number)))
+            };
+            paths.iter().filter_map(entry).collect()
         };
+        let (kept, begun) = (by_key(files::parse_joined), by_key(files::parse_begun));
         let is_withdrawn =
             |path: &PathBuf| path.extension().is_some_and(|it| it == files::WITHDRAWN);
-        Ok((
-            paths.iter().filter_map(parse).collect(),
-            paths.into_iter().filter(is_withdrawn).collect(),
-        ))
+        Ok(Leftovers { kept, begun, withdrawn: paths.into_iter().filter(is_withdrawn).collect() })
     }
 
     /// Publishing deletes the second names, and one damaged file must not cost the joining of all the
@@ -334,14 +382,37 @@ impl Workshop {
             let _ = fs::remove_file(&kept);
             return Ok(None);
         }
-        let path = self.staging.path_of(&name);
+        Ok(self.link(&kept, &name)?.then_some(Joined { name, sum, kept }))
+    }
+
+    /// The same for a file that was only begun.
+    fn take_over(&self, recipe: &Recipe, path: &Path) -> Result<Option<Begun>> {
+        match Begun::take_over(path, (&self.staging, &recipe.name), &self.bookmarks) {
+            Some(begun) if self.link(&begun.path, &recipe.name)? => Ok(Some(begun)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Lets later epochs go on with a file that is about to be begun. A small one is not worth it, and
+    /// one whose sum is not known beforehand could not be checked.
+    fn start(&self, recipe: &Recipe) -> Option<Begun> {
+        let sum = recipe.expected().filter(|_| !recipe.is_thorough && recipe.begun.is_none())?;
+        let open = recipe.copies(self.nodes).iter().filter_map(assembly::stretch_of).collect();
+        let start =
+            || Begun::start((&self.staging, &recipe.name), recipe.key, open, &self.bookmarks);
+        self.bookmarks.are_kept_for(sum).then(start)?
+    }
+
+    /// Gives a file a name in the staging folder, unless it is gone.
+    fn link(&self, kept: &Path, name: &str) -> Result<bool> {
+        let path = self.staging.path_of(name);
         // No other process makes this name. If it exists, an earlier try made it.
-        match patiently(|| fs::hard_link(&kept, &path)) {
-            Err(error) if error.kind() == ErrorKind::NotFound && !fs::exists(&path) => Ok(None),
+        match patiently(|| fs::hard_link(kept, &path)) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !fs::exists(&path) => Ok(false),
             Err(error) if error.kind() != ErrorKind::AlreadyExists => {
                 Err(error).with_context(|| format!("cannot create {}", path.display()))
             }
-            _ => Ok(Some(Joined { name, sum, kept })),
+            _ => Ok(true),
         }
     }
 

@@ -23,11 +23,12 @@ use logstep_io::{fs, time::Instant};
 use logstep_protocol::file_names::is_linked;
 use logstep_store::{
     run::{Error, Flaw, Folder, Reader},
+    storage::refresh,
     sum::Sum,
 };
 use logstep_timing::HEARTBEAT;
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::assembly::Progress;
 use crate::state::files::SCRATCH;
@@ -129,9 +130,15 @@ impl Bookmarks {
         Bookmark { launch, date, life, read: Sum::default() }
     }
 
-    /// Notes that others have read all of a file since [`Self::resume`] gave `mark`, and found its sum.
-    pub fn finish(&self, &Reading { folder, file, name, sum, .. }: &Reading, mark: Bookmark) {
-        self.put(name, sum, Bookmark { read: sum, ..mark }, &folder.path_of(file));
+    /// Notes that others are about to read a file, for which [`Self::resume`] gave `mark`. Later epochs then
+    /// leave its date alone, so that what is read now counts for them.
+    pub fn start(&self, &Reading { folder, file, name, sum, .. }: &Reading, mark: Bookmark) {
+        self.put(name, sum, mark, &folder.path_of(file));
+    }
+
+    /// Notes that they have read all of it, and found its sum.
+    pub fn finish(&self, reading: &Reading, mark: Bookmark) {
+        self.start(reading, Bookmark { read: reading.sum, ..mark });
     }
 
     /// Notes that a file has been checked since it bore the `reading`'s date.
@@ -198,21 +205,65 @@ impl Bookmarks {
         self.find(name, sum).is_some_and(|mark| (mark.read, mark.date) == (sum, date))
     }
 
+    /// The sum of a stretch of a joined file. It goes on from an earlier reading of the same stretch, if
+    /// the file still bears the date that it bore before that one.
+    pub fn read_joined(
+        &self,
+        (staging, name): (&Folder, &str),
+        stretch: Range<u64>,
+        progress: Progress,
+    ) -> Result<Sum, Error> {
+        let file = staging.open(name)?;
+        file.distrust_cache();
+        let ((size, date), key) = (file.size_and_date()?, format!("{name}@{stretch:?}"));
+        let (whole, path) = (Sum { bytes: size, crc: 0 }, staging.path_of(name));
+        let fresh = Bookmark { launch: 0, date, life: Duration::ZERO, read: Sum::default() };
+        let mark = self.find(&key, whole).filter(|it| it.date == date).unwrap_or(fresh);
+        self.read_on(&file, stretch, mark, |mark| self.put(&key, whole, mark, &path), progress)
+    }
+
+    /// What [`Self::put_note`] has stored.
+    pub fn find_note<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
+        self.load(&self.path_of_note(key))
+    }
+
+    /// Stores some other note of progress on `file`, which may be lost in the same ways.
+    pub fn put_note(&self, key: &str, note: &impl Serialize, file: &Path) {
+        self.store(&self.path_of_note(key), note, file);
+    }
+
+    /// Has a client forget which notes it has found missing.
+    pub fn refresh(&self) {
+        refresh(&self.folder);
+    }
+
     fn find(&self, name: &str, sum: Sum) -> Option<Bookmark> {
-        let bytes = fs::read(self.path_of(name, sum)?).ok()?;
-        let (mark, checksum) = bytes.split_last_chunk()?;
-        (xxh3_64(mark).to_le_bytes() == *checksum).then(|| postcard::from_bytes(mark).ok())?
+        self.load(&self.path_of(name, sum)?)
     }
 
     fn put(&self, name: &str, sum: Sum, mark: Bookmark, file: &Path) {
-        if let (Some(path), Ok(mut bytes)) = (self.path_of(name, sum), postcard::to_stdvec(&mark)) {
+        self.path_of(name, sum).inspect(|path| self.store(path, &mark, file));
+    }
+
+    fn load<T: DeserializeOwned>(&self, path: &Path) -> Option<T> {
+        let bytes = fs::read(path).ok()?;
+        let (note, checksum) = bytes.split_last_chunk()?;
+        (xxh3_64(note).to_le_bytes() == *checksum).then(|| postcard::from_bytes(note).ok())?
+    }
+
+    fn store(&self, path: &Path, note: &impl Serialize, file: &Path) {
+        if let Ok(mut bytes) = postcard::to_stdvec(note) {
             bytes.extend(xxh3_64(&bytes).to_le_bytes());
-            let write = || fs::write(&path, &bytes);
+            let write = || fs::write(path, &bytes);
             // A reader that wakes after the job has ended must not make the folder again.
             if write().is_err() && fs::exists(file) {
                 let _ = fs::create_dir_all(&self.folder).and_then(|()| write());
             }
         }
+    }
+
+    fn path_of_note(&self, key: &str) -> PathBuf {
+        self.folder.join(format!("{:032x}", xxh3_128(key.as_bytes())))
     }
 
     /// Has the file `name` read from its first byte before it is next linked.

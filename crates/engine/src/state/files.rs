@@ -357,6 +357,16 @@ pub(crate) fn parse_joined(name: &str) -> Option<(u128, u64)> {
     Some((u128::from_str_radix(key, 16).ok()?, u64::from_str_radix(crc, 16).ok()?))
 }
 
+/// The second name of a file that is still being joined in `staging`, in the round of this number.
+pub(crate) fn begun_path(staging: &Path, key: u128, round: u64) -> PathBuf {
+    joined_path(staging, key, round).with_extension(format!("begun.{JOINED}"))
+}
+
+/// The key and the round in such a name.
+pub(crate) fn parse_begun(name: &str) -> Option<(u128, u64)> {
+    parse_joined(&name.contains(".begun.").then(|| name.replace(".begun.", "."))?)
+}
+
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
 pub(super) fn epoch_of(name: &str) -> Option<Epoch> {
     const EXTENSIONS: [&str; 5] = ["probe", "staging", JOINED, LEAVING, WITHDRAWN];

@@ -268,6 +268,13 @@ impl Coordinator {
             && !self.map.scheduler.held().is_empty()
     }
 
+    /// Whether short waves have fallen behind the map. That then waits, or it would make more than they
+    /// can reduce before it must be saved, which costs storage several times as much.
+    pub(super) fn are_waves_behind(&self, now: Duration) -> bool {
+        self.pacing.is_overdue(self.map.scheduler.longest_wait(now), now)
+            && self.ripe_groups(true).is_some_and(|(_, groups)| groups.len() > 1)
+    }
+
     /// The groups to reduce now: the rest of one that is begun, or else, if a wave `is_due`, those
     /// whose pairs have all been made.
     fn ripe_groups(&self, is_due: bool) -> Option<(Stage, RangeSet)> {

@@ -175,9 +175,10 @@ impl Pacing {
         waited >= Some(self.save_every.min(half_life.unwrap_or(Duration::MAX)))
     }
 
-    /// Whether tasks that have `waited` so long would have been reduced by now, if no hosts were lost.
-    pub fn is_overdue(&self, waited: Option<Duration>) -> bool {
-        waited.is_some_and(|waited| waited > self.save_every / 3)
+    /// Whether waves are kept short, and tasks have `waited` for one much longer than they otherwise would.
+    pub fn is_overdue(&self, waited: Option<Duration>, now: Duration) -> bool {
+        self.wave_time(now).is_some_and(|time| time < self.save_every / 4)
+            && waited > Some(self.save_every / 3)
     }
 
     /// Gives how much each node is to write in a slice that starts now, among nodes that can each reduce

@@ -135,7 +135,9 @@ impl Scheduler {
         (self.demand, self.reserve) = (claims.demand, claims.reserve);
         self.has_overdue = !claims.overdue.is_empty();
         self.second_attempts.advance(now, &self.done);
-        if self.pending.len() < self.demand.now {
+        // A task that was just given back may be one that its node keeps giving back, for want of room
+        // beside a hung one. It must not keep that from its second attempt.
+        if self.pending.minus(&claims.returned).len() < self.demand.now {
             let due = self.second_attempts.take_due(&claims.overdue.minus(&self.done));
             self.contested.add(&due);
             self.pending.add(&due);

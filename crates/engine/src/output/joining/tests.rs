@@ -137,11 +137,10 @@ fn so_do_launches() {
 fn a_node_that_wakes_late_writes_to_no_file_of_a_later_epoch() {
     let bench = Bench::new(1, [MIB; 2]);
     let mut paused = bench.epoch(1, 1);
-    // The file is whole, but its writer has not answered.
-    for op in paused.next_round().unwrap() {
-        assembly::run(op, &paused.site, &|| Ok(())).unwrap();
-    }
+    // The file is whole, but its writer has not closed it.
+    paused.next_round().unwrap();
     let held = paused.site.staging.write_from("0".into(), 0).unwrap();
+    held.append(&[[0; MIB as usize], [1; MIB as usize]].concat()).unwrap();
     let later = bench.epoch(1, 1).finish();
     held.append(b"late").unwrap();
     assert!(later.is_vouched_for());
@@ -236,21 +235,53 @@ fn damaged_sections_of_many_rounds_are_reported_together() {
     assert_eq!((errors.len(), bench.kept().len()), (3, 1));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "each epoch joins it from the first byte")]
-fn epochs_too_short_for_one_file_join_it_between_them() {
-    let bench = Bench::new(1, [MIB; 2]);
-    let is_joined = (0..10).any(|_| {
+fn epochs_too_short_for_one_file_join_it_and_read_it_between_them() {
+    let bench = Bench::new(1, [3 * MIB; 2]);
+    bench.traffic();
+    let is_done = (0..20).any(|_| {
         let (mut epoch, reads) = (bench.epoch(1, 1), Cell::new(0));
         let progress = || {
             reads.update(|it| it + 1);
-            if reads.get() > 1 { Err(Error::Cancelled) } else { Ok(()) }
+            if reads.get() > 3 { Err(Error::Cancelled) } else { Ok(()) }
         };
-        let mut ops = epoch.next_round().into_iter().flatten();
-        ops.all(|op| assembly::run(op, &epoch.site, &progress).is_ok())
+        while let Some(ops) = epoch.next_round() {
+            let answers = ops.into_iter().map(|op| assembly::run(op, &epoch.site, &progress));
+            match answers.collect() {
+                Ok(answers) if reads.get() <= 3 => epoch.answers = answers,
+                _ => return false,
+            }
+        }
+        epoch.is_vouched_for()
     });
-    assert!(is_joined, "each epoch joins it from the first byte");
+    assert!(is_done, "each epoch starts from the first byte");
+    assert_eq!((bench.traffic()[1], bench.kept().len()), (6, 1));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is joined from the first byte")]
+fn a_file_is_joined_though_each_epoch_loses_one_of_its_writers() {
+    let bench = Bench::new(1, [STRIPE_BYTES, MIB]);
+    let mut first = bench.epoch(1, 2);
+    assembly::run(first.next_round().unwrap().remove(0), &first.site, &|| Ok(())).unwrap();
+    assert_eq!(
+        bench.epoch(1, 2).next_round().unwrap().len(),
+        1,
+        "it is joined from the first byte"
+    );
+}
+
+#[test]
+fn a_begun_file_that_is_damaged_meanwhile_is_not_vouched_for() {
+    let bench = Bench::new(1, [3 * MIB; 2]);
+    let (mut first, reads) = (bench.epoch(1, 1), Cell::new(0));
+    let progress =
+        || if reads.replace(reads.get() + 1) < 3 { Ok(()) } else { Err(Error::Cancelled) };
+    assembly::run(first.next_round().unwrap().remove(0), &first.site, &progress).unwrap_err();
+    first.site.staging.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
+    assert_eq!(bench.epoch(1, 1).finish().joins.unchecked_bytes, 6 * MIB);
+    assert!(bench.epoch(1, 1).finish().is_vouched_for());
 }
 
 #[test]

@@ -476,7 +476,6 @@ fn a_task_that_computes_nothing_gives_up_its_thread_if_no_other_is_free() {
 
 /// A task that has crashed twice must run alone, so a node with an overdue task keeps giving it back.
 #[test]
-#[should_panic(expected = "nothing is done about the hung task")]
 fn a_hung_task_is_dealt_with_though_a_retry_waits_for_its_whole_node() {
     let is_dealt_with = |returned: RangeSet| {
         let mut bench = Bench::of(1);

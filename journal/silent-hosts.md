@@ -1,6 +1,6 @@
 # Going on while a host is silent
 
-Code: `aggregator.rs`, `coordinator/task_queue.rs` and `coordinator/save.rs` in `crates/protocol`, since 1fee418.
+Code: `aggregator.rs`, `coordinator/task_queue.rs` and `coordinator/save.rs` in `crates/protocol`, since 1fee418. What a *series* of silent hosts needs is in [streams of failures](streams-of-failures.md).
 
 ## The problem
 

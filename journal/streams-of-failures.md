@@ -49,7 +49,7 @@ and keeps the stretches that are synced. What is left of the problem is in [its 
 
 ## What the simulator's streams found
 
-Seeds from 500,000,000,000 on have a long job, with kills, pauses, departures and late joiners throughout, and check that saved work keeps growing. They found three things that no single fault shows:
+Seeds from 400,000,000,000 on have a long job, with kills, pauses, departures and late joiners throughout, and check that saved work keeps growing. They found three things that no single fault shows:
 
 - In a small cluster each host was lost before `--save-every` was over. A save is now due after half a host's mean life.
 - Pauses that hit all hosts in turn had each of them excluded. A host is now compared with the median.

@@ -99,7 +99,7 @@ fn saved_work_comes_from_the_log_whatever_the_heartbeat_says() {
 #[tokio::test]
 async fn a_job_runs_for_as_long_as_one_of_its_hosts_answers() {
     let dir = state(&[]);
-    let secret = secret::obtain(dir.path()).unwrap();
+    let secret = secret::obtain(dir.path()).unwrap().found_at(dir.path());
     let endpoint = Endpoint::bind((Ipv4Addr::LOCALHOST, 0).into(), 1, secret).unwrap();
     append(&dir, &[epoch(1, endpoint.port())]);
     let look = async || {

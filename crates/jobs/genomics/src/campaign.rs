@@ -157,8 +157,9 @@ impl Campaign {
         }
         let (index, folder) = (self.index(cx)?, self.folders.root());
         let mut align = |reads: &mut dyn Reads, paired| {
-            let (caller, circle) = (self.options.caller, self.study(cx)?.karyotype.mitochondrion());
-            let router = Router::new(lane.sample, paired, caller, index.genome(), circle, out);
+            let circle = self.study(cx)?.karyotype.mitochondrion();
+            let router =
+                Router::new(lane.sample, paired, &self.options, index.genome(), circle, out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
             let reads = &mut LaneReads::new(reads, lane, slice);

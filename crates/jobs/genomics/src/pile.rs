@@ -29,8 +29,6 @@ pub struct Pile {
     depths: Vec<i16>,
     /// The most that any read reaches to the left of its start, and to the right.
     reach: [i32; 2],
-    /// The reads that it has ever been given.
-    added: u32,
 }
 
 /// One read, or two mates merged.
@@ -50,10 +48,8 @@ pub struct Read {
     /// That of a matching base which is not poor.
     pub quality: u8,
     pub probe: u8,
-    /// [The number](crate::read::Molecule::fragment) that it shares with its mate, and with any duplicates.
+    /// [The number](crate::read::Molecule::fragment) that it shares with its mate, and with exact copies.
     pub fragment: u32,
-    /// Tells it from every other read near by, even once its index has changed.
-    pub serial: u32,
     /// That of its first poor match.
     poor_quality: u8,
     turn: u16,
@@ -91,7 +87,6 @@ impl Pile {
         }
         let right = span.len() as i32 + i32::from(clips[1]);
         self.reach = [self.reach[0].max(clips[0].into()), self.reach[1].max(right)];
-        self.added = self.added.wrapping_add(1);
         Ok(self.reads.push_mut(Read {
             span,
             clips,
@@ -103,7 +98,6 @@ impl Pile {
             quality: body.quality,
             probe: body.probe,
             fragment: envelope.molecule.fragment(),
-            serial: self.added,
             poor_quality: body.poor_matches.quality,
             turn: body.turn,
             parts,

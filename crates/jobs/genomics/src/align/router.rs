@@ -8,7 +8,7 @@ use logstep_api::{Context, Emit};
 
 use super::Splits;
 use crate::{
-    Caller, cram,
+    Caller, Options, cram,
     fastq::Batch,
     grid::{ReadKey, Regions},
     qc::Tally,
@@ -19,6 +19,7 @@ use crate::{
 pub struct Router<'a> {
     paired: bool,
     caller: Caller,
+    keeps_duplicates: bool,
     genome: &'a Genome,
     simd: Simd,
     fragment: Fragment,
@@ -44,17 +45,19 @@ impl<'a> Router<'a> {
     pub fn new(
         sample: u32,
         paired: bool,
-        caller: Caller,
+        options: &Options,
         genome: &'a Genome,
         mitochondrion: Range<u64>,
         out: &'a mut dyn Emit,
     ) -> Self {
+        let Options { caller, keep_duplicates: keeps_duplicates, .. } = *options;
         let outlet =
             Outlet { sample, regions: caller.regions(), value: Vec::new(), cram: None, out };
         let (fragment, tally) = Default::default();
         Self {
             paired,
             caller,
+            keeps_duplicates,
             genome,
             simd: Simd::detect(),
             fragment,
@@ -161,7 +164,10 @@ impl<'a> Router<'a> {
             [Some(read), None] | [None, Some(read)] => [Some(self.fragment.single(read)), None],
             [None, None] => return Ok(()),
         };
-        for ((segment, envelope), source) in segments.into_iter().flatten().zip(sources) {
+        for ((segment, mut envelope), mut source) in segments.into_iter().flatten().zip(sources) {
+            if self.keeps_duplicates {
+                (envelope.molecule, source) = (envelope.molecule.set_apart(reads), None);
+            }
             let written = self.packer.pack(segment, envelope, &mut self.outlet.value)?;
             self.outlet.emit(written, source)?;
         }

@@ -114,13 +114,16 @@ pub fn respellings(events: &[Event], snps: &[Event], reference: &Reference) -> V
 }
 
 /// Gives a difference between a duplication's copies a record of its own, as a SNP beside an exact copy,
-/// unless the reads prove that it is in the added copy alone.
+/// unless the duplication is short and the reads prove its spelling.
 ///
 /// Without a read from the junction to the SNP, it may as well be in the other copy or on the other
 /// chromosome. Those spellings would compete, though all agree that there is a duplication and a SNP.
+/// And a long duplication's record is filtered as imprecise, which would hide a SNP within it.
 pub fn expose_snps(candidates: &mut Candidates, posteriors: &[([usize; 2], f64)]) {
     /// More decibels than one read's error can give.
     const PROOF: f64 = 50.0;
+    /// Few reads of 150 bases span both copies of a duplication this long.
+    const SELDOM_SPANNED: usize = 70;
     let Candidates { haplotypes, reference, .. } = candidates;
     if haplotypes.iter().all(|haplotype| haplotype.duplicated == 0) {
         return;
@@ -136,7 +139,13 @@ pub fn expose_snps(candidates: &mut Candidates, posteriors: &[([usize; 2], f64)]
     // One site cannot hold two spellings, so a difference between those would be lost.
     let has_two_spellings = haplotypes[a].duplicated == haplotypes[b].duplicated
         && respelt[a].is_some() != respelt[b].is_some();
-    if is_in_doubt || has_two_spellings {
+    // Copies with several differences are rather the units of a repeat, whose spelling must stay.
+    let hides_a_snp = |index: usize| {
+        let Haplotype { duplicated, records, .. } = &haplotypes[index];
+        let gained = respelt[index].as_ref().map(|it| it.len() - records.len());
+        *duplicated >= SELDOM_SPANNED && gained == Some(1)
+    };
+    if hides_a_snp(a) || hides_a_snp(b) || is_in_doubt || has_two_spellings {
         for (haplotype, records) in haplotypes.iter_mut().zip(respelt) {
             if let Some(records) = records {
                 haplotype.priors = records.iter().map(|it| it.prior(reference)).collect();

@@ -32,7 +32,6 @@ struct Heterozygote {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Vote {
     fragment: u32,
-    serial: u32,
     is_second_allele: bool,
     quality: u8,
 }
@@ -68,7 +67,6 @@ impl Phasing {
         };
         let vote = |&Sighting { read, allele, quality }: &Sighting| Vote {
             fragment: pile.reads[read].fragment,
-            serial: pile.reads[read].serial,
             is_second_allele: allele == alleles[1],
             quality: quality.min(BEST_VOTE),
         };
@@ -131,23 +129,13 @@ impl Phasing {
 
 /// The decibels for two heterozygotes' first alleles' sharing a chromosome, if the votes are decisive.
 fn tally(ours: &[Vote], theirs: &[Vote]) -> Option<i32> {
-    let is_one_fragment = |a: &Vote, b: &Vote| a.fragment == b.fragment;
-    let mut theirs = theirs.chunk_by(is_one_fragment).peekable();
-    let [mut same, mut different] = [0; 2];
-    let mut count = |a: &Vote, b: &Vote| {
-        let sum = if a.is_second_allele == b.is_second_allele { &mut same } else { &mut different };
-        *sum += i32::from(a.quality.min(b.quality));
-    };
-    for ours in ours.chunk_by(is_one_fragment) {
-        while theirs.next_if(|it| it[0].fragment < ours[0].fragment).is_some() {}
-        match (ours, theirs.next_if(|it| it[0].fragment == ours[0].fragment)) {
-            (_, None) => {}
-            ([a], Some([b])) => count(a, b),
-            // Among duplicates, nothing says which two reads are mates.
-            (_, Some(theirs)) => ours.iter().for_each(|a| {
-                let found = theirs.binary_search_by_key(&a.serial, |b| b.serial);
-                found.iter().for_each(|&index| count(a, &theirs[index]));
-            }),
+    let (mut theirs, [mut same, mut different]) = (theirs.iter().peekable(), [0; 2]);
+    for a in ours {
+        while theirs.next_if(|b| b.fragment < a.fragment).is_some() {}
+        if let Some(b) = theirs.next_if(|b| b.fragment == a.fragment) {
+            let sum =
+                if a.is_second_allele == b.is_second_allele { &mut same } else { &mut different };
+            *sum += i32::from(a.quality.min(b.quality));
         }
     }
     // Where many fragments contradict the rest, the reads are not those of two chromosomes.

@@ -5,8 +5,9 @@
 
 use anyhow::{Context, Result};
 use logstep_align::Hit;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CUT_SHORT, append, take};
+use super::{Aligned, CUT_SHORT, append, take};
 use crate::sheet::Library;
 
 /// All that duplicate marking and thinning need to know of a read.
@@ -152,6 +153,14 @@ impl Molecule {
         let number = |origin: Origin| (origin.position as u32) << 1 | u32::from(origin.is_reverse);
         let (own, mate) = (number(self.own), self.mate.map_or(u32::MAX, number));
         own.min(mate).wrapping_mul(0x9e37_79b9).wrapping_add(own.max(mate)) ^ self.library.0
+    }
+
+    /// The same, in a library of its own with only the molecules whose `reads` have the same bases.
+    ///
+    /// Where duplicates are kept, its ends would not tell which reads are its own.
+    pub fn set_apart(self, reads: [Option<&Aligned>; 2]) -> Self {
+        let bases = reads.into_iter().flatten().map(|read| xxh3_64(read.read.bases));
+        Self { library: Library::named(&bases.fold(0, u64::wrapping_add).to_le_bytes()), ..self }
     }
 
     /// The same molecule, so many positions further on.

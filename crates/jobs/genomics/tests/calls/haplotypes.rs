@@ -379,8 +379,12 @@ fn a_deep_duplication_whose_copies_differ_is_not_called_at_twice_its_length() {
     let copies: Vec<_> = (1..=60).map(copy).collect();
     let edits: Vec<Edit> = copies.iter().map(|(at, bases)| (*at, 0, &**bases)).collect();
     shotgun(&mut cohort, [&edits, &[]], 300);
-    let expected: Vec<_> = copies.iter().map(|it| format!("{} 0/1", it.1.len())).collect();
-    assert_eq!(passing_changes(&cohort), expected);
+    // Where reads can hardly span both copies, the SNP has a record of its own.
+    let records = |(_, bases): &(usize, String)| {
+        let snp = (bases.len() >= 70).then(|| "0 0/1".to_owned());
+        [format!("{} 0/1", bases.len())].into_iter().chain(snp)
+    };
+    assert_eq!(passing_changes(&cohort), Vec::from_iter(copies.iter().flat_map(records)));
 }
 
 #[test]

@@ -62,14 +62,15 @@ fn a_deep_pile_is_phased_across_its_batches_and_alike_on_any_threads() {
 }
 
 #[test]
-fn amplicons_are_phased_by_their_reads_and_never_by_a_strangers_mate() {
+fn amplicons_are_phased_by_their_own_mates_though_all_have_the_same_ends() {
     let mut cohort = Cohort::new(&[3000], &[]);
     let [a, b, c] = [1020, 1080, 1350].map(|it| cohort.snp(it));
     for edits in [&[a, c][..], &[b]] {
-        cohort.sequence("a", &[cohort.chromosome(1000..1400, edits).as_str(); 50]);
+        cohort.sequence("a", &[cohort.chromosome(1000..1400, edits).as_str(); 5000]);
     }
     let records = cohort.call_with_phase(Builtin, "--keep-duplicates");
-    assert_eq!(phases(&records, 0), ["0|1:1021", "1|0:1021", "0/1:."]);
+    assert_eq!(phases(&records, 0), ["0|1:1021", "1|0:1021", "0|1:1021"]);
+    assert_eq!(cohort.call_with_phase(Builtin, "--keep-duplicates --cram"), records);
 }
 
 #[test]

@@ -17,7 +17,8 @@ def compare(
 ) -> dict[int, Counter[str]]:
     """Of the neighbours among the heterozygotes that are called rightly: how many `pairs` there are,
     how many of those are `phased` together, and how many of these are `switched`."""
-    true = {frozenset(sides): sides for _, sides in _heterozygotes(bases, truth)}
+    known = (record for record in truth if record.phase_set is not None)
+    true = {frozenset(sides): sides for _, sides in _heterozygotes(bases, known)}
     right = [
         (record, sides == true[frozenset(sides)])
         for record, sides in _heterozygotes(bases, calls)

@@ -36,8 +36,9 @@ use crate::{
 };
 
 /// Large enough to learn error rates from, and small enough that many reducers share a sample. The
-/// padding lets a region see all the reads of a window that crosses its border.
-pub const REGIONS: Regions = Regions { size: 1 << 16, padding: 256 };
+/// padding lets a region see all the reads of a window that crosses its border, even those at the far
+/// end of a deletion of 300 bases.
+pub const REGIONS: Regions = Regions { size: 1 << 16, padding: 384 };
 
 /// Weighs one region after another. Positions count from the region's start.
 pub struct Pileup<'a> {

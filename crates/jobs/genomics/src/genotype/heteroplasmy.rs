@@ -20,7 +20,8 @@ pub fn variant(candidate: Candidate, genotypes: Option<Genotypes>) -> Option<Var
         calls: candidate.classes.iter().map(non_carrier).collect(),
     });
     let mut notable = Vec::new();
-    for (class, call) in candidate.classes.iter().zip(&mut genotypes.calls) {
+    let calls = candidate.classes.iter().zip(&mut genotypes.calls);
+    for (class, call) in calls.filter(|(_, call)| call.alleles.is_some()) {
         for number in class.reads.notable_alleles() {
             notable.push(number);
             // Its reads deny that it has only the reference's allele.

@@ -106,3 +106,14 @@ fn reads_that_end_in_a_homozygous_deletion_show_no_allele_of_another_samples_snp
         assert_eq!(record_at(&records, position)[9], "./.:0:0,0:0:.");
     }
 }
+
+#[test]
+fn a_long_deletion_that_starts_just_before_a_border_has_the_reads_of_its_far_end() {
+    let mut cohort = Cohort::new(&[BORDER + 2000], &[(BORDER - 6, "GT"), (BORDER + 294, "TC")]);
+    let chromosomes: [&[Edit]; 2] = [&[(BORDER - 5, 300, "")], &[cohort.snp(BORDER + 100)]];
+    add_person(&mut cohort, "a", [BORDER - 2000, BORDER + 2000], chromosomes);
+    let records = cohort.call_with_phase(Builtin, "");
+    assert_eq!(phases(&records, 0), ["1|0:262245", "0|1:262245"]);
+    let reads: u32 = value(&records[0], 0, "AD").split(',').nth(1).unwrap().parse().unwrap();
+    assert!(records[0][6] == "PASS" && reads >= 14, "{records:?}");
+}

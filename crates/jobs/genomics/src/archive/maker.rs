@@ -100,7 +100,8 @@ fn warning(version: &CallerVersion, names: &[&str]) -> String {
     }
     let lacks = match version {
         CallerVersion::Listed(..=LAST_WITHOUT_PHASE) => {
-            " It has no phase, heteroplasmy or Imprecise marks, and may lack deletions that enter a target."
+            " It has no phase, heteroplasmy or Imprecise marks, may lack deletions that enter a target, \
+             and counts a deletion's reads for the reference at a SNP within it."
         }
         _ => "",
     };

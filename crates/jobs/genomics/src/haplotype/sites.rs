@@ -51,17 +51,16 @@ pub fn sites(
         }
         let mut counts = counter.count(&locus);
         let mut site = locus.site(&table, &mut counts)?;
-        // A sequencer's artefact would not come with the other events of a divergent haplotype.
-        if !divergent.clone().any(|event| event.site() == (position, kind)) {
+        // A sequencer's artefact would not come with the other events of a divergent haplotype. And a
+        // SNP in one of three copies has too small a share of either strand's reads to be judged so.
+        let is_copied = counter.is_copied(&locus);
+        if !is_copied && !divergent.clone().any(|event| event.site() == (position, kind)) {
             site.allow_for_strand_artefacts();
         }
         // A long gap itself changes the number of a chromosome's reads, also at the sites that it
         // deletes or copies.
         let is_deleted = long_gaps.clone().any(|gap| gap.replaced().contains(&position));
-        if !is_deleted
-            && !counter.is_copied(&locus)
-            && !site.alleles.iter().any(|it| is_long(&it.0))
-        {
+        if !is_deleted && !is_copied && !site.alleles.iter().any(|it| is_long(&it.0)) {
             site.allow_for_imbalance();
         }
         // So far the reads of a chromosome that lacks the site have stood for its allele, which is 0.

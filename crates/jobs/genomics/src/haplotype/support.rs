@@ -150,7 +150,9 @@ impl Counter<'_> {
             }
             counts.depth += 1;
         }
-        Counts { reference: counts.supports[0], ..counts }
+        // Where a read's mate lies decides which copy it is from, so strands would seem to be biased.
+        let reference = Support { reads: counts.supports[0].reads, ..Support::default() };
+        Counts { reference, ..counts }
     }
 
     /// What a read must cover of the haplotype to prove the length of `allele`, unless that is little.

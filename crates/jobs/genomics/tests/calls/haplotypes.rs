@@ -630,3 +630,19 @@ fn no_length_that_is_too_long_to_be_got_right_passes_plainly() {
         assert_eq!(changes, [""; 0]);
     }
 }
+
+#[test]
+fn a_snp_in_the_second_copy_of_a_duplication_passes_though_its_reads_favour_one_strand() {
+    let mut cohort = Cohort::new(&[21_000], &[]);
+    let snps: Vec<_> = (1..=20).map(|step| cohort.snp(1000 * step + 10 + 4 * step)).collect();
+    let genome = cohort.genome.clone();
+    let copies = snps.iter().map(|snp| (snp.0 / 1000 * 1000, snp));
+    let edits: Vec<Edit> =
+        copies.flat_map(|(at, &snp)| [(at, 0, &genome[at..][..220]), snp]).collect();
+    for edits in [&edits[..], &[]] {
+        cohort.shear("a", &cohort.chromosome(0..21_000, edits), 150);
+    }
+    let mut passing = changes_with_filter(&cohort, &["PASS"]);
+    passing.retain(|change| change.starts_with("0 "));
+    assert_eq!(passing.len(), 20, "{:?}", cohort.records("out/cohort.vcf.gz"));
+}

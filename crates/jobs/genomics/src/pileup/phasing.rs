@@ -26,6 +26,8 @@ struct Heterozygote {
     position: i32,
     /// Ascending.
     alleles: [usize; 2],
+    /// Whether one read's error could have made it. That read would link its neighbours wrongly.
+    is_weak: bool,
 }
 
 /// A read that shows one of a heterozygote's alleles. They are kept in order.
@@ -49,6 +51,9 @@ const FARTHEST: i32 = 1000;
 /// The decibels by which a heterozygote must beat both of its homozygotes.
 const LEAST_HETEROZYGOSITY: u16 = 10;
 
+/// The same, for it to link two others.
+const BEYOND_ONE_ERROR: u16 = 45;
+
 /// The decibels that a link needs. One fragment with two good bases has them.
 const LEAST_LINK: i32 = 18;
 
@@ -58,16 +63,16 @@ const BEST_VOTE: u8 = 30;
 impl Phasing {
     /// Takes the site that has this `index` among the region's.
     pub fn add(&mut self, index: usize, site: &Site, sightings: &[Sighting], pile: &Pile) {
-        let is_clear = |alleles: &[usize; 2]| {
-            let homozygotes = alleles.map(|it| site.likelihoods[genotype_index([it, it])]);
-            homozygotes.iter().all(|&likelihood| likelihood >= LEAST_HETEROZYGOSITY)
-        };
-        let Some(alleles) = site.likeliest().filter(|[a, b]| a != b).filter(is_clear) else {
+        let Some(alleles @ [low, high]) = site.likeliest().filter(|[a, b]| a != b) else { return };
+        let homozygote = |allele| site.likelihoods[genotype_index([allele; 2])];
+        let heterozygosity = homozygote(low).min(homozygote(high));
+        if heterozygosity < LEAST_HETEROZYGOSITY {
             return;
-        };
+        }
+        let is_weak = heterozygosity < BEYOND_ONE_ERROR;
         let vote = |&Sighting { read, allele, quality }: &Sighting| Vote {
             fragment: pile.reads[read].fragment,
-            is_second_allele: allele == alleles[1],
+            is_second_allele: allele == high,
             quality: quality.min(BEST_VOTE),
         };
         let mut votes: Vec<_> =
@@ -84,7 +89,7 @@ impl Phasing {
             self.links
                 .extend(tally(theirs, &votes).map(|for_same| Link { heterozygotes, for_same }));
         }
-        self.heterozygotes.push(Heterozygote { site: index, position, alleles });
+        self.heterozygotes.push(Heterozygote { site: index, position, alleles, is_weak });
         self.recent.truncate(NEIGHBOURS - 1);
         self.recent.push_front(votes);
     }
@@ -98,7 +103,14 @@ impl Phasing {
         let Self { heterozygotes, mut links, .. } = std::mem::take(self);
         links.sort_by_key(|link| Reverse(link.for_same.abs()));
         let mut forest = Forest::new(heterozygotes.len());
-        links.iter().for_each(|link| forest.join(link.heterozygotes, link.for_same < 0));
+        let mut is_linked = vec![false; heterozygotes.len()];
+        for Link { heterozygotes: pair, for_same } in links {
+            // A weak one keeps only its strongest link.
+            if pair.iter().all(|&it| !(heterozygotes[it].is_weak && is_linked[it])) {
+                forest.join(pair, for_same < 0);
+                pair.iter().for_each(|&it| is_linked[it] = true);
+            }
+        }
 
         let mut members: Vec<_> =
             (0..heterozygotes.len()).map(|it| (forest.root(it), it)).collect();
@@ -117,7 +129,8 @@ impl Phasing {
             for &((_, is_flipped), number) in
                 set.iter().filter(|_| set.len() > 1 || may_be_continued)
             {
-                let Heterozygote { site, position, alleles: [low, high] } = heterozygotes[number];
+                let Heterozygote { site, position, alleles: [low, high], .. } =
+                    heterozygotes[number];
                 let alleles =
                     if is_flipped == namer_is_flipped { [low, high] } else { [high, low] };
                 let alleles = alleles.map(|allele| allele as u32);

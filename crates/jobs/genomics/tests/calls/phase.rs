@@ -117,3 +117,19 @@ fn a_long_deletion_that_starts_just_before_a_border_has_the_reads_of_its_far_end
     let reads: u32 = value(&records[0], 0, "AD").split(',').nth(1).unwrap().parse().unwrap();
     assert!(records[0][6] == "PASS" && reads >= 14, "{records:?}");
 }
+
+#[test]
+fn one_reads_error_does_not_link_its_neighbours() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    let [left, error, right] = [1020, 1090, 1160].map(|it| cohort.snp(it));
+    let read = |start: usize, edits: &[Edit]| cohort.chromosome(start..start + 100, edits);
+    let mut reads = vec![read(1000, &[left, error])];
+    for step in 0..4 {
+        reads.extend([read(950 + step, &[left]), read(960 + step, &[])]);
+        reads.extend([read(1075 + step, &[right]), read(1120 + step, &[])]);
+    }
+    cohort.add_lane("a", &[reads]);
+    let records = cohort.call_with_phase(Builtin, "");
+    let [left, right] = [left, right].map(|snp| value(record_at(&records, snp.0), 0, "PS"));
+    assert!(left == "." || left != right, "{records:?}");
+}

@@ -43,10 +43,28 @@ Evidence is written three times, as before: it was twice among the last stage's 
 
 Small samples no longer share a file of evidence, since each is written as its sample finishes. The files lie in 256 subfolders, by a hash of the name.
 
+**What it costs.** On three busy cores, against a release build of 74314151:
+
+| | 74314151 | Three stages |
+| --- | --- | --- |
+| Bytes written for 40 Mb at 30x | 48.1 MB | 48.4 MB |
+| Reducing after the first stage, for the same | 0.54 s | 0.82 s, and 0.51 s once idle threads decode |
+| 2,000 samples of 3 kb | 2.0 s, 30,300 requests | 3.9 to 4.4 s, 40,600 requests |
+
+I had expected decoding in stage 2 to be cheap. It was 0.6 s on one thread, which for a genome would have been most of a minute. The small samples pay five requests each for a file of their own.
+
+**How it was checked.** 26 people's real reads on three hosts, with `--cram --gvcf`, were killed with 61 of 102 tasks saved. One row was dropped and one added, and the project was moved. The resume gave up
+the 3 tasks of that row and no other, and its output equalled `--serial`'s. So did those of 36 random histories of edits, kills and overwrites on one to three hosts. The simulator has seeds with named groups, of which 1,500 passed.
+
 ## A finished job
-Once the output is in place, the artefacts lie only in it. `--overwrite` makes that output one more source of evidence, by the path of `--reuse`. Its rule is stricter, since the user
-has not asked for it and expects a run from scratch: the evidence stands only if the sample's files are all as they were, or all gone. `--reuse` also lets evidence make up for *some* files that
-are gone. Here that would undo the deletion of a bad lane. And nothing about the old output is an error: if it does not fit, or has lost a file, the sample is aligned.
+Once the output is in place, the artefacts lie only in it. `--overwrite` makes that output one more source of evidence, by the path of `--reuse`. The user has not asked for it
+and expects a run from scratch, so the evidence stands only if such a run would make the same, or could not be made.
+
+The first version aligned a sample from whatever its pattern still matched, as 74314151 did, on the guess that a missing lane had been deleted on purpose. The independent check showed what that
+costs once people add patients in place and purge their FASTQ files: one purged lane, or one missing mount, and `--overwrite` deleted the only CRAM that had those reads, with status 0. Keeping the evidence,
+as `--reuse` does, would undo the deletion of a bad lane instead. Nothing tells the two apart, so it is refused, with a way out for each (`campaign/replaced.rs`). So is leaving out `--cram` when the reads are gone.
+
+A file of the old output that is gone or cut short has its sample aligned. One that is damaged within fails the job by name, until it is restored or deleted: to find that beforehand would read every CRAM twice.
 
 Such a job's listings name evidence that has since been replaced, so a rerun cannot compare them. It asks the output instead, which says what each sample was made from (`campaign/finished.rs`).
 

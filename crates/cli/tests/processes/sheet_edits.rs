@@ -187,8 +187,6 @@ fn overwrite_takes_no_evidence_that_a_run_from_scratch_would_not_make() {
     };
     rows("");
     job.run("--nodes 1").assert_success();
-    job.sh("rm reads/P0001/00000_*");
-    campaign.finish("--overwrite");
     rows("other");
     campaign.finish("--overwrite");
     assert_eq!(campaign.tasks_run(), 1 + 2 * campaign.tasks_of("P0002"));
@@ -205,4 +203,56 @@ fn overwrite_aligns_a_sample_whose_files_in_the_output_are_lost() {
     campaign.job.sh("rm $(ls out/evidence/*/* | head -1)");
     campaign.finish("--overwrite");
     assert_eq!(campaign.tasks_run(), 6 + campaign.tasks_of("P0001"));
+}
+
+#[test]
+fn overwrite_deletes_nothing_that_is_all_that_is_left_of_some_reads() {
+    let campaign = Campaign::new("");
+    let job = &campaign.job;
+    let write_sheet = |first: &str, others: &[u32]| {
+        let row = |n: u32, files: &str| {
+            format!("p{n},s{n},1,reads/P000{n}/{files}_R1.fq.gz,reads/P000{n}/{files}_R2.fq.gz\n")
+        };
+        let others: String = others.iter().map(|&n| row(n, "*")).collect();
+        job.write(
+            "sheet.csv",
+            format!("patient,sample,lane,fastq_1,fastq_2\n{}{others}", row(1, first)),
+        );
+    };
+    write_sheet("*", &[2]);
+    job.run("--nodes 1 --cram").assert_success();
+    job.sh("cp out/samples/s1.cram whole.cram; mkdir purged; mv reads/P0001/00000_* purged");
+    write_sheet("*", &[2, 3]);
+    let refusal = ["2 files of sample s1 are gone", "--overwrite would delete"];
+    for options in ["--cram", "--cram --serial", "--cram --keep-duplicates", ""] {
+        job.run(&format!("--overwrite {options}")).assert_refused(&refusal);
+    }
+    // A lane that comes after the purge is not the whole sample either.
+    job.sh("for m in R1 R2; do cp reads/P0008/00000_$m.fq.gz reads/P0001/late_$m.fq.gz; done");
+    job.run("--overwrite --cram").assert_refused(&["neither is the whole sample"]);
+    job.sh("rm reads/P0001/late_*");
+
+    // These are the two ways out that the refusal names.
+    job.run(&format!("--overwrite --cram --reuse {}", job.output().display())).assert_success();
+    job.sh("cmp whole.cram out/samples/s1.cram && test -e out/samples/s3.cram");
+    write_sheet("0*", &[2, 3]);
+    campaign.finish("--overwrite --cram");
+
+    job.sh("rm -r reads/P0002");
+    job.run("--overwrite").assert_refused(&["sample s2 are gone", "Give --cram"]);
+    job.sh("logstep verify out");
+}
+
+#[test]
+fn a_damaged_file_of_the_old_output_is_named_and_its_sample_aligned_once_it_is_deleted() {
+    let campaign = Campaign::finished("--cram");
+    campaign.job.sh("printf damage | dd of=out/samples/P0002.cram bs=1 seek=9000 conv=notrunc
+                     sed -i /P0001/d sheet.csv");
+    campaign
+        .job
+        .run("--overwrite")
+        .assert_refused(&["out/samples/P0002.cram is damaged", "delete it"]);
+    campaign.job.sh("rm out/samples/P0002.cram");
+    campaign.finish("--overwrite");
+    assert_eq!(campaign.tasks_run(), campaign.tasks_of("P0002"));
 }

@@ -7,6 +7,7 @@ mod joint;
 mod plan;
 mod proportions;
 mod relay;
+mod replaced;
 mod reuse;
 mod twins;
 mod weigher;
@@ -23,7 +24,7 @@ use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
     Context, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions, Result,
-    Setting, Source, Stage, TaskId, WrittenPart,
+    Setting, Source, Stage, TaskId, WrittenPart, print_line,
 };
 
 use self::{
@@ -45,7 +46,7 @@ use crate::{
     grid::Regions,
     index::{self, Dictionary},
     pileup,
-    sheet::{self, Folders, Format, Lane, Sheet},
+    sheet::{self, Folders, Format, Lane, RowSet, Sheet},
     sieve::RegionReads,
     slice::Slice,
     study::Study,
@@ -279,6 +280,15 @@ impl Job for Campaign {
             Work::Archived { sample, archived } => {
                 let Rows { sets, candidates } =
                     plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(sample)?)?;
+                if candidates.is_own(&archived)
+                    && RowSet::files_left(&sets, &self.folders)?.is_empty()
+                {
+                    let (sample, output) =
+                        (&self.study(cx)?.in_slot(sample, cx)?.name, archived.output.display());
+                    print_line(&format!(
+                        "logstep: warning: the files of sample {sample} are gone, so its evidence in {output} stands for them"
+                    ));
+                }
                 let note = |file: &Path, receipts: &[_]| cx.note_receipts(file, receipts);
                 relay::emit_contents(
                     sample,

@@ -34,7 +34,7 @@ pub struct Archived {
 }
 
 /// Evidence that may be a sample's. Whether it is depends on the sample's files.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Candidate {
     pub archived: Archived,
     /// The name that it was made under.
@@ -42,6 +42,8 @@ pub struct Candidate {
     pub maker: Maker,
     /// Whether it cannot do, since a CRAM file is wanted, and it has none with the sample's names.
     pub lacks_cram: bool,
+    /// Whether it has one, though none is wanted.
+    pub has_unwanted_cram: bool,
     pub(super) likeness: Likeness,
     /// Whether its sheet had the sample's rows letter for letter.
     pub(super) is_spelt_alike: bool,
@@ -117,6 +119,7 @@ impl<'a> Catalogue<'a> {
                 Some((now, then)) => Likeness::Rows { has_same_lanes: now == then },
                 None => Likeness::Name,
             };
+            let has_unwanted_cram = cram.is_some() && !needs_cram;
             let cram = cram
                 .as_ref()
                 .filter(|it| needs_cram && *name == sample.name && it.read_groups == sample.lanes);
@@ -129,12 +132,20 @@ impl<'a> Catalogue<'a> {
                 sample: name.clone(),
                 maker: Maker { cram: cram.and(maker.cram.clone()), ..maker.clone() },
                 lacks_cram: needs_cram && cram.is_none(),
+                has_unwanted_cram,
                 likeness,
                 is_spelt_alike,
                 has_same_libraries: *libraries == sample.libraries,
             }
         };
         indexes.into_iter().map(candidate).collect()
+    }
+}
+
+impl Candidate {
+    /// Whether it was made from the rows that the sample has now.
+    pub fn has_same_rows(&self) -> bool {
+        self.likeness != Likeness::Name
     }
 }
 

@@ -52,7 +52,7 @@ pub fn choose(
     };
     let all = candidates.iter().map(compare).collect::<Result<Vec<_>>>()?;
 
-    let has_same_rows = |it: &&Compared| it.candidate.likeness != Likeness::Name;
+    let has_same_rows = |it: &&Compared| it.candidate.has_same_rows();
     let of_same_rows: Vec<_> = all.iter().filter(has_same_rows).collect();
     let mut unchanged = all.iter().filter(|it| it.is_unchanged());
     let evidence = if of_same_rows.iter().all(|it| it.is_unchanged()) {

@@ -8,7 +8,10 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use logstep_api::{Changed, parallel};
 
-use super::reuse::{Candidates, is_trouble};
+use super::{
+    replaced::Replaced,
+    reuse::{Candidates, unless_trouble},
+};
 use crate::{
     Options,
     archive::{Catalogue, Choice},
@@ -27,10 +30,8 @@ pub fn check_samples(
     folders: &Folders,
 ) -> Result<()> {
     let outputs = [PathBuf::from(output)];
-    let catalogue = match Catalogue::open(&outputs, &study.provenance) {
-        Err(error) if !is_trouble(&error) => Err(Changed(vec![error.root_cause().to_string()]))?,
-        opened => opened?,
-    };
+    let catalogue = unless_trouble(Catalogue::open(&outputs, &study.provenance))?;
+    let catalogue = catalogue.map_err(|why| Changed(vec![why.root_cause().to_string()]))?;
     let check = |sample: &Sample, sets: &[RowSet]| {
         let found = catalogue.find_by_name(sample, options.cram);
         if found.is_empty() {
@@ -38,7 +39,10 @@ pub fn check_samples(
         }
         // What `--reuse` has let pass, such as files that are gone, is no change.
         let candidates = match options.reuse.is_empty() {
-            true => Candidates { own: found, ..Candidates::default() },
+            true => Candidates {
+                own: Replaced { candidates: found, unfit: None },
+                ..Candidates::default()
+            },
             false => Candidates { named: found, ..Candidates::default() },
         };
         let changed =
@@ -50,11 +54,10 @@ pub fn check_samples(
                     .map(|_| true),
                 Choice::Reads(_) => Ok(false),
             });
-        match stands {
-            Ok(stands) => Ok((!stands).then_some(changed)),
-            Err(error) if is_trouble(&error) => Err(error),
-            Err(error) => Ok(Some(format!("{changed}: {error:#}"))),
-        }
+        anyhow::Ok(match unless_trouble(stands)? {
+            Ok(stands) => (!stands).then_some(changed),
+            Err(error) => Some(format!("{changed}: {error:#}")),
+        })
     };
     let all_sets = sheet.row_sets();
     let sets = all_sets.chunk_by(|a, b| a.sample() == b.sample());

@@ -1,17 +1,18 @@
 //! The evidence that may take the place of a sample's reads: that of `--reuse`, and that of the output
 //! which `--overwrite` is to replace.
 
-use std::{io, slice};
+use std::io;
 
-use anyhow::{Context as _, Error, Result};
+use anyhow::{Context as _, Result};
 use logstep_api::{Trust, print_line};
 use serde::{Deserialize, Serialize};
 
+use super::replaced::Replaced;
 use crate::{
     Options,
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
     sheet::{Folders, RowSet},
-    study::{Sample, Study},
+    study::{Provenance, Sample, Study},
 };
 
 /// All the earlier outputs of a campaign.
@@ -19,6 +20,8 @@ pub struct Outputs<'a> {
     options: &'a Options,
     named: Catalogue<'a>,
     replaced: Option<Catalogue<'a>>,
+    /// How the options or the reference differ from those of that one, if they do.
+    misfit: Option<String>,
 }
 
 /// What those have for one sample.
@@ -27,18 +30,20 @@ pub struct Candidates {
     /// From `--reuse`.
     pub named: Vec<Candidate>,
     /// From the job's own output.
-    pub own: Vec<Candidate>,
+    pub own: Replaced,
 }
 
 impl<'a> Outputs<'a> {
-    /// An output that the user has named must fit. The one that is replaced is only used if it does.
+    /// An output that the user has named must fit. The one that is replaced need not.
     pub fn open(study: &Study, options: &'a Options) -> Result<Self> {
         let named = Catalogue::open(&options.reuse, &study.provenance)?;
-        let replaced = match Catalogue::open(options.replaces.as_slice(), &study.provenance) {
-            Err(error) if is_trouble(&error) => return Err(error),
-            opened => opened.ok(),
+        let open =
+            |provenance| unless_trouble(Catalogue::open(options.replaces.as_slice(), provenance));
+        let (replaced, misfit) = match open(&study.provenance)? {
+            Ok(replaced) => (Some(replaced), None),
+            Err(why) => (open(&Provenance::new())?.ok(), Some(why.root_cause().to_string())),
         };
-        Ok(Self { options, named, replaced })
+        Ok(Self { options, named, replaced, misfit })
     }
 
     /// The candidates of each sample.
@@ -51,11 +56,11 @@ impl<'a> Outputs<'a> {
                 self.check_maker(sample, candidate)?;
                 unused.retain(|&output| *output != candidate.archived.output);
             }
-            let mut own = self.replaced.as_ref().map_or(Vec::new(), |it| it.find(sample, cram));
-            own.retain(|it| {
-                !it.lacks_cram
-                    && self.check_maker(sample, it).map_err(|why| passed_over = Some(why)).is_ok()
-            });
+            let candidates = self.replaced.as_ref().map_or(Vec::new(), |it| it.find(sample, cram));
+            let other_maker = candidates.iter().find_map(|it| self.check_maker(sample, it).err());
+            let other_maker = other_maker.map(|why| why.to_string());
+            passed_over = passed_over.or(other_maker.clone());
+            let own = Replaced { candidates, unfit: self.misfit.clone().or(other_maker) };
             all.push(Candidates { named, own });
         }
         if let Some(why) = passed_over {
@@ -78,22 +83,20 @@ impl<'a> Outputs<'a> {
 
 impl Candidates {
     pub fn is_empty(&self) -> bool {
-        self.named.is_empty() && self.own.is_empty()
+        self.named.is_empty() && self.own.candidates.is_empty()
     }
 
     /// Chooses for the sample that has these `sets` of rows.
     pub fn choose(&self, sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Choice> {
-        for candidate in &self.own {
-            if let Some(archived) = stands_for_the_reads(candidate, sets, folders, trust)? {
-                return Ok(Choice::Evidence(archived));
-            }
+        match self.own.choose(sets, folders, trust, !self.named.is_empty())? {
+            Some(archived) => Ok(Choice::Evidence(archived)),
+            None => archive::choose(&self.named, sets, folders, trust),
         }
-        archive::choose(&self.named, sets, folders, trust)
     }
 
     /// Whether the evidence that has been chosen is that of the job's own output.
     pub fn is_own(&self, chosen: &Archived) -> bool {
-        self.own.iter().any(|it| it.archived.output == chosen.output)
+        self.own.candidates.iter().any(|it| it.archived.output == chosen.output)
     }
 
     /// The maker of the evidence that has been chosen.
@@ -101,46 +104,19 @@ impl Candidates {
         let is_chosen = |Candidate { archived, .. }: &&Candidate| {
             (&archived.output, &archived.receipt) == (&chosen.output, &chosen.receipt)
         };
-        let found = self.own.iter().chain(&self.named).find(is_chosen);
+        let found = self.own.candidates.iter().chain(&self.named).find(is_chosen);
         Ok(&found.context("the plan lacks the evidence that was listed")?.maker)
     }
 }
 
-/// Gives evidence of the job's own output, if a run from scratch would make the same, or could not run
-/// at all. The user has not asked for it, so it never makes up for files that have been taken away from
-/// among others, and it is no obstacle if it has lost files of its own.
-fn stands_for_the_reads(
-    candidate: &Candidate,
-    sets: &[RowSet],
-    folders: &Folders,
-    trust: &Trust,
-) -> Result<Option<Archived>> {
-    let choose = || {
-        candidate.archived.check_is_whole(&candidate.sample)?;
-        let left = RowSet::files_left(sets, folders)?.len();
-        if ![0, candidate.archived.inventory()?.files()].contains(&left) {
-            return Ok(None);
-        }
-        let Choice::Evidence(archived) =
-            archive::choose(slice::from_ref(candidate), sets, folders, trust)?
-        else {
-            return Ok(None);
-        };
-        if left == 0 {
-            print_line(&format!(
-                "logstep: warning: the files of sample {} are gone, so its evidence in {} stands for them",
-                candidate.sample,
-                archived.output.display()
-            ));
-        }
-        Ok(Some(archived))
-    };
-    choose().or_else(|error| if is_trouble(&error) { Err(error) } else { Ok(None) })
-}
-
-/// Whether storage has failed, so that an error says nothing of the files.
-pub fn is_trouble(error: &Error) -> bool {
+/// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.
+pub fn unless_trouble<T>(result: Result<T>) -> Result<Result<T>> {
     use io::ErrorKind::{NotADirectory, NotFound};
-    let mut causes = error.chain().filter_map(|link| link.downcast_ref::<io::Error>());
-    causes.any(|cause| !matches!(cause.kind(), NotFound | NotADirectory))
+    let is_trouble = |cause: &io::Error| !matches!(cause.kind(), NotFound | NotADirectory);
+    match result {
+        Err(error) if error.chain().any(|it| it.downcast_ref().is_some_and(is_trouble)) => {
+            Err(error)
+        }
+        result => Ok(result),
+    }
 }

@@ -28,3 +28,10 @@ A digest of logstep's own code is now a *maker*. It is recorded, and the hosts o
 and keys are coded alike, which the released folders test. A table of versions would not do there: each commit has a new digest, so CI could never have resumed them.
 
 The caller's evidence does depend on the code. `caller-versions.tsv` gives each released digest a version, and any other digest is a version of its own.
+A test makes evidence of a fixed corpus, with tandem repeats, copies, unknown bases and a mitochondrion, under three sets of options. A digest may be listed under the last version only if that evidence is the same.
+
+## Evidence of format 1
+It has no inventory of files, only their count of lanes and one digest of their names, sizes and dates. Making up an inventory when the files are there would have vouched for content that nobody had compared. So it
+keeps those two numbers for good, and an empty inventory says so. bc4a6a6 reused it for a sample that had lost some lanes, and so missed any that had come beside them. That is now refused.
+
+bc4a6a6's index has another digest than today's, and the index's digest was part of what evidence must agree on. It is now compared only within one caller version. The reference itself always is.

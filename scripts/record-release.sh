@@ -3,11 +3,16 @@
 #
 #   scripts/record-release.sh PROGRAM PYTHON_FOLDER ARCHIVE.tar.zst
 #
+# It refuses a build whose caller version is not listed, so no release goes without one.
 # Everything is made in /mnt/project, under a private mount. For each of `call`, `stream` and `python`,
 # `done` is a finished job's output, and `half.state` is the state of a job that failed half-way.
 set -euo pipefail
 if [[ ${1-} != --inside ]]; then
   exec unshare --mount --uts --net "$0" --inside "$(realpath "$1")" "$(realpath "$2")" "$(realpath "$3")"
+fi
+if "$2" --version | grep -q unlisted; then
+  echo "its caller version is unlisted: see crates/cli/tests/processes/caller_version.rs" >&2
+  exit 1
 fi
 mount -t tmpfs tmpfs /mnt
 mkdir -p /mnt/release/python /mnt/project/{call,stream,python}

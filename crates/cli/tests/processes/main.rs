@@ -16,6 +16,7 @@ mod bench;
 mod builds;
 mod caches;
 mod call;
+mod caller_version;
 mod cram;
 mod crashes;
 mod edits;

@@ -23,7 +23,8 @@ impl Project {
             let (job, releases) = (Job::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases"));
             fs::create_dir(job.path("project")).unwrap();
             job.sh(&format!(
-                "tar --extract --file {releases}/0.1.0.tar.zst --directory project && mount --bind . /mnt"
+                "tar --extract --file {releases}/0.1.0.tar.zst --directory project &&
+                 tar --extract --file {releases}/bc4a6a6.tar.zst --directory project && mount --bind . /mnt"
             ));
             Self { job, folder }
         })
@@ -129,4 +130,37 @@ fn a_finished_campaigns_samples_are_reused_without_their_reads() {
     project.sh(&format!("sed -i /P0001/d samples.csv && {call} --output done --overwrite"));
     assert_eq!(project.tasks_run("done.state"), 2);
     project.sh("cmp new/samples/P0003.cram done/samples/P0003.cram && ! grep -r P0001 done");
+}
+
+/// bc4a6a6 made `earlier` from the same reads, with an index of its own.
+#[test]
+fn evidence_of_format_1_is_reused_with_its_reads_or_without_and_then_again() {
+    let Some(project) = Project::restore("call") else { return };
+    let call = format!("{CALL} --gvcf --mix-callers");
+    project.sh(&format!("logstep verify earlier && ! {CALL} --reuse earlier --output new 2>said"));
+    project.sh("grep 'caller version 1.*--mix-callers' said");
+    let assert_is_reused = |old: &str, new: &str| {
+        let said = project.sh(&format!("{call} --reuse {old} --output {new} 2>&1"));
+        assert!(said.contains("P0001, P0002, P0003 is from caller version 1"), "{said}");
+        assert_eq!(project.genotypes(new), project.genotypes("earlier"));
+    };
+    assert_is_reused("earlier", "second");
+    assert_is_reused("second", "third");
+
+    // What is left of a sample is not taken for the whole of it.
+    project.sh(&format!(
+        "mv reads/P0003/00001_R* . && ! {call} --reuse second --output part 2>said &&
+         grep 'made from more of them' said"
+    ));
+    project.sh("rm -r reads");
+    assert_is_reused("earlier", "fourth");
+    assert_is_reused("third", "fifth");
+}
+
+#[test]
+fn a_lane_that_has_changed_since_evidence_of_format_1_is_aligned_again() {
+    let Some(project) = Project::restore("call") else { return };
+    project.sh("cp reads/P0002/* reads/P0001 && mv reads/P0002 gone");
+    let said = project.sh(&format!("{CALL} --mix-callers --reuse earlier --output new 2>&1"));
+    assert!(said.contains("of P0002, P0003 is from caller version 1"), "{said}");
 }

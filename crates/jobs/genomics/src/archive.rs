@@ -7,6 +7,7 @@ mod catalogue;
 mod choice;
 mod chunk;
 mod contents;
+pub mod format_1;
 mod maker;
 mod manifest;
 mod pack;
@@ -19,7 +20,7 @@ pub use self::{
     chunk::Chunk,
     contents::{Contents, excerpts_vouch_for},
     maker::Maker,
-    manifest::Manifest,
+    manifest::{INDEX_DIGEST, Manifest},
     pack::{Receipt, Section, read},
 };
 

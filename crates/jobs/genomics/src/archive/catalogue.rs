@@ -116,7 +116,10 @@ impl<'a> Catalogue<'a> {
                 &self.entries[index];
             let rows = [(absolute, paths.absolute), (as_written, paths.as_written)];
             let likeness = match rows.into_iter().find(|(now, then)| now.files == then.files) {
-                Some((now, then)) => Likeness::Rows { has_same_lanes: now == then },
+                // Format 1 has only the names of the lanes, in its CRAM file's entry.
+                Some((now, then)) => {
+                    Likeness::Rows { has_same_lanes: now == then || maker.has_format_1 }
+                }
                 None => Likeness::Name,
             };
             let has_unwanted_cram = cram.is_some() && !needs_cram;

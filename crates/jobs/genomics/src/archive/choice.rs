@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Trust, print_line};
 
-use super::{Archived, Candidate, catalogue::Likeness, contents::Recogniser};
+use super::{Archived, Candidate, catalogue::Likeness, contents::Recogniser, format_1};
 use crate::sheet::{Digest, Folders, Found, Inventory, Lane, RowSet};
 
 pub enum Choice {
@@ -161,6 +161,16 @@ impl<'c> Compared<'c> {
             sum
         });
         let (files, left) = (recogniser.inventory().clone(), Inventory::of(files, &versions));
+        let (reads, lanes) = (candidate.archived.receipt.reads, lanes.unwrap_or_default());
+        if files.files() == 0 && left.files() > 0 {
+            ensure!(
+                candidate.likeness == Likeness::Name || !format_1::has_more_than(reads, lanes),
+                "{} was made from more of them, and does not say which: restore the others",
+                candidate.output()
+            );
+            let digest = format_1::is_made_from(reads, lanes).then_some(reads);
+            return Ok(Self { candidate, files, left, digest });
+        }
         Ok(Self { candidate, files, left, digest })
     }
 

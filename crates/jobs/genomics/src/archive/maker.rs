@@ -24,6 +24,8 @@ pub struct Maker {
     pub evidence: String,
     /// There is none unless the sample's CRAM file is wanted.
     pub cram: Option<String>,
+    /// Whether the windows are still as it has coded them in [`format_1`](super::format_1).
+    pub has_format_1: bool,
 }
 
 impl Maker {
@@ -43,7 +45,11 @@ impl Maker {
             let name = Setting::maker(code, "").name;
             settings.iter().find(|it| it.name == name).map(|it| it.value.clone())
         };
-        Self { evidence: digest("evidence").unwrap_or_default(), cram: digest("cram") }
+        Self {
+            evidence: digest("evidence").unwrap_or_default(),
+            cram: digest("cram"),
+            has_format_1: false,
+        }
     }
 
     /// Its caller version, unless that is this build's.
@@ -89,7 +95,11 @@ impl Maker {
     }
 
     fn new(evidence: &str, cram: &str, options: &Options) -> Self {
-        Self { evidence: evidence.into(), cram: options.cram.then(|| cram.into()) }
+        Self {
+            evidence: evidence.into(),
+            cram: options.cram.then(|| cram.into()),
+            has_format_1: false,
+        }
     }
 }
 

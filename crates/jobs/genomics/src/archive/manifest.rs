@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{FOLDER, Maker, Receipt};
+use super::{FOLDER, Maker, Receipt, format_1};
 use crate::{
     cram::Checksums,
-    digests,
+    digests::{self, CallerVersion},
     sheet::Paths,
     study::{Provenance, Study},
 };
@@ -41,6 +41,9 @@ pub(super) struct CramEntry {
     /// That of the code that wrote it.
     digest: String,
 }
+
+/// The name under which the provenance has the digest of the index's files.
+pub const INDEX_DIGEST: &str = "the index's digest";
 
 const NAME: &str = "manifest.json";
 
@@ -97,9 +100,9 @@ impl Manifest {
         let damaged = || format!("{} is damaged", path.display());
         let Head { format, made_with } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
-            format == FORMAT,
+            [format_1::FORMAT, FORMAT].contains(&format),
             "another build of logstep made it. Its evidence has format {format}, and this build \
-             (evidence digest {}) reads format {FORMAT}. Use the build that made it, or call these \
+             (evidence digest {}) reads formats 1 and {FORMAT}. Use the build that made it, or call these \
              samples from their reads",
             digests::EVIDENCE
         );
@@ -108,7 +111,12 @@ impl Manifest {
             (then != now).then(|| format!("{name} was {then}, and is now {now}"))
         };
         let build = digests::evidence().name;
-        let others = provenance.iter().filter(|(name, _)| **name != build);
+        // Another version may have had to use another index of the same reference.
+        let is_of_another_version = made_with
+            .get(&build)
+            .is_some_and(|digest| CallerVersion::of_digest(digest) != CallerVersion::this());
+        let is_free = |name: &str| name == build || is_of_another_version && name == INDEX_DIGEST;
+        let others = provenance.iter().filter(|(name, _)| !is_free(name));
         let differences: Vec<_> = others.filter_map(difference).collect();
         ensure!(
             differences.is_empty(),
@@ -116,16 +124,22 @@ impl Manifest {
              call these samples from their reads",
             differences.join("; ")
         );
-        serde_json::from_slice(&text).with_context(damaged)
+        if format == FORMAT {
+            return serde_json::from_slice(&text).with_context(damaged);
+        }
+        let mut old = serde_json::from_slice(&text).with_context(damaged)?;
+        format_1::upgrade(&mut old).with_context(damaged)?;
+        serde_json::from_value(old).with_context(damaged)
     }
 
     /// Its samples, each with its maker.
     pub(super) fn into_samples(self) -> impl Iterator<Item = (Entry, Maker)> {
         let usual = self.made_with.get(&digests::evidence().name).cloned().unwrap_or_default();
+        let has_format_1 = self.format == format_1::FORMAT;
         self.samples.into_iter().map(move |entry| {
             let evidence = entry.made_by.clone().unwrap_or_else(|| usual.clone());
             let cram = entry.cram.as_ref().map(|it| it.digest.clone());
-            (entry, Maker { evidence, cram })
+            (entry, Maker { evidence, cram, has_format_1 })
         })
     }
 }

@@ -116,7 +116,7 @@ fn evidence_inputs(
     let mut inputs = vec![
         Input::of_all_tasks("the reference", format!("{} bases ({})", index.bases, index.digest)),
         Input::of_all_tasks("the index's fast path", index.fast_path),
-        Input::of_all_tasks("the index's digest", index.digest_of_files()),
+        Input::of_all_tasks(crate::archive::INDEX_DIGEST, index.digest_of_files()),
         Input::of_all_tasks("the list of ALT contigs", alt_contigs),
     ];
     if caller == Caller::Bcftools {

@@ -86,6 +86,8 @@ pub fn reload(
 ) -> Result<()> {
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
         let region = Chunk::first_window(chunk)? / REGION_WINDOWS;
+        let recoded = maker.has_format_1.then(|| archive::format_1::recode(chunk)).transpose()?;
+        let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
         out.emit(&ReadKey::Archived { sample, region }.encode(), chunk)
     })?;
     out.emit_ordered(&ReadKey::Tally { sample }.encode(), MAKER, &postcard::to_stdvec(maker)?)?;

@@ -65,7 +65,6 @@ impl Evidence {
     }
 
     /// The evidence in a window of evidence format 1.
-    #[allow(dead_code, reason = "for the archive, once it opens that format")]
     pub fn from_format_1(bytes: &[u8]) -> Result<Self> {
         let mut evidence = Self::default();
         let bits = evidence.decode_head(bytes, Layout::Format1)?;

@@ -152,6 +152,7 @@ fn evidence_of_format_1_is_reused_with_its_reads_or_without_and_then_again() {
         "mv reads/P0003/00001_R* . && ! {call} --reuse second --output part 2>said &&
          grep 'made from more of them' said"
     ));
+    project.sh(&format!("! {call} --output third --overwrite"));
     project.sh("rm -r reads");
     assert_is_reused("earlier", "fourth");
     assert_is_reused("third", "fifth");

@@ -43,7 +43,8 @@ impl Replaced {
             {
                 unfit = Some(format!("{loss:#}"));
             }
-            let gone = files.files().saturating_sub(left);
+            // Evidence of format 1 names no file, and has had one at least.
+            let gone = files.files().max(1).saturating_sub(left);
             if gone > 0 && candidate.has_same_rows() {
                 check_nothing_is_lost(candidate, gone)?;
                 if is_named {

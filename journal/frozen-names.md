@@ -23,6 +23,11 @@ No message holds all names, and a host whose digests match reads none of them.
 A launch goes ahead if no host finds more, and a second finds the same. The second is needed since a file that one host alone sees may be on its own disk, and the
 job must not run there alone. Whatever hosts differ over is stored by name, and later launches must find it.
 
+Whom to ask is decided by tables of mounts, which cost the file server nothing. A table now has each mount's source and root, so a wrong export in the right
+place shows. But in containers every host may then have a table of its own, and 8,000 looks at ten million lanes would take 280 million requests. So the
+question carries the look's *roots*, the few folders where it started or followed a link, and the *signatures* that are known: digests of just the mounts that hold a root or
+lie below one. A host with a known signature answers at once. The signature cannot replace the table, since a host does not know the roots when it starts.
+
 ## Options
 | Option | Outcome |
 | --- | --- |

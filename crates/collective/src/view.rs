@@ -78,7 +78,7 @@ pub struct Host {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Build(pub u64);
 
-/// Equal for hosts that have the same kinds of file system mounted in the same places.
+/// Equal for hosts that have the same file systems mounted in the same places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mounts(pub u32);
 

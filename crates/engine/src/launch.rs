@@ -168,6 +168,8 @@ pub fn prepare(
         lone_planner: (!is_seconded).then_some(peers.me.address),
         mounts: heard,
         names: frozen.digest,
+        signature: frozen.signature,
+        roots: frozen.roots,
         barren_folder: frozen.barren.first().map(|it| it.display().to_string()),
         state_mark,
         basis: dependencies.digest()?,

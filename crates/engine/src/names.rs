@@ -8,6 +8,7 @@
 mod barren;
 pub mod disputed;
 pub mod file;
+pub mod roots;
 #[cfg(test)]
 mod tests;
 
@@ -51,6 +52,10 @@ pub struct Frozen {
     pub digest: u64,
     /// The outermost folders that were searched, and have no input below them.
     pub barren: Vec<PathBuf>,
+    /// See [`roots`].
+    pub roots: Vec<OsString>,
+    /// That of the mounts with which it was made.
+    pub signature: Option<u64>,
     /// Each pattern, with its [base](Found::base).
     bases: Vec<(String, PathBuf)>,
 }
@@ -95,19 +100,24 @@ pub struct Unplanned(PathBuf);
 impl Frozen {
     /// Gives what this host finds, and any error that may have hidden more.
     pub fn look(job: &dyn Job) -> (Self, Result<()>) {
-        let gathered = Mutex::new((Writer::default(), Barren::default(), Vec::new()));
+        let gathered =
+            Mutex::new((Writer::default(), Barren::default(), BTreeSet::new(), Vec::new()));
         let add = |found: Found| {
-            let pages = file::pack(&found.files)?;
-            let (writer, barren, bases) = &mut *gathered.lock();
+            let (pages, own_roots) = (file::pack(&found.files)?, roots::of(&found));
+            let (writer, barren, all_roots, bases) = &mut *gathered.lock();
             writer.add(&found, pages);
             barren.add(&found);
+            all_roots.extend(own_roots);
             bases.push((found.pattern, found.base));
             Ok(())
         };
+        let mounts = fs::mounts();
         let looked = panics::catch("find_inputs", || job.find_inputs(&add));
-        let (writer, barren, bases) = std::mem::take(&mut *gathered.lock());
+        let (writer, barren, all_roots, bases) = std::mem::take(&mut *gathered.lock());
         let (bytes, digest) = writer.finish();
-        (Self { bytes, digest, barren: barren.finish(), bases }, looked)
+        let roots = roots::summarise(all_roots);
+        let signature = roots::signature_since(&mounts, &roots);
+        (Self { bytes, digest, barren: barren.finish(), roots, signature, bases }, looked)
     }
 
     /// Refuses a plan without sources whose `inputs` lack one of the names. The job has found its files

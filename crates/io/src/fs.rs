@@ -205,6 +205,6 @@ pub fn volume(path: impl AsRef<Path>) -> io::Result<Volume> {
 }
 
 /// See [`FileSystem::mounts`](crate::traits::FileSystem::mounts).
-pub fn mounts() -> Vec<String> {
+pub fn mounts() -> Vec<crate::mounts::Mount> {
     machine::current().files.mounts()
 }

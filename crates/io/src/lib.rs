@@ -10,6 +10,7 @@
 pub mod fs;
 mod linux;
 mod machine;
+pub mod mounts;
 pub mod net;
 pub mod process;
 pub mod sync;

@@ -6,7 +6,6 @@ mod files;
 mod folders;
 mod huge_pages;
 mod local_dir;
-mod mounts;
 mod orphans;
 pub mod processes;
 pub mod procfs;

@@ -11,8 +11,8 @@ use crate::{
         machine, wait_until,
     },
     views::{
-        BARREN, DISPUTED, disputed, finish_without, start, start_after, start_with_a_damaged_copy,
-        start_without, two_folders, two_runs, with_a_sound_applicant,
+        BARREN, DISPUTED, await_verdict, disputed, finish_without, start, start_after,
+        start_with_a_damaged_copy, start_without, two_folders, two_runs, with_a_sound_applicant,
     },
 };
 
@@ -405,7 +405,7 @@ fn the_sheets_count_of_lanes_shows_a_mount_that_every_host_lacks() {
 }
 
 #[test]
-fn it_is_heard_though_its_table_of_mounts_looks_like_the_others() {
+fn it_is_heard_though_all_have_a_mount_there() {
     if !machine::have_root() {
         return;
     }
@@ -537,4 +537,75 @@ fn and_a_mount_that_goes_after_the_launch_fails_the_job() {
     wait_until("it has launched", || job.matching_calls() > 0);
     job.sh("mv data/run2 data/away; mkdir data/run2; rm hold");
     assert_all_stop(&job, [host], &["run2/", "No such file"]);
+}
+
+#[test]
+fn a_new_input_is_noticed_in_a_rerun_by_a_host_with_the_ninth_table_of_mounts() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, list) = (two_folders("cat"), Job::loopback_hosts(10));
+    job.run("").assert_success();
+    let run = |index| {
+        job.sh(&format!("mkdir own{index}"));
+        start_without(&job, &format!("own{index}"), &format!("{list} --host-index {index}")).wait()
+    };
+    for index in 0..9 {
+        run(index).assert_success();
+        await_verdict(&job);
+    }
+    job.sh("echo 1 >in/b/2");
+    run(9).assert_refused(&["in/b/2"]);
+}
+
+/// Has `start` start so many hosts, each after its own commands.
+fn start_many<const HOSTS: usize>(
+    mounts_of: impl Fn(usize) -> String,
+    start: impl Fn(&[&str], &str) -> Host,
+) -> Vec<Host> {
+    let start = |(index, options): (usize, &String)| {
+        let script = format!("{} && exec \"$@\"", mounts_of(index));
+        start(&["unshare", "--mount", "sh", "-c", &script, "sh"], options)
+    };
+    options_of::<HOSTS>().iter().enumerate().map(start).collect()
+}
+
+#[test]
+fn it_is_heard_though_the_others_have_another_folder_of_the_same_file_system_mounted_there() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.sh("mkdir wrong; touch wrong/README");
+    let mounts = |index| format!("mount --bind {} in/b", if index == 1 { "in/b" } else { "wrong" });
+    let hosts = start_many::<7>(mounts, |outer, options| job.start_under(outer, options));
+    assert_all_stop(&job, hosts, &[DIFFERENT, "in/b/1"]);
+}
+
+#[test]
+fn hosts_whose_tables_differ_only_away_from_the_inputs_do_not_all_look_but_one_behind_a_link_does()
+{
+    if !machine::have_root() {
+        return;
+    }
+    for last_mount in ["true", "mount --bind more far/below"] {
+        let job = two_folders("cat");
+        job.sh("mkdir -p far/below more; touch far/below/empty more/empty more/new; ln -s ../far in/link");
+        let mounts = |index| {
+            let last = if index == 13 { last_mount } else { "true" };
+            format!("mkdir own{index} && mount -t tmpfs none own{index} && {last}")
+        };
+        // There is no file `hold`, so these calls are only counted.
+        let looks = Calls::all("opendir", "in/b");
+        let hosts = start_many::<14>(mounts, |outer, options| {
+            job.start_faulty_under(outer, looks.clone(), Fault::Hold, options)
+        });
+        if last_mount == "true" {
+            job.finish(hosts);
+            // The planner and the eight hosts that it asks each look, and plan.
+            assert_eq!(job.matching_calls(), 2 * 9);
+        } else {
+            assert_all_stop(&job, hosts, &[DIFFERENT, "in/link/below/new"]);
+        }
+    }
 }

@@ -14,6 +14,9 @@ use crate::{
     launchers::Step,
 };
 
+/// A command after which a host cannot tell what it has mounted, so that its table is like any such other's.
+const HIDE_MOUNTS: &str = "mount --bind /dev/null /proc/$$/mountinfo";
+
 /// What a launch says if it lacks a file that some host has found before.
 pub const DISPUTED: [&str; 2] = ["some host has found", "disputed-inputs"];
 
@@ -659,11 +662,13 @@ fn excluded_by_hosts_on_a_copy(polled: [usize; 3], sound: &[usize]) {
     let options = |index| {
         format!("{hosts} --host-index {index} --threads 1 --start-wait 5m --save-every 100ms")
     };
-    let _polled = polled.map(|index| job.start_under(&ON_THE_COPY, &options(index)));
-    // Their mounts look like the others', so they are not asked for that.
-    let alike =
-        ["unshare", "--mount", "sh", "-c", r#"mount --bind results results && exec "$@""#, "sh"];
-    let sound = Vec::from_iter(sound.iter().map(|&index| job.start_under(&alike, &options(index))));
+    // Their mounts look alike, so no host is asked for that.
+    let start = |index, mount: &str| {
+        let script = format!("{mount} && {HIDE_MOUNTS} && exec \"$@\"");
+        job.start_under(&in_own_mounts(&script), &options(index))
+    };
+    let _polled = polled.map(|index| start(index, "mount --bind copy results"));
+    let sound = Vec::from_iter(sound.iter().map(|&index| start(index, "true")));
     wait_until("every host is at work", || job.attempts().len() >= count);
     job.write("go", "");
     let is_excluded = |host: &Host| host.stderr().contains("this host is excluded");
@@ -1142,20 +1147,20 @@ fn a_new_input_of_a_finished_job_is_noticed_though_the_first_host_lacks_its_moun
         return;
     }
     // The second time, the hosts' tables of mounts are equal.
-    for sound in ["true", "mount --bind in/c in/c"] {
+    for table in ["true", HIDE_MOUNTS] {
         let job = two_folders("cat");
         job.sh("mkdir in/c empty");
         job.run("").assert_success();
         job.sh("seq 50 59 >in/c/1");
         let list = Job::loopback_hosts(4);
         let start = |index, mount| {
-            let script = format!("{mount} && exec \"$@\"");
+            let script = format!("{mount} && {table} && exec \"$@\"");
             let options = format!("{list} --host-index {index}");
             job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], &options)
         };
         let _blind = start(0, "mount --bind empty in/c");
         await_verdict(&job);
-        for host in [1, 2, 3].map(|index| start(index, sound)) {
+        for host in [1, 2, 3].map(|index| start(index, "true")) {
             host.wait().assert_refused(&["in/c/1 is a new input"]);
         }
     }

@@ -36,6 +36,9 @@ use crate::launch::{
 /// So many hosts look at once.
 const AT_ONCE: usize = 8;
 
+/// So many signatures are sent with each question.
+const MOST_KNOWN: usize = 256;
+
 /// A host whose looks fail rests for so many times as long as each has taken.
 const REST: u32 = 4;
 
@@ -55,6 +58,8 @@ pub(super) struct LateLooks {
     /// The tables of mounts that have been seen.
     announced: BTreeSet<Mounts>,
     heard: BTreeSet<Mounts>,
+    /// The [signatures](crate::names::roots) of some hosts that have found what the members do.
+    known: Vec<u64>,
     /// Those that are to be heard once more, from when the work is done.
     again: Option<BTreeSet<Mounts>>,
     /// The hosts that have been found to lack some input, and the tables of those, each with the reason.
@@ -104,6 +109,7 @@ impl LateLooks {
             hosts: BTreeMap::new(),
             announced: BTreeSet::new(),
             heard: launch.mounts.iter().copied().collect(),
+            known: Vec::from_iter(launch.signature),
             again: None,
             unfit: BTreeMap::new(),
             lacking: BTreeMap::new(),
@@ -180,10 +186,11 @@ impl LateLooks {
         let waited = before.map_or(Duration::ZERO, |before| (now - before).min(ROUND));
         self.patience = self.patience.saturating_sub(waited);
         // The mount of a barren folder may have come since, and on some hosts alone.
-        if self.barren_folder().is_some() && self.announced.len() > 1 {
-            self.again.get_or_insert_with(|| self.heard.clone());
+        if self.again.is_none() {
+            let is_due = self.barren_folder().is_some() && self.announced.len() > 1;
+            self.again = Some(if is_due { self.heard.clone() } else { BTreeSet::new() });
+            self.known.retain(|_| !is_due);
         }
-        self.again.get_or_insert_default();
         let is_waiting = self.wanted().next().is_some();
         if is_waiting && !self.patience.is_zero() {
             return;
@@ -238,6 +245,10 @@ impl LateLooks {
     fn meet(&mut self, host: SocketAddr, mounts: Mounts) {
         self.hosts.insert(host, mounts);
         self.announced.insert(mounts);
+        if self.launch().roots.is_empty() {
+            // The command names every input, so no host can find another.
+            self.heard.insert(mounts);
+        }
     }
 
     /// The hosts whose answer would tell something.
@@ -272,6 +283,9 @@ impl LateLooks {
                     .insert(*mounts, format!("host {}, with the same mounts, {look}", host.ip()));
             }
             self.again.iter_mut().for_each(|again| _ = again.remove(mounts));
+        }
+        if verdict == Verdict::Alike && self.known.len() < MOST_KNOWN {
+            self.known.extend(look.signature.filter(|it| !self.known.contains(it)));
         }
         if verdict == Verdict::Lacking {
             self.unfit.insert(host, format!("unlike other hosts, it {look}"));
@@ -315,7 +329,7 @@ impl LateLooks {
     fn ask(&self, host: SocketAddr, mounts: Mounts) {
         let Means { witness, events, .. } = self.means.clone();
         let (launch, is_lone) = (self.launch().id, self.seconders.is_some());
-        let question = Question::about(self.launch(), is_lone);
+        let question = Question::about(self.launch(), is_lone, self.known.clone());
         // A member with mounts that were heard at the launch, and if possible with others than this host's.
         let members = self.epoch.view.hosts.iter();
         let controls =

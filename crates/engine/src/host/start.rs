@@ -8,7 +8,7 @@ use logstep_collective::{
     view::{Host, HostId, Mounts, NodeId},
 };
 use logstep_io::{
-    fs, process,
+    process,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{self, Instant},
@@ -370,7 +370,7 @@ fn configure(
         id,
         address: addresses[placement.index],
         build: workload.build(),
-        mounts: Mounts(xxh3_64(fs::mounts().join("\n").as_bytes()) as u32),
+        mounts: Mounts(crate::names::roots::table() as u32),
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
         nodes: Vec::new(),

@@ -286,7 +286,7 @@ impl Witness {
         // A whole rack may be on trial, so it looks at all only once it has what it lacked last time.
         let lacked = self.lacked.lock().clone();
         lacks_none(lacked).await?;
-        let (witness, question) = (Arc::clone(&self), Question::about(launch, true));
+        let (witness, question) = (Arc::clone(&self), Question::about(launch, true, Vec::new()));
         let look = detached(move || witness.look(&question)).await.ok()??;
         lacks_none(look.names.less.names.clone()).await?;
         let can_plan = matches!(look.outcome, Some(Outcome::Plan(_)));

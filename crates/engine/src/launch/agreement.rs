@@ -171,7 +171,7 @@ mod tests {
             let (more, less) = (beyond(files, own), beyond(own, files));
             let names = Comparison { digest: digest(files), more, less, is_whole: true };
             let peer = Peer { address, mounts: Default::default(), is_excluded: false };
-            (peer, Look { names, outcome: Some(outcome(files)) })
+            (peer, Look { names, outcome: Some(outcome(files)), signature: None })
         };
         let views =
             Views::new(address, outcome(own), others.split_whitespace().map(look).collect());

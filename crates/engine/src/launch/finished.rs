@@ -75,12 +75,13 @@ fn share_check(
     match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
         (Some(pass), Errand::CheckInputs { .. }) => {
             let (spec, launch) = (spec.clone(), launch.clone());
-            pass.look_again(move |look, tick| match look {
+            pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
                 Look::Full => outlast_trouble(|| {
                     let commit_log = CommitLog::open(&spec.state, "checker");
                     check_is_unchanged(&spec, &launch, &commit_log, excuses)
                 }),
                 Look::Visible => check_has_nothing_new(&spec, &launch, tick),
+                Look::Names => check_has_no_new_name(&spec, &launch),
             })
         }
         _ => Ok(()),
@@ -110,6 +111,10 @@ fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<
     {
         return Ok(());
     }
+    check_has_no_new_name(spec, launch)
+}
+
+fn check_has_no_new_name(spec: &JobSpec, launch: &Launch) -> Result<()> {
     // A host that cannot see the job's own files has nothing to compare.
     let Ok(Some(frozen)) = Reader::open(&Anchor::new(&spec.state), launch.id) else {
         return Ok(());

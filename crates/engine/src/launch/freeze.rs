@@ -172,6 +172,7 @@ impl Round {
         let stranger = views.stranger();
         Ok(Settled {
             id,
+
             witnesses: views.witnesses(&survey.sight),
             frozen,
             survey,

@@ -1,6 +1,7 @@
 //! What one host answers when another asks it to look at a launch.
 
 use std::{
+    ffi::OsString,
     fmt,
     io::ErrorKind,
     path::{Path, PathBuf},
@@ -22,7 +23,7 @@ use super::{command::command_of, is_needless, out_folder::out_folder, plan, surv
 use crate::{
     JobSpec,
     errors::{is_not_found, system_errors, wrong_mount_in},
-    names::{self, Comparison, file::Reader},
+    names::{self, Comparison, file::Reader, roots},
     state::plans,
 };
 
@@ -52,6 +53,10 @@ pub enum Question {
         inputs: u64,
         /// Whether it is also to say what it would plan.
         plans: bool,
+        /// See [`Launch::roots`].
+        roots: Vec<OsString>,
+        /// The signatures that have been found to give the launch's names. A host with one need not look.
+        known: Vec<u64>,
     },
     /// Whether it sees this file, which has just been made.
     File(PathBuf),
@@ -64,6 +69,8 @@ pub struct Look {
     pub(crate) names: Comparison,
     /// What comes of planning there. It is nothing if that was not asked, or if storage has failed it.
     pub(crate) outcome: Option<Outcome>,
+    /// Its [signature](roots::signature), if it has looked at a launch that runs.
+    pub(crate) signature: Option<u64>,
 }
 
 /// What one host makes of the job.
@@ -82,14 +89,10 @@ pub enum Outcome {
 }
 
 impl Question {
-    /// For a `launch` that runs.
-    pub(crate) fn about(launch: &Launch, plans: bool) -> Self {
-        Self::Running {
-            launch: launch.id,
-            names: launch.names,
-            inputs: digest_of(&launch.input_options),
-            plans,
-        }
+    /// For a `launch` that runs. A host that `plans` looks whatever is `known`.
+    pub(crate) fn about(launch: &Launch, plans: bool, known: Vec<u64>) -> Self {
+        let (inputs, roots) = (digest_of(&launch.input_options), launch.roots.clone());
+        Self::Running { launch: launch.id, names: launch.names, inputs, plans, roots, known }
     }
 }
 
@@ -108,16 +111,22 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Lo
         Question::Running { inputs, .. } if inputs != digest_of(&spec.job.input_options()) => {
             return None;
         }
-        Question::Running { launch, names, plans, .. } => {
+        Question::Running { launch, names, plans, ref roots, ref known, .. } => {
+            let mounts = fs::mounts();
+            if !plans && known.contains(&roots::signature(roots)) {
+                let names = Comparison { digest: names, is_whole: true, ..Comparison::default() };
+                return Some(Look { names, ..Look::default() });
+            }
             let plan = || plans.then(|| plan_again(spec, anchor, launch)).transpose();
-            look(spec, anchor, (launch, names), true, plan)
+            let look = look(spec, anchor, (launch, names), true, plan);
+            Look { signature: roots::signature_since(&mounts, roots), ..look }
         }
         Question::File(ref path) => {
             let outcome = match is_seen(path).ok()? {
                 true => Outcome::Plan(Sight::default()),
                 false => Outcome::Elsewhere(path.parent()?.to_owned()),
             };
-            Look { names: Comparison::default(), outcome: Some(outcome) }
+            Look { outcome: Some(outcome), ..Look::default() }
         }
     })
 }
@@ -151,7 +160,11 @@ fn look(
         Ok(Some(_)) => looked.and_then(|()| plan()),
         Err(error) => Err(error),
     };
-    Look { names, outcome: outcome.unwrap_or_else(|error| Outcome::of_error(&error)) }
+    Look {
+        names,
+        outcome: outcome.unwrap_or_else(|error| Outcome::of_error(&error)),
+        signature: None,
+    }
 }
 
 /// What this host would plan in the place of a running `launch`.

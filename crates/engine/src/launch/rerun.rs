@@ -122,6 +122,8 @@ pub enum Look {
     Visible,
     /// Any change, since the pass may be of an earlier run.
     Full,
+    /// Only new names, which takes no look at any file.
+    Names,
 }
 
 /// A host that has other mounts than the one that has passed a job, or has come after it, may be alone in
@@ -162,23 +164,24 @@ pub fn check_once_for_excluded(
 
 impl Pass {
     /// Gives the result of `look`, as made by one of the hosts that have taken this pass and have this
-    /// one's mounts. Only the first few sets of mounts get a look, since every host may have its own.
+    /// one's mounts. Only the first few sets of mounts get that, since every host may have its own. Beyond
+    /// those, one host for each `signature` of the mounts that hold inputs compares their names.
     ///
     /// If the look hangs, the pass stands only for a host of the same run and with the same mounts. Planning
     /// does not tick, so it gets far longer than the check took.
     pub fn look_again(
         self,
+        signature: u64,
         look: impl FnOnce(Look, Tick) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let patience = 3 * self.took + SECOND_OPINION;
         let may_stand = self.is_alike && !self.is_earlier;
-        let kind = if self.is_earlier { Look::Full } else { Look::Visible };
         let ((sender, result), has_advanced) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
         let advances = Arc::clone(&has_advanced);
         thread::spawn("second-look", move || {
             let tick = || advances.store(true, Relaxed);
             let mounts = with_own_mounts(0);
-            let _ = sender.send(self.look_again_for(mounts, &tick, |tick| look(kind, tick)));
+            let _ = sender.send(self.look_again_for((mounts, signature), &tick, look));
         })?;
         let trouble = loop {
             match result.recv_timeout(patience) {
@@ -197,9 +200,9 @@ impl Pass {
 
     fn look_again_for(
         &self,
-        mounts: u64,
+        (mounts, signature): (u64, u64),
         tick: Tick,
-        look: impl FnOnce(Tick) -> Result<()>,
+        look: impl FnOnce(Look, Tick) -> Result<()>,
     ) -> Result<()> {
         let is_taken = |place: usize| {
             let made = fs::File::create_new(self.round.join(format!("envoy-{place}")));
@@ -212,16 +215,17 @@ impl Pass {
         let placed = table.join("placed");
         take_ticking_turn(folder, self.host, tick, |tick| {
             if !fs::try_exists(&placed).unwrap_or(true) && (0..TABLES).all(is_taken) {
-                return Ok(());
+                let folder = self.round.join(format!("{signature:016x}_names"));
+                return take_ticking_turn(folder, self.host, tick, |tick| look(Look::Names, tick));
             }
             let _ = fs::create_dir_all(&table).and_then(|()| fs::File::create_new(&placed));
-            look(tick)
+            look(if self.is_earlier { Look::Full } else { Look::Visible }, tick)
         })
     }
 }
 
 fn with_own_mounts(seed: u64) -> u64 {
-    xxh3_64_with_seed(fs::mounts().join("\n").as_bytes(), seed)
+    xxh3_64_with_seed(&crate::names::roots::table().to_le_bytes(), seed)
 }
 
 /// As [`take_turn`], for a check that shows how it gets on. That calls `tick` on each host that waits.
@@ -482,7 +486,10 @@ mod tests {
             let look_again = |at: usize, company: &[&Pass]| {
                 let mounts = (at % sets) as u64;
                 let round = passes[at].round.join(format!("{mounts:016x}/1"));
-                let look = |tick: Tick| {
+                let look = |kind, tick: Tick| {
+                    if matches!(kind, Look::Names) {
+                        return Ok(());
+                    }
                     looks.fetch_add(1, Relaxed);
                     while !company.iter().all(|it| round.join(format!("host-{}", it.host)).exists())
                     {
@@ -491,7 +498,7 @@ mod tests {
                     }
                     Ok(())
                 };
-                passes[at].look_again_for(mounts, &|| {}, look).unwrap();
+                passes[at].look_again_for((mounts, 0), &|| {}, look).unwrap();
             };
             // All come while their look is under way.
             parallel::each(0..50, |at| {

@@ -26,6 +26,7 @@ use rustix::{
 };
 
 use super::{Linux, folders, huge_pages};
+use crate::mounts::{self, Mount};
 use crate::traits::{
     Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
     Volume, metadata_after_opening,
@@ -112,9 +113,9 @@ impl FileSystem for Linux {
         Ok(Volume { device: File::metadata(&file)?.dev(), mount: file.place()?.mount, is_local })
     }
 
-    fn mounts(&self) -> Vec<String> {
+    fn mounts(&self) -> Vec<Mount> {
         let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
-        super::mounts::listed_in(&String::from_utf8_lossy(&table))
+        mounts::that_may_hold_inputs(&Mount::all_in(&table))
     }
 
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {

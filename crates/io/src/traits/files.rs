@@ -57,9 +57,9 @@ pub trait FileSystem: Sync {
     /// Describes the mount that a path lies on.
     fn volume(&self, path: &Path) -> io::Result<Volume>;
 
-    /// Where this machine has mounted what kind of file system, as far as inputs may lie there, in
+    /// What this machine has mounted where, as far as inputs may lie there, in
     /// order. It asks nothing of any file server, and gives nothing if it cannot tell.
-    fn mounts(&self) -> Vec<String> {
+    fn mounts(&self) -> Vec<crate::mounts::Mount> {
         Vec::new()
     }
 

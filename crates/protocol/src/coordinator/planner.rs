@@ -165,6 +165,7 @@ impl Planner {
     ) -> Result<Vec<(HostId, Fault)>, String> {
         results.into_iter().for_each(|result| self.handle_result(result, now));
         self.note_the_overdue(members, now);
+        self.errands.values_mut().for_each(|errand| errand.outlast_failures(members, now));
         let mut faults = Vec::new();
         let is_over = |_: &_, errand: &mut Errand| errand.wanted(members) == 0;
         for (key, errand) in Vec::from_iter(self.errands.extract_if(.., is_over)) {
@@ -215,7 +216,8 @@ impl Planner {
         let a_node = (members.threads() / u64::from(members.nodes().max(1))).clamp(2, 4) as usize;
         let room = MOST_BATCHES.min(a_node * members.nodes() as usize);
         let (settled, mut batches) = (ledger.settled_tasks(), Vec::new());
-        let mut older = Vec::from_iter(self.errands.keys().copied()).into_iter();
+        let older = self.errands.iter().filter(|(_, errand)| !errand.is_paused(now));
+        let mut older = Vec::from_iter(older.map(|(&key, _)| key)).into_iter();
         while self.live().count() < room
             && let Some(key) = older.next().or_else(|| self.open_errand(&settled, members, room))
         {

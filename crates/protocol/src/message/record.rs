@@ -1,6 +1,6 @@
 //! The records of the commit log.
 
-use std::{net::SocketAddr, path::PathBuf, time::SystemTime};
+use std::{ffi::OsString, net::SocketAddr, path::PathBuf, time::SystemTime};
 
 use logstep_api::{Checksum, FileStamp, Setting, Table};
 use logstep_collective::view::{Epoch, Mounts, View};
@@ -76,6 +76,12 @@ pub struct Launch {
     /// The digest of the inputs' frozen names.
     #[serde(default)]
     pub names: u64,
+    /// The folders below which they were searched for, without links. Mounts elsewhere make no difference.
+    #[serde(default)]
+    pub roots: Vec<OsString>,
+    /// The digest of the planner's mounts that do, unless they changed as it looked.
+    #[serde(default)]
+    pub signature: Option<u64>,
     /// The first folder that was searched for inputs in vain, if any was.
     #[serde(default)]
     pub barren_folder: Option<String>,

@@ -1,11 +1,11 @@
 //! Finds the host's name for a path in a container, where a folder may be mounted under any name.
 
 use std::{
-    ffi::OsString,
     fs, io,
-    os::unix::ffi::OsStringExt,
     path::{Path, PathBuf},
 };
+
+use logstep_io::mounts::Mount;
 
 use super::tracee::Tracee;
 
@@ -18,14 +18,6 @@ pub struct Container {
     outer: Vec<Mount>,
 }
 
-/// A line of `mountinfo`.
-struct Mount {
-    device: Vec<u8>,
-    /// The folder of that file system that is mounted.
-    source: PathBuf,
-    point: PathBuf,
-}
-
 impl Container {
     pub fn of(tracee: Tracee) -> io::Result<Option<Self>> {
         let (root, has_own_mounts) = (fs::read_link(tracee.entry("root"))?, tracee.has_own("mnt")?);
@@ -33,8 +25,8 @@ impl Container {
             return Ok(None);
         }
         let inner = has_own_mounts.then(|| fs::read(tracee.entry("mountinfo"))).transpose()?;
-        let outer = parse(&fs::read("/proc/thread-self/mountinfo")?);
-        Ok(Some(Self { root, inner: inner.as_deref().map(parse), outer }))
+        let outer = Mount::all_in(&fs::read("/proc/thread-self/mountinfo")?);
+        Ok(Some(Self { root, inner: inner.as_deref().map(Mount::all_in), outer }))
     }
 
     /// The process's own name for a path that `/proc` shows.
@@ -49,9 +41,9 @@ impl Container {
             return Some(self.root.join(path.strip_prefix("/").ok()?));
         };
         let mount = holder_of(path, inner)?;
-        let on_device = mount.source.join(path.strip_prefix(&mount.point).ok()?);
+        let on_device = mount.root.join(path.strip_prefix(&mount.point).ok()?);
         let names = self.outer.iter().filter(|it| it.device == mount.device).filter_map(|outer| {
-            let name = outer.point.join(on_device.strip_prefix(&outer.source).ok()?);
+            let name = outer.point.join(on_device.strip_prefix(&outer.root).ok()?);
             let is_covered = !std::ptr::eq(holder_of(&name, &self.outer)?, outer);
             (!is_covered).then_some(name)
         });
@@ -65,34 +57,15 @@ fn holder_of<'a>(path: &Path, mounts: &'a [Mount]) -> Option<&'a Mount> {
     holders.max_by_key(|it| it.point.as_os_str().len())
 }
 
-fn parse(mountinfo: &[u8]) -> Vec<Mount> {
-    let mount = |line: &[u8]| {
-        let mut fields = line.split(|&byte| byte == b' ').skip(2);
-        let device = fields.next()?.to_vec();
-        Some(Mount { device, source: unescape(fields.next()?), point: unescape(fields.next()?) })
-    };
-    mountinfo.split(|&byte| byte == b'\n').filter_map(mount).collect()
-}
-
-/// White space and backslashes are written as a backslash and three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
-    let mut pieces = field.split(|&byte| byte == b'\\');
-    let mut path = pieces.next().unwrap_or_default().to_vec();
-    for (digits, rest) in pieces.filter_map(|piece| piece.split_at_checked(3)) {
-        path.extend(u8::from_str_radix(&String::from_utf8_lossy(digits), 8));
-        path.extend(rest);
-    }
-    OsString::from_vec(path).into()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_bound_folder_gets_its_name_on_the_host() {
-        let outer = parse(b"1 0 8:1 / / rw\n2 1 0:40 /lab /home/my\\040lab rw\n");
-        let inner = parse(b"7 0 0:77 / / ro\n8 7 0:40 /lab/db /data rw\n9 7 8:1 /tmp /tmp rw\n");
+        let outer = Mount::all_in(b"1 0 8:1 / / rw\n2 1 0:40 /lab /home/my\\040lab rw\n");
+        let inner =
+            Mount::all_in(b"7 0 0:77 / / ro\n8 7 0:40 /lab/db /data rw\n9 7 8:1 /tmp /tmp rw\n");
         let container = Container { root: "/".into(), inner: Some(inner), outer };
         let host_path = |path: &str| container.host_path(path.as_ref());
         assert_eq!(host_path("/data/t.dat"), Some("/home/my lab/db/t.dat".into()));

@@ -7,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine, wait_until,
     },
-    views::{await_verdict, start_without, two_folders},
+    views::{start_without, two_folders},
 };
 
 #[test]
@@ -36,24 +36,6 @@ fn a_folder_is_missed_by_hosts_that_finish_before_a_third_is_let_in() {
     let options = |index| format!("{list} --host-index {index} --start-wait 2s");
     let blind = [0, 1].map(|index| start_without(&job, "in/b", &options(index)));
     assert_has_both_folders(&job, blind);
-}
-
-#[test]
-#[should_panic(expected = "it has passed a stale output")]
-fn a_new_input_is_noticed_in_a_rerun_by_a_host_with_the_ninth_table_of_mounts() {
-    assert!(machine::have_root(), "it has passed a stale output, but it takes root to show");
-    let (job, list) = (two_folders("cat"), Job::loopback_hosts(10));
-    job.run("").assert_success();
-    let run = |index| {
-        job.sh(&format!("mkdir own{index}"));
-        start_without(&job, &format!("own{index}"), &format!("{list} --host-index {index}")).wait()
-    };
-    for index in 0..9 {
-        run(index).assert_success();
-        await_verdict(&job);
-    }
-    job.sh("echo 1 >in/b/2");
-    assert!(!run(9).status.success(), "it has passed a stale output");
 }
 
 fn assert_has_both_folders(job: &Job, hosts: [Host; 2]) {

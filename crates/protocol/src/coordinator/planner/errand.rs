@@ -3,9 +3,10 @@
 //! They go by the launch's frozen names, so a host that lacks a mount fails, and another is asked. What the
 //! second host guards against is an old copy of the files.
 
-use std::{collections::BTreeSet, net::SocketAddr};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use logstep_store::ranges::RangeSet;
+use logstep_timing::{POLL, UNSEEN};
 
 use crate::{
     members::{MemberHost, Members},
@@ -32,12 +33,14 @@ pub struct Errand {
     /// Each host's listing of each source. The first of a review's is the committed one.
     found: Vec<(SocketAddr, Vec<Listing>)>,
     failures: Vec<(SocketAddr, String)>,
+    /// When hosts first gave it up, and before when none is asked again.
+    pause: Option<(Duration, Duration)>,
 }
 
 impl Errand {
     pub fn new(sources: RangeSet, first: usize) -> Self {
         let (asked, found, failures) = Default::default();
-        Self { sources, is_review: false, asked, stalls: 0, first, found, failures }
+        Self { sources, is_review: false, asked, stalls: 0, first, found, failures, pause: None }
     }
 
     /// For a listing that one host has made alone.
@@ -52,6 +55,25 @@ impl Errand {
             Ok(listings) => self.found.push((host, listings)),
             Err(message) => self.failures.push((host, message)),
         }
+    }
+
+    /// Starts afresh after a pause, for the first few seconds in which most hosts fail. Their mount may be
+    /// about to come, as when thousands of hosts wait for an automounter.
+    pub fn outlast_failures(&mut self, members: &Members, now: Duration) {
+        if self.wanted(members) == 0
+            && self.seconded().is_none()
+            && self.failed_hosts() > self.found.len()
+        {
+            let since = self.pause.map_or(now, |(since, _)| since);
+            if now < since + UNSEEN.limit {
+                self.pause = Some((since, now + POLL.limit));
+                self.failures.clear();
+            }
+        }
+    }
+
+    pub fn is_paused(&self, now: Duration) -> bool {
+        self.pause.is_some_and(|(_, until)| now < until)
     }
 
     /// Whether no attempt has ended or stalled yet.

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use logstep_api::{Plan, Stage};
 use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_store::run::Extent;
@@ -87,6 +89,7 @@ impl Bench {
     /// The `blind` ranks find three tasks in each source, and the others five.
     fn list_all(&mut self, blind: &[u32]) -> Result<(), String> {
         while self.planner.sources_left() > 0 {
+            self.now += Duration::from_millis(50);
             for (rank, batch) in self.batches() {
                 self.find(&batch, if blind.contains(&rank.0) { 3 } else { 5 })?;
             }
@@ -115,27 +118,27 @@ fn a_sources_tasks_are_dealt_and_its_group_completes_before_the_others_are_liste
 }
 
 #[test]
-fn a_source_fails_the_job_only_once_it_has_failed_on_three_hosts() {
-    let (mut bench, mut ranks) = (Bench::new(), Vec::new());
+fn a_source_fails_the_job_only_once_it_has_failed_on_three_hosts_for_a_few_seconds() {
+    let (mut bench, mut ranks) = (Bench::new(), BTreeSet::new());
     loop {
+        assert!(bench.now < 4 * OVERDUE, "it is tried for ever");
+        bench.now += Duration::from_millis(50);
         for attempt in bench.batches() {
             if !is_of(0)(&attempt) {
                 bench.succeed(&attempt.1);
                 continue;
             }
-            ranks.push(attempt.0.0);
+            ranks.insert(attempt.0.0);
             let result = BatchResult { id: attempt.1.id, listings: Err("missing".into()) };
             if let Err(why) = bench.planner.handle_results(vec![result], &bench.members, bench.now)
             {
-                return assert_eq!((&*why, ranks), ("missing", vec![0, 1, 2]));
+                return assert_eq!((&*why, ranks), ("missing", [0, 1, 2].into()));
             }
         }
     }
 }
 
-/// One of the README's known issues.
 #[test]
-#[should_panic(expected = "the launch has ended")]
 fn a_source_that_all_hosts_lack_for_a_moment_is_listed_again() {
     let mut bench = Bench::new();
     while bench.now < Duration::from_secs(1) {

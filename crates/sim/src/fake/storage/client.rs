@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use logstep_io::mounts::Mount;
 use logstep_io::traits::{FileSystem, Metadata, MountId, Names, OpenFile, OpenFlags, Volume};
 
 use super::{
@@ -31,14 +32,14 @@ enum Found<T> {
 
 impl FileSystem for Client {
     /// Only the mounts that are left out from the start show. Those that go wrong later look as they did.
-    fn mounts(&self) -> Vec<String> {
+    fn mounts(&self) -> Vec<Mount> {
         if !site(|site| site.job.has_more_inputs) {
             return Vec::new();
         }
         let machine = machines::current();
         server(|server| {
             let spoilt = server.mounts.get(&machine).into_iter().flat_map(|mount| &mount.spoilt);
-            spoilt.map(|(path, _)| path.display().to_string()).collect()
+            spoilt.map(|(path, _)| Mount { point: path.clone(), ..Mount::default() }).collect()
         })
     }
 

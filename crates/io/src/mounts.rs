@@ -1,0 +1,99 @@
+//! The kernel's table of mounts.
+
+use std::{
+    ffi::OsString,
+    os::unix::ffi::OsStringExt,
+    path::{Path, PathBuf},
+};
+
+/// What is mounted below these belongs to the machine, a container or a login, and holds no job's inputs.
+const SYSTEM: [&str; 8] = ["/boot", "/dev", "/etc", "/proc", "/run", "/snap", "/sys", "/var/lib"];
+
+/// Users keep folders in this one.
+const SHARED_MEMORY: &str = "/dev/shm";
+
+/// A line of `mountinfo`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mount {
+    /// Where it is mounted.
+    pub point: PathBuf,
+    /// The type of its file system.
+    pub kind: String,
+    /// Where that comes from, such as a server's export.
+    pub source: String,
+    /// The folder of that file system that is mounted.
+    pub root: PathBuf,
+    /// The file system's number on this machine.
+    pub device: String,
+}
+
+impl Mount {
+    /// Reads a process's `mountinfo`.
+    pub fn all_in(mountinfo: &[u8]) -> Vec<Self> {
+        let text = |field: &[u8]| String::from_utf8_lossy(field).into_owned();
+        let mount = |line: &[u8]| {
+            let mut fields = line.split(|&byte| byte == b' ').skip(2);
+            let device = text(fields.next()?);
+            let (root, point) = (unescape(fields.next()?), unescape(fields.next()?));
+            let mut rest = fields.skip_while(|field| *field != b"-").skip(1).map(text);
+            let [kind, source] = [(); 2].map(|()| rest.next().unwrap_or_default());
+            Some(Self { point, kind, source, root, device })
+        };
+        mountinfo.split(|&byte| byte == b'\n').filter_map(mount).collect()
+    }
+
+    /// The same on all machines that have mounted the same there. Their own disks have names of their own.
+    pub fn describe(&self) -> String {
+        let source = if self.source.starts_with("/dev/") { "" } else { &self.source };
+        format!("{} {} {source} {}", self.point.display(), self.kind, self.root.display())
+    }
+}
+
+/// See [`FileSystem::mounts`](crate::traits::FileSystem::mounts).
+pub(crate) fn that_may_hold_inputs(all: &[Mount]) -> Vec<Mount> {
+    // An automounter's file systems come as they are used, so it stands for all of them.
+    let automounters = Vec::from_iter(all.iter().filter(|it| it.kind == "autofs"));
+    let is_the_systems = |point: &Path| {
+        SYSTEM.iter().any(|folder| point.starts_with(folder))
+            && !point.parent().is_some_and(|it| it.starts_with(SHARED_MEMORY))
+    };
+    let counts = |Mount { point, kind, .. }: &&Mount| {
+        !is_the_systems(point)
+            && (kind == "autofs" || !automounters.iter().any(|top| point.starts_with(&top.point)))
+    };
+    let mut mounts = Vec::from_iter(all.iter().filter(counts).cloned());
+    // A later mount covers an earlier one at its point, so those keep their order.
+    mounts.sort_by(|a, b| a.point.cmp(&b.point));
+    mounts
+}
+
+/// White space and backslashes are written as a backslash and three octal digits.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut pieces = field.split(|&byte| byte == b'\\');
+    let mut path = pieces.next().unwrap_or_default().to_vec();
+    for (digits, rest) in pieces.filter_map(|piece| piece.split_at_checked(3)) {
+        path.extend(u8::from_str_radix(&String::from_utf8_lossy(digits), 8));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logins_automounts_and_the_names_of_disks_make_no_difference() {
+        let table = b"\
+            1 0 0:1 / / rw - ext4 /dev/sda1 rw\n\
+            2 1 0:2 /new /runs/no\\0402 rw shared:1 - nfs4 server:/runs rw\n\
+            3 1 0:3 / /run/user/7 rw - tmpfs none rw\n\
+            4 1 0:4 / /home rw - autofs map rw\n\
+            5 4 0:5 / /home/ann rw - nfs4 server:/ann rw\n";
+        let mounts = that_may_hold_inputs(&Mount::all_in(table));
+        assert_eq!(
+            Vec::from_iter(mounts.iter().map(Mount::describe)),
+            ["/ ext4  /", "/home autofs map /", "/runs/no 2 nfs4 server:/runs /new"]
+        );
+    }
+}

@@ -217,6 +217,10 @@ impl Examples {
         self.count == 0
     }
 
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.names.iter().map(|it| it.path.as_ref())
+    }
+
     /// Adds those `files` of a pattern that are not among the `others`.
     fn add(&mut self, found: &Found, files: &[PathBuf], others: &[PathBuf]) {
         let others = HashSet::<&PathBuf>::from_iter(others);
@@ -239,8 +243,7 @@ impl Examples {
 impl fmt::Display for Examples {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SHOWN: usize = 3;
-        let shown =
-            Vec::from_iter(self.names.iter().take(SHOWN).map(|it| it.path.to_string_lossy()));
+        let shown = Vec::from_iter(self.paths().take(SHOWN).map(|it| it.to_string_lossy()));
         f.write_str(&shown.join(", "))?;
         match self.count.saturating_sub(shown.len() as u64) {
             0 => Ok(()),

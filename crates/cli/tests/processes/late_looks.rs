@@ -537,6 +537,9 @@ fn and_a_mount_that_goes_after_the_launch_fails_the_job() {
     wait_until("it has launched", || job.matching_calls() > 0);
     job.sh("mv data/run2 data/away; mkdir data/run2; rm hold");
     assert_all_stop(&job, [host], &["run2/", "No such file"]);
+    // No source has been listed, so only the frozen names tell what is missing.
+    assert_all_stop(&job, [job.start("")], &["run2/", "has vanished"]);
+    job.run("--overwrite").assert_success();
 }
 
 #[test]

@@ -1,16 +1,25 @@
 //! The kernel's table of mounts.
 
-use std::{
-    ffi::OsString,
-    os::unix::ffi::OsStringExt,
-    path::{Path, PathBuf},
-};
+use std::{ffi::OsString, os::unix::ffi::OsStringExt, path::PathBuf};
 
-/// What is mounted below these belongs to the machine, a container or a login, and holds no job's inputs.
-const SYSTEM: [&str; 8] = ["/boot", "/dev", "/etc", "/proc", "/run", "/snap", "/sys", "/var/lib"];
-
-/// Users keep folders in this one.
-const SHARED_MEMORY: &str = "/dev/shm";
+/// What is mounted at or below these belongs to the machine, a container or a login, and holds no job's inputs.
+/// Leaving them out only keeps more hosts' tables alike.
+const SYSTEM: [&str; 14] = [
+    "/boot",
+    "/etc",
+    "/proc",
+    "/snap",
+    "/sys",
+    "/run/containerd",
+    "/run/credentials",
+    "/run/docker",
+    "/run/netns",
+    "/run/snapd",
+    "/run/user",
+    "/var/lib/containers",
+    "/var/lib/docker",
+    "/var/lib/kubelet",
+];
 
 /// A line of `mountinfo`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,12 +62,8 @@ impl Mount {
 pub(crate) fn that_may_hold_inputs(all: &[Mount]) -> Vec<Mount> {
     // An automounter's file systems come as they are used, so it stands for all of them.
     let automounters = Vec::from_iter(all.iter().filter(|it| it.kind == "autofs"));
-    let is_the_systems = |point: &Path| {
-        SYSTEM.iter().any(|folder| point.starts_with(folder))
-            && !point.parent().is_some_and(|it| it.starts_with(SHARED_MEMORY))
-    };
     let counts = |Mount { point, kind, .. }: &&Mount| {
-        !is_the_systems(point)
+        !SYSTEM.iter().any(|folder| point.starts_with(folder))
             && (kind == "autofs" || !automounters.iter().any(|top| point.starts_with(&top.point)))
     };
     let mut mounts = Vec::from_iter(all.iter().filter(counts).cloned());
@@ -88,12 +93,18 @@ mod tests {
             1 0 0:1 / / rw - ext4 /dev/sda1 rw\n\
             2 1 0:2 /new /runs/no\\0402 rw shared:1 - nfs4 server:/runs rw\n\
             3 1 0:3 / /run/user/7 rw - tmpfs none rw\n\
+            6 1 0:6 / /run/media/b rw - xfs /dev/sdb rw\n\
             4 1 0:4 / /home rw - autofs map rw\n\
             5 4 0:5 / /home/ann rw - nfs4 server:/ann rw\n";
         let mounts = that_may_hold_inputs(&Mount::all_in(table));
         assert_eq!(
             Vec::from_iter(mounts.iter().map(Mount::describe)),
-            ["/ ext4  /", "/home autofs map /", "/runs/no 2 nfs4 server:/runs /new"]
+            [
+                "/ ext4  /",
+                "/home autofs map /",
+                "/run/media/b xfs  /",
+                "/runs/no 2 nfs4 server:/runs /new"
+            ]
         );
     }
 }

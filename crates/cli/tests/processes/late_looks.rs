@@ -496,15 +496,15 @@ fn a_late_host_names_the_files_that_have_come_and_they_do_not_stop_the_job_even_
         return;
     }
     let job = two_folders(WAITS);
-    job.sh("mkdir unrelated new; seq -f new/n%g 2000 | xargs touch");
+    job.sh("mkdir new; seq -f new/n%g 2000 | xargs touch");
     let options = options_of::<3>();
-    let [mut first, second, third] =
-        options.each_ref().map(|it| start_without(&job, "unrelated", it));
+    let [mut first, second, third] = options.each_ref().map(|it| job.start(it));
     wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 3);
     third.kill();
     wait_until("two hosts are left", || job.count("live_nodes") == 2);
     job.sh("mv new/* in/a");
-    let _odd = job.start(&options[2]);
+    let script = r#"mount --bind in/a in/a && exec "$@""#;
+    let _odd = job.start_under(&["unshare", "--mount", "sh", "-c", script, "sh"], &options[2]);
     let all = |folders| (1..=2000).map(move |file| (folders, file));
     let mut moves = all(["a", "b"]).chain(all(["b", "a"])).cycle();
     wait_until("they are named", || {
@@ -611,4 +611,25 @@ fn hosts_whose_tables_differ_only_away_from_the_inputs_do_not_all_look_but_one_b
             assert_all_stop(&job, hosts, &[DIFFERENT, "in/link/below/new"]);
         }
     }
+}
+
+#[test]
+fn hosts_that_take_the_lanes_for_gone_do_not_keep_an_overwrite_from_an_edited_one() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, _data) = two_runs();
+    job.sh("cd data; mkdir runs; mv run1 run2 runs; sed -i 's|,run|,runs/run|g' samples.csv");
+    let lanes = "data/runs/run2/P0001/00001_R?.fq.gz";
+    job.sh(&format!(
+        "mkdir whole; cp -p {lanes} whole
+        for lane in {lanes}; do zcat $lane | head -n 400 | gzip >cut; mv cut $lane; done"
+    ));
+    job.run("").assert_success();
+    job.sh("cp -p whole/* data/runs/run2/P0001");
+    let run = |blind| start(&job, 3, (blind, "data/runs"), "--overwrite");
+    run(&[0, 1]).into_iter().for_each(|host| host.wait().assert_refused(&[DIFFERENT]));
+    finish_without(&job, run(&[0]), &[0]);
+    // Once they are gone for all, the output stands.
+    job.finish(run(&[0, 1, 2]));
 }

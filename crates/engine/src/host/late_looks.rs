@@ -159,14 +159,18 @@ impl LateLooks {
             {
                 self.handle_look(host, look, verdict);
             }
-            Err(Unanswered::Gone) => drop(self.hosts.remove(&host)),
             // It has another state folder, and so cannot compare its names.
             Ok((look @ Look { outcome: Some(Outcome::Elsewhere(_)), .. }, _))
                 if self.is_seconder(host) =>
             {
                 self.seconders.iter_mut().for_each(|it| it.push((host, look.clone())));
             }
-            _ => {
+            failure => {
+                match failure {
+                    Err(Unanswered::Gone) => drop(self.hosts.remove(&host)),
+                    Err(Unanswered::Stranger) => self.forget(host),
+                    _ => {}
+                }
                 let (count, next) = self.failures.entry(host).or_default();
                 (*next, *count) = (now + POLL.after(*count).max(REST * took), *count + 1);
             }
@@ -251,13 +255,22 @@ impl LateLooks {
         }
     }
 
+    /// For a host that was never this job's, so that its mounts need not be heard.
+    fn forget(&mut self, host: SocketAddr) {
+        if let Some(mounts) = self.hosts.remove(&host)
+            && !self.hosts.values().any(|&other| other == mounts)
+        {
+            self.announced.remove(&mounts);
+        }
+    }
+
     /// The hosts whose answer would tell something.
     fn wanted(&self) -> impl Iterator<Item = (SocketAddr, Mounts)> {
         let again = self.again.as_ref().filter(|it| !it.is_empty());
         let may_be_any = self.objection.is_none()
             && (again.is_some()
                 || self.seconders.is_some()
-                || self.heard.len() < self.announced.len());
+                || !self.announced.is_subset(&self.heard));
         let hosts = may_be_any.then_some(&self.hosts).into_iter().flatten();
         hosts.map(|(&host, &mounts)| (host, mounts)).filter(move |(host, mounts)| {
             !self.heard.contains(mounts)

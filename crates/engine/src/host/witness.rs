@@ -100,8 +100,10 @@ enum Trouble {
 
 /// Why a host has not answered.
 pub(super) enum Unanswered {
-    /// It is not running this command.
+    /// Nothing listens there.
     Gone,
+    /// It runs another command, or another build.
+    Stranger,
     Unknown,
 }
 
@@ -314,7 +316,9 @@ impl Witness {
         host: SocketAddr,
         question: Question,
     ) -> Result<Look, Unanswered> {
-        self.request::<Option<Look>>(host, Request::Look(question)).await?.ok_or(Unanswered::Gone)
+        self.request::<Option<Look>>(host, Request::Look(question))
+            .await?
+            .ok_or(Unanswered::Stranger)
     }
 
     /// Those of the inputs that a `finder` has found which a `control` lacks. Files may come and go, so the

@@ -43,7 +43,8 @@ impl Views {
         let finds_more = |look: &Look| !look.names.more.is_empty();
         let finds_less = |look: &Look| !look.names.less.is_empty();
         // It has all that the output was made of, which the others must not discard.
-        let is_content = |look: &Look| matches!(look.outcome, Some(Outcome::Unchanged(_)));
+        let is_content =
+            |look: &Look| matches!(look.outcome, Some(Outcome::Unchanged(_))) && !finds_less(look);
         // One host that cannot find some file says nothing against one that can.
         let is_unopposed = self.looks.len() <= 1 && self.all().all(is_blind);
         let is_seconded = self.witnesses(plan) > 1;
@@ -97,7 +98,12 @@ impl Views {
         let can_plan =
             |look: &Look| matches!(look.outcome, Some(Outcome::Plan(_) | Outcome::Elsewhere(_)));
         match &self.own {
-            Outcome::Unchanged(_) if self.all().any(can_plan) => self.dispute(),
+            // It may be content only because it cannot see the files that have changed.
+            Outcome::Unchanged(_)
+                if self.all().any(|it| can_plan(it) && it.names.more.is_empty()) =>
+            {
+                self.dispute()
+            }
             _ if self.all().any(can_plan) => {
                 Objection::Unfit(format!("it cannot plan the job, and another host can: {why}"))
             }

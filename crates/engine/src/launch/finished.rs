@@ -20,7 +20,7 @@ use crate::{
     JobSpec,
     errors::{is_not_found, outlast_trouble},
     listing::checks::{self},
-    names::{self, file::Reader},
+    names::{self, Comparison, file::Reader},
     output::{self, Fate, Whereabouts},
     panics,
     receipts::{self, Work, review},
@@ -106,6 +106,12 @@ pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Resu
 /// Refuses any input that is new or edited since a finished `launch`. What keeps this host from planning
 /// or listing may be a new input too, so it then compares their names.
 fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    // That takes files which are gone to be as they were.
+    if may_take_in_an_output(spec, launch)
+        && check_by_output(spec, launch.id, &CommitLog::open(&spec.state, "checker"))?
+    {
+        return Ok(());
+    }
     if let Some(sources) = check_visible_plan(spec, launch)?
         && check_visible_items(spec, &sources, tick)?
     {
@@ -115,20 +121,38 @@ fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<
 }
 
 fn check_has_no_new_name(spec: &JobSpec, launch: &Launch) -> Result<()> {
-    // A host that cannot see the job's own files has nothing to compare.
-    let Ok(Some(frozen)) = Reader::open(&Anchor::new(&spec.state), launch.id) else {
-        return Ok(());
+    let more = compare_names(spec, launch)?.more;
+    ensure!(more.is_empty(), "there are inputs that the job has not read: {more}");
+    Ok(())
+}
+
+/// A job may stand though inputs are gone. But they may be gone on this host alone, and have changed. So under
+/// `--overwrite`, several hosts settle that as they would a launch.
+fn check_can_pass_alone(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    if spec.options.overwrite && logstep_launcher::host_number(&spec.options).is_some() {
+        let less = compare_names(spec, launch)?.less;
+        ensure!(
+            less.is_empty(),
+            "this host does not find {less}, which the job has read: check its mounts"
+        );
+    }
+    Ok(())
+}
+
+/// A host that cannot see the job's own files has nothing to compare.
+fn compare_names(spec: &JobSpec, launch: &Launch) -> Result<Comparison> {
+    let open = || Reader::open(&Anchor::new(&spec.state), launch.id).ok().flatten();
+    let Some(frozen) = (!launch.roots.is_empty()).then(open).flatten() else {
+        return Ok(Comparison::default());
     };
-    let more = outlast_trouble(|| match names::compare(&*spec.job, launch.names, Some(&frozen)) {
+    outlast_trouble(|| match names::compare(&*spec.job, launch.names, Some(&frozen)) {
         (found, Err(error))
             if found.more.is_empty() && !found.is_whole && !is_not_found(&error) =>
         {
             Err(error)
         }
-        (found, _) => Ok(found.more),
-    })?;
-    ensure!(more.is_empty(), "there are inputs that the job has not read: {more}");
-    Ok(())
+        (found, _) => Ok(found),
+    })
 }
 
 /// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,
@@ -198,6 +222,7 @@ pub fn finish(
     let check_and_publish = || {
         if !has_taken_part {
             check_is_unchanged(spec, launch, &commit_log, Excuses::AfterLaunch(launch.id))?;
+            check_can_pass_alone(spec, launch)?;
         }
         output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.
@@ -230,8 +255,7 @@ fn check_is_unchanged(
     commit_log: &CommitLog,
     excuses: Excuses,
 ) -> Result<()> {
-    let may_take_in_an_output = launch.replaces.is_some() || spec.options.overwrite;
-    if may_take_in_an_output && check_by_output(spec, launch.id, commit_log)? {
+    if may_take_in_an_output(spec, launch) && check_by_output(spec, launch.id, commit_log)? {
         return Ok(());
     }
     match plan(spec) {
@@ -242,6 +266,10 @@ fn check_is_unchanged(
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned, excuses),
         Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
     }
+}
+
+fn may_take_in_an_output(spec: &JobSpec, launch: &Launch) -> bool {
+    launch.replaces.is_some() || spec.options.overwrite
 }
 
 /// Has the job hold itself against the output that `launch` has made, and refuses any change. Gives false

@@ -12,7 +12,7 @@ use super::{
     command::command_of,
     look::{Look, Outcome, Question},
     peers::{Peer, Peers},
-    survey::{Survey, survey},
+    survey::{Survey, is_needless, survey},
 };
 use crate::{
     JobSpec,
@@ -183,15 +183,17 @@ impl Round {
 
     /// Keeps the names that the hosts differ over, if that `is_stable`.
     fn reject(self, anchor: &Anchor, objection: Objection, is_stable: bool) -> Error {
-        let Views { looks, .. } = self.views;
+        let (Views { looks, .. }, objection) = (self.views, Error::from(objection));
+        let is_complete = is_needless(&objection)
+            && matches!(objection.downcast_ref(), Some(Objection::Final(_)));
         match self.survey {
             Err(refusal) if looks.is_empty() => return refusal,
-            _ if is_stable => {
+            _ if is_stable && !is_complete => {
                 let sides = looks.into_iter().flat_map(|(_, it)| [it.names.more, it.names.less]);
                 disputed::remember(anchor, sides.flat_map(|it| it.names));
             }
             _ => {}
         }
-        objection.into()
+        objection
     }
 }

@@ -19,7 +19,13 @@ use logstep_timing::UNSEEN;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{command::command_of, is_needless, out_folder::out_folder, plan, survey::survey};
+use super::{
+    command::{command_of, settings},
+    is_needless,
+    out_folder::out_folder,
+    plan,
+    survey::survey,
+};
 use crate::{
     JobSpec,
     errors::{is_not_found, system_errors, wrong_mount_in},
@@ -49,8 +55,8 @@ pub enum Question {
         launch: u64,
         /// The digest of its names.
         names: u64,
-        /// A digest of the options that name the inputs. A host with others does not answer.
-        inputs: u64,
+        /// A digest of its settings and inputs. A host with others, or another build, does not answer.
+        command: u64,
         /// Whether it is also to say what it would plan.
         plans: bool,
         /// See [`Launch::roots`].
@@ -91,13 +97,14 @@ pub enum Outcome {
 impl Question {
     /// For a `launch` that runs. A host that `plans` looks whatever is `known`.
     pub(crate) fn about(launch: &Launch, plans: bool, known: Vec<u64>) -> Self {
-        let (inputs, roots) = (digest_of(&launch.input_options), launch.roots.clone());
-        Self::Running { launch: launch.id, names: launch.names, inputs, plans, roots, known }
+        let (command, roots) =
+            (digest_of(&launch.settings, &launch.input_options), launch.roots.clone());
+        Self::Running { launch: launch.id, names: launch.names, command, plans, roots, known }
     }
 }
 
-fn digest_of(options: &[Setting]) -> u64 {
-    xxh3_64(&postcard::to_stdvec(options).expect("it is plain data"))
+fn digest_of(settings: &[Setting], inputs: &[Setting]) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&(settings, inputs)).expect("it is plain data"))
 }
 
 /// Gives this host's answer, unless it runs another command.
@@ -108,7 +115,9 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Lo
             let plan = || Ok(survey(spec, anchor, records, overwrites.is_some())?.sight);
             look(spec, anchor, (launch, names), false, || plan().map(|it| Some(Outcome::Plan(it))))
         }
-        Question::Running { inputs, .. } if inputs != digest_of(&spec.job.input_options()) => {
+        Question::Running { command, .. }
+            if command != digest_of(&settings(spec), &spec.job.input_options()) =>
+        {
             return None;
         }
         Question::Running { launch, names, plans, ref roots, ref known, .. } => {

@@ -171,7 +171,10 @@ impl Folders {
                  remove it",
                 link.display()
             );
-            return Ok(is_dead.then(Vec::new));
+            // A dead link stands for a folder, and so does an automounter's point whose mount has failed.
+            return Ok(
+                (is_dead || fs::symlink_metadata(&link).is_ok_and(|it| it.is_dir())).then(Vec::new)
+            );
         };
 
         let stem = step.split(WILDCARDS).next().unwrap_or_default();

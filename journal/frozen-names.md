@@ -49,6 +49,18 @@ lie below one. A host with a known signature answers at once. The signature cann
 - **That pauses between failed looks could grow to 30 s,** as those between trials do. A host whose first 35 looks failed was then not heard in five minutes.
   It now rests for a second, or four times as long as its look took.
 
+- **That nothing below `/dev`, `/run` or `/var/lib` holds inputs.** An independent check mounted them there, and the sound host was never asked. Only the mounts of logins and containers are left out now.
+- **That a host which finds a finished job unchanged is the one to trust.** Once evidence could stand for lanes that are gone, a blind host found that too, and passed an edited lane under
+  `--overwrite`. A host that lacks some of the job's names now takes that question to the others.
+
+## Requests
+Counted with `strace` on three hosts, for 60,000 pairs of lanes in six folders. A file is stamped three times: by each of two listers, and once before the output is made.
+The previews add 120,000 stamps, however large the job. All looks and listings of folders together took 1,380 calls, or 0.012 a file. The names took 2.5 bytes each on storage.
+Ten million pairs thus come to about 60.4 million requests besides their reading, against 240 million. That is by arithmetic, and was not run.
+
+The second lister could be dropped where hosts have the same mounts, which would leave 40 million. It stays. A lister with an old copy of the lanes would make every sound host fail its
+tasks, and those would be the hosts that are excluded.
+
 ## The price
 - One host that alone sees a name stops the job, even if that is a marker in a bare mount point.
 - A lone host of several cannot finish a job that has a barren folder.

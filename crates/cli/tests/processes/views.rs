@@ -1181,7 +1181,7 @@ fn so_is_a_new_lane_but_only_a_run_that_no_host_has_passed_overwrites() {
     await_verdict(&job);
     let others = || [1, 2].map(|index| job.start(&format!("{list} --host-index {index}")));
     for host in others() {
-        host.wait().assert_refused(&["the hosts see different files", "is a new input"]);
+        host.wait().assert_refused(&["the hosts see different files", "sample P0001 has changed"]);
     }
     job.finish(others());
 }

@@ -1,0 +1,199 @@
+"""One launch of a campaign on hosts of this machine, and the faults that strike it."""
+
+from __future__ import annotations
+
+import os
+import re
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Callable
+
+import processes
+from project import RUNNING_CHORES, Project, digests
+from record import Record
+
+PATIENCE_SECONDS = 150
+STOP_SIGNALS = ["INT", "USR1", "USR2", "XCPU"]
+
+
+def wait_until(condition: Callable[[], object], seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.02)
+    return True
+
+
+class Command:
+    """`logstep` on one host."""
+
+    def __init__(self, launch: Launch, host: int, line: list[str]) -> None:
+        self.host, self.line, self.is_running = host, line, True
+        self.number = len(launch.commands)
+        launch.note("command", command=self.number, host=host, line=line)
+        self._process = subprocess.Popen(
+            line,
+            cwd=launch.project.root,
+            env=launch.environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            start_new_session=True,
+        )
+        self.pid = self._process.pid
+        threading.Thread(target=self._attend, args=[launch], daemon=True).start()
+
+    def _listen(self, launch: Launch) -> None:
+        for line in self._process.stderr or []:
+            text = line.decode(errors="replace").rstrip()
+            launch.note("stderr", command=self.number, text=text)
+            launch.said.append(text)
+
+    def _attend(self, launch: Launch) -> None:
+        listener = threading.Thread(target=self._listen, args=[launch], daemon=True)
+        listener.start()
+        status = self._process.wait()
+        output = digests(launch.output) if status == 0 else None
+        listener.join(2)
+        launch.note("exit", command=self.number, status=status, output=output)
+        launch.statuses.append(status)
+        self.is_running = False
+
+
+class Launch:
+    def __init__(
+        self,
+        number: int,
+        project: Project,
+        record: Record,
+        line: list[str],
+        shim: Path,
+        save_every: str = "",
+    ) -> None:
+        self.number, self.project, self._record, self._line = number, project, record, line
+        self.rng = rng = project.rng
+        self.output = project.root / project.output
+        self.commands: list[Command] = []
+        self.said: list[str] = []
+        self.statuses: list[int] = []
+        self.hidden: dict[int, Path] = {}  # A folder that a host sees as a bare mount point.
+        self.reads = project.folder / f"reads-{number}"
+        self.reads.touch()
+        self.host_count = rng.choice([1, 2, 3, 3, 4, 5])
+        self.environment = {**os.environ, "LD_PRELOAD": str(shim), "CHECK_READS": str(self.reads)}
+        self.environment["CHECK_READ_MS"] = str(rng.choice([30, 100, 250]))
+        self.environment["CHECK_SYNC_MS"] = str(rng.choice([0, 20, 100]))
+        self._common = ["--memory", rng.choice(["32MiB", "64MiB"]), "--start-wait", "4s"]
+        self._common += ["--suspect-after", "2s", "--radix", rng.choice(["auto", "2", "direct"])]
+        self._common += ["--save-every", save_every or rng.choice(["100ms", "500ms", "2s", "60s"])]
+
+    def note(self, kind: str, **facts: object) -> None:
+        self._record.add(kind, launch=self.number, **facts)
+
+    def start(self, host: int, network: int = 0) -> None:
+        hosts = ",".join(f"127.0.{network}.{index + 1}" for index in range(self.host_count))
+        line = [*self._line, *self._common, "--hosts", hosts, "--host-index", str(host)]
+        line += ["--nodes", str(self.rng.randint(1, 2)), "--threads", "1"]
+        if host in self.hidden:
+            script = 'mount -t tmpfs none "$0" && exec "$@"'
+            line = ["unshare", "--mount", "sh", "-c", script, str(self.hidden[host]), *line]
+        self.commands.append(Command(self, host + 100 * network, line))
+
+    def running(self) -> list[Command]:
+        return [command for command in self.commands if command.is_running]
+
+    def has_said(self, pattern: str) -> bool:
+        return any(re.search(pattern, text) for text in self.said)
+
+    def share_saved(self) -> float:
+        claims = (re.search(r"saved phase \d+: (\d+) of (\d+)", text) for text in self.said)
+        return max((int(it[1]) / max(1, int(it[2])) for it in claims if it), default=0)
+
+    def send(self, command: Command, name: str, pids: list[int] | None = None) -> None:
+        pids = [command.pid] if pids is None else pids
+        self.note("signal", command=command.number, name=name, whole=command.pid in pids)
+        processes.send(pids, signal.Signals["SIG" + name])
+
+    def victim(self) -> Command:
+        running = self.running() or self.commands
+        return self.rng.choice([min(running, key=lambda it: it.host), self.rng.choice(running)])
+
+    def await_end(self) -> None:
+        if not wait_until(lambda: not self.running(), PATIENCE_SECONDS):
+            self.note("hang", commands=[command.number for command in self.running()])
+        self.kill_all()
+
+    # Faults after which the job must go on.
+
+    def _restart(self, command: Command) -> None:
+        if self.rng.random() < 0.8 or len(self.running()) < 2:
+            if wait_until(lambda: not command.is_running, 20):
+                time.sleep(self.rng.choice([0, 0.3, 2]))
+                self.start(command.host % 100, command.host // 100)
+
+    def kill_host(self) -> None:
+        command = self.victim()
+        self.send(command, "KILL", processes.family(command.pid))
+        self._restart(command)
+
+    def terminate_host(self) -> None:
+        command = self.victim()
+        self.send(command, "TERM", self.rng.choice([None, processes.family(command.pid)]))
+        self._restart(command)
+
+    def kill_node(self) -> None:
+        command = self.victim()
+        self.send(command, "KILL", processes.nodes(command.pid)[:1])
+
+    def pause_host(self) -> None:
+        command = self.victim()
+        family = processes.family(command.pid)
+        self.send(command, "STOP", family)
+        time.sleep(self.rng.choice([0.5, 2.5, 4]))
+        self.send(command, "CONT", family)
+
+    def join_late(self) -> None:
+        """A listed host that is not running, or else the first of another allocation."""
+        present = {command.host for command in self.running()}
+        absent = [host for host in range(self.host_count) if host not in present]
+        if absent:
+            self.start(absent[0])
+        elif not any(command.host >= 100 for command in self.commands):
+            for host in range(self.host_count):
+                self.start(host, network=1)
+
+    def do_chore(self) -> None:
+        chore = self.rng.choice(RUNNING_CHORES)
+        self.note("chore", name=chore.__name__)
+        chore(self.project)
+
+    # Ways to end a launch early.
+
+    def kill_all(self) -> None:
+        families = [(command, processes.family(command.pid)) for command in self.running()]
+        for command, family in families:
+            self.send(command, "KILL", family)
+        processes.send([-command.pid for command in self.commands], signal.SIGKILL)
+        wait_until(lambda: not self.running(), 30)
+
+    def stop(self) -> None:
+        """One signal to one host. Those that had not joined by then get their own."""
+        name = self.rng.choice(STOP_SIGNALS)
+        self.send(self.victim(), name)
+        if not wait_until(lambda: not self.running(), 10):
+            for command in self.running():
+                self.send(command, name)
+
+    def leave_one_by_one(self) -> None:
+        for command in self.running():
+            self.send(command, "TERM")
+            time.sleep(self.rng.choice([0, 0, 0.5, 2]))
+
+
+FAULTS = [Launch.kill_host, Launch.terminate_host, Launch.pause_host, Launch.do_chore] * 2
+FAULTS += [Launch.kill_node, Launch.join_late]
+ENDINGS = [Launch.kill_all, Launch.kill_all, Launch.stop, Launch.leave_one_by_one]

@@ -67,10 +67,19 @@ impl Source {
     /// itself, so that none has to wait for the count of another.
     pub const MAX_TASKS: u64 = 10_000_000;
 
-    /// Whether it only holds the task numbers of a source that an earlier launch had. A job is never
-    /// asked to list such a source.
+    /// No path can have this name.
+    const VACANT: &str = "\0vacant";
+
+    /// One that only holds the task numbers of a source that an earlier launch had. A job is never asked
+    /// to list it.
+    #[doc(hidden)]
+    pub fn vacant() -> Self {
+        Self { name: Self::VACANT.into(), ..Self::default() }
+    }
+
+    #[doc(hidden)]
     pub fn is_vacant(&self) -> bool {
-        self.name.is_empty() && self.data.is_empty()
+        self.name == Self::VACANT
     }
 }
 

@@ -1,21 +1,26 @@
 //! Makes the digests of `src/digests.rs`.
 //!
 //! All code of this crate and of those below it counts as making the evidence, unless it is listed
-//! here. List a module only if nothing that is saved before the last stage can depend on it.
+//! here. List a module only if nothing in a sample's artefact can depend on it.
 
 use logstep_digest::Code;
 
-/// What runs only in the last stage.
+/// What runs only once a sample has its artefact. A resume does all that again if this has changed.
 pub(crate) const JOINT: &[&str] = &[
     "logstep-genomics/src/annotation",
+    "logstep-genomics/src/baseline",
     "logstep-genomics/src/bcftools/joint",
+    "logstep-genomics/src/campaign/finisher",
     "logstep-genomics/src/campaign/joint",
     "logstep-genomics/src/genotype",
     "logstep-genomics/src/qc/contamination",
+    "logstep-genomics/src/qc/depth",
+    "logstep-genomics/src/qc/fingerprint",
     "logstep-genomics/src/qc/genotypes",
     "logstep-genomics/src/qc/hot_spots",
     "logstep-genomics/src/qc/metrics",
     "logstep-genomics/src/qc/outliers",
+    "logstep-genomics/src/qc/profile",
     "logstep-genomics/src/qc/report",
     "logstep-genomics/src/qc/warnings",
     "logstep-genomics/src/vcf",

@@ -109,7 +109,7 @@ impl Slots {
             let place = slot.group.as_ref().map(|&(_, place)| place as usize);
             moves.extend(place.map(|place| (planned_tasks[place].clone(), tasks)));
             let own = place.map(|place| mem::take(&mut groups[place])).unwrap_or_default();
-            let padded = own.into_iter().chain(iter::repeat_with(Source::default));
+            let padded = own.into_iter().chain(iter::repeat_with(Source::vacant));
             let numbered = padded.map(|source| Source { group: number, ..source });
             plan.sources.extend(numbered.take(slot.sources as usize));
         }

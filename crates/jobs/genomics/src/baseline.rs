@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The windows that are counted together.
-pub const REGION_WINDOWS: u32 = 64;
+const REGION_WINDOWS: u32 = 64;
 
 /// The regions on either side that a block hears of.
 const REACH: u32 = 16;

@@ -5,8 +5,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use logstep_api::{Changed, parallel};
+use anyhow::{Result, ensure};
+use logstep_api::{Changed, parallel, print_line};
 
 use super::{
     replaced::Replaced,
@@ -64,5 +64,18 @@ pub fn check_samples(
     let samples = Vec::from_iter(study.samples.iter().zip(sets));
     let found = parallel::map_on(THREADS, &samples, |&(sample, sets)| check(sample, sets));
     let changes: Vec<_> = found.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
-    if changes.is_empty() { Ok(()) } else { Err(Changed(changes).into()) }
+    ensure!(changes.is_empty(), Changed(changes));
+
+    let is_gone = |(_, sets): &(_, &[RowSet])| {
+        RowSet::files_left(sets, folders).is_ok_and(|it| it.is_empty())
+    };
+    let gone = samples.iter().zip(parallel::map_on(THREADS, &samples, is_gone)).filter(|it| it.1);
+    if let [first, others @ ..] = &Vec::from_iter(gone.map(|((sample, _), _)| &sample.name))[..] {
+        let others =
+            if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        print_line(&format!(
+            "logstep: warning: the files of sample {first}{others} are gone, so the work stands as it was read"
+        ));
+    }
+    Ok(())
 }

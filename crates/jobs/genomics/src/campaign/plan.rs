@@ -20,9 +20,12 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let (mut plan, sheet, study) = without_sources(reference, sheet, options)?;
     plan.sources = sources(&sheet, &study, options)?;
     plan.group_names.clone_from(&sheet.samples);
-    let groups = plan.sources.chunk_by(|a, b| a.group == b.group);
-    let rows = groups.map(|own| if options.may_reuse() { &own[0].data[..] } else { &[] });
-    plan.data = postcard::to_stdvec(&(Vec::from_iter(rows), &study))?;
+    let (mut offsets, mut rows) = (Vec::new(), Vec::new());
+    for own in plan.sources.chunk_by(|a, b| a.group == b.group).filter(|_| options.may_reuse()) {
+        offsets.extend((rows.len() as u64).to_le_bytes());
+        rows.extend_from_slice(&own[0].data);
+    }
+    plan.data = postcard::to_stdvec(&(offsets, rows, &study))?;
     if options.cram {
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
@@ -31,14 +34,17 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
 
 /// The study in a plan's `data`.
 pub fn study_in(data: &[u8]) -> Result<Study> {
-    Ok(postcard::from_bytes::<(Vec<&[u8]>, _)>(data)?.1)
+    Ok(postcard::from_bytes::<(&[u8], &[u8], _)>(data)?.2)
 }
 
 /// The rows of a `sample` that may be reused. Its item does without them, since an edit of the sheet may
 /// move them and change nothing.
 pub fn rows_to_reuse(data: &[u8], sample: u32) -> Result<Rows> {
-    let all: Vec<&[u8]> = postcard::from_bytes(data)?;
-    Ok(postcard::from_bytes(all.get(sample as usize).context("the plan lacks a sample's rows")?)?)
+    // A table of offsets, so that no task goes through the rows of all samples.
+    let (offsets, rows): (&[u8], &[u8]) = postcard::from_bytes(data)?;
+    let start = offsets.as_chunks().0.get(sample as usize).copied().map(u64::from_le_bytes);
+    let own = start.and_then(|start| rows.get(start as usize..));
+    Ok(postcard::from_bytes(own.context("the plan lacks a sample's rows")?)?)
 }
 
 /// See [`Job::plan_by_output`](logstep_api::Job::plan_by_output).

@@ -15,13 +15,15 @@ use super::{
 use crate::{
     align::Hashes,
     archive::{self, Archived, Chunk, Contents, Maker},
-    baseline::REGION_WINDOWS,
     cram::ArchivedCram,
     grid::ReadKey,
     qc::Tally,
     sheet::{Digest, Inventory, Lane, Version},
     slice::Slice,
 };
+
+/// Reused evidence is cut into keys of about so many windows, so that many reducers share it.
+const WINDOWS_A_KEY: u32 = 64;
 
 /// The order of a piece of the inventory of a sample's files, among its tallies.
 const INVENTORY: u64 = 1;
@@ -85,7 +87,7 @@ pub fn reload(
     cx: &Context,
 ) -> Result<()> {
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
-        let region = Chunk::first_window(chunk)? / REGION_WINDOWS;
+        let region = Chunk::first_window(chunk)? / WINDOWS_A_KEY;
         let recoded = maker.has_format_1.then(|| archive::format_1::recode(chunk)).transpose()?;
         let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
         out.emit(&ReadKey::Archived { sample, region }.encode(), chunk)

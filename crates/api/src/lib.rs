@@ -130,6 +130,12 @@ pub trait Job: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether saved work that read an `old` item stands for a `new` one, though the two name other files.
+    /// A job can know that if its items carry a checksum of what they read.
+    fn is_same_content(&self, _old: &Item, _new: &Item) -> bool {
+        false
+    }
+
     /// Gives `add` each item of one of [`Plan::sources`], in an order that depends on the input alone.
     fn list(&self, source: &Source, _add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         anyhow::bail!("the job's plan has the source {}, and the job cannot list it", source.name)

@@ -256,3 +256,21 @@ fn a_damaged_file_of_the_old_output_is_named_and_its_sample_aligned_once_it_is_d
     campaign.finish("--overwrite");
     assert_eq!(campaign.tasks_run(), campaign.tasks_of("P0002"));
 }
+
+#[test]
+fn a_reused_sample_is_known_by_its_evidence_wherever_the_old_output_goes() {
+    let campaign = Campaign::new("--cram");
+    let job = &campaign.job;
+    job.sh(&format!(
+        "{CALL} --cram --serial --output old; cp samples.csv sheet.csv
+         cp reads/P0008/00000_R2.fq.gz whole; truncate -s -8 reads/P0008/00000_R2.fq.gz"
+    ));
+    job.run("--threads 1 --keep-going --reuse old").assert_refused(&["truncated"]);
+    job.sh(&format!(
+        "cp whole reads/P0008/00000_R2.fq.gz; mv old moved; {CALL} --cram --serial --output fresh"
+    ));
+    job.run("--nodes 2 --reuse moved").assert_success();
+    assert_eq!(campaign.tasks_run(), 1);
+    job.sh("diff -r -x evidence -x checksums.tsv fresh out && cp -r moved copy");
+    job.run("--nodes 1 --reuse copy").assert_success();
+}

@@ -160,6 +160,9 @@ fn difference(job: &dyn Job, old: Option<&Numbered>, new: Option<&Numbered>) -> 
         None => format!("task {}", tasks.start),
     };
     let (old, new) = match (old, new) {
+        (Some(old), Some(new)) if old.0 == new.0 && job.is_same_content(&old.1, &new.1) => {
+            return None;
+        }
         (Some(old), Some(new)) => (old, new),
         (Some(old), None) => return Some(format!("{} is no longer an input", name(old))),
         (None, new) => return new.map(|new| format!("{} is a new input", name(new))),

@@ -236,6 +236,10 @@ impl Job for Campaign {
         Maker::of_settings(makers).check("the saved work of some samples", &self.options)
     }
 
+    fn is_same_content(&self, old: &Item, new: &Item) -> bool {
+        Work::is_same_evidence(old, new)
+    }
+
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         let rows: Rows = postcard::from_bytes(&source.data)?;
         let items = rows.list(source.group.try_into()?, &self.folders, &self.options);

@@ -10,6 +10,7 @@ use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
+use super::plan;
 use crate::{
     Caller, Campaign, Options,
     annotation::Filter,
@@ -141,7 +142,10 @@ impl Joint<'_> {
                 }
                 SampleNote::Cram(checksums) => _ = note.crams.insert(column, checksums),
                 SampleNote::ArchivedCram(cram) => {
-                    cram.take(&sample.name, cx)?;
+                    // The project may have moved since the sample was reused.
+                    let candidates = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
+                    let output = candidates.output_with(cram.checksums)?.to_owned();
+                    ArchivedCram { output, ..cram }.take(&sample.name, cx)?;
                     note.crams.insert(column, cram.checksums);
                 }
             }

@@ -1,7 +1,7 @@
 //! The evidence that may take the place of a sample's reads: that of `--reuse`, and that of the output
 //! which `--overwrite` is to replace.
 
-use std::io;
+use std::{io, path::Path};
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Trust, print_line};
@@ -11,6 +11,7 @@ use super::replaced::Replaced;
 use crate::{
     Options,
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
+    cram::Checksums,
     sheet::{Folders, RowSet},
     study::{Provenance, Sample, Study},
 };
@@ -97,6 +98,13 @@ impl Candidates {
     /// Whether the evidence that has been chosen is that of the job's own output.
     pub fn is_own(&self, chosen: &Archived) -> bool {
         self.own.candidates.iter().any(|it| it.archived.output == chosen.output)
+    }
+
+    /// The output that has the sample's CRAM file with these checksums.
+    pub fn output_with(&self, cram: Checksums) -> Result<&Path> {
+        let mut all = self.own.candidates.iter().chain(&self.named).map(|it| &it.archived);
+        let found = all.find(|it| it.cram == Some(cram));
+        Ok(&found.context("no output that --reuse names has the CRAM file that was reused")?.output)
     }
 
     /// The maker of the evidence that has been chosen.

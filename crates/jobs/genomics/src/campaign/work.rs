@@ -80,6 +80,17 @@ impl Work {
         Self::of_item(item, index, task_size).with_context(|| format!("task {task}"))
     }
 
+    /// Whether two items are one sample's evidence, with the same checksums, wherever that lies.
+    pub fn is_same_evidence(old: &Item, new: &Item) -> bool {
+        let content = |item: &Item| {
+            let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
+            let (slot, Archived { receipt, cram, .. }) =
+                postcard::from_bytes::<(u32, _)>(data).ok()?;
+            Some((slot, receipt, cram))
+        };
+        content(old).is_some_and(|old| Some(old) == content(new))
+    }
+
     /// That of an item's task of this `index`.
     pub fn of_item(mut item: Item, index: u64, task_size: Option<NonZeroU64>) -> Result<Self> {
         match item.data.pop() {

@@ -78,7 +78,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The report of an overwritten run stayed while the new one ran](new-state-report-outlives-its-run.md).
 - new: [After a restore, `--overwrite` failed in every launch, and gave no way out](new-state-restored-output-blocks-overwrite.md).
 - new: [A job that was killed just before its rename published the answer of an old table](new-state-sealed-job-ignores-an-edit.md).
-- new: [An excuse that was spent on another job hides the same change from that one](new-state-spent-excuse-hides-a-change.md). **Open.**
+- new: [An excuse that was spent on another job hides the same change from that one](new-state-spent-excuse-hides-a-change.md).
 - new: [Another account's empty folder cost a job all its work](new-state-stranger-takes-the-outputs-name.md).
 - new: [Folders are known across mounts by inode and change time alone](new-state-twin-folders-taken-for-one.md).
 - new: [One unreadable lane failed its sample's listing, even with `--keep-going`](new-state-unreadable-lane-fails-listing.md).
@@ -429,22 +429,22 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [`source env.sh; tool`, `module load` and `a | grep -q x && b` no longer ran](new-stream-everyday-idioms-refused.md).
 - new: [A late host whose difference was excused exits 1 at the end](new-stream-excuse-lapses-too-soon.md).
 - new: [An exported function wrote wrong bytes if a sourced file called it](new-stream-exported-function-loses-accents.md).
-- new: [The same commands cannot resume if the hosts differ in their locale](new-stream-hosts-locales-block-resume.md). **Open.**
+- new: [The same commands cannot resume if the hosts differ in their locale](new-stream-hosts-locales-block-resume.md).
 - new: [A mapper whose input never came, or whose retry hung, was not taken over](new-stream-hung-attempt-not-taken-over.md).
-- new: [A mapper that a scheduler's signal had cut short was saved](new-stream-interrupted-mapper-counts.md). **Open.**
+- new: [A mapper that a scheduler's signal had cut short was saved](new-stream-interrupted-mapper-counts.md).
 - new: [`echo $MSG` was refused if the message began with a function's name](new-stream-message-taken-for-a-call.md).
 - new: [A missing `$BASH_ENV` passed for unchanged](new-stream-missing-start-up-file.md).
-- new: [Modules that were loaded in other ways, and the files beside them, were not compared](new-stream-module-path-mixes.md). **Open.**
+- new: [Modules that were loaded in other ways, and the files beside them, were not compared](new-stream-module-path-mixes.md).
 - new: [Three more spellings let `stream` mix two versions](new-stream-more-spellings-of-a-module.md).
 - new: [A resume of `stream` mixed two versions of a file or a script that was named in full](new-stream-named-file-not-compared.md).
 - new: [`stream` took logstep's own files for input](new-stream-own-files-read-as-input.md).
 - new: [Some variables that a command names were not compared](new-stream-parameter-taken-for-a-host-name.md).
-- new: [A resume of `stream` mixed two versions of a data file that is not shared](new-stream-resume-mixes-unnamed-data.md). **Open.**
+- new: [A resume of `stream` mixed two versions of a data file that is not shared](new-stream-resume-mixes-unnamed-data.md).
 - new: [A last backslash, `eval break` and `caller` did not do what they do in bash](new-stream-rewriting-changes-meaning.md).
-- new: [The search for a command's files hung, refused unchanged jobs, and still missed some](new-stream-search-reached-too-far.md). **Open.**
-- new: [A shared script finds nothing beside itself](new-stream-shared-file-has-no-real-path.md). **Open.**
-- new: [A program that was killed in text that logstep had not seen cost lines](new-stream-text-that-runs-unseen.md). **Open.**
-- new: [A harmless failure in a trap that `$BASH_ENV` sets failed the job](new-stream-trap-from-bash-env-fails-job.md). **Open.**
+- new: [The search for a command's files hung, refused unchanged jobs, and still missed some](new-stream-search-reached-too-far.md).
+- new: [A shared script finds nothing beside itself](new-stream-shared-file-has-no-real-path.md).
+- new: [A program that was killed in text that logstep had not seen cost lines](new-stream-text-that-runs-unseen.md).
+- new: [A harmless failure in a trap that `$BASH_ENV` sets failed the job](new-stream-trap-from-bash-env-fails-job.md).
 - new: [A `--whole-files` task timed out while logstep read what its mapper had left](new-stream-unread-rest-times-out.md).
-- new: [A script that is never run kept a job from resuming](new-stream-unrelated-script-blocks-resume.md). **Open.**
-- new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md). **Open.**
+- new: [A script that is never run kept a job from resuming](new-stream-unrelated-script-blocks-resume.md).
+- new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md).

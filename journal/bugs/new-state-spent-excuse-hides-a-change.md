@@ -6,8 +6,8 @@
 
 **Cause.** An excuse is named by the old and the new value, and counts for the output on which it was spent, though that never needed it.
 
-**Open.** No fix has been tried. Its name could include the launch that it was given for.
-
-**Test.** Expected to fail: `known_issues::stream::an_excuse_that_another_job_has_spent_hides_no_change_from_that_job`.
+**Was left open.** No fix has been tried. Its name could include the launch that it was given for.
 
 **Cost.** None.
+
+**Closed** by [watching the commands' processes](../watching-jobs.md). There are no excuses in the state folder any more: `--assume-unchanged` holds for the command that has it. The test is `used_files::the_users_word_covers_no_later_edit`.

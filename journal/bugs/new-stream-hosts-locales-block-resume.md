@@ -8,11 +8,11 @@ Two hosts that differ say that they "see different files". No work is lost, unle
 **Cause.** Commands get the planner's values, and those are saved. At a resume, each host that is asked for its opinion plans for itself, and compares its own values with the saved ones (`launch::survey`).
 So hosts whose values were never used refuse, and outvote the rest. A first launch has nothing to compare with, and passes.
 
-**Open.** No fix was built. The comparison stays, since an output that mixes two locales is worse. It is not enough that only the planner compares, since another host may plan the resume.
+**Was left open.** No fix was built. The comparison stays, since an output that mixes two locales is worse. It is not enough that only the planner compares, since another host may plan the resume.
 A resume would have to take its values from the saved launch, which a job's planning cannot see.
 
 Give all hosts the values that the refusal says the job had. Its `mkdir` also lets the job go on with the saved work, but is only safe if the commands have no use for the values.
 
-**Test.** Expected to fail: `known_issues::stream::hosts_that_differ_in_their_locale_can_resume_their_job`.
-
 **Cost.** None.
+
+**Closed** by [watching the commands' processes](../watching-jobs.md). All hosts and launches use the variables that the job began with, so none is compared. The test is `variables::hosts_that_differ_in_their_locale_can_resume_their_job`.

@@ -9,12 +9,13 @@ A running job mixed two versions of what Perl loaded from `$PERL5LIB` by `requir
 
 **Fix.** [Any word may name a module](new-stream-more-spellings-of-a-module.md), in five languages. A module's own paths are tried from its own folder, and from its target's. Of a folder with installed packages, only those are left out.
 
-**Open.** A module whose name is put together, as in `import_module("plug_" + kind)`, is not compared unless its Python package is.
+**Was left open.** A module whose name is put together, as in `import_module("plug_" + kind)`, is not compared unless its Python package is.
 No text has that name, and [watching what programs open](new-stream-resume-mixes-unnamed-data.md) has failed.
 We also had every module on `$PYTHONPATH` count if a text has `import_module` or the like. That caught the edit. But any new file there then refused a resume, or cost all work under `--overwrite`,
 and one whose name is not UTF-8 failed every launch. It was taken out again.
 
 **Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_file_that_a_module_names` and `a_module_is_held_to_one_version_however_it_is_loaded_by_name`.
-Expected to fail: `a_resume_never_mixes_two_versions_of_a_module_whose_name_is_put_together`.
 
 **Cost.** Planning scans each such module twice, and looks in its folder.
+
+**Closed** by [watching the commands' processes](../watching-jobs.md). A module counts if it is opened or looked at, whatever its name was made of. The tests named above have given way to `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used`.

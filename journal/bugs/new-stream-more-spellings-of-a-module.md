@@ -18,3 +18,5 @@ To take every file in those folders would need no words at all. But each attempt
 
 **Cost.** An edit of a module that is never loaded, but whose name is some word, stops the job and is refused at the resume. The error gives a `mkdir` that keeps all work.
 Each attempt opens those modules too.
+
+**Closed** by [watching the commands' processes](../watching-jobs.md). A module that is never loaded is never looked at. The tests named above have given way to `used_files::a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each name is a link to a file in memory, whose real path is `/memfd:logstep-shared (deleted)`.
 
-**Open.** We put real copies of scripts in the host's folder: files of up to 1 MiB, known by `#!` or by their ending. They had the sticky bit, by which
+**Was left open.** We put real copies of scripts in the host's folder: files of up to 1 MiB, known by `#!` or by their ending. They had the sticky bit, by which
 [the guard](new-launch-guard-deletes-a-planted-folder.md) of a killed host knew that it might delete them. That mended both scripts. But a tester of the fix broke it in three ways, and it was taken out:
 
 - The copies lay under `/tmp`, where every account can write. node looks for `node_modules` in all folders above a script, and many Python scripts put the folder above theirs on the path.
@@ -16,6 +16,6 @@
 
 Only [a mount of our own](new-launch-links-in-tmp.md) would give sealed files a real path. So have a script look in `$LOGSTEP_SHARED`, or name the original, as for SQLite, and for `zstd` without `-f`.
 
-**Test.** Expected to fail, in `known_issues::links`: `a_shared_script_finds_the_other_shared_files_beside_its_real_path` and `a_shared_data_file_can_be_opened_by_its_real_path`.
-
 **Cost.** None.
+
+**Closed** along with [watching the commands' processes](../watching-jobs.md). A file of up to 16 MiB now has a read-only copy in the state folder, which has none of those three flaws. A larger one still has no real path, as the guide says. The test is `used_files::small_shared_files_have_real_paths`.

@@ -91,6 +91,11 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
+    /// Whether such a job leaves a path out of its uses and its listings, as one that may differ.
+    fn is_hosts_own(&self, _path: &Path) -> bool {
+        false
+    }
+
     /// Whether one of [`Plan::settings`] is the version of something that planning looks for, and
     /// that a wrong environment can hide. `--overwrite` discards no work just because that is absent.
     fn may_be_hidden(&self, _setting: &Setting) -> bool {

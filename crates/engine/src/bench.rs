@@ -179,6 +179,7 @@ impl Workload for Benchmark {
                 path: path::absolute(path)?,
                 stamp,
                 checksum: None,
+                has_copy: false,
             })
         };
         let shared = self.shared.iter().map(share).collect::<Result<_>>()?;

@@ -154,7 +154,10 @@ pub fn prepare(
         places: dependencies.slots.places(),
         launch: id,
     };
-    review.map_or(Ok(()), |review| review.write(spec, anchor, id, outset.records))?;
+    if let Some(review) = review {
+        review.write(spec, anchor, id, outset.records)?;
+        crate::shared::copies::make(anchor, id, &mut shared)?;
+    }
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
     disputed::forget(anchor);

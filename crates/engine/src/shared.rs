@@ -4,6 +4,7 @@
 //! and no disk or `/dev/shm` need have room. A folder of symbolic links gives the files their names.
 //! It lies on the host too, or else, if that has no file system of its own, in the state folder.
 
+pub(crate) mod copies;
 mod memory;
 mod originals;
 #[cfg(test)]
@@ -149,8 +150,8 @@ async fn load_and_serve(
     }
 }
 
-/// Runs until its thread ends.
-async fn keep_fresh(links: Arc<Links>, names: Vec<(String, PathBuf)>) {
+/// Runs until its thread ends, and keeps open the copies that some of the links lead to.
+async fn keep_fresh(links: Arc<Links>, names: Vec<(String, PathBuf)>, _copies: Vec<fs::File>) {
     loop {
         time::sleep(LINK_RENEWAL).await;
         links.renew(&names);
@@ -180,9 +181,13 @@ async fn load(
     let replica = Arc::new(Replica::new(memfds)?);
     _ = slot.set(Arc::clone(&replica));
 
-    let names = memory::names(&files, paths)?;
-    task::spawn(keep_fresh(Arc::clone(&links), names.clone()));
-    let naming = task::spawn_blocking(move || links.make(&names));
+    let mut names = memory::names(&files, paths)?;
+    let (own_files, own_state, own_links, launch) =
+        (files.clone(), state.clone(), links.clone(), peers.launch);
+    let naming = task::spawn_blocking(move || {
+        let copies = copies::open(&own_files, &mut names, &own_state, launch)?;
+        own_links.make(&names).map(|dir| (dir, names, copies))
+    });
 
     let originals = Originals::new(files.clone(), state);
     let mut allgather = Allgather::start(peers, Arc::clone(&replica), originals)?;
@@ -192,9 +197,10 @@ async fn load(
             .with_context(|| format!("cannot seal the copy of {}", file.name))?;
     }
     // Keep supplying other hosts while this one waits for the file system.
-    let dir = tokio::select! {
-        dir = naming => dir??,
+    let (dir, names, copies) = tokio::select! {
+        named = naming => named??,
         () = allgather.serve() => anyhow::bail!("the shared files are no longer wanted"),
     };
+    task::spawn(keep_fresh(links, names, copies));
     Ok((allgather, replica, tally, dir))
 }

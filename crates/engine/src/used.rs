@@ -6,7 +6,7 @@
 //! - A node holds each attempt against the job's first, and against its own earlier ones (`table`).
 //!   That finds an edit or an odd host at once, if the path is one that most tasks use.
 //! - It makes new entries durable before it claims their tasks, so no work is saved without them.
-//! - The leader compares all nodes' entries before it stages the output ([`check_agreement`]).
+//! - The leader compares all nodes' entries before it stages the output (`check_agreement`).
 //! - The next launch holds them all against storage, and takes them over (`review`).
 //!
 //! What the job's own processes have changed is not compared (`changes`).
@@ -15,6 +15,7 @@
 //! used/launch-ID/head             what the launch has gone on from
 //! used/launch-ID/first-map.uses   what all nodes compare with, and the same for the reducer
 //! used/launch-ID/*.uses           each node's other entries, and the rest of earlier launches'
+//! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
 //! used/work-ID/*.changes          each node's changes
 //! ```
@@ -23,6 +24,7 @@
 //! leader or the log, and no node reads another's unless it meets a second version.
 
 mod changes;
+mod guesses;
 mod journal;
 mod review;
 mod table;
@@ -35,10 +37,11 @@ use std::{
     hash::{Hash, Hasher},
     io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{Aspect, Trust, Use, Version};
+use logstep_api::{Aspect, Job, Trust, Use, Version};
 use logstep_io::{fs, process};
 use logstep_protocol::stored;
 use logstep_store::storage::{patiently, refresh, until_seen};
@@ -88,6 +91,7 @@ logstep_protocol::stored!(Entry, Head);
 
 /// Tells the versions of a path apart, as far as the job's answer can depend on them.
 struct Comparer {
+    job: Arc<dyn Job>,
     trust: Trust,
     working: PathBuf,
     /// The real path of the output.
@@ -100,15 +104,19 @@ impl Comparer {
         let (working, folder) = (working_folder(), work.map(|it| work_folder(&spec.state, it)));
         let output = patiently(|| fs::resolve(&spec.output))
             .with_context(|| format!("cannot read {}", spec.output.display()))?;
-        Ok(Self { changes: Changes::new(folder, &working), trust, working, output })
+        Ok(Self {
+            job: spec.job.clone(),
+            changes: Changes::new(folder, &working),
+            trust,
+            working,
+            output,
+        })
     }
 
     /// How `now` differs from a version that was `used`, in a clause, unless the job itself is the cause.
     fn difference(&self, used: &Use, now: &Version) -> Result<Option<String>> {
         let find = || {
-            let mut of_note = |path: &Path| {
-                !self.is_output(path) && !self.changes.hold(path) && !self.trust.assumes(path)
-            };
+            let mut of_note = |path: &Path| !self.may_differ(path) && !self.changes.hold(path);
             let how = used.difference(now, &self.trust, &mut of_note)?;
             of_note(&used.path).then(|| format!("{} {how}", used.name()))
         };
@@ -117,6 +125,10 @@ impl Comparer {
             Some(_) => self.changes.refresh().map(|()| find()),
             None => Ok(None),
         }
+    }
+
+    fn may_differ(&self, path: &Path) -> bool {
+        self.job.is_hosts_own(path) || self.is_output(path) || self.trust.assumes(path)
     }
 
     /// Whether a path is of the output, or of the hidden folder in which that may be put together.
@@ -203,11 +215,12 @@ pub fn changed_by_last_launch(state: &Path) -> Result<impl Fn(&Path) -> bool + u
     Ok(move |path: &Path| changes.hold(path))
 }
 
-/// Once the output of a `launch` is in place, deletes its environment, and all of earlier launches.
+/// Once the output of a `launch` is in place, deletes its environment and its copies, and all of earlier launches.
 pub(crate) fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launch: u64) {
     let head = job.watching().and_then(|_| find_head(state, launch).ok()?);
     let Some(Head { work, .. }) = head else { return };
     let _ = fs::remove_file(work_folder(state, work).join(ENVIRONMENT));
+    files::delete_all(&[folder_of_copies(state, launch)]);
     // A launch that was planned after the seal is one of `--overwrite`.
     let Ok(records) = commit_log.count() else { return };
     if !matches!(commit_log.last_seal(), Ok(Some(_))) {
@@ -254,6 +267,11 @@ fn find_head(state: &Path, launch: u64) -> Result<Option<Head>> {
     path.ancestors().skip(1).take(3).for_each(refresh);
     let frames = journal::read(&path)?;
     frames.and_then(|it| it.into_iter().next()).map(|it| stored::decode(&it)).transpose()
+}
+
+/// Where a launch has its copies of small shared files.
+pub(crate) fn folder_of_copies(state: &Path, launch: u64) -> PathBuf {
+    launch_folder(state, launch).join("shared")
 }
 
 fn launch_folder(state: &Path, launch: u64) -> PathBuf {

@@ -21,6 +21,7 @@ pub struct Folders {
     working: PathBuf,
     /// Of two with one path, the later counts.
     known: Vec<(PathBuf, Kind)>,
+    skipped: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,13 +30,15 @@ pub(crate) enum Kind {
     /// The host's own, but a link in it may lead to something shared.
     Scratch,
     Ignored,
+    /// It is not compared, and may not be changed.
+    Sealed,
 }
 
 impl Folders {
     /// All is shared but the system's folders, those for temporary files, and `host_paths`. The working
     /// folder is shared even if it lies in one of those.
     pub fn new(host_paths: &[PathBuf]) -> io::Result<Self> {
-        let mut folders = Self { working: env::current_dir()?, known: Vec::new() };
+        let mut folders = Self { working: env::current_dir()?, known: Vec::new(), skipped: None };
         SYSTEM.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Ignored)));
         SCRATCH.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Scratch)));
         if let Some(folder) = env::var_os("TMPDIR").filter(|it| !it.is_empty()) {
@@ -60,6 +63,35 @@ impl Folders {
     pub fn ignoring(mut self, path: &Path) -> Self {
         self.add(path, Kind::Ignored);
         self
+    }
+
+    /// The same, without a folder in which even root may change nothing.
+    #[must_use]
+    pub fn sealing(mut self, folder: &Path) -> Self {
+        self.add(folder, Kind::Sealed);
+        self
+    }
+
+    /// The same, with a folder of the host's own whose links count as what they lead to.
+    #[must_use]
+    pub fn with_links_in(mut self, folder: &Path) -> Self {
+        self.add(folder, Kind::Scratch);
+        self
+    }
+
+    /// The same, without the uses of one file by this very name. Its folder's listing still has it.
+    #[must_use]
+    pub fn skipping(self, file: Option<&Path>) -> Self {
+        Self { skipped: file.map(|file| self.working.join(file)), ..self }
+    }
+
+    /// Whether a path is the same for all hosts. It goes by the name alone.
+    pub fn shares(&self, path: &Path) -> bool {
+        self.kind_of(&self.working.join(path)) == Kind::Shared
+    }
+
+    pub(crate) fn skips(&self, path: &Path) -> bool {
+        self.skipped.as_deref() == Some(path)
     }
 
     fn add(&mut self, path: &Path, kind: Kind) {

@@ -35,7 +35,10 @@ use crate::{paths::Paths, tree::Tree};
 /// Until one has, each call of the process that the filter stops fails with `ENOSYS`.
 pub const RELEASE: &str = "/.logstep/release";
 
-/// A shell looks for a path that starts with this, and goes on with `${PIPESTATUS[*]}`, to say that a
+/// A bash that looks for this path has its pipelines judged from then on, and so have its subshells.
+pub const SHELL: &str = "/.logstep/shell";
+
+/// Such a shell looks for a path that starts with this, and goes on with `${PIPESTATUS[*]}`, to say that a
 /// command has failed and that nothing tests its status.
 pub const STATUSES: &str = "/.logstep/statuses ";
 
@@ -70,8 +73,6 @@ pub type Gate = Box<dyn FnMut(&Path, Change) -> io::Result<()> + Send>;
 pub struct Rules {
     /// Which paths it reports.
     pub folders: Folders,
-    /// Whether the first process is a bash, in whose pipelines every stage must succeed.
-    pub judges_pipelines: bool,
     /// Who is told of changes.
     pub gate: Option<Gate>,
 }
@@ -92,7 +93,7 @@ impl Rules {
         let gate = move |path: &Path, change| {
             cx.note_change(path, change).map_err(|error| io::Error::other(format!("{error:#}")))
         };
-        Self { folders, judges_pipelines: false, gate: Some(Box::new(gate)) }
+        Self { folders, gate: Some(Box::new(gate)) }
     }
 }
 
@@ -102,12 +103,12 @@ impl Watcher {
     /// It must descend from this process, or have named it with `PR_SET_PTRACER`. If it is a child, the
     /// watcher reaps it.
     pub fn attach(pid: u32, rules: Rules) -> Result<Self> {
-        let Rules { folders, judges_pipelines, gate } = rules;
+        let Rules { folders, gate } = rules;
         let tree = Arc::new(Tree::new(Paths::new(folders, gate)));
         let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
         thread::Builder::new()
             .name("watcher".into())
-            .spawn(move || trace::run(pid.cast_signed(), judges_pipelines, &theirs, &report))
+            .spawn(move || trace::run(pid.cast_signed(), &theirs, &report))
             .context("cannot start a thread")?;
         outcome.recv().context("the watcher has died")??;
         Ok(Self { pid, tree })
@@ -217,7 +218,7 @@ impl Watcher {
 pub fn check() -> Result<()> {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", ":"]).env_clear();
-    let rules = Rules { folders: Folders::new(&[])?, judges_pipelines: false, gate: None };
+    let rules = Rules { folders: Folders::new(&[])?, gate: None };
     let watcher = Watcher::spawn(command, [None, None, None], rules)?;
     watcher.await_end(Duration::MAX);
     watcher.fault().map_or(Ok(()), |fault| Err(fault.into()))
@@ -227,7 +228,7 @@ pub fn check() -> Result<()> {
 mod trace {
     use super::*;
 
-    pub fn run(_: i32, _: bool, _: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
+    pub fn run(_: i32, _: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
         _ = report.send(Err(Fault::Unwatchable("this is not an x86-64 processor".into())));
     }
 }

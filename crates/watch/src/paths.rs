@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::Result;
 use logstep_api::{Change, FileStamp, Receipt, Use, Version};
+use rustix::io::Errno;
 
 use crate::{
     Gate,
@@ -92,7 +93,14 @@ impl Paths {
 
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
-        let Some(path) = self.shared_name(named, access) else { return Ok(()) };
+        let path = match (self.classify(named, access), access) {
+            ((Kind::Shared, path), _) => path,
+            (
+                (Kind::Sealed, _),
+                Access::Open { present: Some(_), .. } | Access::Name { present: Some(_), .. },
+            ) => return Err(Trouble::Refused(Errno::ROFS.into())),
+            _ => return Ok(()),
+        };
         let noted = match access {
             Access::Look => self.look(&path, false),
             Access::LookAtLink => self.note_link(&path).and_then(|()| self.look(&path, false)),
@@ -180,21 +188,26 @@ impl Paths {
         }
     }
 
-    /// The name by which the record knows a path, unless it is the host's own. A relative name stays
-    /// relative, so that saved work can be moved together with the working folder.
-    fn shared_name(&self, named: &Named, access: Access) -> Option<PathBuf> {
-        let Named { absolute, was_relative } = named;
-        match self.folders.kind_of(absolute) {
-            Kind::Ignored => None,
+    /// The kind of a path, and the name by which the record knows it. A relative name stays relative, so
+    /// that saved work can be moved together with the working folder.
+    fn classify(
+        &self,
+        Named { absolute, was_relative }: &Named,
+        access: Access,
+    ) -> (Kind, PathBuf) {
+        let is_skipped =
+            matches!(access, Access::Look | Access::Read) && self.folders.skips(absolute);
+        match if is_skipped { Kind::Ignored } else { self.folders.kind_of(absolute) } {
             Kind::Scratch => {
-                let follows = !matches!(access, Access::Name { .. });
-                let (real, _) = self.real_target(absolute, follows);
-                (self.folders.kind_of(&real) == Kind::Shared).then_some(real)
+                let (real, _) = self.real_target(absolute, !matches!(access, Access::Name { .. }));
+                (self.folders.kind_of(&real), real)
             }
-            Kind::Shared => match absolute.strip_prefix(self.folders.working()) {
-                Ok(within) if *was_relative => Some(within.components().collect()),
-                _ => Some(absolute.components().collect()),
-            },
+            Kind::Shared => {
+                let within = absolute.strip_prefix(self.folders.working()).ok();
+                let name = within.filter(|_| *was_relative).unwrap_or(absolute);
+                (Kind::Shared, name.components().collect())
+            }
+            kind => (kind, PathBuf::new()),
         }
     }
 
@@ -270,7 +283,7 @@ impl Paths {
             self.listed.insert(path.clone(), self.stamp_of_folder(&path));
             let folder = self.folders.working().join(&path);
             if let Version::Listing(mut names) = Version::of_listing(&folder)? {
-                names.retain(|name| self.folders.kind_of(&folder.join(name)) == Kind::Shared);
+                names.retain(|name| self.folders.shares(&folder.join(name)));
                 self.uses.push(Use { path, version: Version::Listing(names) });
             }
         }

@@ -27,13 +27,13 @@ use self::{
     tracee::{Stop, Tracee},
 };
 use crate::{
-    Fault, RELEASE, STATUSES,
+    Fault, RELEASE, SHELL, STATUSES,
     paths::{Access, Named, Trouble},
     tree::Tree,
 };
 
 /// Attaches to a process, reports how that went, and follows it until all its descendants have ended.
-pub fn run(first: i32, is_shell: bool, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
+pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
     if let Err(error) = Tracee(first).seize(&calls::filter()) {
         let why = format!(
             "ptrace or seccomp is refused ({error}), as under a debugger, in some containers, or if \
@@ -50,16 +50,9 @@ pub fn run(first: i32, is_shell: bool, tree: &Tree, report: &mpsc::Sender<Result
         signals: Signals::default(),
         pipelines: Pipelines::default(),
     };
-    let program = Rc::from(if is_shell { "bash" } else { "the first process" });
-    let process = if is_shell { first } else { Tracee(first).process_and_parent().0 };
-    tracer.add(first, Thread { process, program, is_shell, container: None });
-    match is_shell {
-        true => {
-            tracer.pipelines.ignore_streams_of(Tracee(first));
-            tracer.note_program(Tracee(first));
-        }
-        false => tracer.note_open_files(Tracee(first)),
-    }
+    let (process, program) = (Tracee(first).process_and_parent().0, Tracee(first).name().into());
+    tracer.add(first, Thread { process, program, is_shell: false, container: None });
+    tracer.note_open_files(Tracee(first));
     _ = report.send(Ok(()));
     while let Some((tracee, stop)) = Tracee::next_stop() {
         tracer.handle(tracee, stop);
@@ -195,6 +188,12 @@ impl Tracer<'_> {
             self.forget(tracee.0);
             return Ok(());
         }
+        if name == SHELL.as_bytes() {
+            self.threads.entry(tracee.0).and_modify(|thread| thread.is_shell = true);
+            self.pipelines.ignore_streams_of(tracee);
+            self.note_program(tracee);
+            return Ok(());
+        }
         if let Some(statuses) = name.strip_prefix(STATUSES.as_bytes()) {
             let statuses = String::from_utf8_lossy(statuses);
             self.pipelines.judge_last_stage(tracee, &statuses);
@@ -205,6 +204,10 @@ impl Tracer<'_> {
         else {
             return Ok(());
         };
+        if target.is_run {
+            // If it is a script without `#!`, this fork of the shell goes on to run it as another shell would.
+            self.threads.entry(tracee.0).and_modify(|thread| thread.is_shell = false);
+        }
         if target.is_run
             && gains_rights(&named.absolute)
             && !tracee.has_own("user").unwrap_or(false)

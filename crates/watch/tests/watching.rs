@@ -13,7 +13,7 @@ use std::{
 };
 
 use logstep_api::{Change, Use, Version};
-use logstep_watch::{Fault, Folders, Gate, RELEASE, Rules, STATUSES, Watcher};
+use logstep_watch::{Fault, Folders, Gate, RELEASE, Rules, SHELL, STATUSES, Watcher};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -41,14 +41,16 @@ impl Shell {
             bash
         };
         assert!(bash(setup).status().unwrap().success());
-        let trap = format!(r#"set -E; trap '[[ -e "{STATUSES}${{PIPESTATUS[*]}}" ]]' ERR; "#);
+        let trap = format!(
+            r#"[[ -e {SHELL} ]]; set -E; trap '[[ -e "{STATUSES}${{PIPESTATUS[*]}}" ]]' ERR; "#
+        );
         let ((their_input, mut input), (output, their_output)) =
             (io::pipe().unwrap(), io::pipe().unwrap());
         let mut command = bash(&format!("read; {trap}{script}"));
         #[allow(clippy::zombie_processes, reason = "the watcher reaps it")]
         let child = command.stdin(their_input).stdout(their_output).spawn().unwrap();
         drop(command);
-        let rules = Rules { folders: shared(folder.path()), judges_pipelines: true, gate };
+        let rules = Rules { folders: shared(folder.path()), gate };
         let watcher = Watcher::attach(child.id(), rules).unwrap();
         input.write_all(b"\n").unwrap();
         Self { folder, watcher, input, output: BufReader::new(output) }
@@ -244,7 +246,7 @@ fn killing_reaches_processes_that_have_left_their_parents() {
 fn a_process_that_is_released_can_be_watched_by_another() {
     let script = format!("(test -e {RELEASE}; echo $BASHPID; read; cat t)");
     let mut shell = Shell::start("echo 1 >t", &script);
-    let rules = Rules { folders: shared(shell.folder.path()), judges_pipelines: false, gate: None };
+    let rules = Rules { folders: shared(shell.folder.path()), gate: None };
     let second = Watcher::attach(shell.line().parse().unwrap(), rules).unwrap();
     shell.go_on();
     assert!(shell.counts() && second.wait(PATIENCE).unwrap().success());
@@ -255,7 +257,7 @@ fn a_process_that_is_released_can_be_watched_by_another() {
 #[test]
 fn a_process_that_cannot_be_traced_is_refused_with_the_way_out() {
     let shell = Shell::start("", "read");
-    let rules = Rules { folders: shared(shell.folder.path()), judges_pipelines: false, gate: None };
+    let rules = Rules { folders: shared(shell.folder.path()), gate: None };
     let refusal = Watcher::attach(shell.watcher.pid(), rules).err().unwrap();
     assert!(refusal.to_string().contains("--unwatched"), "{refusal}");
 }
@@ -263,7 +265,7 @@ fn a_process_that_cannot_be_traced_is_refused_with_the_way_out() {
 #[test]
 fn a_command_can_be_started_under_watch() {
     logstep_watch::check().unwrap();
-    let rules = Rules { folders: Folders::new(&[]).unwrap(), judges_pipelines: false, gate: None };
+    let rules = Rules { folders: Folders::new(&[]).unwrap(), gate: None };
     let watcher =
         Watcher::spawn(Command::new("/no/such/program"), [None, None, None], rules).unwrap();
     assert_eq!(watcher.wait(PATIENCE).unwrap().code(), Some(127));

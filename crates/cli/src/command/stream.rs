@@ -19,11 +19,11 @@ use logstep_stream::{Options, Stream, TaskSize};
 /// any other: only the first task of its file sees it, and `--map 'tail -n +2'` drops a line of every
 /// task. Drop it by its content, as in `--map "sed '/^id,name$/d'"`.
 ///
-/// Commands are run by bash. An attempt fails if its command exits with anything but 0, or if any
-/// stage of a pipeline in it does, other than by SIGPIPE when the next has had enough. Only then is
-/// its stderr shown. grep exits with 1 when it finds nothing: write `{ grep PATTERN || test $? = 1; }`.
-/// A job refuses to go on if a script that a command runs has been edited. Give any other file that
-/// they read with --share.
+/// Commands are run by bash, as written. An attempt fails if its command exits with anything but 0, if a
+/// stage of a pipeline in it does before the next has had enough, or if any of its processes crashes or
+/// is signalled from outside. Only then is its stderr shown. grep exits with 1 when it finds nothing:
+/// write `{ grep PATTERN || test $? = 1; }`. All tasks get the variables that the job began with, and
+/// the job refuses to go on if a file that they have used has changed.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -75,6 +75,9 @@ pub struct Args {
     whole_files: bool,
 
     #[command(flatten)]
+    watch: logstep_watch::Options,
+
+    #[command(flatten)]
     cluster: ClusterOptions,
 }
 
@@ -91,7 +94,7 @@ impl Args {
             .or(self.task_lines.map(TaskSize::Lines))
             .or(self.whole_files.then_some(TaskSize::WholeFile));
         let state = self.cluster.state.clone().unwrap_or(self.output.with_added_extension("state"));
-        let job = Stream::new(Options {
+        let options = Options {
             inputs: self.input,
             own_folders: vec![self.output.clone(), state],
             task_size: task_size.unwrap_or_default(),
@@ -99,7 +102,9 @@ impl Args {
             combine: self.combine,
             reduce: self.reduce,
             shared: self.share,
-        });
-        Ok(logstep_engine::run(job, &self.output, &self.cluster))
+            watch: self.watch,
+        };
+        options.check_watching()?;
+        Ok(logstep_engine::run(Stream::new(options), &self.output, &self.cluster))
     }
 }

@@ -14,4 +14,3 @@ mod pauses;
 mod seeds;
 mod state;
 mod storage;
-mod stream;

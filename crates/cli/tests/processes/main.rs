@@ -62,6 +62,8 @@ mod streaming;
 mod undoing;
 mod unreadable;
 mod upgrades;
+mod used_files;
+mod variables;
 mod verify;
 mod views;
 mod watching;

@@ -175,7 +175,7 @@ fn the_remedy_for_an_output_without_its_list_works() {
 
 #[test]
 fn a_script_in_the_old_output_is_refused() {
-    let mut job = job("old");
+    let mut job = job("old").comparing();
     job.set("--map", "echo cat");
     job.run(ONE).assert_success();
     job.set("--map", "sh out/part-00000");
@@ -276,12 +276,10 @@ fn nor_is_it_taken_over_by_a_changed_command_that_could_resume_it() {
 }
 
 #[test]
-fn nor_by_one_with_other_inputs_or_an_edited_script_or_shared_file() {
+fn nor_by_one_with_other_inputs_or_an_edited_shared_file() {
     a_running_job_outlasts(|job| job.set("--input", "other"), "");
     a_running_job_outlasts(|job| job.set("--share", "other"), "");
-    for file in ["reduce.sh", "table"] {
-        a_running_job_outlasts(|job| drop(job.sh(&format!("echo : >>{file}"))), "");
-    }
+    a_running_job_outlasts(|job| drop(job.sh("echo : >>table")), "");
 }
 
 fn a_running_job_outlasts_a_command_with_another(option: &str, overwrite: &str) {
@@ -354,7 +352,7 @@ fn an_old_output_that_is_restored_with_its_state_folder_is_named_and_costs_no_wo
 
 #[test]
 fn a_sealed_output_is_not_published_if_a_file_of_its_command_has_changed_meanwhile() {
-    let mut job = job("old");
+    let mut job = job("old").comparing();
     job.set("--map", r#"echo 0 >>ran; sed "s/$/ $(cat table)/""#);
     job.write("table", "old");
     kill_before_the_rename(&job, ONE);
@@ -383,17 +381,18 @@ fn an_excuse_for_a_finished_job_holds_until_the_next_output_is_published() {
 }
 
 #[test]
-fn the_excuse_under_which_a_sealed_job_is_published_serves_a_host_that_comes_after_that() {
-    let job = job("old");
+fn the_word_on_which_a_sealed_job_is_published_serves_a_host_that_comes_after_that() {
+    let mut job = job("old").comparing();
+    job.set("--map", ". ./start; sed 's/$/ old/'");
+    job.write("start", "");
     kill_before_the_rename(&job, ONE);
     job.write("start", "K=1\n");
-    let start = || job.start_under(&["env", "BASH_ENV=start"], ONE);
-    start().wait().assert_refused(&["the script $BASH_ENV"]);
-    crate::edits::take_the_way_out(&job);
-    job.finish([start()]);
-    job.finish([start()]);
+    job.run(ONE).assert_refused(&["start was", "--assume-unchanged"]);
+    for _ in 0..2 {
+        job.finish([job.start(&format!("{ONE} --assume-unchanged start"))]);
+    }
     job.write("start", "K=2\n");
-    start().wait().assert_refused(&["the script $BASH_ENV"]);
+    job.run(ONE).assert_refused(&["start was"]);
 }
 
 #[test]

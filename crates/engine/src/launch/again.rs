@@ -14,13 +14,12 @@ use logstep_protocol::message::record::{EpochRecord, Sealed};
 use logstep_store::{anchor::Anchor, storage::refresh};
 use logstep_timing::POLL;
 
-use super::{plan, resume};
 use crate::{
     JobSpec,
-    errors::is_trouble,
     output::{self, Whereabouts},
     report,
     state::{files::RERUNS, refusal::refuse},
+    used,
 };
 
 /// A host knows that it belongs to a new run.
@@ -85,19 +84,10 @@ pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<
 
 /// Until there is an output the job is only stopped, so all that a resume compares still counts.
 fn changes_while_staged(spec: &JobSpec, launch: u64, sealed: &Sealed) -> Result<Vec<String>> {
-    let anchor = Anchor::new(&spec.state);
-    let is_staged = || anyhow::Ok(matches!(output::locate(&anchor, sealed)?, Whereabouts::Staged));
-    if !is_staged()? {
-        return Ok(Vec::new());
+    match output::locate(&Anchor::new(&spec.state), sealed)? {
+        Whereabouts::Staged => used::changes_since_finished(spec, launch),
+        _ => Ok(Vec::new()),
     }
-    let changes = match plan(spec) {
-        Ok(planned) => resume::changed_while_stopped(&spec.state, launch, &planned.dependencies)?,
-        Err(error) if is_trouble(&error) => return Err(error),
-        // The check of the finished job will judge that.
-        Err(_) => Vec::new(),
-    };
-    // What varied as the job ran is forgotten once another host has published it.
-    Ok(if changes.is_empty() || is_staged()? { changes } else { Vec::new() })
 }
 
 /// Says that the output is an earlier run's, unless it is sure to be what this one would make.

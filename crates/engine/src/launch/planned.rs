@@ -178,7 +178,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
         }
-        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum });
+        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum, has_copy: false });
     }
     let shape = earlier.iter().fold(Shape::of(&plan)?, |shape, it| shape.following(&it.shape));
     let (repaired, earlier_makers) = Default::default();
@@ -191,6 +191,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         slots,
         earlier_makers,
         watched_tasks: None,
+        guesses: Vec::new(),
     };
     Ok(Planned {
         plan,

@@ -114,14 +114,6 @@ pub fn check_finished(
     refuse(state, differences)
 }
 
-/// Describes the changes that [`check_finished`] leaves out, for a job that is sealed but not published.
-pub fn changed_while_stopped(state: &Path, launch: u64, new: &Dependencies) -> Result<Vec<String>> {
-    let old = relocation::dependencies_of(launch, state, new)?;
-    let overlooked = overlooked(state, Excuses::OfLaunch(launch), &old.settings, &new.settings)?;
-    let counts = |it: &Setting| it.binding.mark().is_some() && !overlooked.contains(&it.binding);
-    Ok(changed_settings(&old.settings, &new.settings, counts))
-}
-
 /// As [`check_finished`], for a plan without tasks, whose job has checked what those read.
 pub fn check_finished_but_for_tasks(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
     let mut old = relocation::dependencies_of(launch, state, new)?;

@@ -10,7 +10,13 @@ use super::*;
 fn share(dir: &TempDir, name: &str, content: &[u8]) -> SharedFile {
     let path = dir.path().join(name);
     fs::write(&path, content).unwrap();
-    SharedFile { name: name.to_owned(), stamp: FileStamp::of(&path).unwrap(), path, checksum: None }
+    SharedFile {
+        name: name.to_owned(),
+        stamp: FileStamp::of(&path).unwrap(),
+        path,
+        checksum: None,
+        has_copy: false,
+    }
 }
 
 fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles> {

@@ -71,6 +71,9 @@ pub struct Dependencies {
     pub watched_tasks: Option<RangeSet>,
     #[serde(default)]
     pub earlier_makers: EarlierMakers,
+    /// What version 0.1.0 had in the place of that table. See `used::guesses`.
+    #[serde(default)]
+    pub guesses: Vec<Setting>,
 }
 
 logstep_protocol::stored!(NodePlan, Dependencies);
@@ -104,7 +107,7 @@ pub fn write(
     };
     let stamp =
         write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
-    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None })
+    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None, has_copy: false })
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {

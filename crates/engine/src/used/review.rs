@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Comparer, ENVIRONMENT, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, USES, digest_of,
-    each_entry, find_head, first_path,
+    each_entry, find_head, first_path, guesses,
     journal::{self, Damaged},
     launch_folder, read_head, work_folder, working_folder,
 };
@@ -74,11 +74,17 @@ impl Review {
                     review.compare_paths(spec, saved.launch(), &head, false)?;
                 }
             }
-            None => review.warnings.push(
-                "the saved work is of a release that kept no table of what it used, so logstep \
-                 cannot tell whether the job's files and variables are as they were"
-                    .to_owned(),
-            ),
+            None => {
+                review.differences = changed_guesses(spec, saved.launch(), &watching, false)?;
+                if !changed_guesses(spec, saved.launch(), &watching, true)?.is_empty() {
+                    review.reducers = None;
+                }
+                review.warnings.push(
+                    "the saved work is of a release that did not watch what it used, so only the \
+                     files and variables that its commands name have been compared"
+                        .to_owned(),
+                );
+            }
         }
         if review.reducers.is_none() {
             saved.restart_last_stage();
@@ -228,7 +234,11 @@ pub(crate) fn changes_since_finished(spec: &JobSpec, launch: u64) -> Result<Vec<
     let Some(watching) = spec.job.watching().filter(|it| it.checks_finished) else {
         return Ok(Vec::new());
     };
-    let Some(head) = head_of(&spec.state, launch)? else { return Ok(Vec::new()) };
+    let Some(head) = head_of(&spec.state, launch)? else {
+        let [mappers, reducers] =
+            [false, true].map(|it| changed_guesses(spec, launch, &watching, it));
+        return Ok([mappers?, reducers?].concat());
+    };
     let mut review = Review { reducers: Some(Carried::default()), ..Review::default() };
     if watching.is_watched {
         review.compare_paths(spec, launch, &head, true)?;
@@ -239,6 +249,19 @@ pub(crate) fn changes_since_finished(spec: &JobSpec, launch: u64) -> Result<Vec<
         }
     }
     Ok(review.differences)
+}
+
+/// For a `launch` that kept no table.
+fn changed_guesses(
+    spec: &JobSpec,
+    launch: u64,
+    watching: &Watching,
+    of_reducer: bool,
+) -> Result<Vec<String>> {
+    let Some(environment) = &watching.environment else { return Ok(Vec::new()) };
+    let old = plans::read_dependencies(&spec.state, launch)?;
+    let own = old.guesses.iter().filter(|it| it.last_reduce_only == of_reducer);
+    guesses::changed(own, &spec.state, environment, &spec.options.trust())
 }
 
 /// That of a launch, unless it was of a release that kept no table.
@@ -261,7 +284,7 @@ fn examine(used: &Use, comparer: &Comparer, old_working: &Path) -> Result<Findin
         let now = used.now(trust)?;
         let mut of_note = |path: &Path| {
             let is_own = if is_made { changes.may_have_undone(path) } else { changes.hold(path) };
-            !is_own && !comparer.is_output(path) && !trust.assumes(path)
+            !is_own && !comparer.may_differ(path)
         };
         match used.difference(&now, trust, &mut of_note) {
             Some(how) if of_note(&used.path) => {
@@ -309,7 +332,7 @@ fn digests(watching: &Watching, seed: u64) -> Vec<(String, u64)> {
     watching.named_variables.iter().map(|name| (name.clone(), digest(name))).collect()
 }
 
-fn has_another_value(name: &str) -> String {
+pub(super) fn has_another_value(name: &str) -> String {
     match name.strip_prefix("BASH_FUNC_") {
         Some(function) => {
             format!("the exported function {} is another", function.trim_end_matches('%'))

@@ -15,6 +15,7 @@ use std::{
     process::{Child, Command, Stdio},
     sync::{Mutex, OnceLock, PoisonError, mpsc},
     thread,
+    time::Duration,
 };
 
 use rustix::{
@@ -111,8 +112,13 @@ fn serve(socket: BorrowedFd, queue: &mpsc::Receiver<Request>) {
 /// Waits for a child to exit, and leaves it for another thread to reap. One that has asked to die with
 /// its parent is killed as soon as the thread that started it ends.
 fn outlive(child: Pid) {
-    let _ =
-        retry_on_intr(|| waitid(WaitId::Pid(child), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT));
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    // If another thread traces the child, its stops end the wait too.
+    while let Ok(Some(status)) = retry_on_intr(|| waitid(WaitId::Pid(child), options))
+        && status.trapped()
+    {
+        thread::sleep(Duration::from_millis(100));
+    }
 }
 
 fn send(socket: BorrowedFd, streams: &[BorrowedFd]) -> io::Result<()> {

@@ -7,15 +7,13 @@
 //! for any bytes, as long as the mapper treats each line, and the reducer each key, on its own.
 //! The crate uses only the API that any other job would use.
 
+mod bash;
 mod inputs;
 mod lines;
 mod look;
 mod memory;
 mod read;
-mod reaper;
-mod scripts;
 mod shell;
-mod stages;
 mod survey;
 mod table;
 mod tasks;
@@ -23,28 +21,24 @@ mod tasks;
 mod tests;
 mod text;
 mod warden;
-mod watchers;
 
 use std::{
+    collections::BTreeSet,
     io::Write,
     path::{self, Path, PathBuf},
+    sync::OnceLock,
 };
 
 use anyhow::Context as _;
 use logstep_api::{
-    Context, Emit, FileStamp, Found, Job, Pairs, Part, Plan, Result, Setting, TaskId,
+    Context, Emit, Environment, FileStamp, Found, Job, Pairs, Part, Plan, Result, Setting, TaskId,
+    Watching,
 };
-use serde::{Deserialize, Serialize};
+
+use logstep_watch::Folders;
 
 pub use crate::tasks::TaskSize;
-use crate::{
-    lines::Splitter,
-    scripts::{Scripts, conventions::Conventions},
-    shell::Shell,
-    table::Table,
-    text::Parked,
-    watchers::Watched,
-};
+use crate::{bash::Bash, lines::Splitter, shell::Shell, table::Table, text::Parked};
 
 /// The digest of this job's code.
 pub const DIGEST: &str = env!("DIGEST");
@@ -53,6 +47,8 @@ pub const DIGEST: &str = env!("DIGEST");
 pub struct Stream {
     options: Options,
     parked: Parked,
+    bash: OnceLock<Bash>,
+    folders: OnceLock<Folders>,
 }
 
 /// What a [`Stream`] reads and runs. Commands are run by bash. One that is left out is the
@@ -74,83 +70,76 @@ pub struct Options {
     pub reduce: Option<String>,
     /// Files that the commands find in the folder `$LOGSTEP_SHARED`.
     pub shared: Vec<PathBuf>,
+    /// How the commands are held to one version of what they use.
+    pub watch: logstep_watch::Options,
 }
 
 /// Takes a stream of bytes, in pieces that mean nothing.
 type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 
-/// The start of the plan's data. The table of tasks follows.
-#[derive(Serialize, Deserialize)]
-struct Commands {
-    map: Command,
-    combine: Command,
-    reduce: Command,
-}
-
-impl Commands {
-    /// Runs one of them under its guard. It may write a file that only another is seen to name.
-    fn run(&self, one: &Command, cx: &Context, run: impl FnOnce() -> Result<()>) -> Result<()> {
-        let ran = one.scripts.guard(cx, run);
-        for command in [&self.map, &self.combine, &self.reduce] {
-            command.scripts.look_at_bystanders(cx);
-        }
-        ran
-    }
-}
-
-/// What planning has made of one command.
-#[derive(Default, Serialize, Deserialize)]
-struct Command {
-    text: Watched,
-    conventions: Conventions,
-    scripts: Scripts,
-}
-
-impl Command {
-    fn plan(option: &str, given: Option<&str>, is_known: &dyn Fn(&Path) -> bool) -> Result<Self> {
-        let Some(given) = given else { return Ok(Self::default()) };
-        let text = Watched::new(given).with_context(|| format!("cannot run {option}"))?;
-        Ok(Self {
-            scripts: Scripts::of(option, &(text.inherited.clone() + given), is_known)?,
-            conventions: Conventions::of_this_host(),
-            text,
-        })
+impl Options {
+    fn commands(&self) -> impl Iterator<Item = &String> {
+        [&self.map, &self.combine, &self.reduce].into_iter().flatten()
     }
 
-    /// What it depends on beside its own text.
-    fn settings(&self, option: &str) -> Vec<Setting> {
-        let inherited = Some(&self.text.inherited).filter(|text| !text.is_empty());
-        let name = format!("the exported functions of {option}");
-        self.scripts.settings(option).chain(inherited.map(|it| Setting::new(&name, it))).collect()
+    /// Fails if the commands are to be watched, and cannot be on this host. Call it before the engine
+    /// starts, which waits for any child.
+    pub fn check_watching(&self) -> Result<()> {
+        let is_needed = !self.watch.unwatched && self.commands().next().is_some();
+        if is_needed { logstep_watch::check() } else { Ok(()) }
     }
 }
 
 impl Stream {
     /// A job that does as `options` say.
     pub fn new(options: Options) -> Self {
-        Self { options, parked: Parked::default() }
+        Self { options, parked: Parked::default(), bash: OnceLock::new(), folders: OnceLock::new() }
     }
 
-    fn planned<'a>(&self, cx: &'a Context) -> Result<(Commands, Table<'a>)> {
-        let (commands, table) =
-            postcard::take_from_bytes(cx.plan_data()).context("the plan is damaged")?;
-        Ok((commands, Table::new(table)?))
+    /// Which paths are the same for all hosts.
+    fn folders(&self) -> Result<&Folders> {
+        if let Some(folders) = self.folders.get() {
+            return Ok(folders);
+        }
+        let mut folders = Folders::new(&self.options.watch.host_path)?;
+        if let [output, state] = &self.options.own_folders[..] {
+            // Even in `/tmp`, all hosts share the folder that has the output.
+            folders = folders.sharing(output.parent().unwrap_or(output));
+            // The copies of shared files lie in there.
+            folders = folders.ignoring(state).sealing(&state.join("used"));
+        }
+        Ok(self.folders.get_or_init(|| folders))
+    }
+
+    /// The `script` that was given to `option`.
+    fn shell<'a>(
+        &'a self,
+        option: &'static str,
+        script: &'a str,
+        cx: &'a Context,
+    ) -> Result<Shell<'a>> {
+        let bash = match self.bash.get() {
+            Some(bash) => bash,
+            None => {
+                let bash = cx.await_storage(|| Bash::new(&self.options.watch, self.folders()?, cx));
+                let bash = bash.with_context(|| format!("cannot start `bash` for {option}"))?;
+                self.bash.get_or_init(|| bash)
+            }
+        };
+        Ok(Shell::new(option, script, bash, cx))
     }
 }
 
 impl Job for Stream {
     fn settings(&self) -> Vec<Setting> {
-        let command = |name, script: &Option<String>| -> Vec<Setting> {
-            let given = script.as_deref().unwrap_or("(none)");
-            // If these cannot be read, planning says so.
-            let text = watchers::inherited_functions(given).unwrap_or_default() + given;
-            [Setting::new(name, given)].into_iter().chain(scripts::variables(name, &text)).collect()
+        let command = |name, script: &Option<String>| {
+            Setting::new(name, script.as_deref().unwrap_or("(none)"))
         };
-        let mut all = command("--map", &self.options.map);
-        all.extend(command("--combine", &self.options.combine));
-        all.extend(
-            command("--reduce", &self.options.reduce).into_iter().map(Setting::for_last_reduce),
-        );
+        let mut all = vec![
+            command("--map", &self.options.map),
+            command("--combine", &self.options.combine),
+            command("--reduce", &self.options.reduce).for_last_reduce(),
+        ];
         all.push(Setting::new(
             "--task-size, --task-lines or --whole-files",
             self.options.task_size,
@@ -160,13 +149,28 @@ impl Job for Stream {
     }
 
     fn uncompared(&self) -> Option<String> {
-        let Options { map, combine, reduce, .. } = &self.options;
-        let what = "the programs, data files and variables that the commands may use";
-        [map, combine, reduce].into_iter().any(Option::is_some).then(|| what.to_owned())
+        let what = match self.options.watch.unwatched {
+            true => "the programs, data files and variables that the commands may use",
+            false => "the variables and the system's own programs that the commands may use",
+        };
+        self.options.commands().next().map(|_| what.to_owned())
     }
 
-    fn may_be_hidden(&self, setting: &Setting) -> bool {
-        Scripts::have_made(setting)
+    fn watching(&self) -> Option<Watching> {
+        let (watch, commands) = (&self.options.watch, self.options.commands());
+        let named =
+            BTreeSet::from_iter(commands.flat_map(|script| bash::variables_named_in(script)));
+        self.options.commands().next().map(|_| Watching {
+            is_watched: !watch.unwatched,
+            environment: Some(Environment::of_this_process(&watch.host_var)),
+            host_variables: watch.host_var.clone(),
+            named_variables: named.into_iter().filter(|it| !watch.host_var.contains(it)).collect(),
+            checks_finished: true,
+        })
+    }
+
+    fn is_hosts_own(&self, path: &Path) -> bool {
+        self.folders().is_ok_and(|folders| !folders.shares(path))
     }
 
     fn has_side_effects(&self) -> bool {
@@ -174,38 +178,20 @@ impl Job for Stream {
     }
 
     fn input_options(&self) -> Vec<Setting> {
-        let Options { inputs, shared, .. } = &self.options;
-        vec![Setting::of_paths("--input", inputs), Setting::of_paths("--share", shared)]
+        let Options { inputs, shared, watch, .. } = &self.options;
+        let paths = [Setting::of_paths("--input", inputs), Setting::of_paths("--share", shared)];
+        paths
+            .into_iter()
+            .chain(watch.unwatched.then(|| Setting::new("--unwatched", "given")))
+            .collect()
     }
 
     fn plan(&self) -> Result<Plan> {
-        let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
-            &self.options;
-        let own_messages = ["/dev/stdout", "/dev/stderr"].map(PathBuf::from);
-        // Inputs are not among these, since a command that names one may read it in every task.
-        let is_known = |path: &Path| {
-            let Ok(real) = path.canonicalize() else { return false };
-            let namesakes = shared.iter().filter(|it| it.file_name() == path.file_name());
-            let known = namesakes.chain(own_folders).chain(&own_messages);
-            known.flat_map(|it| it.canonicalize()).any(|it| real.starts_with(it))
-        };
-        let commands = Commands {
-            map: Command::plan("--map", map.as_deref(), &is_known)?,
-            combine: Command::plan("--combine", combine.as_deref(), &is_known)?,
-            reduce: Command::plan("--reduce", reduce.as_deref(), &is_known)?,
-        };
-        let of_reduce = commands.reduce.settings("--reduce").into_iter();
-        let settings = (commands.map.settings("--map").into_iter())
-            .chain(commands.combine.settings("--combine"))
-            .chain(of_reduce.map(Setting::for_last_reduce));
+        let Options { inputs, own_folders, task_size, combine, shared, .. } = &self.options;
         let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
-        let all = [&commands.map, &commands.combine, &commands.reduce];
         Ok(Plan {
             combine: combine.is_some(),
-            settings: settings.collect(),
-            scripts: all.into_iter().flat_map(|command| command.scripts.paths()).collect(),
             shared: shared.iter().map(path::absolute).collect::<Result<_, _>>()?,
-            data: [postcard::to_stdvec(&commands)?, plan.data].concat(),
             ..plan
         })
     }
@@ -219,21 +205,19 @@ impl Job for Stream {
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (commands, table) = self.planned(cx)?;
+        let table = Table::new(cx.plan_data())?;
         let source = |sink: Sink| read::task(&table, task, &self.parked, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        let shell =
-            Shell::new("--map", &commands.map.text, &commands.map.conventions, cx).task(task);
+        let shell = |script| self.shell("--map", script, cx).map(|shell| shell.task(task));
         match (&self.options.map, table.task(task)) {
             (None, _) => source(sink)?,
             // The command may read the file for itself.
-            (Some(_), Some((file, _))) if self.options.task_size == TaskSize::WholeFile => {
-                let shell = shell.input(Some(file.path));
-                commands.run(&commands.map, cx, || shell.filter(source, sink))?;
+            (Some(script), Some((file, _))) if self.options.task_size == TaskSize::WholeFile => {
+                shell(script)?.input(Some(file.path)).filter(source, sink)?;
                 cx.await_storage(|| file.note_stamp(FileStamp::of(file.path)?, cx))?;
             }
-            (Some(_), _) => commands.run(&commands.map, cx, || shell.filter(source, sink))?,
+            (Some(script), _) => shell(script)?.filter(source, sink)?,
         }
         splitter.finish()
     }
@@ -243,32 +227,25 @@ impl Job for Stream {
     }
 
     fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        if self.options.combine.is_none() {
-            return pairs.copy_to(out);
-        }
-        let (commands, _) = self.planned(cx)?;
+        let Some(script) = &self.options.combine else { return pairs.copy_to(out) };
         let source = |sink: Sink| lines::join(pairs, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        let shell =
-            Shell::new("--combine", &commands.combine.text, &commands.combine.conventions, cx);
-        commands.run(&commands.combine, cx, || shell.filter(source, sink))?;
+        self.shell("--combine", script, cx)?.filter(source, sink)?;
         splitter.finish()
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let mut source = |sink: Sink| lines::join(pairs, sink, cx);
         let sink = &mut |bytes: &[u8]| Ok(out.write_all(bytes)?);
-        if self.options.reduce.is_none() {
-            return source(sink);
+        match &self.options.reduce {
+            None => source(sink),
+            Some(script) => self.shell("--reduce", script, cx)?.filter(source, sink),
         }
-        let (commands, _) = self.planned(cx)?;
-        let shell = Shell::new("--reduce", &commands.reduce.text, &commands.reduce.conventions, cx);
-        commands.run(&commands.reduce, cx, || shell.filter(source, sink))
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
-        let (_, table) = self.planned(cx).ok()?;
+        let table = Table::new(cx.plan_data()).ok()?;
         let (file, bytes) = table.task(task)?;
         if let Some(last) = table.batched_with(&file, task).filter(|it| it.text_bytes > 0).last() {
             return Some(format!(

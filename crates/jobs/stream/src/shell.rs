@@ -4,11 +4,9 @@
 //! cancellation is seen even while the command is silent.
 
 use std::{
-    env,
     fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
     path::Path,
-    process::Command,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -17,21 +15,14 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, CpuWatch, TaskId};
 use logstep_io::process::{has_had_stop_signal, spawn};
+use logstep_watch::{Fault, Rules, Watcher};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
     pipe::fcntl_setpipe_size,
 };
 
-use crate::{
-    Sink, buffer_bytes,
-    memory::Sampler,
-    reaper,
-    scripts::conventions::Conventions,
-    stages::{self, FailedStage},
-    warden::Ward,
-    watchers::{Request, Watched},
-};
+use crate::{Sink, bash::Bash, buffer_bytes, memory::Sampler, warden::Ward};
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
 const PIPE_BYTES: usize = 256 << 10;
@@ -49,15 +40,18 @@ const MOST_SIGNAL_LAG: Duration = Duration::from_millis(200);
 /// How long a node that is stopping may take to cancel its calls.
 const STOPPING: Duration = Duration::from_secs(10);
 
-/// Has bash wait for an empty line before its input. Starting it may hang on storage for minutes, and
-/// another host may have done the task by then. The long limit overrides `$TMOUT`, which may be read-only.
-const GATE: &str = "builtin read -r -t 9999999 _ || builtin exit 1; ";
+const GREP_HINT: &str = "\ngrep exits with 1 when it finds nothing. To allow that, write \
+    `{ grep PATTERN || test $? = 1; }`, or `{ grep PATTERN || true; }` to allow its errors too.";
+const PIPEFAIL_HINT: &str = "\nUnder pipefail, bash fails a pipeline whose last stage has had enough, as \
+    `head` has. Leave that option out: logstep checks every stage by itself.";
+const TRACER_HINT: &str = "\nA program has tried to trace another, as gdb, strace and LeakSanitizer do, \
+    and logstep is tracing both. Give --unwatched to allow that.";
 
 /// A command that is yet to start.
 pub struct Shell<'a> {
     option: &'static str,
-    script: &'a Watched,
-    conventions: &'a Conventions,
+    script: &'a str,
+    bash: &'a Bash,
     task: Option<TaskId>,
     input: Option<&'a Path>,
     cx: &'a Context,
@@ -65,13 +59,8 @@ pub struct Shell<'a> {
 
 impl<'a> Shell<'a> {
     /// The script that was given to `option`.
-    pub fn new(
-        option: &'static str,
-        script: &'a Watched,
-        conventions: &'a Conventions,
-        cx: &'a Context,
-    ) -> Self {
-        Self { option, script, conventions, task: None, input: None, cx }
+    pub fn new(option: &'static str, script: &'a str, bash: &'a Bash, cx: &'a Context) -> Self {
+        Self { option, script, bash, task: None, input: None, cx }
     }
 
     pub fn task(self, task: TaskId) -> Self {
@@ -83,10 +72,10 @@ impl<'a> Shell<'a> {
         Self { input, ..self }
     }
 
-    /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it
-    /// has exited with 0, no stage of a pipeline has failed, and its output has ended, whether or not
-    /// it has read its input, unless the node has had a signal to stop. The source goes on to its end in
-    /// any case.
+    /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it has
+    /// exited with 0 and its output has ended, whether or not it has read its input, unless the watcher
+    /// has found a fault or the engine a second version of a path. The source goes on to its end in any
+    /// case.
     pub fn filter(self, source: impl FnOnce(Sink) -> Result<()>, sink: Sink) -> Result<()> {
         let option = self.option;
         let mut running =
@@ -96,7 +85,7 @@ impl<'a> Shell<'a> {
         running.finish()
     }
 
-    fn spawn(self, sink: Sink<'a>) -> io::Result<Running<'a>> {
+    fn spawn(self, sink: Sink<'a>) -> Result<Running<'a>> {
         let (their_stdin, stdin) = io::pipe()?;
         let (stdout, their_stdout) = io::pipe()?;
         let (stderr, their_stderr) = io::pipe()?;
@@ -107,37 +96,25 @@ impl<'a> Shell<'a> {
         let _ = fcntl_setpipe_size(&stdin, PIPE_BYTES);
         let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
 
-        let mut command = bash(&[GATE, &stages::PROLOGUE, &self.script.rewritten].concat());
-        command.env("LOGSTEP_SHARED", self.cx.shared_dir());
-        for (name, value) in &self.conventions.0 {
-            match value {
-                Some(value) => command.env(name, value),
-                None => command.env_remove(name),
-            };
-        }
-        reaper::load_into(&mut command)?;
-        match self.task {
-            Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
-            None => command.env_remove("LOGSTEP_TASK"),
-        };
-        match self.input {
-            Some(path) => command.env("LOGSTEP_INPUT", path),
-            None => command.env_remove("LOGSTEP_INPUT"),
-        };
+        let mut command = self.bash.command(self.script);
+        command.envs(self.task.map(|task| ("LOGSTEP_TASK", task.to_string())));
+        command.envs(self.input.map(|path| ("LOGSTEP_INPUT", path)));
+        // The engine has its own record of the input.
+        let folders = self.bash.folders.clone().map(|folders| folders.skipping(self.input));
+        let rules = folders.map(|folders| Rules::for_calls(folders, self.cx));
         let streams = [their_stdin.into(), their_stdout.into(), their_stderr.into()];
         let child = self.cx.await_storage(|| spawn(command, streams.map(Some)))?;
         Ok(Running {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
-            child: Ward::new(child, self.cx)?,
+            child: Ward::new(child, rules, self.cx)?,
             started: Instant::now(),
             exited: false,
+            has_succeeded: false,
             stdin: Some(stdin),
             stdout: Some(stdout),
             stderr: Some(stderr),
             stderr_end: Vec::new(),
-            failed_stage: None,
-            functions: Vec::new(),
             buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
             exit_wait: Duration::from_micros(50),
             shell: self,
@@ -146,23 +123,8 @@ impl<'a> Shell<'a> {
     }
 }
 
-/// Runs a text with a copy of its stderr as descriptor 197, on which `stages.bash` reports.
-fn bash(text: &str) -> Command {
-    let mut command = Command::new("bash");
-    // Under `ssh host logstep ...`, bash would read `~/.bashrc` in place of `$BASH_ENV`.
-    command.args(["--norc", "-c"]);
-    match env::var_os("BASH_ENV") {
-        None => command.arg(format!("exec 197>&2; {text}")),
-        // That file runs before any text, and may redirect stderr. So a shell without it makes the copy.
-        Some(file) => command
-            .env_remove("BASH_ENV")
-            .args([r#"BASH_ENV=$2 exec bash --norc -c "$1" 197>&2"#, "bash", text])
-            .arg(file),
-    };
-    command
-}
-
-/// A started command. Each pipe is dropped when it ends. Dropping the whole kills the command.
+/// A started command. Each pipe is dropped when it ends. Dropping the whole kills the command, unless
+/// that has succeeded: it may leave a daemon behind.
 struct Running<'a> {
     shell: Shell<'a>,
     sink: Sink<'a>,
@@ -171,13 +133,11 @@ struct Running<'a> {
     cpu: CpuWatch,
     started: Instant,
     exited: bool,
+    has_succeeded: bool,
     stdin: Option<PipeWriter>,
     stdout: Option<PipeReader>,
     stderr: Option<PipeReader>,
     stderr_end: Vec<u8>,
-    failed_stage: Option<FailedStage>,
-    /// See [`Request::answer`].
-    functions: Vec<String>,
     buffer: Vec<u8>,
     /// How long to wait next for an exit that should follow the end of the output.
     exit_wait: Duration,
@@ -215,14 +175,26 @@ impl Running<'_> {
             self.turn()?;
         }
         self.drain_stderr()?;
-        self.check_stages()?;
-        if was_running { self.check_not_cut_short() } else { Ok(()) }
+        if !was_running {
+            return Ok(());
+        }
+        self.check_for_fault()?;
+        self.check_not_cut_short(self.child.watcher().is_none_or(Watcher::may_miss_signals))?;
+        if let Some(watcher) = self.child.watcher() {
+            let (option, cx) = (self.shell.option, self.shell.cx);
+            let noted = cx.await_storage(|| watcher.take()).and_then(|uses| cx.note_uses(uses));
+            noted.with_context(|| format!("the work of the {option} command does not count"))?;
+        }
+        self.has_succeeded = true;
+        Ok(())
     }
 
     /// A scheduler signals every process. A command may catch that, and exit with 0 before it has done its
-    /// work. It may also replace its shell, or set traps there, so only the node is a sure witness.
-    fn check_not_cut_short(&self) -> Result<()> {
-        thread::sleep((self.started.elapsed() / 20).clamp(LEAST_SIGNAL_LAG, MOST_SIGNAL_LAG));
+    /// work. If the command `may_be_signalled`, the node's own signal gets the time to come.
+    fn check_not_cut_short(&self, may_be_signalled: bool) -> Result<()> {
+        if may_be_signalled {
+            thread::sleep((self.started.elapsed() / 20).clamp(LEAST_SIGNAL_LAG, MOST_SIGNAL_LAG));
+        }
         if !has_had_stop_signal() {
             return Ok(());
         }
@@ -244,23 +216,19 @@ impl Running<'_> {
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
         self.read_stderr()?;
-        self.check_stages()?;
+        self.check_for_fault()?;
         self.cpu.poll(self.shell.cx);
         if let Some(bytes) = self.memory.poll().filter(|_| !self.exited) {
             self.shell.cx.note_command_memory(bytes);
         }
-        if !self.exited
-            && let Some(status) = self.child.try_wait()?
-        {
-            self.exited = true;
+        // A stage in the background may come to light after its shell has exited.
+        let status = self.child.try_wait()?;
+        self.exited = status.is_some();
+        if let Some(status) = status.filter(|status| !status.success()) {
             // It may be the warden that has killed it.
             ensure!(!self.shell.cx.is_cancelled(), "cancelled");
-            if !status.success() {
-                // Don't wait for the pipes to end: a child of the command may hold them open.
-                self.drain_stderr()?;
-                self.check_stages()?;
-                return self.fail(&status, status.code());
-            }
+            self.check_for_fault()?;
+            return self.fail(&status, status.code());
         }
         Ok(())
     }
@@ -270,6 +238,14 @@ impl Running<'_> {
         if self.stdout.is_none() {
             limit = self.exit_wait;
             self.exit_wait = LONGEST_WAIT.min(limit * 2);
+        }
+        if let Some(watcher) = self
+            .child
+            .watcher()
+            .filter(|_| self.stdin.is_none() && self.stdout.is_none() && self.stderr.is_none())
+        {
+            watcher.wait(LONGEST_WAIT);
+            return Ok(());
         }
         let outputs = [&self.stdout, &self.stderr].into_iter().flatten();
         let mut pipes: Vec<_> = outputs.map(|pipe| PollFd::new(pipe, PollFlags::IN)).collect();
@@ -284,16 +260,6 @@ impl Running<'_> {
     fn read_stderr(&mut self) -> Result<usize> {
         let bytes = read(&mut self.stderr, &mut self.buffer)?;
         self.stderr_end.extend_from_slice(bytes);
-        while let Some(stage) = FailedStage::extract(&mut self.stderr_end) {
-            self.failed_stage.get_or_insert(stage);
-        }
-        while let Some(stderr) = &self.stderr
-            && let Some(request) = Request::extract(&mut self.stderr_end)
-        {
-            let Shell { option, script, .. } = self.shell;
-            let failed = || format!("the {option} command `{}` failed", script.given);
-            request.answer(script, stderr, &mut self.functions).with_context(failed)?;
-        }
         self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
         Ok(bytes.len())
     }
@@ -309,18 +275,28 @@ impl Running<'_> {
         Ok(())
     }
 
-    fn check_stages(&self) -> Result<()> {
-        let failed = self.failed_stage.as_ref();
-        failed.map_or(Ok(()), |stage| self.fail(stage, Some(stage.status)))
+    fn check_for_fault(&mut self) -> Result<()> {
+        let Some(fault) = self.child.watcher().and_then(Watcher::fault) else { return Ok(()) };
+        if let Fault::Signalled { .. } = fault {
+            self.check_not_cut_short(true)?;
+        }
+        let code = if let Fault::Stage { status, .. } = fault { status.code() } else { None };
+        self.fail(&fault, code)
     }
 
-    fn fail(&self, how: &dyn Display, status: Option<i32>) -> Result<()> {
-        let (option, script) = (self.shell.option, &self.shell.script.given);
+    fn fail(&mut self, how: &dyn Display, code: Option<i32>) -> Result<()> {
+        // Don't wait for the pipes to end: a child of the command may hold them open.
+        self.drain_stderr()?;
+        let Shell { option, script, .. } = self.shell;
         let failed = format!("the {option} command `{script}` failed ({how})");
         let shown = &self.stderr_end[self.stderr_end.len().saturating_sub(STDERR_SHOWN_BYTES)..];
-        let stderr = String::from_utf8_lossy(shown);
-        let hint = stages::hint(script, status, &stderr);
-        match stderr.trim_end() {
+        let hint = match code {
+            _ if self.child.watcher().is_some_and(Watcher::has_met_tracer) => TRACER_HINT,
+            Some(1) if script.contains("grep") => GREP_HINT,
+            Some(141) if script.contains("pipefail") => PIPEFAIL_HINT,
+            _ => "",
+        };
+        match String::from_utf8_lossy(shown).trim_end() {
             "" => bail!("{failed}, with nothing on its stderr{hint}"),
             stderr => bail!("{failed}. The end of its stderr:\n{stderr}{hint}"),
         }
@@ -332,7 +308,9 @@ impl Drop for Running<'_> {
         if !self.stderr_end.is_empty() {
             self.shell.cx.log(self.shell.task, &String::from_utf8_lossy(&self.stderr_end));
         }
-        self.child.end();
+        if !self.has_succeeded {
+            self.child.end();
+        }
     }
 }
 

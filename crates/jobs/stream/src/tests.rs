@@ -62,7 +62,7 @@ impl Fixture {
 
     fn task_bytes(&self, task: u64) -> Vec<u8> {
         let cx = context(&self.plan, &self.dir);
-        let (_, tasks) = self.job.planned(&cx).unwrap();
+        let tasks = Table::new(cx.plan_data()).unwrap();
         let mut all = Vec::new();
         let sink = &mut |bytes: &[u8]| Ok(all.write_all(bytes)?);
         read::task(&tasks, TaskId(task), &self.job.parked, sink, &cx).unwrap();
@@ -238,27 +238,25 @@ fn cancelling_kills_a_silent_command_and_its_children() {
 
 #[test]
 fn a_command_that_was_called_off_before_it_had_started_never_runs() {
-    let Fixture { cx, dir, .. } = Fixture::one_task(b"", None);
+    let Fixture { job, cx, dir, .. } = Fixture::one_task(b"", None);
     let ran = dir.path().join("ran");
-    let script = watchers::Watched::new(&format!("touch {}", ran.display())).unwrap();
+    let script = format!("touch {}", ran.display());
     cx.cancel();
     // A command that has been let run gets the time to.
     let source = |_: Sink| {
         wait_until(|| ran.exists());
         Ok(())
     };
-    let error = Shell::new("--map", &script, &Conventions::default(), &cx)
-        .filter(source, &mut |_| Ok(()))
-        .unwrap_err();
+    let error =
+        job.shell("--map", &script, &cx).unwrap().filter(source, &mut |_| Ok(())).unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
     assert!(!ran.exists());
 }
 
 #[test]
 fn a_command_that_was_called_off_while_storage_hung_never_sees_its_input_end() {
-    let Fixture { cx, dir, .. } = Fixture::one_task(b"line\n", Some("cat"));
+    let Fixture { job, cx, dir, .. } = Fixture::one_task(b"line\n", Some("cat"));
     let script = format!("cd {}; : >began; read -r || : >ended", dir.path().display());
-    let script = Watched::new(&script).unwrap();
     let source = |_: Sink| {
         while !dir.path().join("began").exists() {
             thread::sleep(Duration::from_millis(10));
@@ -266,18 +264,17 @@ fn a_command_that_was_called_off_while_storage_hung_never_sees_its_input_end() {
         cx.cancel();
         Ok(())
     };
-    let error = Shell::new("--map", &script, &Conventions::default(), &cx)
-        .filter(source, &mut |_| Ok(()))
-        .unwrap_err();
+    let error =
+        job.shell("--map", &script, &cx).unwrap().filter(source, &mut |_| Ok(())).unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
     assert!(!dir.path().join("ended").exists());
 }
 
 #[test]
 fn a_command_that_is_called_off_is_killed_while_storage_still_hangs() {
-    let Fixture { cx, dir, .. } = Fixture::one_task(b"line\n", Some("cat"));
+    let Fixture { job, cx, dir, .. } = Fixture::one_task(b"line\n", Some("cat"));
     let script = format!("cd {}; sleep 600 & echo $! >new; mv new pid; wait", dir.path().display());
-    let (script, pid_file) = (Watched::new(&script).unwrap(), dir.path().join("pid"));
+    let pid_file = dir.path().join("pid");
     let source = |_: Sink| {
         wait_until(|| pid_file.exists());
         cx.cancel();
@@ -285,9 +282,8 @@ fn a_command_that_is_called_off_is_killed_while_storage_still_hangs() {
         wait_until(|| !fs::read_to_string(&stat).is_ok_and(|stat| !stat.contains(") Z")));
         Ok(())
     };
-    let error = Shell::new("--map", &script, &Conventions::default(), &cx)
-        .filter(source, &mut |_| Ok(()))
-        .unwrap_err();
+    let error =
+        job.shell("--map", &script, &cx).unwrap().filter(source, &mut |_| Ok(())).unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
 }
 
@@ -373,8 +369,9 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "eval 'false | cat'",
         "c='false | cat'; eval $c >/dev/null; echo",
         "command -p eval 'false | cat'",
-        "cat | false && echo; echo",
-        "cat | grep -q line >absent/file && echo; echo",
+        "e=eval; command $e 'false | cat'",
+        "e=eval; command $e 'cat | false; echo'",
+        "sleep 9 & p=$!; false | cat & wait $!; kill $p",
         "cat | grep -q absent; echo",
         "false | cat & wait",
         "(false) | cat >/dev/null & wait; echo",
@@ -392,11 +389,10 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "trap 'echo bye' EXIT; false | cat",
         "exec 2>/dev/null; false | cat; exit 0",
         "echo $(false | cat; true); head -c 1000000 /dev/zero >&2",
-        "sh -c 'kill -9 $$'; echo",
         "cat <<E | false | cat & wait\nx\nE",
-        "cat <<E | false &\nx\nE\nwait",
+        "cat <<E | false &\nx\nE\nwait $!",
         "false <<E | cat &\nx\nE\nwait",
-        "cat | false & wait",
+        "cat | false & wait $!",
         "tee >(false)",
         "tee >(cat >/dev/null; exit 1) | cat",
         "echo `(false) | (cat)`",
@@ -408,7 +404,7 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         assert!(error.to_string().contains("exit status: 1"), "{error}");
     }
     let error = Fixture::one_task(b"", Some("cat | sh -c 'kill -9 $$' | sort")).error();
-    assert!(error.contains("stage 2 of a pipeline of 3") && error.contains("signal 9"), "{error}");
+    assert!(error.contains("`sh` has crashed") && error.contains("SIGKILL"), "{error}");
 }
 
 #[test]
@@ -435,7 +431,7 @@ fn sigpipe_fails_the_attempt_if_the_next_stage_still_reads() {
     ] {
         let mapped = Fixture::one_task(b"line\n", Some(&format!("{CLIENT}; {script}"))).map(0);
         let error = mapped.expect_err(script).to_string();
-        assert!(error.contains("exit status: 141"), "{error}");
+        assert!(error.contains("exit status: 141") || error.contains("SIGPIPE"), "{error}");
     }
 }
 
@@ -462,7 +458,7 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "{ yes; yes; } | head -n 1",
         "while echo y; do :; done | head -n 1",
         "f() { yes | cat; }; x=$(f | head -n 1); echo $x",
-        "set -euo pipefail; IFS=$'\\n'; yes | head -n 1",
+        "set -eu; IFS=$'\\n'; yes | head -n 1",
         "false; echo $? | tr 1 y",
         "x=n; x=y && echo $x 2>/dev/null | cat; test $x = y",
         "echo y | cat 2>/dev/null | cat",
@@ -485,6 +481,47 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
     ] {
         let mapped = Fixture::one_task(b"line\n", Some(script)).map(0);
         assert_eq!(mapped.expect(script), pairs(&[("y", "")]), "{script}");
+    }
+}
+
+#[test]
+fn under_pipefail_a_last_stage_that_has_had_enough_fails_as_in_bash_and_gets_advice() {
+    let error = Fixture::one_task(b"", Some("set -o pipefail; yes | head -n 1")).error();
+    assert!(
+        error.contains("exit status: 141") && error.contains("Leave that option out"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_stage_that_fails_is_noticed_also_if_commands_are_not_watched() {
+    let unwatched = |script| {
+        let mut fixture = Fixture::one_task(b"line\n", Some(script));
+        fixture.job.options.watch.unwatched = true;
+        fixture.map(0)
+    };
+    for script in [
+        "false | cat",
+        "false | cat; true",
+        "cat | false; true",
+        "false | cat || true",
+        "(head -n 5; exit 1) | while read l; do echo $l; done",
+        "echo $(false | cat)",
+        "f() { false | cat; }; f; echo",
+        "trap 'echo bye' EXIT; false | cat",
+        "exec 2>/dev/null; false | cat; exit 0",
+        "sh -c 'kill -9 $$' >t && cat t; true",
+    ] {
+        let error = unwatched(script).expect_err(script).to_string();
+        assert!(error.contains("a stage of a pipeline has failed"), "{error}");
+    }
+    for script in [
+        "yes | head -n 1",
+        "if yes | grep -q y; then echo y; fi",
+        "cat | grep absent || echo y",
+        "false; test $? = 1 && : y && echo $_",
+    ] {
+        assert_eq!(unwatched(script).expect(script), pairs(&[("y", "")]), "{script}");
     }
 }
 

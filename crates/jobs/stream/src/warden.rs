@@ -1,4 +1,4 @@
-//! Kills the commands of calls that have been cancelled.
+//! A command's processes, which are killed if its call is cancelled.
 //!
 //! A call's own thread may hang in a read of its input, while its command goes on, perhaps with
 //! `$LOGSTEP_INPUT`. That command must be gone before another attempt starts to write the same files.
@@ -11,24 +11,45 @@ use std::{
     time::Duration,
 };
 
+use anyhow::Result;
 use logstep_api::Context;
 use logstep_io::process::kill_tree;
+use logstep_timing::CANCELLATION;
+use logstep_watch::{Rules, Watcher};
 
 const ROUND: Duration = Duration::from_millis(100);
 
 /// It is `None` until the thread that makes the rounds has started.
 static WARDS: Mutex<Option<Vec<Weak<Ward>>>> = Mutex::new(None);
 
-/// A command's shell. It is killed, with its descendants, if its call is cancelled.
+/// A command's shell, with its descendants.
 pub struct Ward {
-    /// Whoever holds the lock knows that its process id is not reaped, and given to another, meanwhile.
-    child: Mutex<Child>,
+    shell: Shell,
     cx: Context,
 }
 
+enum Shell {
+    Watched(Watcher),
+    /// Whoever holds the lock knows that its process id is not reaped, and given to another, meanwhile.
+    Unwatched(Mutex<Child>),
+}
+
 impl Ward {
-    pub fn new(child: Child, cx: &Context) -> io::Result<Arc<Self>> {
-        let ward = Arc::new(Self { child: Mutex::new(child), cx: cx.clone() });
+    /// For a shell that is waiting to be let run. It is watched if there are `rules`.
+    pub fn new(mut child: Child, rules: Option<Rules>, cx: &Context) -> Result<Arc<Self>> {
+        let attach = |rules| cx.await_storage(|| Watcher::attach(child.id(), rules));
+        let shell = match rules.map(attach) {
+            Some(Ok(watcher)) => Shell::Watched(watcher),
+            Some(Err(error)) => {
+                // If it has died, the watcher may have reaped it.
+                if matches!(child.try_wait(), Ok(None)) {
+                    _ = child.kill().and_then(|()| child.wait());
+                }
+                return Err(error);
+            }
+            None => Shell::Unwatched(Mutex::new(child)),
+        };
+        let ward = Arc::new(Self { shell, cx: cx.clone() });
         let mut wards = lock(&WARDS);
         if wards.is_none() {
             logstep_io::thread::spawn("warden", make_rounds).inspect_err(|_| ward.end())?;
@@ -37,23 +58,41 @@ impl Ward {
         Ok(ward)
     }
 
-    pub fn try_wait(&self) -> io::Result<Option<ExitStatus>> {
-        lock(&self.child).try_wait()
+    pub fn watcher(&self) -> Option<&Watcher> {
+        if let Shell::Watched(watcher) = &self.shell { Some(watcher) } else { None }
     }
 
-    /// Kills it, unless it has exited, and waits for that.
+    pub fn try_wait(&self) -> io::Result<Option<ExitStatus>> {
+        match &self.shell {
+            Shell::Watched(watcher) => Ok(watcher.status()),
+            Shell::Unwatched(child) => lock(child).try_wait(),
+        }
+    }
+
+    /// Kills what is left of it, and waits for that.
     pub fn end(&self) {
         self.kill();
-        // A process that hangs on storage may take long to die, and must not hold up the rounds.
-        while matches!(self.try_wait(), Ok(None)) {
-            thread::sleep(Duration::from_millis(1));
+        match &self.shell {
+            // The watcher itself may be held up by storage, and then tells of no end.
+            Shell::Watched(watcher) => watcher.await_end(CANCELLATION / 2),
+            // A process that hangs on storage may take long to die, and must not hold up the rounds.
+            Shell::Unwatched(_) => {
+                while matches!(self.try_wait(), Ok(None)) {
+                    thread::sleep(Duration::from_millis(1));
+                }
+            }
         }
     }
 
     fn kill(&self) {
-        let mut child = lock(&self.child);
-        if matches!(child.try_wait(), Ok(None)) {
-            kill_tree(child.id());
+        match &self.shell {
+            Shell::Watched(watcher) => watcher.kill(),
+            Shell::Unwatched(child) => {
+                let mut child = lock(child);
+                if matches!(child.try_wait(), Ok(None)) {
+                    kill_tree(child.id());
+                }
+            }
         }
     }
 }

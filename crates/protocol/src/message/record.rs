@@ -164,6 +164,9 @@ pub struct SharedFile {
     pub stamp: FileStamp,
     /// What it must hold, if the job knows.
     pub checksum: Option<Checksum>,
+    /// Whether the planner has put a copy in the state folder, for programs that need a real path.
+    #[serde(default)]
+    pub has_copy: bool,
 }
 
 /// Work that is durable.

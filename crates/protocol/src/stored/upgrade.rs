@@ -21,6 +21,9 @@ pub(super) fn from_format_9(name: &str, value: &mut Value) {
     if name == "Trial" && field(value, "List").is_some() {
         *value = "Plan".into();
     }
+    if ["Launch", "Dependencies"].contains(&name) {
+        set_guesses_apart(value);
+    }
     if name == "Dependencies" {
         give_a_campaign_its_third_stage(value);
         stamps::of_inputs(value);
@@ -47,6 +50,19 @@ fn give_a_campaign_its_third_stage(dependencies: &mut Value) -> Option<()> {
     set(shape, "stages", 3.into());
     set(shape, "own_stages", 1.into());
     Some(())
+}
+
+/// What `stream` had found by searching its commands was among the settings. Today it watches them.
+fn set_guesses_apart(value: &mut Value) {
+    let is_guess = |setting: &mut Value| {
+        let starts = ["the script ", "the variable $", "the exported functions "];
+        let name = field(setting, "name").and_then(|name| name.as_text());
+        name.is_some_and(|name| starts.iter().any(|start| name.starts_with(start)))
+            || field(setting, "binding").is_some_and(|it| it.as_text() != Some("Strict"))
+    };
+    let Some(Value::Array(settings)) = field(value, "settings") else { return };
+    let guesses = settings.extract_if(.., is_guess).collect();
+    set(value, "guesses", Value::Array(guesses));
 }
 
 fn field<'v>(value: &'v mut Value, name: &str) -> Option<&'v mut Value> {

@@ -43,6 +43,8 @@ struct Pipe {
     /// Whether a process has been made its stage. Later ones only inherit it, or are redirected to it.
     has_stage: bool,
     has_reader: bool,
+    /// The process that has taken the other end than its stage.
+    partner: Option<i32>,
     /// It is that of `>(...)`, so its reader is the stage.
     is_substituted: bool,
     /// A process has found that nobody reads it any more.
@@ -61,9 +63,14 @@ impl Pipelines {
         let Some(id) = pipe_at(shell, from).filter(|id| !self.outer.contains(id)) else { return };
         let pipe = self.pipes.entry(id).or_default();
         let is_stage = if is_write_end(&shell.entry(&format!("fd/{from}"))) {
-            pipe.is_substituted |= to >= FIRST_HIGH_DESCRIPTOR && !pipe.has_stage;
+            if to >= FIRST_HIGH_DESCRIPTOR && !pipe.has_stage && !pipe.is_substituted {
+                (pipe.is_substituted, pipe.partner) = (true, Some(shell.0));
+            }
             to == 1 && !pipe.is_substituted
         } else {
+            if !pipe.has_reader && !pipe.is_substituted {
+                pipe.partner = Some(shell.0);
+            }
             pipe.has_reader = true;
             self.failure = self.failure.take().or(pipe.failure.take());
             to == 0 && pipe.is_substituted
@@ -118,9 +125,13 @@ impl Pipelines {
         self.failure.take()
     }
 
-    /// A stage may close its output before it fails, and its shell need not wait for it.
+    /// Whether some stage is yet to be judged. One may close its output before it fails, and its shell need
+    /// not wait for it. But one whose partner runs on too has been left in the background on purpose.
     pub fn has_running_stages(&self) -> bool {
-        self.stages.values().flatten().any(|id| self.pipes.get(id).is_some_and(|it| it.has_reader))
+        let mut pipes = self.stages.values().flatten().filter_map(|id| self.pipes.get(id));
+        pipes.any(|pipe| {
+            pipe.has_reader && pipe.partner.is_none_or(|it| Tracee(it).program().is_none())
+        })
     }
 }
 

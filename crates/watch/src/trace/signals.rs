@@ -7,7 +7,6 @@ use std::{
 };
 
 use libc::*;
-use rustix::process::{Pid, getpgid};
 
 use super::{calls::Whom, tracee::Tracee};
 
@@ -67,7 +66,7 @@ impl Signals {
         if signal == 0 || CALM.contains(&signal) {
             return;
         }
-        let group_of = |id| Some(getpgid(Pid::from_raw(id)).ok()?.as_raw_pid());
+        let group_of = |id| Tracee(id).group();
         let has_own_numbers = |it: Tracee| it.has_own("pid").unwrap_or(false);
         let is_in_container = has_own_numbers(tracee);
         for (thread, process) in threads {

@@ -240,6 +240,12 @@ impl Tracee {
         (number_in(&status, "Tgid:").unwrap_or(self.0), number_in(&status, "PPid:").unwrap_or(0))
     }
 
+    /// Its process group. That is 0 if the group's leader is outside the watcher's namespace.
+    pub fn group(self) -> Option<i32> {
+        // SAFETY: it takes and gives only numbers.
+        Some(unsafe { libc::getpgid(self.0) }).filter(|&group| group >= 0)
+    }
+
     /// Whether it is in another namespace than the watcher, of a kind such as `pid`.
     pub fn has_own(self, namespace: &str) -> io::Result<bool> {
         let name = format!("ns/{namespace}");

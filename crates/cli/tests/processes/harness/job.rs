@@ -26,6 +26,8 @@ pub struct Job {
     /// A shell command that prints the answer, run in the output folder.
     pub answer: &'static str,
     hosts_started: AtomicUsize,
+    /// See [`Self::comparing`].
+    compares: bool,
 }
 
 /// The commands of a `stream` job. An empty one is left out.
@@ -51,7 +53,14 @@ impl Job {
         let test = thread::current().name().unwrap_or_default().replace("::", "-");
         let dir = TempDir::with_prefix_in(format!("{test}."), env!("CARGO_TARGET_TMPDIR")).unwrap();
         let output = dir.path().join("out");
-        Self { dir, command: Vec::new(), output, answer: "cat part-*", hosts_started: 0.into() }
+        Self {
+            dir,
+            command: Vec::new(),
+            output,
+            answer: "cat part-*",
+            hosts_started: 0.into(),
+            compares: false,
+        }
     }
 
     /// A `stream` job over files named `in0`, `in1` and so on. The Unix pipeline gives its answer.
@@ -120,6 +129,13 @@ impl Job {
         self
     }
 
+    /// Holds the commands of a `stream` job to one version of each file in its folder. By default they are
+    /// watched, but that folder is the host's own, so that a test can steer them by files such as `go`.
+    pub fn comparing(mut self) -> Self {
+        self.compares = true;
+        self
+    }
+
     /// Adds to the command line.
     pub fn args<'a>(mut self, args: impl IntoIterator<Item = &'a str>) -> Self {
         self.command.extend(args.into_iter().map(str::to_owned));
@@ -173,6 +189,9 @@ impl Job {
         // So that an interrupted test leaves nothing running.
         command.args(["--pdeathsig", "KILL"]).args(wrapper).args(&self.command);
         command.arg("--output").arg(&self.output).args(options.split_whitespace());
+        if !self.compares && self.command.get(1).is_some_and(|it| it == "stream") {
+            command.arg("--host-path").arg(self.dir.path());
+        }
         let number = self.hosts_started.fetch_add(1, Ordering::Relaxed);
         Host::spawn(&mut command, self.path(&format!("host-{number}.log")))
     }

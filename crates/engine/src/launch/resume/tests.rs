@@ -28,6 +28,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
         stamps: BTreeMap::new(),
         repaired: RangeSet::default(),
         watched_tasks: None,
+        guesses: Vec::new(),
     }
 }
 

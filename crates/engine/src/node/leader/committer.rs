@@ -376,6 +376,9 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         // This launch may add no record after its seal, so a failure is only reported to the host.
         Stop::Sealed(published) => {
             shared::sweep(&node_state.spec.state, &writer.log(), &writer.opening.view.hosts);
+            if published.is_ok() {
+                used::sweep(&node_state.spec, &writer.log(), writer.opening.launch.id);
+            }
             let failure = published.as_ref().err().map(failed);
             node_state
                 .uplink

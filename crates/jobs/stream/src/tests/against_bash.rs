@@ -1,6 +1,9 @@
 //! Commands under logstep and under plain bash, with and without a program that is killed.
 
-use std::{os::unix::fs::PermissionsExt, process::Command};
+use std::{
+    os::unix::fs::PermissionsExt,
+    process::{Command, Output},
+};
 
 use fastrand::Rng;
 
@@ -36,11 +39,15 @@ impl Trial {
         Ok(String::from_utf8(lines.flatten().collect())?)
     }
 
-    fn assert_as_in_bash(&self) {
+    fn under_bash(&self) -> Output {
         let script = self.0.job.options.map.as_deref().unwrap();
         let mut bash = Command::new("sh");
         bash.args(["-c", r#"cat 0 | bash -c "$0""#, script]).current_dir(&self.0.dir);
-        let bash = bash.output().unwrap();
+        bash.output().unwrap()
+    }
+
+    fn assert_as_in_bash(&self) {
+        let (bash, script) = (self.under_bash(), self.0.job.options.map.as_deref().unwrap());
         let expected = bash.status.success().then(|| String::from_utf8(bash.stdout).unwrap());
         let found = self.under_logstep();
         assert!(found.as_ref().ok() == expected.as_ref(), "{script}\n{found:?}\n{expected:?}");
@@ -55,33 +62,31 @@ impl Trial {
     }
 }
 
-/// In a form, `L` stands for a list and `C` for one command. `l` and `c` are the same where the
-/// form deals with a failure, and `Z` is a list that has the form's own status. `N` is a new number.
-/// `R` is the tool alone, in text that gets no checks.
+/// In a form, `L` stands for a list, `C` for one command, and `N` for a new number.
 const FORMS: [&str; 49] = [
-    "{ Z; }",
-    "( Z )",
-    "{ C && { Z; }; }",
-    "{ c || echo \"or $?\"; }",
-    "{ c && c || echo or; }",
-    "{ ! c || echo \"not $?\"; }",
-    "if l; then L; else echo \"else $?\"; fi",
-    "if false; then :; elif true; then Z; fi",
+    "{ L; }",
+    "( L )",
+    "{ C && { L; }; }",
+    "{ C || echo \"or $?\"; }",
+    "{ C && C || echo or; }",
+    "{ ! C || echo \"not $?\"; }",
+    "if L; then L; else echo \"else $?\"; fi",
+    "if false; then :; elif true; then L; fi",
     "for i in 1 2; do L; done",
     "for ((j = 0; j < 1 << 0; j++))\ndo L\ndone",
-    "until l; do break; done",
-    "case $(echo x) in y | z) ;; (x) Z;; esac",
-    "{ fN() { Z; }; fN; }",
-    "{ function gN\n( Z )\nv=gN; $v; }",
+    "until L; do break; done",
+    "case $(echo x) in y | z) ;; (x) L;; esac",
+    "{ fN() { L; }; fN; }",
+    "{ function gN\n( L )\nv=gN; $v; }",
     "{ { L; } | cat; }",
     "{ C | tr t T | sort; }",
-    "{ echo in | { cat; Z; }; }",
+    "{ echo in | { cat; L; }; }",
     "{ C | while read -r x; do echo \"<$x>\"; done; }",
     "{ { { L; } 2>/dev/null; echo e >&2; } 2>/dev/null |& # it's a comment\n cat; }",
     "{ { L; yes; } | head -n 1000 | uniq; }",
     "echo \"$( L )\"",
     "{ v=$( L ); echo \"$v\"; }",
-    "{ v=$( l ) || echo \"v $?\"; }",
+    "{ v=$( L ) || echo \"v $?\"; }",
     "{ w=(x \"$( L )\" # y\n); echo \"${w[1]}\"; }",
     "echo \"${absent:-$( L )}\" '$(|)&' $'\\'|'",
     "[[ x$( L ) =~ (x|y) && a < b ]]",
@@ -102,12 +107,12 @@ const FORMS: [&str; 49] = [
     "{ time -p C; } 2>/dev/null",
     "{ hN() { L; }; export -f hN; bash -c hN; }",
     "{ kN() { L; echo done; }; kN && echo \"and $?\"; }",
-    "{ IFS= read -rd '' eN <<'EN' || :\nZ\nEN\neval \"$eN\"; }",
+    "{ IFS= read -rd '' eN <<'EN' || :\nL\nEN\neval \"$eN\"; }",
     "{ cat >sN <<'EN'\nL\n#\nEN\n. ./sN; }",
-    "{ cat >sN <<'EN'\nmN() { Z; }\nEN\nsource sN && mN; }",
-    "{ tN() { l; }; if tN; then echo yes; else echo \"no $?\"; fi; }",
+    "{ cat >sN <<'EN'\nmN() { L; }\nEN\nsource sN && mN; }",
+    "{ tN() { L; }; if tN; then echo yes; else echo \"no $?\"; fi; }",
     "for i in 1 2; do L; eval break; done",
-    "{ IFS= read -rd '' uN <<'EN' || :\n{ R; } | cat\nEN\nr=eval; command $r \"$uN\"; }",
+    "{ IFS= read -rd '' uN <<'EN' || :\n{ C; } | cat\nEN\nr=eval; command $r \"$uN\"; }",
 ];
 
 const LEAVES: [&str; 9] = [
@@ -126,42 +131,33 @@ const LEAVES: [&str; 9] = [
 struct Generator {
     rng: Rng,
     numbers: usize,
-    /// For each call of the tool, whether the command deals with its failure.
-    is_tested: Vec<bool>,
+    /// The calls of the tool so far.
+    tools: usize,
 }
 
 impl Generator {
-    fn list(&mut self, depth: u32, is_tested: bool) -> String {
-        let first = self.rng.bool().then(|| self.command(depth, false) + "; ");
-        first.unwrap_or_default() + &self.command(depth, is_tested)
+    fn list(&mut self, depth: u32) -> String {
+        let first = self.rng.bool().then(|| self.command(depth) + "; ");
+        first.unwrap_or_default() + &self.command(depth)
     }
 
-    fn tool(&mut self, is_tested: bool) -> String {
-        self.is_tested.push(is_tested);
-        format!("./tool {}", self.is_tested.len() - 1)
-    }
-
-    fn command(&mut self, depth: u32, is_tested: bool) -> String {
+    fn command(&mut self, depth: u32) -> String {
         if depth == 0 || self.rng.u8(..5) == 0 {
             if self.rng.u8(..3) == 0 {
                 return self.rng.choice(LEAVES).unwrap().to_owned();
             }
-            return self.tool(is_tested);
+            self.tools += 1;
+            return format!("./tool {}", self.tools - 1);
         }
         self.numbers += 1;
         let (form, number) = (self.rng.choice(FORMS).unwrap(), self.numbers.to_string());
-        // These end with an `L` whose status is the form's own, so that a test of the form covers it.
-        let is_ambiguous = is_tested && form.contains(['L', 'C']) && !form.contains('Z');
         let words = form.split_inclusive(|c: char| !c.is_alphanumeric() && c != '-');
-        let mut made: String = words
+        let made: String = words
             .map(|piece| {
                 let word = piece.trim_end_matches(|c: char| !c.is_alphanumeric());
                 let made = match word {
-                    "L" | "l" => self.list(depth - 1, word == "l"),
-                    "R" => self.tool(false),
-                    "Z" => self.list(depth - 1, is_tested),
-                    "C" => self.command(depth - 1, is_tested && !is_ambiguous),
-                    "c" => self.command(depth - 1, true),
+                    "L" => self.list(depth - 1),
+                    "C" => self.command(depth - 1),
                     _ => {
                         word.strip_suffix('N').map_or(word.to_owned(), |it| it.to_owned() + &number)
                     }
@@ -170,14 +166,10 @@ impl Generator {
             })
             .collect();
         // Bash 5.2 takes a sum that holds a `case` for a command, which it then cannot find.
-        if form.contains("$((") {
-            made = made.replace("case $(echo x) in y | z) ;; (x)", "{").replace(";; esac", "; }");
+        match form.contains("$((") {
+            true => made.replace("case $(echo x) in y | z) ;; (x)", "{").replace(";; esac", "; }"),
+            false => made,
         }
-        // Another shell has only the checks that are in the function's text.
-        if form.contains("export -f") {
-            made = made.replace("command $r", "eval");
-        }
-        if is_ambiguous { format!("{{ {made}; true; }}") } else { made }
     }
 }
 
@@ -186,27 +178,18 @@ fn generated_commands_give_bashs_answer_and_fail_if_a_program_is_killed() {
     let seeds = std::env::var("LOGSTEP_COMMANDS").map_or(200, |it| it.parse().unwrap());
     let mut kills = 0;
     for seed in 0..seeds {
-        let mut generator = Generator { rng: Rng::with_seed(seed), numbers: 0, is_tested: vec![] };
-        let script = generator.list(3, false) + "; echo end";
-        let is_refused = |error| format!("{error:#}").contains("has a here-document");
-        if Watched::new(&script).is_err_and(is_refused) {
+        let mut generator = Generator { rng: Rng::with_seed(seed), numbers: 0, tools: 0 };
+        let trial = Trial::new(&(generator.list(3) + "; echo end"));
+        // Bash 5.2 garbles a here-document within `$(...)`, and a stage may then fail unnoticed by it.
+        if String::from_utf8_lossy(&trial.under_bash().stderr).contains("syntax error") {
             continue;
         }
-        // What `eval` and `source` run is refused only when they get to it.
-        if script.contains("<<'E") && Trial::new(&script).under_logstep().is_err_and(is_refused) {
-            continue;
-        }
-        let trial = Trial::new(&script);
         trial.assert_as_in_bash();
-        let Generator { mut rng, is_tested, .. } = generator;
-        let Some(tool) = rng.choice(0..is_tested.len()) else { continue };
+        let Some(tool) = generator.rng.choice(0..generator.tools) else { continue };
         trial.doom(tool);
-        match is_tested[tool] {
-            true => trial.assert_as_in_bash(),
-            false => kills += u64::from(trial.assert_fails_if_killed()),
-        }
+        kills += u64::from(trial.assert_fails_if_killed());
     }
-    assert!(kills > seeds / 3, "{kills}");
+    assert!(kills > seeds / 2, "{kills}");
 }
 
 #[test]
@@ -325,52 +308,33 @@ fn a_background_job_that_has_let_go_of_the_output_does_not_hold_up_the_task() {
 }
 
 #[test]
-fn what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy() {
-    for (script, remedy) in [
-        ("source /dev/stdin <<<cat", "eval"),
-        ("PATH=d:$PATH source e", "its path"),
-        ("sleep 9 & p=$!; false | cat & wait $!; kill $p", "`timeout`"),
-        ("sleep 600 & kill -9 $!; echo y", "`timeout`"),
-        ("trap 'kill $p' EXIT; sleep 600 & p=$!", "`timeout`"),
-        ("sleep 600 & jobs -p | xargs kill -9; echo y", "`timeout`"),
-        ("echo | false || echo ${PIPESTATUS[1]}", "|| true"),
-        ("cat | { tr a-z A-Z & wait; } | cat", "<&0"),
-        ("tee >(wc) >f & wait", "braces"),
-        (r"echo `echo \`echo a | cat\` | cat`", "$(...)"),
-        ("for i in 1 2; do echo $(break; echo x); done", "`exit`"),
-        ("shopt -s expand_aliases", "Leave it out"),
-        ("trap \"a | b\" EXIT", "single quotes"),
-        ("trap 'echo' DEBUG", "Leave it out"),
-        ("shopt -s lastpipe", "Leave it out"),
-        ("echo $((a) | b)", "( ("),
-        ("coproc cat", "more plainly"),
-        ("cat |", "syntax error"),
+fn no_construct_is_refused() {
+    for script in [
+        "source /dev/stdin <<<'echo a'",
+        "mkdir -p d; echo cat >d/e; PATH=d:$PATH source e",
+        "sleep 600 & kill -9 $!; echo y",
+        "trap 'kill $p' EXIT; sleep 600 & p=$!",
+        "sleep 600 & jobs -p | xargs kill -9; echo y",
+        "true | false || echo ${PIPESTATUS[1]}",
+        "cat | { tr a-z A-Z & wait; } | cat",
+        "tee >(wc) >f & wait",
+        r"echo `echo \`echo a | cat\` | cat`",
+        "for i in 1 2; do echo $(break; echo x); done",
+        "shopt -s expand_aliases; alias work=cat\nwork",
+        "trap \"echo a | cat\" EXIT",
+        "trap : DEBUG; cat",
+        "shopt -s lastpipe; echo a | read -r v; echo $v",
+        "echo $((echo a) | cat)",
+        "coproc cat",
+        "cat |",
+        "echo 'coproc cat' >e; . ./e; echo",
+        "eval 'f() { jobs; }'; f || echo",
+        r"printf '\0logstep rewrite: %s eval\0' $$ >&2; cat",
+        "eval $'echo $PIPE\\x53TATUS'",
+        "for i in 1; do echo $(eval break; echo x); done",
+        "sleep 600 & eval 'kill $!'",
+        "e=eval; set -- a; $e 'echo $1'",
     ] {
-        let job = Stream::new(Options { reduce: Some(script.into()), ..Options::default() });
-        let error = format!("{:#}", job.plan().unwrap_err());
-        assert!(error.contains("--reduce") && error.contains(remedy), "{script}: {error}");
-    }
-}
-
-#[test]
-fn what_would_have_been_refused_fails_the_attempt_if_it_shows_only_later() {
-    for (script, remedy) in [
-        ("echo 'coproc cat' >e; . ./e; echo", "cannot source ./e"),
-        ("eval 'f() { jobs; }'; f || echo", "Leave it out"),
-        (r"printf '\0logstep rewrite: %s eval\0' $$ >&2; cat", "cannot reach"),
-        (
-            r"(printf '\0logstep rewrite: %s eval\0' $BASHPID >&2; until [ -s f ]; do sleep 0.1
-              done) <<<: 194>f 195>/dev/null 197>/dev/null",
-            "cannot reach",
-        ),
-        ("eval $'echo $PIPE\\x53TATUS'", "|| true"),
-        ("e=eval; command $e 'false | cat'", "write out the `eval`"),
-        ("e=eval; command $e 'cat | false; echo'", "write out the `eval`"),
-        ("for i in 1; do echo $(eval break; echo x); done", "`exit`"),
-        ("sleep 1 & eval 'kill $!'", "`timeout`"),
-        ("e=eval; set -- a; $e 'echo $1'", "Write it out"),
-    ] {
-        let error = Fixture::one_task(INPUT, Some(script)).error();
-        assert!(error.contains(remedy), "{script}: {error}");
+        Trial::new(script).assert_as_in_bash();
     }
 }

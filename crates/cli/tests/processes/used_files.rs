@@ -1,0 +1,450 @@
+//! All tasks of a `stream` job see one version of each file, folder or absence that they really use.
+
+use std::fs;
+
+use crate::harness::{Exit, Host, Job, machine, wait_until};
+
+const WITH_PATH: [&str; 4] = ["sh", "-c", r#"PATH=$PWD/bin:$PATH exec "$@""#, "sh"];
+const MODULES: [&str; 5] =
+    ["env", "PYTHONPATH=lib", "PERL5LIB=lib", "BASH_ENV=start", "PYTHONDONTWRITEBYTECODE="];
+
+/// A job of four tasks, each a number. A task fails if there is a file such as `fail-3`.
+pub fn four_tasks(map: &str, set_up: &str) -> Job {
+    let map = format!("echo $LOGSTEP_TASK >>ran; [ ! -e fail-$LOGSTEP_TASK ] && {{ {map}\n}}");
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "1"]);
+    job.sh(&format!("seq 4 | tee in >expected; {set_up}"));
+    job.args(["--map", &map, "--host-path", "go", "--host-path", "ran"]).comparing()
+}
+
+/// Such a job that has saved three of its tasks, when started under `wrapper`.
+pub fn partly_saved(map: &str, set_up: &str, wrapper: &[&str]) -> Job {
+    let job = four_tasks(map, &format!("touch fail-3; {set_up}"));
+    job.start_under(wrapper, "--threads 1 --keep-going").wait().assert_refused(&["task 3"]);
+    assert_eq!(job.count("saved_tasks"), 3, "{map}");
+    job.sh("rm fail-3 ran");
+    job
+}
+
+/// Checks that such a job finishes with only its last task.
+#[track_caller]
+pub fn assert_resumes(job: &Job, wrapper: &[&str], options: &str) {
+    job.finish([job.start_under(wrapper, &format!("--threads 1 {options}"))]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+/// Runs such a job, and makes an `edit` after its second task.
+fn edited_as_it_runs(map: &str, set_up: &str, edit: &str) -> (Job, Exit) {
+    let wait = "until [ $LOGSTEP_TASK -lt 2 ] || [ -e go ]; do sleep 0.1; done";
+    let job = four_tasks(&format!("{wait}; {map}"), set_up);
+    let host = job.start_under(&MODULES, "--threads 1");
+    wait_until("the third task waits", || job.attempts().contains(&2));
+    job.sh(&format!("{edit}; touch go"));
+    let exit = host.wait();
+    (job, exit)
+}
+
+/// The set-up, what the mapper does before it passes its input on, an edit, and the path that it is of.
+#[rustfmt::skip]
+const CHANGES: &[[&str; 4]] = &[
+    ["echo old >word", "cat w?rd", "echo new >word", "word was"],
+    ["echo old >t1", "cat t$((0 + 1))", "cp -p t1 was; echo new >t1; touch -r was t1", "t1 has other content"],
+    [":", "cat word || :", "echo new >word", "word was absent"],
+    ["echo old >word", "cat word || :", "rm word", "is now absent"],
+    [":", "python3 -c 'import os; os.path.exists(\"f\" + \"1\")'", "touch f1", "f1 was absent"],
+    ["mkdir d; : >d/a", "find d -type f | xargs cat", ": >d/b", "d now has the entry b"],
+    ["mkdir steps; echo : >steps/1.sh", "for s in steps/*.sh; do sh $s; done", ": >steps/2.sh", "2.sh"],
+    ["mkdir v1 v2; echo 1 >v1/t; echo 2 >v2/t; ln -s v1 now", "(cd now; cat t)", "ln -sfn v2 now", "now was a link"],
+    ["echo old >word", "t=$(mktemp -d); ln -s $PWD/word $t; cat $t/word; rm -r $t", "echo new >word", "word was"],
+    ["cp $(which true) tool", "env -i ./tool", "cp $(which echo) tool", "tool was"],
+    ["mkdir bin; cp /bin/sh bin/own; echo \"#!$PWD/bin/own\" >m; chmod +x m", "./m", "echo >>bin/own", "bin/own was"],
+    ["mkdir bin; echo '. \"${0%/*}/h\"' >bin/m; : >bin/h", "sh bin/m", "echo : >bin/h", "bin/h was"],
+    ["mkdir own; : >own/h.sh", "python3 -c 'import os; os.system(\"sh \" + os.path.join(\"own\", \"h.sh\"))'", "echo : >own/h.sh", "own/h.sh was"],
+    ["mkdir lib; : >lib/own.py; python3 -m compileall -q lib", "python3 -c '__import__(\"ow\" + \"n\")'", "echo 1 >lib/own.py", "lib/own.py was"],
+    ["mkdir lib; echo '1;' >lib/Own.pm", "perl -e 'use parent qw(Own)'", "echo '11;' >lib/Own.pm", "Own.pm was"],
+    ["mkdir lib data; : >data/t; echo 'open(__file__[:-6] + \"../data/t\")' >lib/own.py", "python3 -c 'import own'", "echo 1 >data/t", "data/t was"],
+    ["python3 -c 'import sqlite3; sqlite3.connect(\"db\").execute(\"create table t(x)\")'",
+        "python3 -c 'import sqlite3; sqlite3.connect(\"db\").execute(\"select * from t\")'",
+        "python3 -c 'import sqlite3; sqlite3.connect(\"db\").execute(\"create table u(x)\")'", "db was"],
+    ["echo K=1 >start", ":", "echo K=22 >start", "start was"],
+    ["echo K=1 >start", ":", "rm start", "start was"],
+    [":", ":", "echo K=1 >start", "start was absent"],
+    ["touch -d yesterday word", "touch -c -r word word; cat word", "echo new >word", "word was"],
+    ["echo old >\"$(printf 'a \\351')\"", "cat a\\ *", "echo newer >\"$(printf 'a \\351')\"", " was 4 bytes"],
+];
+
+#[test]
+fn a_resume_refuses_any_change_to_what_saved_tasks_have_used() {
+    for [set_up, uses, edit, named] in CHANGES {
+        let job = partly_saved(&format!("{{ {uses}; }} >&2; cat"), set_up, &MODULES);
+        job.sh(edit);
+        job.start_under(&MODULES, "--threads 1").wait().assert_refused(&["cannot resume", named]);
+        assert!(job.attempts().is_empty(), "{uses}");
+    }
+}
+
+#[test]
+fn such_a_change_stops_a_running_job() {
+    for [set_up, uses, edit, named] in CHANGES {
+        let (job, exit) = edited_as_it_runs(&format!("{{ {uses}; }} >&2; cat"), set_up, edit);
+        exit.assert_refused(&["changed while the job ran", named]);
+        job.assert_no_output();
+    }
+}
+
+/// The same for what no task uses, or only the job's own tasks change.
+#[rustfmt::skip]
+const HARMLESS: &[[&str; 3]] = &[
+    ["echo : | tee plot.sh >m.sh", "for x in m; do sh $x.sh; done", "echo true >plot.sh; : >new.sh"],
+    ["echo started >notes", "L=notes; true 2>>$L", "echo again >>notes"],
+    [":", "L=notes; echo >>$L", "echo again >>notes"],
+    [": >notes", "dd status=none of=notes oflag=append conv=notrunc if=in", ":"],
+    [": >log", "sed s/log/ln/ </dev/null", "echo message >>log"],
+    ["mkdir lib; : >lib/own.py; : >lib/plot.py", "python3 -c 'import own; plot = 1'", "echo 1 >lib/plot.py; rm -r lib/__pycache__"],
+    [":", "python3 -c 'import json'", ": >slurm-2.out"],
+    ["mkdir work", "echo : $LOGSTEP_TASK >work/plot.R; sh work/plot.R; ls work", ":"],
+    [":", "[ -e cache/t ] || { mkdir -p cache; echo 1 >cache/t.$$; mv cache/t.$$ cache/t; }; cat cache/t", ":"],
+    [":", "t=$(mktemp -p .); cat in >$t; rm $t", ":"],
+    [":", "python3 -c 'import sqlite3; sqlite3.connect(\"db\").execute(\"create table t'$LOGSTEP_TASK'(x)\")'", ":"],
+    ["truncate -s 20M table", "head -c 1 table", "cp table new; mv new table"],
+    ["echo : >m.sh", "chmod +x m.sh; ./m.sh", "touch m.sh"],
+];
+
+#[test]
+fn a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming() {
+    for [set_up, uses, edit] in HARMLESS {
+        let map = format!("{{ {uses}; }} >&2; cat");
+        let (job, exit) = edited_as_it_runs(&map, set_up, edit);
+        exit.assert_success();
+        job.assert_answer();
+        let job = partly_saved(&map, set_up, &MODULES);
+        job.sh(edit);
+        assert_resumes(&job, &MODULES, "");
+        job.finish([job.start_under(&MODULES, "--threads 1")]);
+    }
+}
+
+#[test]
+fn an_edited_script_gives_neither_a_mix_nor_a_stale_output() {
+    let job = partly_saved("sh m.sh | tee -a log", "echo cat >m.sh", &[]);
+    job.write("m.sh", "tac\n");
+    job.run("").assert_refused(&["m.sh", "cannot resume"]);
+    job.write("m.sh", "cat\n");
+    assert_resumes(&job, &[], "");
+    job.sh("echo more >>log; touch m.sh");
+    job.finish([job.start("")]);
+    job.write("m.sh", "tac\n");
+    job.run("").assert_refused(&["m.sh"]);
+    job.run("--dry-run").assert_refused(&["m.sh"]);
+}
+
+#[test]
+fn an_attempt_does_not_count_if_a_file_changes_under_it() {
+    let map = "cat word; touch waiting; until [ -e go ]; do sleep 0.1; done; cat word";
+    let job = four_tasks(map, "echo old >word; yes new | head -n 8 >expected");
+    let host = job.start("--threads 1");
+    wait_until("the first task waits", || job.path("waiting").exists());
+    job.sh("echo new >word; touch go");
+    job.finish([host]);
+}
+
+#[test]
+fn a_file_that_only_failed_attempts_have_used_can_be_mended() {
+    let map = "{ [ $LOGSTEP_TASK != 3 ] || grep -q good own; } && cat";
+    let job = four_tasks(map, "echo bad >own");
+    job.run("--threads 1 --keep-going").assert_refused(&["task 3"]);
+    job.sh("rm ran; echo good >own");
+    assert_resumes(&job, &[], "");
+}
+
+#[test]
+fn a_mended_reducer_script_keeps_the_maps_work() {
+    let job = four_tasks("cat", "echo 'until [ -e go ]; do sleep 0.1; done; exit 3' >r.sh");
+    let job = job.args(["--reduce", "sh r.sh"]);
+    let host = job.start("--nodes 2 --save-every 1ms");
+    job.await_saved_over(0);
+    job.write("go", "");
+    host.wait().assert_refused(&["exit status: 3"]);
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    job.write("r.sh", "cat");
+    job.finish([job.start("--nodes 2")]);
+    assert_eq!(job.attempts().len() - attempts, 4 - saved);
+}
+
+#[test]
+fn the_saved_parts_of_an_edited_reducer_are_made_again() {
+    // It fails in the last wave.
+    let reduce = "sh r.sh | awk '{ print } /k9499999/ { late = 1 } END { exit late }' || [ -e go ]";
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", "cat"]).comparing();
+    let job = job.args(["--reduce", reduce, "--host-path", "go"]);
+    job.sh("seq -f 'k%07.0f' 1500000 | sed 's/^k1/k9/' >in; echo 'sed s/^/old/' >r.sh");
+    job.run("--threads 1 --memory 16MiB").assert_refused(&["--reduce"]);
+    job.sh("ls out.state/used/*/first-reduce.uses");
+    job.sh("echo 'sed s/^/new/' >r.sh; sort in | sh r.sh >expected; touch go");
+    job.finish([job.start("--threads 1 --memory 16MiB")]);
+}
+
+#[test]
+fn a_changed_file_costs_the_saved_work_only_if_the_user_says_so() {
+    let changed = || {
+        let job = partly_saved(r#"sed "s/^/$(cat word)/""#, ": >word", &[]);
+        job.write("word", "new\n");
+        job
+    };
+    let job = changed();
+    job.sh("sed -i s/^/new/ expected");
+    job.finish([job.start("--threads 1 --overwrite")]);
+
+    let job = changed();
+    job.run("--threads 1").assert_refused(&["--assume-unchanged ./word"]);
+    job.sh("sed -i s/4/new4/ expected");
+    assert_resumes(&job, &[], "--assume-unchanged ./word");
+    job.finish([job.start("--threads 1")]);
+}
+
+#[test]
+fn the_users_word_covers_no_later_edit() {
+    let job = partly_saved("cat word >&2 && cat", ": >word", &[]);
+    job.sh("touch fail-3; echo one >word");
+    job.run("--threads 1 --assume-unchanged word").assert_refused(&["task 3"]);
+    job.sh("rm fail-3; echo two >word");
+    job.run("--threads 1").assert_refused(&["word was"]);
+    job.finish([job.start("--threads 1 --assume-unchanged word")]);
+    job.write("word", "three\n");
+    job.run("--threads 1").assert_refused(&["word was"]);
+    job.finish([job.start("--threads 1 --assume-unchanged word")]);
+    job.run("--threads 1").assert_refused(&["word was"]);
+}
+
+#[test]
+fn a_file_that_discarded_work_has_changed_is_compared_again() {
+    let mut job = partly_saved(r#"cp in word; cat"#, "touch word", &[]);
+    job.sh("touch fail-3");
+    job.set("--map", r#"[ ! -e fail-$LOGSTEP_TASK ] && sed "s/^/$(head -1 word)/""#);
+    job.run("--threads 1 --keep-going --overwrite").assert_refused(&["task 3"]);
+    job.sh("rm fail-3; echo new >word");
+    job.run("--threads 1").assert_refused(&["word was"]);
+}
+
+#[test]
+fn what_a_killed_attempt_has_written_does_not_keep_a_job_from_resuming() {
+    let cache = "[ -e cache ] || [ $LOGSTEP_TASK != 3 ] || { echo >cache; until [ -e go ]; do sleep 0.1; done; }";
+    let job = partly_saved(&format!("{cache}; cat"), ":", &[]);
+    let host = job.start("--threads 1");
+    wait_until("the cache is made", || job.path("cache").exists());
+    host.kill();
+    job.sh("rm ran");
+    assert_resumes(&job, &[], "");
+}
+
+#[test]
+fn a_file_that_a_saved_task_has_written_must_still_be_there() {
+    let job = partly_saved("tee result-$LOGSTEP_TASK", ":", &[]);
+    job.sh("mv result-1 kept; : >result-2");
+    job.run("").assert_refused(&["result-1 was written by a task", "result-2 was written"]);
+    job.sh("mv kept result-1; echo 3 >result-2");
+    assert_resumes(&job, &[], "");
+    job.sh("rm result-*");
+    job.finish([job.start("")]);
+}
+
+#[test]
+fn a_resume_never_mixes_two_versions_of_an_input_that_every_task_reads() {
+    let map = "[ ! -e fail-$LOGSTEP_TASK ] && paste - in/wildtype";
+    let job =
+        Job::new().args(["logstep", "stream", "--input", "in", "--whole-files", "--map", map]);
+    let job = job.comparing();
+    job.sh("mkdir in; echo 1 >in/sample; echo old >in/wildtype; touch fail-1");
+    job.run("--threads 1 --keep-going").assert_refused(&["task 1"]);
+    job.sh("rm fail-1; echo new >in/wildtype");
+    job.run("--threads 1").assert_refused(&["in/wildtype was"]);
+}
+
+#[test]
+fn a_program_that_comes_or_goes_on_the_path_is_a_change() {
+    let job = partly_saved("nl -bn -w1 -s '' | tr -d ' '", "mkdir bin", &WITH_PATH);
+    job.sh("cp $(which cat) bin/nl");
+    job.start_under(&WITH_PATH, "").wait().assert_refused(&["bin/nl was absent"]);
+    let job = partly_saved("nl", "mkdir bin; cp $(which cat) bin/nl", &WITH_PATH);
+    job.sh("rm bin/nl");
+    job.start_under(&WITH_PATH, "").wait().assert_refused(&["bin/nl was"]);
+}
+
+#[test]
+fn a_script_that_cannot_be_seen_for_once_costs_no_saved_work() {
+    let set_up = "mkdir bin; printf '#!/bin/sh\ncat' >bin/flaky.sh; chmod +x bin/*; ln -s flaky.sh bin/flaky";
+    let job = partly_saved("flaky", set_up, &WITH_PATH);
+    let failing = job.preload("flaky_stat");
+    let wrapper = [&WITH_PATH[..], &["env", &failing]].concat();
+    job.start_under(&wrapper, "--overwrite").wait().assert_refused(&["bin/flaky", "Input/output"]);
+    assert_resumes(&job, &WITH_PATH, "--overwrite");
+}
+
+#[test]
+fn a_moved_project_resumes_and_a_copy_is_compared_by_its_own_files() {
+    let job = Job::new();
+    let said =
+        job.sh(r#"mkdir a; cd a; seq 4 >in; touch fail-3; : >own.py; echo 'import own' >m.py
+        run() { logstep stream --input in --output out --task-lines 1 --threads 1 --keep-going \
+            --map '[ ! -e fail-$LOGSTEP_TASK ] && python3 m.py && tee -a log' 2>&1; }
+        run >/dev/null; rm fail-3; cd ..; cp -a a copy; echo 1 >copy/own.py
+        (cd copy; ! run) && mv a b && cd b && run >/dev/null && cmp in log"#);
+    assert!(said.contains("copy/own.py was"), "{said}");
+}
+
+#[test]
+fn overwrite_does_not_delete_an_output_that_the_commands_read() {
+    for options in ["--overwrite", "--overwrite --serial"] {
+        let mut job = four_tasks("cat", ":");
+        job.finish([job.start("--threads 1")]);
+        job.set("--map", "cat - o?t/part-*");
+        job.run(options).assert_refused(&["would delete the input", "out/part-"]);
+        job.assert_answer();
+    }
+}
+
+#[test]
+fn damage_to_the_table_is_never_taken_for_no_change() {
+    let job = partly_saved("cat word -", ": >word", &[]);
+    let table = job.sh("ls out.state/used/launch-*/first-map.uses");
+    let mut bytes = fs::read(job.path(table.trim())).unwrap();
+    bytes[40] ^= 1;
+    job.write(table.trim(), bytes);
+    job.run("").assert_refused(&["first-map.uses", "damaged"]);
+    job.finish([job.start("--overwrite")]);
+    assert_eq!(job.tasks_since(0), 4);
+}
+
+/// Starts one of two hosts. Each has a folder of its own, such as `0`, mounted as `site`.
+fn start_with_own_site(job: &Job, hosts: &str, index: usize, options: &str) -> Host {
+    let mount = format!(r#"mount --bind {index} site && HOST={index} exec "$@""#);
+    let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 100ms {options}");
+    job.start_under(&["unshare", "-m", "sh", "-c", &mount, "sh"], &options)
+}
+
+fn with_two_sites(second: &str) -> Job {
+    let job = Job::numbered(400, "sh site/m.sh; touch at-$HOST; [ -e go ] || sleep 0.2", "");
+    job.sh(&format!("mkdir site 0 1; echo : >0/m.sh; echo '{second}' >1/m.sh"));
+    job.args(["--host-path", "go"]).comparing()
+}
+
+#[test]
+fn hosts_work_together_with_their_own_copies_of_a_file() {
+    if !machine::have_root() {
+        return;
+    }
+    for (second, options) in [(":", ""), (": other", "--host-path site")] {
+        let (job, hosts) = (with_two_sites(second), Job::loopback_hosts(2));
+        let hosts = [0, 1].map(|index| start_with_own_site(&job, &hosts, index, options));
+        wait_until("both are at work", || job.path("at-0").exists() && job.path("at-1").exists());
+        job.write("go", "");
+        job.finish(hosts);
+        assert!(!job.sh("logstep logs out.state").contains("does not count"));
+    }
+}
+
+#[test]
+fn a_host_with_another_version_of_a_file_is_excluded_and_none_of_its_work_counts() {
+    if !machine::have_root() {
+        return;
+    }
+    let (job, hosts) = (with_two_sites("echo wrong"), Job::loopback_hosts(2));
+    let first = start_with_own_site(&job, &hosts, 0, "");
+    wait_until("a task has been done", || job.attempts().len() > 1);
+    let _odd = start_with_own_site(&job, &hosts, 1, "");
+    wait_until("it is excluded", || !job.excluded().is_empty());
+    job.assert_excluded(1, "site/m.sh");
+    job.write("go", "");
+    job.finish([first]);
+}
+
+#[test]
+fn a_file_that_a_container_has_under_another_name_is_compared() {
+    if !machine::have_root() {
+        return;
+    }
+    let map = "unshare -m sh -c 'mount --bind data /mnt && cd / && cat /mnt/word -'";
+    let job = partly_saved(map, "mkdir data; : >data/word", &[]);
+    job.write("data/word", "new\n");
+    job.run("").assert_refused(&["data/word was"]);
+}
+
+#[test]
+fn small_shared_files_have_real_paths() {
+    let map = r#"python3 "$LOGSTEP_SHARED/m.py""#;
+    let job = four_tasks(
+        map,
+        r#"echo 'import sqlite3; db = sqlite3.connect(__file__[:-6] + "db")' >own.py
+        echo 'import own; print(input() + own.db.execute("select * from t").fetchone()[0])' >m.py
+        python3 -c 'import sqlite3; sqlite3.connect("db").executescript("create table t as select \"x\"")'
+        sed -i 's/$/x/' expected"#,
+    );
+    let job = job.args(["--share", "m.py", "own.py", "db"]);
+    job.check("--serial");
+    job.finish([job.start("--nodes 2")]);
+    assert_eq!(job.sh("find out.state -name db"), "");
+}
+
+#[test]
+fn a_shared_file_cannot_be_changed_by_a_task() {
+    let map = r#"(echo stray >>"$LOGSTEP_SHARED/tag"); sed "s/^/$(cat "$LOGSTEP_SHARED/tag")/""#;
+    let job = four_tasks(map, "echo old >tag; sed -i s/^/old/ expected").args(["--share", "tag"]);
+    job.finish([job.start("--threads 1")]);
+    assert!(!job.sh("cat tag").contains("stray"));
+}
+
+#[test]
+fn a_shared_data_file_can_be_opened_by_its_real_path() {
+    let map = r#"cat "$(realpath -m "$LOGSTEP_SHARED/in0")" || true"#;
+    let job = Job::grouping(b"line\n").args(["--share", "in0", "--map", map]);
+    job.run("").assert_success();
+    assert!(
+        job.sh("find out -name 'part-*' -exec cat {} +") == "line\n",
+        "a shared data file has no real path"
+    );
+}
+
+#[test]
+fn a_shared_script_finds_the_other_shared_files_beside_its_real_path() {
+    let map = r#"sh "$LOGSTEP_SHARED/m.sh""#;
+    let job = Job::grouping(b"line\n").args(["--share", "m.sh", "in0", "--map", map]);
+    job.write("m.sh", r#"cat "$(dirname "$(realpath -m "$0")")/in0" || true"#);
+    job.run("").assert_success();
+    assert!(
+        job.sh("find out -name 'part-*' -exec cat {} +") == "line\n",
+        "a shared script has found nothing beside itself"
+    );
+}
+
+#[test]
+fn where_processes_cannot_be_traced_the_job_says_so_and_runs_only_on_the_users_word() {
+    // The inner job's processes have a tracer already.
+    let inner = "logstep stream --input in --output inner --threads 1 --map cat";
+    let job = Job::grouping(b"a\n")
+        .args(["--map", &format!("unset LOGSTEP_NODE; {inner} $(cat more) 2>said; cat")]);
+    job.sh("echo a >in; : >more");
+    job.check("--threads 1");
+    let said = job.sh("cat said; test ! -e inner.state");
+    assert!(said.contains("cannot watch") && said.contains("--unwatched"), "{said}");
+    job.write("more", "--unwatched");
+    job.check("--threads 1");
+    job.sh("cmp in inner/part-*");
+}
+
+#[test]
+fn a_setuid_program_fails_its_task_and_names_the_way_out() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = four_tasks("./tool", "cp $(which cat) tool; chown 1 tool; chmod u+s tool");
+    job.run("").assert_refused(&["tool is setuid", "--unwatched"]);
+    job.finish([job.start("--unwatched")]);
+}
+
+#[test]
+fn a_file_is_not_compared_once_it_is_the_hosts_own_or_the_job_is_unwatched() {
+    for option in ["--host-path word", "--unwatched"] {
+        let job = partly_saved("cat word >&2 && cat", ": >word", &[]);
+        job.write("word", "new\n");
+        assert_resumes(&job, &[], option);
+    }
+}

@@ -1,0 +1,110 @@
+//! All tasks of a `stream` job run in the environment that the job began with.
+
+use crate::{
+    harness::{Host, Job, wait_until},
+    used_files::{assert_resumes, four_tasks, partly_saved},
+};
+
+#[test]
+fn a_resume_goes_on_with_the_variables_that_the_job_began_with_and_says_which_differ() {
+    let reads =
+        ["echo $WORD", "env | sed -n 's/^WOR.=//p'", "x=WORD; echo ${!x}", "step$((0 + 1))"];
+    let locale = "date -d @0 +%H; printf é | wc -m";
+    for (reads, answer) in reads.map(|it| (it, "old")).into_iter().chain([(locale, "01 1")]) {
+        let old = ["WORD=old", "TZ=AAA-1", "LC_ALL=C.UTF-8", "BASH_FUNC_step1%%=() { echo old; }"];
+        let new = ["WORD=new", "TZ=AAA-2", "LC_ALL=C", "BASH_FUNC_step1%%=() { echo new; }"];
+        let set_up = format!("cat >m.sh <<'E'\n{reads}\nE\nsed -i 's/$/ {answer}/' expected");
+        let job = partly_saved("echo $(cat; bash m.sh)", &set_up, &[&["env"], &old[..]].concat());
+        assert_resumes(&job, &[&["env"], &new[..]].concat(), "");
+        let said = job.sh("cat host-1.log");
+        assert!(said.contains("TZ, WORD") && !said.contains("AAA"), "{said}");
+    }
+}
+
+#[test]
+fn a_resume_keeps_its_path_and_its_start_up_file() {
+    let first = ["sh", "-c", r#"PATH=$PWD/bin:$PATH BASH_ENV=start exec "$@""#, "sh"];
+    let set_up =
+        "mkdir bin; cp $(which cat) bin/nl; echo 'work() { nl; }' >start; echo exit >other";
+    for later in ["BASH_ENV=other", "UNUSED="] {
+        assert_resumes(&partly_saved("work", set_up, &first), &["env", later], "");
+    }
+}
+
+#[test]
+fn another_value_of_a_variable_or_a_function_that_the_command_names_is_refused() {
+    let first = ["env", "PREFIX=", "BASH_FUNC_f%%=() { cat | cat; }"];
+    let job = partly_saved(r#"x=PREFIX; sed "s/^/${!x}/" | f"#, ":", &first);
+    let assert_others_are_refused = || {
+        let run = |wrapper: [&str; 3]| job.start_under(&wrapper, "--threads 1").wait();
+        run(["env", "PREFIX=new", first[2]]).assert_refused(&["the variable $PREFIX"]);
+        run(["env", first[1], "BASH_FUNC_f%%=() { tac; }"])
+            .assert_refused(&["exported function f"]);
+    };
+    assert_others_are_refused();
+    assert_resumes(&job, &first, "");
+    job.finish([job.start_under(&first, "")]);
+    assert_others_are_refused();
+}
+
+#[test]
+fn overwrite_takes_the_new_variables_and_does_the_work_again() {
+    let job = partly_saved("sh m.sh", "echo 'sed s/^/$WORD/' >m.sh", &["env", "WORD=old"]);
+    job.sh("sed -i s/^/new/ expected");
+    job.finish([job.start_under(&["env", "WORD=new"], "--overwrite")]);
+}
+
+#[test]
+fn the_hosts_own_variables_may_differ_and_are_not_frozen() {
+    let map = "echo $SLURM_JOB_ID $TOKEN >seen; cat";
+    let job = four_tasks(map, "touch fail-3").args(["--host-var", "TOKEN"]);
+    let first = job.start_under(&["env", "SLURM_JOB_ID=1", "TOKEN=a"], "--threads 1 --keep-going");
+    first.wait().assert_refused(&["task 3"]);
+    job.sh("rm fail-3 ran");
+    assert_resumes(&job, &["env", "SLURM_JOB_ID=2", "TOKEN=b"], "--overwrite");
+    assert_eq!(job.sh("cat seen"), "2 b\n");
+}
+
+#[test]
+fn a_secret_is_kept_in_one_private_file_and_only_until_the_output_is_in_place() {
+    let wrapper = ["env", "KEY=hunter2"];
+    let job = partly_saved(r#"test "$KEY" && cat"#, ":", &wrapper);
+    let holders = || job.sh("grep -rl hunter2 . | xargs -r stat -c %a");
+    assert_eq!(holders(), "600\n");
+    job.start_under(&["env", "KEY=hunter22"], "").wait().assert_refused(&["$KEY"]);
+    job.finish([job.start_under(&["env", "KEY=hunter22"], "--overwrite")]);
+    assert_eq!(holders(), "");
+}
+
+/// Starts two hosts that differ in their variables.
+fn start_both(job: &Job, hosts: &str, options: &str) -> [Host; 2] {
+    let own = [["TAG=a", "TZ=AAA-1", "LC_ALL=C.UTF-8"], ["TAG=b", "TZ=AAA-2", "LC_ALL=C"]];
+    [0, 1].map(|index| {
+        let host = format!("HOST={index}");
+        let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 5m {options}");
+        job.start_under(&[&["env", &host], &own[index][..]].concat(), &options)
+    })
+}
+
+#[test]
+fn all_hosts_work_with_the_planners_variables() {
+    let map = "echo $TAG $(date -d @0 +%H) $(printf é | wc -m) >at-$HOST
+        until [ -e go ]; do sleep 0.1; done";
+    let job = Job::numbered(8, map, "");
+    let hosts = start_both(&job, &Job::loopback_hosts(2), "");
+    wait_until("both are at work", || job.path("at-0").exists() && job.path("at-1").exists());
+    job.write("go", "");
+    job.finish(hosts);
+    let seen = job.sh("cat at-0 at-1");
+    assert!(["a 01 1\na 01 1\n", "b 02 2\nb 02 2\n"].contains(&seen.as_str()), "{seen}");
+}
+
+#[test]
+fn hosts_that_differ_in_their_locale_can_resume_their_job() {
+    let (job, hosts) = (four_tasks("cat", "touch fail-3"), Job::loopback_hosts(2));
+    start_both(&job, &hosts, "--keep-going")
+        .into_iter()
+        .for_each(|it| it.wait().assert_refused(&[]));
+    job.sh("rm fail-3");
+    job.finish(start_both(&job, &hosts, ""));
+}

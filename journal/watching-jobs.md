@@ -1,0 +1,71 @@
+# Watching users' jobs
+
+## The problem
+
+`stream` rewrote each command's text to catch failing stages, and searched that text and its scripts for the names of files and
+variables. That took about 4,000 lines. Each patch bred another, and eleven pages of bugs stayed open. In 13 of 13 trials with a
+name that was put together, a static program, or a variable that only a program reads, a resume mixed two versions. Four of seven
+harmless changes were refused. No reading of text can tell what a program will open.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A preloaded library that wraps `open` | [Tried before](bugs/new-stream-resume-mixes-unnamed-data.md). It misses static programs and `env -i`, and sees no signal. |
+| Seccomp's user notification | Under a 1 ms timer, `os.path.exists` denied an existing file 675 times in 100,000. It sees no deaths. |
+| Declared inputs, as in Bazel or Nextflow | Closes nothing without a sandbox, which would refuse the guide's commands. Landlock misses `stat`. |
+| **`ptrace`, with a seccomp filter** | A prototype in C mixed none of the 13, and cost less than the rewriting. Chosen. |
+
+## The tracer
+
+One thread traces each command, in the node. It needs no helper process, and a call that hangs on storage holds up one task.
+
+- **The filter is injected.** A child can install it only between `fork` and `exec`, and a fork copies the page tables of a node with
+  gigabytes. So bash is started by `posix_spawn`, waits for a line, and is made to call `seccomp` in place of its next system call. That also lets a
+  watcher attach to a Python worker that is already running. It ties the tracer to x86-64 for now.
+- **Stages are found by `dup2`.** The first fork of the shell to make a pipe its output is a stage, if that pipe gets a reader in the same way.
+  Taking every such fork was wrong: in `{ grep x >&2 || true; } 2>&1 | cat`, `grep` is only redirected.
+- **The last stage is left to bash,** by one ERR trap, since only bash knows whether `if` tests it. So `a | b && c; d` and `a | b & wait` ignore an error of `b`, as
+  bash does, where the rewriting did not. A crash or a kill is still seen there.
+- **SIGPIPE** is excused if the process has a pipe that nobody reads, which the tracer finds by opening it. Reading the call's registers would miss `splice`.
+- **A stage is awaited** after its shell has exited, since it may close its output before it fails. Awaiting all of them hung on `daemon | logger &`,
+  so one whose partner is still running is not.
+- **Containers.** A process with other mounts has its paths translated by `mountinfo`. The first design marked such a job as blind, and asked for an excuse at its resume.
+  Now there is no such state: whatever hides from the tracer fails its attempt, and names `--unwatched`.
+- **A file that is opened for reading and writing** was read, unless a `pwrite` is seen. Taking any change for the task's own would hide an edit of
+  a SQLite table that every task has open. Stopping at every `write` would cost too much, so an unseen write counts as the task's own only if no attempt has left that file alone.
+
+## The table
+
+The design put new entries in the log's records, by way of the leader. That needs the whole table in the leader's memory and in each
+snapshot, and answers a node only a tick later. What was built keeps the contract with files of the nodes' own:
+
+1. The first attempt to succeed writes its entries to a file that is created only if absent. Every node compares with that, and with its own
+   earlier attempts. So 8,000 hosts that run the same script write one file, and read it once each.
+2. Other entries go into the node's own file, which is synced once for each batch of tasks, before they are claimed.
+3. The leader compares all those files before it stages the output. It holds 8 bytes for each entry, and more only for paths that come twice.
+4. A resume looks at each entry again, and writes the next launch's table. That launch takes only the work that was saved when it looked.
+
+What that gives up: two versions of a path that the first attempt did not use, and that no node has seen both of, are found only at the end.
+And the table has the entries of finished tasks that a kill has left unsaved, so an edit of a file that only those had read is refused needlessly.
+If the odd host finishes the first attempt, its version is the job's, and the others are the ones that fail and name the path.
+
+**A task's changes are written down before they are made.** Otherwise a cache that a killed attempt had made would look like an edit. A node reads others' changes
+only when it meets a second version. `__pycache__` is left out altogether: Python looks at the source in any case, and users delete that folder at will.
+
+**Checksums.** Each node sums a file of up to 64 MiB when it first opens it, or 256 KiB if it only looks. Summing later, and only if the table lacked the stamp, would spare
+storage at scale, but left a window in which an edit that kept the date was taken for the version that had been read.
+
+## Shared files
+
+| Real path | Why not |
+| --- | --- |
+| The original | A shared script without the `x` bit no longer ran, a stray write reached the user's file, and an edit stopped the job. |
+| A copy in the host's `/tmp` | Built again before [the old page](bugs/new-stream-shared-file-has-no-real-path.md) was reread: node runs another account's `/tmp/node_modules`. |
+| A copy in the state folder, by its path | A wrong mount over the state folder hid it from commands, which a test of mounts caught. |
+| **That copy, by the host's open file** | Chosen. The tracer refuses writes to it, even by root. |
+
+## Without a tracer
+
+`pipefail` was the plan for `--unwatched`. It overlooks `a | b; c`, and silently turns `if yes | grep -q y` false. Traps on DEBUG, RETURN, ERR and EXIT look at `PIPESTATUS` instead. They never change
+what a command does, and caught 20 of the 39 failing commands of the tests. The rest are in `eval`, in the background, in `<(...)`, in subshells that hold nothing but a pipeline of subshells, or before `&&`.

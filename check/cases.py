@@ -53,7 +53,7 @@ class Trial:
             with open(log, "a") as stderr:
                 binary = (builds or {}).get(host, self.binary)
                 words = list(map(str, [*self.program(binary), *line, "--host-index", host]))
-                env = {**os.environ, "HOST": str(host), "CHECK_COMMAND": str(host)}
+                env = {**os.environ, "HOST": str(host), "LOGSTEP_CHECK_COMMAND": str(host)}
                 return subprocess.Popen(words, cwd=self.folder, env=env, stderr=stderr)
 
         def kill(host):

@@ -49,9 +49,12 @@ class Command:
         line = list(
             map(str, [*job.site.prefix(host), *job.workload.program(job.binary), *arguments])
         )
-        environment = {**os.environ, "LC_ALL": "C", "CHECK_COMMAND": str(self.number)}
+        environment = {**os.environ, "LC_ALL": "C", "LOGSTEP_CHECK_COMMAND": str(self.number)}
         environment.update(CHECK_JOB=str(job.folder), HOME=str(job.home), TMPDIR=str(job.home))
-        environment.update(job.storage_errors.environment(host, job.workload.libraries))
+        faults = job.storage_errors.environment(host, job.workload.libraries)
+        environment.update(faults)
+        if arguments[0] == "stream":
+            line += [f"--host-var={name}" for name in faults]
         self._record.add("command", command=self.number, host=host, line=line)
         tether, inherited = os.pipe()
         self._process = subprocess.Popen(

@@ -9,7 +9,7 @@ from pathlib import Path
 
 def note(log, step, task):
     with open(log, "a") as file:
-        file.write(f"{time.time()} start {1000 * step + task} {os.environ['CHECK_COMMAND']}\n")
+        file.write(f"{time.time()} start {1000 * step + task} {os.environ['LOGSTEP_CHECK_COMMAND']}\n")
 
 
 def edges(path, log):

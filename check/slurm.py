@@ -19,7 +19,7 @@ HOSTS = ["h1", "h2", "h3", "h4"]
 SRUN = ["srun", "--label", "--no-kill", "--kill-on-bad-exit=0", "--wait=0"]
 # srun merges its tasks' statuses, so each notes its own, and whether the output was there then.
 TASK = """trap : TERM INT USR1; "$@"; status=$?
-echo "$SLURMD_NODENAME $status $(test -d out && echo there)" >>"exits-$CHECK_COMMAND" """
+echo "$SLURMD_NODENAME $status $(test -d out && echo there)" >>"exits-$LOGSTEP_CHECK_COMMAND" """
 
 
 class Launch:
@@ -38,7 +38,7 @@ class Launch:
         line += [*workload.program(trial.binary), *workload.arguments, "--output", "out"]
         line += ["--memory", "64MiB", "--threads", 1, "--suspect-after", "2s"]
         line += ["--save-every", rng.choice(["200ms", "2s", "60s"])]
-        marks = {"CHECK_JOB": str(trial.folder), "CHECK_COMMAND": str(self.number)}
+        marks = {"CHECK_JOB": str(trial.folder), "LOGSTEP_CHECK_COMMAND": str(self.number)}
         with open(self.log, "a") as log:
             options = {"cwd": trial.folder, "env": os.environ | marks, "stdin": subprocess.DEVNULL}
             self.srun = subprocess.Popen(list(map(str, line)), stderr=log, **options)

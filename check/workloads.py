@@ -38,8 +38,8 @@ def write_lines(rng, path, size, keys, hot_share):
 
 
 def logged(mapper, delay, log):
-    # A variable that the text named would have to be the same in every launch.
-    note = 'echo "$(date +%s.%N) {} $LOGSTEP_TASK $(printenv CHECK_COMMAND)" >>' + str(log)
+    # Each host keeps its own variables of this family.
+    note = 'echo "$(date +%s.%N) {} $LOGSTEP_TASK $LOGSTEP_CHECK_COMMAND" >>' + str(log)
     return f"{note.format('start')}; sleep {delay}; {mapper} && {note.format('end')}"
 
 

@@ -1,7 +1,7 @@
 //! What a call into a job may know about where it runs.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -11,15 +11,14 @@ use std::{
 };
 
 use logstep_io::{
-    fs,
     sync::{Condvar, Mutex},
     time::Instant,
 };
 use logstep_timing::CANCELLATION;
 
 use crate::{
-    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, Setting,
-    TaskId, Trust, Use, UseTable,
+    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, TaskId, Trust,
+    Use, UseTable,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
 };
@@ -61,8 +60,6 @@ pub struct NodeContext {
     read_bytes: AtomicU64,
     command_bytes: AtomicU64,
     log: OnceLock<Box<Log>>,
-    /// The marks that [`Context::note_varying`] has made.
-    marks: Mutex<BTreeSet<String>>,
     handovers: Box<dyn Handovers>,
     building: Arc<Gate>,
     loading: Arc<Gate>,
@@ -270,19 +267,6 @@ impl Context {
         self.node.command_bytes.fetch_max(bytes, Ordering::Relaxed);
     }
 
-    /// Says that a [`Setting::while_still`] is not as it was planned. If storage loses that, a resume
-    /// is at worst refused, with the way out.
-    pub fn note_varying(&self, setting: &Setting) {
-        let is_new = |mark: &String| !self.node.marks.lock().contains(mark);
-        let Some(mark) = setting.binding.mark().filter(is_new) else { return };
-        // Under a wrong mount there is no state folder, and none is to be made.
-        let _ = fs::create_dir(self.scratch_dir());
-        let made = fs::create_dir(self.scratch_dir().join(&mark));
-        if made.err().is_none_or(|error| error.kind() == std::io::ErrorKind::AlreadyExists) {
-            self.node.marks.lock().insert(mark);
-        }
-    }
-
     /// Says that the call is at work. A reducer that reads no pair for long is otherwise taken for
     /// stalled, and is tried again elsewhere.
     pub fn note_progress(&self) {
@@ -409,7 +393,6 @@ impl NodeContext {
             read_bytes: AtomicU64::new(0),
             command_bytes: AtomicU64::new(0),
             log: OnceLock::new(),
-            marks: Mutex::default(),
             handovers,
             building: Arc::default(),
             loading: Arc::default(),

@@ -19,7 +19,6 @@ mod computing;
 mod context;
 mod damage;
 mod environment;
-mod excuse;
 mod full_disk;
 mod handover;
 mod input_file;
@@ -47,7 +46,6 @@ pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
 pub use damage::Damage;
 pub use environment::{Environment, is_host_variable};
-pub use excuse::Excuse;
 pub use full_disk::FullDisk;
 #[doc(hidden)]
 pub use handover::Handovers;
@@ -64,7 +62,7 @@ pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
-pub use plan::{Binding, Input, Plan, Proportions, Setting};
+pub use plan::{Input, Plan, Proportions, Setting};
 pub use receipt::{Progress, Receipt, Settled, Trust, Verdict};
 use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
@@ -93,12 +91,6 @@ pub trait Job: Send + Sync + 'static {
 
     /// Whether such a job leaves a path out of its uses and its listings, as one that may differ.
     fn is_hosts_own(&self, _path: &Path) -> bool {
-        false
-    }
-
-    /// Whether one of [`Plan::settings`] is the version of something that planning looks for, and
-    /// that a wrong environment can hide. `--overwrite` discards no work just because that is absent.
-    fn may_be_hidden(&self, _setting: &Setting) -> bool {
         false
     }
 

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Checksum, Excuse, FileStamp, Layout, Source, Width};
+use super::{Checksum, FileStamp, Layout, Source, Width};
 
 /// The shape of a job. It must depend on the input alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,41 +107,6 @@ pub struct Setting {
     pub is_build: bool,
     /// See [`Setting::maker`].
     pub is_maker: bool,
-    /// Which differences count as a change.
-    pub binding: Binding,
-}
-
-/// How sure a job is that its answer depends on a [`Setting`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Binding {
-    /// Any difference counts.
-    Strict,
-    /// It is the version of something that the job may or may not use. One that the earlier launch
-    /// lacked is no change, since no saved work can have used it.
-    UnlessNew,
-    /// Any difference counts, until the user says that it does not.
-    UnlessExcused(Excuse),
-    /// See [`Setting::while_still`].
-    WhileStill(Excuse),
-}
-
-impl Binding {
-    /// How the name of each [mark](Self::mark) starts.
-    pub const MARK_START: &str = "varies-";
-
-    /// The folder, in the scratch folder, whose presence says that the setting does not stand still.
-    pub fn mark(self) -> Option<String> {
-        let Self::WhileStill(Excuse(number)) = self else { return None };
-        Some(format!("{}{number:016x}", Self::MARK_START))
-    }
-
-    /// How the user can have a difference overlooked, if at all.
-    pub fn excuse(self) -> Option<Excuse> {
-        match self {
-            Self::Strict | Self::UnlessNew => None,
-            Self::UnlessExcused(excuse) | Self::WhileStill(excuse) => Some(excuse),
-        }
-    }
 }
 
 impl Plan {
@@ -197,14 +162,7 @@ impl Setting {
     /// A setting that all saved work depends on. The job refuses to resume with another value.
     pub fn new(name: &str, value: impl ToString) -> Self {
         let (name, value) = (name.to_owned(), value.to_string());
-        Self {
-            name,
-            value,
-            last_reduce_only: false,
-            is_build: false,
-            is_maker: false,
-            binding: Binding::Strict,
-        }
+        Self { name, value, last_reduce_only: false, is_build: false, is_maker: false }
     }
 
     /// An option that names files. How they are spelt makes no difference, and a long list is cut short.
@@ -234,15 +192,6 @@ impl Setting {
     /// unless by [`Job::check_maker`](super::Job::check_maker).
     pub fn maker(code: &str, digest: &str) -> Self {
         Self { is_maker: true, ..Self::build(code, digest) }
-    }
-
-    /// The version of something that may be a table, or may be a log. A table stands still while the
-    /// job runs, so a call that finds another version tells [`Context::note_varying`], and the setting
-    /// no longer counts. It counts only between launches of an unfinished job that both have it.
-    ///
-    /// [`Context::note_varying`]: super::Context::note_varying
-    pub fn while_still(name: &str, value: impl ToString) -> Self {
-        Self { binding: Binding::WhileStill(Excuse::of(name)), ..Self::new(name, value) }
     }
 
     /// Declares that only `reduce`, `header` and `finish` depend on the setting. An unfinished job

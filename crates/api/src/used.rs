@@ -35,6 +35,8 @@ pub struct Watching {
     pub named_variables: Vec<String>,
     /// Whether a finished job is refused once something that it has used has changed.
     pub checks_finished: bool,
+    /// Whether a resume only warns if a file that tasks have appended to is gone, or shorter.
+    pub may_lose_logs: bool,
 }
 
 /// One version of one path.

@@ -35,7 +35,7 @@ use crate::{
     listing::checks::{self, Size},
     names::Frozen,
     panics, report,
-    state::{commit_log::CommitLog, excuses::Excuses, ownership},
+    state::{commit_log::CommitLog, ownership},
 };
 
 /// For a job that gives no estimates of its own.
@@ -141,8 +141,7 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
             return Ok(saved);
         }
         (None, Some((launch, _))) => {
-            let excuses = Excuses::AfterLaunch(*launch);
-            launch::check_finished(spec, *launch, &commit_log, planned, excuses)?;
+            launch::check_finished(spec, *launch, &commit_log, planned)?;
             return commit_log.ledger(history.records);
         }
         (None, None) => RangeSet::default(),

@@ -109,7 +109,7 @@ pub fn prepare(
         )?;
     }
     let is_seconded = shared_folders::is_out_shared(spec, anchor, &out, witnesses > 1, peers)?;
-    let sight = planned.sight(spec, &out, None)?;
+    let sight = planned.sight(&out, None)?;
     frozen.warn();
     if let Some(discard) = &discard {
         let way_back = match superseded.last() == Some(&outset.records) {
@@ -119,23 +119,10 @@ pub fn prepare(
         report::warn(&[format!("--overwrite discards {}{way_back}", discard.account)]);
     }
 
-    let Planned {
-        plan,
-        dependencies,
-        mut shared,
-        distrusts_cursors,
-        keeps_work,
-        review,
-        receipts,
-        ..
-    } = planned;
+    let Planned { plan, dependencies, mut shared, distrusts_cursors, review, receipts, .. } =
+        planned;
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
-    }
-    if !keeps_work {
-        cleanup::remove_marks(&spec.state).with_context(|| {
-            format!("cannot clear the scratch folder in {}", spec.state.display())
-        })?;
     }
     let (tasks, seen) = match preview {
         Preview::All(size) => (size.tasks, size),

@@ -2,7 +2,6 @@
 
 pub mod cleanup;
 pub mod commit_log;
-pub mod excuses;
 pub mod files;
 #[cfg(test)]
 mod format;

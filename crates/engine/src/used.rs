@@ -44,7 +44,10 @@ use anyhow::{Context, Result, bail};
 use logstep_api::{Aspect, Job, Trust, Use, Version};
 use logstep_io::{fs, process};
 use logstep_protocol::stored;
-use logstep_store::storage::{patiently, refresh, until_seen};
+use logstep_store::{
+    anchor::Anchor,
+    storage::{patiently, refresh, until_seen},
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -150,7 +153,7 @@ impl Comparer {
 }
 
 /// Fails if any two nodes of a `launch` have used two versions of a path. All its work must be saved.
-pub(crate) fn check_agreement(spec: &JobSpec, launch: u64) -> Result<()> {
+pub(crate) fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<()> {
     if spec.job.watching().is_none() {
         return Ok(());
     }
@@ -162,6 +165,8 @@ pub(crate) fn check_agreement(spec: &JobSpec, launch: u64) -> Result<()> {
         keys.extend(entries.iter().map(|it| key_of(&it.used)));
         Ok(())
     })?;
+    // A copy of the state folder would lack the latest entries.
+    anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
     keys.sort_unstable();
     let repeated: HashSet<_> =
         keys.array_windows().filter(|[a, b]| a == b).map(|[a, _]| *a).collect();
@@ -247,8 +252,12 @@ fn is_closer_look(used: &Use, earlier: &Use) -> bool {
 /// Gives `take` all entries in a launch's folder, some at a time, and those that all nodes know first.
 fn each_entry(folder: &Path, take: impl FnMut(Vec<Entry>) -> Result<()>) -> Result<()> {
     refresh(folder);
-    let mut paths = files::list(folder, |name| name.ends_with(USES))
-        .with_context(|| format!("cannot read {}", folder.display()))?;
+    let unreadable = || format!("cannot read {}", folder.display());
+    let mut paths = files::list(folder, |name| name.ends_with(USES) || name == HEAD)
+        .with_context(unreadable)?;
+    // Under a wrong mount the table would seem empty.
+    let head = paths.extract_if(.., |path| path.ends_with(HEAD)).next();
+    head.ok_or(io::Error::from(io::ErrorKind::NotFound)).with_context(unreadable)?;
     paths.sort_by_key(|path| ![false, true].map(|it| first_path(folder, it)).contains(path));
     journal::read_all(&paths, take)
 }

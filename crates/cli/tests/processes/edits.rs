@@ -169,11 +169,6 @@ fn an_edit_is_noticed_though_the_record_of_a_task_that_was_done_again_is_damaged
     job.run("").assert_refused(&["in/a may have been edited"]);
 }
 
-/// Does what a refusal has offered as the way out.
-pub fn take_the_way_out(job: &Job) {
-    job.sh("ways=$(grep -oh 'mkdir -p [^`]*' host-*.log); cd out.state; eval \"$ways\"");
-}
-
 #[test]
 fn an_edit_is_refused_though_the_mapper_has_stopped_reading_early() {
     let files = "seq 1000000 2999999 >in/a; echo 1 >in/b; cp -p in/a kept";

@@ -364,26 +364,9 @@ fn a_sealed_output_is_not_published_if_a_file_of_its_command_has_changed_meanwhi
 }
 
 #[test]
-fn an_excuse_for_a_finished_job_holds_until_the_next_output_is_published() {
-    let job = job("old");
-    job.finish([job.start(ONE)]);
-    job.sh("mkdir -p out.state/scratch/allow-0000000000000000 out.state/scratch/other");
-    job.finish([job.start(ONE)]);
-    assert_eq!(job.sh("ls out.state/scratch"), "allow-0000000000000000\n");
-    job.write("hold-old", "");
-    job.sh("rm ran");
-    let again = job.start(AGAIN);
-    wait_until("it maps", || job.path("ran").exists());
-    assert!(job.path("out.state/scratch/allow-0000000000000000").exists());
-    job.sh("rm hold-old");
-    job.finish([again]);
-    assert!(!job.path("out.state/scratch").exists());
-}
-
-#[test]
 fn the_word_on_which_a_sealed_job_is_published_serves_a_host_that_comes_after_that() {
     let mut job = job("old").comparing();
-    job.set("--map", ". ./start; sed 's/$/ old/'");
+    job.set("--map", "echo 0 >>ran; . ./start; sed 's/$/ old/'");
     job.write("start", "");
     kill_before_the_rename(&job, ONE);
     job.write("start", "K=1\n");
@@ -393,19 +376,6 @@ fn the_word_on_which_a_sealed_job_is_published_serves_a_host_that_comes_after_th
     }
     job.write("start", "K=2\n");
     job.run(ONE).assert_refused(&["start was"]);
-}
-
-#[test]
-fn an_excuse_is_spent_before_there_is_an_output() {
-    let job = job("old");
-    job.write("hold-old", "");
-    let host = job.start_faulty(Calls::first("open64", "*.leaving"), Fault::Hold, ONE);
-    wait_until("it maps", || job.path("ran").exists());
-    job.sh("mkdir -p out.state/scratch/allow-0000000000000000; touch hold; rm hold-old");
-    wait_until("it is about to publish", || job.matching_calls() > 0);
-    assert!(!job.path("out.state/scratch/allow-0000000000000000").exists());
-    job.sh("rm hold");
-    job.finish([host]);
 }
 
 #[test]

@@ -76,7 +76,8 @@ fn take_over(waking: Waking) {
 fn job() -> Job {
     let input = data::skewed(MIB);
     let task_size = input.len().div_ceil(TASKS).to_string();
-    Job::grouping(&input).args(["--task-size", &task_size, "--map", MAP, "--reduce", REDUCE])
+    let job = Job::grouping(&input).args(["--host-var", "STRAY"]);
+    job.args(["--task-size", &task_size, "--map", MAP, "--reduce", REDUCE])
 }
 
 fn attempts(job: &Job) -> usize {

@@ -13,7 +13,7 @@ pub fn four_tasks(map: &str, set_up: &str) -> Job {
     let map = format!("echo $LOGSTEP_TASK >>ran; [ ! -e fail-$LOGSTEP_TASK ] && {{ {map}\n}}");
     let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "1"]);
     job.sh(&format!("seq 4 | tee in >expected; {set_up}"));
-    job.args(["--map", &map, "--host-path", "go", "--host-path", "ran"]).comparing()
+    job.args(["--map", &map, "--host-path", "go"]).comparing()
 }
 
 /// Such a job that has saved three of its tasks, when started under `wrapper`.
@@ -243,6 +243,7 @@ fn a_file_that_a_saved_task_has_written_must_still_be_there() {
     job.run("").assert_refused(&["result-1 was written by a task", "result-2 was written"]);
     job.sh("mv kept result-1; echo 3 >result-2");
     assert_resumes(&job, &[], "");
+    assert!(job.sh("cat host-2.log").contains("warning: ran was written by a task"));
     job.sh("rm result-*");
     job.finish([job.start("")]);
 }

@@ -27,7 +27,6 @@ use crate::{
     report, shared,
     state::{
         commit_log::CommitLog,
-        excuses::Excuses,
         files::{self},
         plans::{self},
         refusal::{refusal, refuse},
@@ -43,10 +42,9 @@ pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     {
         return Ok(());
     }
-    let (commit_log, excuses) =
-        (CommitLog::open(&spec.state, "checker"), Excuses::OfLaunch(launch.id));
-    let check = || check_is_unchanged(spec, launch, &commit_log, excuses);
-    share_check(spec, launch, check_of_inputs(spec), excuses, check)
+    let commit_log = CommitLog::open(&spec.state, "checker");
+    let check = || check_is_unchanged(spec, launch, &commit_log);
+    share_check(spec, launch, check_of_inputs(spec), check)
 }
 
 fn check_of_inputs(spec: &JobSpec) -> Errand {
@@ -68,7 +66,6 @@ fn share_check(
     spec: &JobSpec,
     launch: &Launch,
     errand: Errand,
-    excuses: Excuses,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
@@ -78,7 +75,7 @@ fn share_check(
             pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
                 Look::Full => outlast_trouble(|| {
                     let commit_log = CommitLog::open(&spec.state, "checker");
-                    check_is_unchanged(&spec, &launch, &commit_log, excuses)
+                    check_is_unchanged(&spec, &launch, &commit_log)
                 }),
                 Look::Visible => check_has_nothing_new(&spec, &launch, tick),
                 Look::Names => check_has_no_new_name(&spec, &launch),
@@ -221,7 +218,7 @@ pub fn finish(
     let mut fate = None;
     let check_and_publish = || {
         if !has_taken_part {
-            check_is_unchanged(spec, launch, &commit_log, Excuses::AfterLaunch(launch.id))?;
+            check_is_unchanged(spec, launch, &commit_log)?;
             check_can_pass_alone(spec, launch)?;
         }
         output::check_is_whole(anchor, sealed)?;
@@ -238,7 +235,7 @@ pub fn finish(
     check_is_same_job(spec, launch)?;
     // Hosts take turns even if they only publish, since the last check may read the whole output.
     let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
-    share_check(spec, launch, errand, Excuses::AfterLaunch(launch.id), check_and_publish)?;
+    share_check(spec, launch, errand, check_and_publish)?;
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.
     let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {
@@ -249,12 +246,7 @@ pub fn finish(
 }
 
 /// As [`check_finished`], with a new plan, unless the job goes by its output.
-fn check_is_unchanged(
-    spec: &JobSpec,
-    launch: &Launch,
-    commit_log: &CommitLog,
-    excuses: Excuses,
-) -> Result<()> {
+fn check_is_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
     if may_take_in_an_output(spec, launch) && check_by_output(spec, launch.id, commit_log)? {
         return Ok(());
     }
@@ -263,7 +255,7 @@ fn check_is_unchanged(
             refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
             check_files(spec, commit_log, &planned)
         }
-        Ok(planned) => check_finished(spec, launch.id, commit_log, &planned, excuses),
+        Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
         Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
     }
 }
@@ -298,9 +290,8 @@ pub(crate) fn check_finished(
     launch: u64,
     commit_log: &CommitLog,
     planned: &Planned,
-    excuses: Excuses,
 ) -> Result<()> {
-    resume::check_finished(&spec.state, launch, &planned.dependencies, excuses)?;
+    resume::check_finished(&spec.state, launch, &planned.dependencies)?;
     refuse(&spec.state, used::changes_since_finished(spec, launch)?)?;
     check_files(spec, commit_log, planned)
 }

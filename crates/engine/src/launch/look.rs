@@ -185,7 +185,7 @@ fn plan_again(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<Outcome> {
     {
         return Ok(Outcome::Elsewhere(witness.parent().unwrap_or(&witness).to_owned()));
     }
-    plan(spec)?.sight(spec, &out, None).map(Outcome::Plan)
+    plan(spec)?.sight(&out, None).map(Outcome::Plan)
 }
 
 /// Whether a file that another host has just made shows here.

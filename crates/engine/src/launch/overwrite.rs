@@ -7,7 +7,6 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use logstep_api::Setting;
 use logstep_protocol::{
     message::record::{EpochRecord, FolderMark, OldOutput, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
@@ -28,7 +27,6 @@ use crate::{
     receipts::Work,
     state::{
         commit_log::CommitLog,
-        excuses::Excuses,
         refusal::{differences_in, listed},
         relocation,
     },
@@ -119,9 +117,7 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
     let checked =
         check_by_output(spec, *launch, commit_log).and_then(|is_judged| match is_judged {
             true => Ok(()),
-            false => {
-                check_finished(spec, *launch, commit_log, planned, Excuses::AfterLaunch(*launch))
-            }
+            false => check_finished(spec, *launch, commit_log, planned),
         });
     let mut reasons = differences_in(checked)?;
     if reasons.is_empty() {
@@ -158,7 +154,6 @@ fn assess_unfinished(
         (RangeSet::default(), differences_in(without(&RangeSet::default()))?);
     if !reasons.is_empty() {
         check_build(spec, &old.settings, |it| !it.last_reduce_only && !it.is_maker)?;
-        check_nothing_is_hidden(spec, &old.settings, &new.settings)?;
         // Guess from the least to the most. It is the check of a resume that decides.
         let changed = resume::tasks_of_changed_inputs(&old, new);
         let group = changed.first().map_or(0, |first| old.shape.group_of(first));
@@ -192,25 +187,6 @@ fn assess_unfinished(
         listed(reasons.clone()).join("; ")
     );
     Ok((!reasons.is_empty()).then_some(Discard { tasks, account }))
-}
-
-/// Refuses if the settings differ only in that something is no longer found, as after a forgotten
-/// `module load`. The job could not run without it, and would have changed again once it was back.
-fn check_nothing_is_hidden(spec: &JobSpec, old: &[Setting], new: &[Setting]) -> Result<()> {
-    let lacking = |all: &[Setting], others: &[Setting]| -> Vec<Setting> {
-        let sure = all.iter().filter(|it| !it.last_reduce_only && it.binding.mark().is_none());
-        sure.filter(|it| !others.contains(it)).cloned().collect()
-    };
-    let gone = lacking(old, new);
-    let is_hidden =
-        lacking(new, old).is_empty() && gone.iter().all(|it| spec.job.may_be_hidden(it));
-    ensure!(
-        gone.is_empty() || !is_hidden,
-        "the command is the same, but this host cannot find {}. Check its environment and its \
-         mounts. To do without, and give up the saved work, choose another --output and --state",
-        listed(gone.into_iter().map(|it| it.name).collect()).join(", ")
-    );
-    Ok(())
 }
 
 /// Refuses an output folder that is neither free, nor the job's old one with leave to replace it.

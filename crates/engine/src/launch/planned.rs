@@ -44,8 +44,6 @@ pub(crate) struct Planned {
     pub(super) receipts: Reviewed,
     /// A sequence may find cursors that were made from other bytes, and would pass those on.
     pub(super) distrusts_cursors: bool,
-    /// It goes on from some saved work.
-    pub(super) keeps_work: bool,
     /// It gives up parts of the output that are saved.
     pub(super) drops_parts: bool,
     /// For a job that is watching.
@@ -54,15 +52,8 @@ pub(crate) struct Planned {
 
 impl Planned {
     /// What hosts compare: all that the answer depends on, where it goes, and what is given up for it.
-    pub(super) fn sight(
-        &self,
-        spec: &JobSpec,
-        out: &Path,
-        discard: Option<&Discard>,
-    ) -> Result<Sight> {
+    pub(super) fn sight(&self, out: &Path, discard: Option<&Discard>) -> Result<Sight> {
         let Dependencies { shape, settings, inputs, .. } = &self.dependencies;
-        // What comes of a host's environment, and not of storage, is for the job to check.
-        let settings = Vec::from_iter(settings.iter().filter(|it| !spec.job.may_be_hidden(it)));
         let all = (shape, settings, inputs, &self.plan.sources, out, discard.map(|it| &it.tasks));
         let summary = format!(
             "{} inputs of {} bytes, for an output by way of {}{}",
@@ -102,8 +93,7 @@ impl Planned {
         ledger.redo(&edits.mended);
         self.dependencies.repaired.add(&edits.mended);
         (self.receipts, self.drops_parts) = (edits.reviewed, ledger.parts().len() < parts);
-        self.keeps_work = ledger.has_work();
-        if self.keeps_work && self.dependencies.shape.has_named_groups() {
+        if ledger.has_work() && self.dependencies.shape.has_named_groups() {
             let old = plans::read_dependencies(state, ledger.launch())?;
             self.dependencies.earlier_makers =
                 makers::check(&*spec.job, &ledger, old, &self.dependencies)?;
@@ -199,7 +189,6 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         shared,
         receipts: Reviewed::default(),
         distrusts_cursors: false,
-        keeps_work: false,
         drops_parts: false,
         review: None,
     })

@@ -8,16 +8,13 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
-use logstep_api::{Binding, Excuse, Input, Setting, Stage};
-use logstep_io::fs;
+use anyhow::Result;
+use logstep_api::{Input, Setting, Stage};
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
 use super::makers;
 use crate::state::{
-    excuses::{Excuses, way_out},
-    files::SCRATCH,
     plans::Dependencies,
     refusal::{refusal, refuse},
     relocation,
@@ -46,41 +43,7 @@ pub fn check_against(
     old: &Dependencies,
     new: &Dependencies,
 ) -> Result<Ledger> {
-    let overlooked = overlooked(state, Excuses::Unspent, &old.settings, &new.settings)?;
-    compare(ledger, old, new, &overlooked).map_err(|differences| refusal(state, differences))
-}
-
-/// The settings that have changed, and that the user has excused, or that changed also while the job ran.
-fn overlooked(
-    state: &Path,
-    excuses: Excuses,
-    old: &[Setting],
-    new: &[Setting],
-) -> Result<Vec<Binding>> {
-    let (mut overlooked, scratch) = (Vec::new(), state.join(SCRATCH));
-    let is_marked = |mark| {
-        let path = scratch.join(mark);
-        fs::try_exists(&path).with_context(|| format!("cannot read {}", path.display()))
-    };
-    for setting in old.iter().chain(new) {
-        if let Some(excuse) = setting.binding.excuse()
-            && !(old.contains(setting) && new.contains(setting))
-            && (excuses.cover(state, excuse, &change_in(excuse, old, new))?
-                || setting.binding.mark().map_or(Ok(false), is_marked)?)
-        {
-            overlooked.push(setting.binding);
-        }
-    }
-    Ok(overlooked)
-}
-
-/// The old and the new values of the settings that are the `subject` of an excuse.
-fn change_in(subject: Excuse, old: &[Setting], new: &[Setting]) -> String {
-    let values = [old, new].map(|all| {
-        let own = all.iter().filter(|it| it.binding.excuse() == Some(subject));
-        BTreeSet::from_iter(own.map(|it| &it.value))
-    });
-    format!("{values:?}")
+    compare(ledger, old, new).map_err(|differences| refusal(state, differences))
 }
 
 /// The tasks of every input that is not in both plans alike.
@@ -96,17 +59,9 @@ pub fn tasks_of_changed_inputs(old: &Dependencies, new: &Dependencies) -> RangeS
 }
 
 /// Refuses any change to a job that `launch` has finished.
-pub fn check_finished(
-    state: &Path,
-    launch: u64,
-    new: &Dependencies,
-    excuses: Excuses,
-) -> Result<()> {
+pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
     let old = relocation::dependencies_of(launch, state, new)?;
-    let overlooked = overlooked(state, excuses, &old.settings, &new.settings)?;
-    // What varied as it ran is no longer known.
-    let is_sure = |it: &Setting| it.binding.mark().is_none() && !overlooked.contains(&it.binding);
-    let mut differences = changed_settings(&old.settings, &new.settings, is_sure);
+    let mut differences = changed_settings(&old.settings, &new.settings, |_| true);
     differences.extend(changed_inputs(&old.inputs, &new.inputs, &(0..u64::MAX).into()));
     if differences.is_empty() && old.shape != new.shape {
         differences.push(RENUMBERED.to_owned());
@@ -156,15 +111,6 @@ pub fn changed_settings_or_makers(
     new: &[Setting],
     relevant: impl Fn(&Setting) -> bool,
 ) -> Vec<String> {
-    let [in_old, in_new] = [old, new].map(|all| BTreeSet::from_iter(all.iter().map(|it| &it.name)));
-    let relevant = |it: &Setting| {
-        relevant(it)
-            && match it.binding {
-                Binding::Strict | Binding::UnlessExcused(_) => true,
-                Binding::UnlessNew => in_old.contains(&it.name),
-                Binding::WhileStill(_) => in_old.contains(&it.name) && in_new.contains(&it.name),
-            }
-    };
     let [was, is] = [old, new].map(|settings| {
         let mut named = BTreeMap::<&str, Vec<&str>>::new();
         for setting in settings.iter().filter(|setting| relevant(setting)) {
@@ -181,16 +127,7 @@ pub fn changed_settings_or_makers(
         .into_iter()
         .filter(|name| was.get(name) != is.get(name))
         .map(|name| {
-            let excuse =
-                old.iter().chain(new).find(|it| it.name == name).and_then(|it| it.binding.excuse());
-            let way_out = excuse.map(|it| way_out(it, &change_in(it, old, new)));
-            let way_out =
-                way_out.map(|it| format!(" (if it may differ, {it})")).unwrap_or_default();
-            format!(
-                "{name}{way_out} was {}, and is now {}",
-                show(was.get(name)),
-                show(is.get(name))
-            )
+            format!("{name} was {}, and is now {}", show(was.get(name)), show(is.get(name)))
         })
         .collect()
 }
@@ -201,13 +138,10 @@ fn compare(
     mut ledger: Ledger,
     old: &Dependencies,
     new: &Dependencies,
-    overlooked: &[Binding],
 ) -> Result<Ledger, Vec<String>> {
     let changed = |last_reduce_only| {
         changed_settings_or_makers(&old.settings, &new.settings, |it| {
-            it.last_reduce_only == last_reduce_only
-                && (last_reduce_only || !it.is_maker)
-                && !overlooked.contains(&it.binding)
+            it.last_reduce_only == last_reduce_only && (last_reduce_only || !it.is_maker)
         })
     };
     ledger.upgrade_to(&old.shape);

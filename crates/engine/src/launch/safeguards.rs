@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Input, Item, Job, Plan, Setting, Source, parallel};
+use logstep_api::{Input, Item, Job, Plan, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{Launch, OldOutput, Record, SharedFile};
 use logstep_store::storage::{patiently, refresh};
@@ -169,11 +169,9 @@ pub fn await_stillness(
     Ok(())
 }
 
-/// Whether its options, scripts or shared files differ from those of a `launch`. Files that have come into
-/// an input folder do not count. A resume has already judged the settings that the user can excuse.
+/// Whether its settings or shared files differ from those of a `launch`. Files that have come into
+/// an input folder do not count.
 fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Result<bool> {
-    let is_firm = |it: &Setting| it.binding.excuse().is_none();
-    let counts = |it: &Setting| spec.options.overwrite || is_firm(it);
     let was_shared = |new: &SharedFile| {
         let mut namesakes = launch.shared.iter().filter(|old| old.name == new.name);
         namesakes.any(|old| {
@@ -181,13 +179,13 @@ fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Res
         })
     };
     // A plan that cannot be read may have had any.
-    let has_other_scripts = || {
+    let has_other_planned_settings = || {
         plans::read_dependencies(&spec.state, launch.id).ok().is_none_or(|old| {
-            !changed_settings(&old.settings, &planned.dependencies.settings, is_firm).is_empty()
+            !changed_settings(&old.settings, &planned.dependencies.settings, |_| true).is_empty()
         })
     };
-    Ok(!changed_settings(&launch.settings, &settings(spec), counts).is_empty()
+    Ok(!changed_settings(&launch.settings, &settings(spec), |_| true).is_empty()
         || launch.input_options != spec.job.input_options()
         || !planned.shared.iter().all(was_shared)
-        || (planned.dependencies.digest()? != launch.basis && has_other_scripts()))
+        || (planned.dependencies.digest()? != launch.basis && has_other_planned_settings()))
 }

@@ -106,7 +106,7 @@ pub(super) fn survey(
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
         sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
     };
-    let sight = planned.sight(spec, &out, discard.as_ref())?;
+    let sight = planned.sight(&out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
     let mut superseded = history.superseded.clone();
     superseded.extend((sealed.is_none() && !discards.is_empty()).then_some(records));

@@ -37,7 +37,6 @@ use crate::{
     state::{
         cleanup,
         commit_log::CommitLog,
-        excuses,
         files::{self, Folders},
         pinned::Pinned,
     },
@@ -161,7 +160,6 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     })?;
     inspection::inspect(&list, &folder, checked.as_slice(), &Bookmarks::new(state), quiet_since)?;
     tracing::info!("the last check is passed");
-    spend_excuses(commit_log, sealed)?;
     replacement::take_over_access(output, staging)?;
     replacement::make_room(folder.anchor(), sealed)?;
     whereabouts::announce_rename(sealed)?;
@@ -171,18 +169,6 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     // Only one process's rename succeeds, so the user is told once.
     report::warn(&sealed.warnings);
     Ok(())
-}
-
-fn spend_excuses(commit_log: &CommitLog, sealed @ Sealed { staging, .. }: &Sealed) -> Result<()> {
-    let given = excuses::given(commit_log.anchor().home())?;
-    if given.is_empty() {
-        return Ok(());
-    }
-    // If another process has published the folder meanwhile, they may have been given since.
-    patiently(|| fs::read_dir(staging)).with_context(|| unreadable(staging))?;
-    let launch = files::launch_of_staging(staging).context("the seal names no launch")?;
-    let pinned = pin(commit_log, sealed).context("cannot open the state folder")?;
-    excuses::spend(&given, launch, &pinned)
 }
 
 /// Gives the error back, with any failure to withdraw the folder.

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use logstep_api::{Binding, Excuse, parallel};
+use logstep_api::parallel;
 use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -17,16 +17,13 @@ use logstep_protocol::{
     message::record::Sealed,
     saved::{ledger::Ledger, manifest::Manifest},
 };
-use logstep_store::{
-    run::{Folder, MARKER},
-    storage::patiently,
-};
+use logstep_store::run::{Folder, MARKER};
 
 use super::{
     commit_log::CommitLog,
     files::{
         CURSORS, Folders, JOINED, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of,
-        is_host, leftovers, list_unless_link,
+        is_host, leftovers,
     },
     manifests::loose_files,
     ownership::DRAFT,
@@ -229,9 +226,9 @@ fn is_made_by(name: &str, last: Epoch) -> bool {
     epoch_of(name).is_some_and(|epoch| epoch <= last)
 }
 
-/// Deletes the scratch folder, once the output is in place. Any excuse in it has been given since, and stays.
+/// Deletes the scratch folder, once the output is in place.
 pub fn remove_scratch(pinned: &Pinned) {
-    let entries = leftovers(&pinned.scratch, |name| !name.starts_with(Excuse::FOLDER_START));
+    let entries = leftovers(&pinned.scratch, |_| true);
     entries.iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
     delete_all(&entries);
     let _ = pinned.remove_root(&pinned.scratch);
@@ -240,19 +237,6 @@ pub fn remove_scratch(pinned: &Pinned) {
 /// Deletes all cursors. One that is left may make its task fail, but gives no wrong answer.
 pub fn remove_cursors(state: &Path) {
     delete_all(&leftovers(&state.join(SCRATCH), |name| name == CURSORS));
-}
-
-/// Forgets which settings have varied under work that is gone. Those that do so again are marked again.
-///
-/// A mark that stayed would hide an edit from a resume, so this one failure is an error.
-pub fn remove_marks(state: &Path) -> io::Result<()> {
-    let marks =
-        list_unless_link(&state.join(SCRATCH), |name| name.starts_with(Binding::MARK_START))?;
-    let remove = |mark: &PathBuf| match patiently(|| fs::remove_dir(mark)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    };
-    marks.iter().try_for_each(remove)
 }
 
 /// Gives nothing if they are too many, or if a manifest cannot be read.

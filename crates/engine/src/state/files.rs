@@ -284,17 +284,6 @@ pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<V
     }
 }
 
-/// As [`list`], but it is nothing too if the name is a symbolic link's.
-pub(crate) fn list_unless_link(
-    folder: &Path,
-    wanted: impl Fn(&str) -> bool,
-) -> io::Result<Vec<PathBuf>> {
-    match describe(folder)? {
-        Some(found) if found.is_dir() => list(folder, wanted),
-        _ => Ok(Vec::new()),
-    }
-}
-
 /// As [`list`], for a clean-up, where a miss costs only space. It gives nothing if the folder cannot
 /// be read, or is a symbolic link.
 pub(crate) fn leftovers(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
@@ -337,11 +326,6 @@ pub fn probe_path(state: &Path, epoch: Epoch, host: HostId, serial: u64) -> Path
 /// of an earlier job with the same state folder from renaming it.
 pub fn staging_name(epoch: Epoch, write_id: WriteId, launch: u64) -> String {
     format!("{epoch}-{write_id}-{launch:016x}.staging")
-}
-
-/// The launch in such a name.
-pub(crate) fn launch_of_staging(staging: &Path) -> Option<u64> {
-    u64::from_str_radix(staging.file_stem()?.to_str()?.rsplit_once('-')?.1, 16).ok()
 }
 
 /// The second name of a file that has been joined in `staging`. The key stands for its parts.

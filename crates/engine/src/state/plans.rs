@@ -154,11 +154,9 @@ fn open_patiently(link: &Path) -> io::Result<File> {
 }
 
 impl Dependencies {
-    /// Equal only for plans that a finished job does not tell apart. It leaves out
-    /// the settings that may vary as the job runs, such as a file that a command names and makes.
+    /// Equal only for plans that a finished job does not tell apart.
     pub fn digest(&self) -> Result<u64> {
-        let sure = Vec::from_iter(self.settings.iter().filter(|it| it.binding.mark().is_none()));
-        Ok(xxh3_64(&postcard::to_stdvec(&(&self.shape, sure, &self.inputs))?))
+        Ok(xxh3_64(&postcard::to_stdvec(&(&self.shape, &self.settings, &self.inputs))?))
     }
 
     /// The size of the inputs, apart from the shared files among them.

@@ -90,6 +90,11 @@ impl Changes {
         self.greatest_weight(path).is_some_and(|weight| weight >= UNSETTLED)
     }
 
+    /// Whether the job has only appended to a file.
+    pub fn is_log(&self, path: &Path) -> bool {
+        self.greatest_weight(path) == Some(0)
+    }
+
     fn greatest_weight(&self, path: &Path) -> Option<u8> {
         if self.weights.lock().is_empty() {
             return None;

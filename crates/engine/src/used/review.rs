@@ -171,6 +171,13 @@ impl Review {
     ) -> Result<()> {
         let comparer = Comparer::new(spec, spec.options.trust(), Some(head.work))?;
         let (old_working, mut seen) = (Path::new(&head.working), HashSet::new());
+        let (may_lose_logs, mut lost_logs) =
+            (spec.job.watching().is_some_and(|it| it.may_lose_logs), Vec::new());
+        let is_lost_log = |used: &Use| {
+            may_lose_logs
+                && used.version.aspect() == Aspect::Made
+                && comparer.changes.is_log(&used.path)
+        };
         let compare = |mut entries: Vec<Entry>| {
             entries.retain(|it| {
                 let is_needed = if it.is_of_reducer { self.reducers.is_some() } else { true };
@@ -194,6 +201,7 @@ impl Review {
                         self.warnings.retain(|it| !it.ends_with(LISTED));
                         self.warnings.push(format!("{how}. {LISTED}"));
                     }
+                    Finding::Differs(how) if is_lost_log(&used) => lost_logs.push(how),
                     Finding::Differs(_) if is_of_reducer && !is_finished => self.reducers = None,
                     Finding::Differs(_) if self.differences.len() >= MOST_DIFFERENCES => {}
                     Finding::Differs(how) => self.differences.push(format!(
@@ -209,6 +217,10 @@ impl Review {
             Err(error) if error.is::<Damaged>() => self.differences.push(error.to_string()),
             compared => compared?,
         }
+        let lost_logs = listed(Vec::from_iter(BTreeSet::from_iter(lost_logs)));
+        self.warnings.extend((!lost_logs.is_empty()).then(|| {
+            format!("{}. Saved tasks will not append their lines again", lost_logs.join("; "))
+        }));
         self.differences.sort();
         self.differences.dedup();
         Ok(())

@@ -7,18 +7,21 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use logstep_api::{Aspect, Change, Environment, Use, UseTable, Version};
 use logstep_io::{fs, sync::Mutex};
 use logstep_protocol::stored;
-use logstep_store::{anchor::Anchor, storage::until_seen};
+use logstep_store::{
+    anchor::{Anchor, WrongMount},
+    storage::until_seen,
+};
 
 use super::{
     Comparer, ENVIRONMENT, Entry, MOST_COMMON_ENTRIES, USES, changes, first_path, is_closer_look,
     journal::{self, Journal},
     launch_folder, read_head, work_folder,
 };
-use crate::JobSpec;
+use crate::{JobSpec, errors::is_not_found};
 
 type Key = (PathBuf, Aspect);
 
@@ -56,6 +59,10 @@ impl Table {
 
     /// Makes all that has been noted durable. No work may be saved before that.
     pub fn sync(&self) -> Result<()> {
+        self.try_sync().map_err(|error| self.blame_mount(error))
+    }
+
+    fn try_sync(&self) -> Result<()> {
         let Some(opened) = self.opened.lock().clone() else { return Ok(()) };
         if let Some(journal) = &mut *opened.changes.lock() {
             journal.append(&[(); 0], true)?;
@@ -64,6 +71,15 @@ impl Table {
         journal.as_mut().map_or(Ok(()), |journal| journal.append(unsynced, true))?;
         unsynced.clear();
         Ok(())
+    }
+
+    /// If a failure comes of a wrong mount, says so instead, and has the host told.
+    fn blame_mount(&self, error: Error) -> Error {
+        let look = |(anchor, launch): &(Anchor, u64)| {
+            anchor.find(&launch_folder(anchor.home(), *launch)).err()
+        };
+        let wrong = self.launch.as_ref().filter(|_| is_not_found(&error)).and_then(look);
+        wrong.filter(|it| WrongMount::of(it).is_some()).map_or(error, Error::from)
     }
 
     fn open(&self) -> Result<Arc<Opened>> {
@@ -115,10 +131,8 @@ impl Table {
         };
         Ok(frames.iter().map(|it| stored::decode(it)).collect::<Result<Vec<Vec<_>>>>()?.concat())
     }
-}
 
-impl UseTable for Table {
-    fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
+    fn add(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
         let opened = self.open()?;
         let mut entries = opened.entries.lock();
         let mut new = opened.select_new(&entries.known, uses, is_of_reducer)?;
@@ -140,15 +154,26 @@ impl UseTable for Table {
         }
         drop(entries);
         // Mappers sync once for a batch of tasks.
-        if is_of_reducer { self.sync() } else { Ok(()) }
+        if is_of_reducer { self.try_sync() } else { Ok(()) }
+    }
+}
+
+impl UseTable for Table {
+    fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
+        self.add(uses, is_of_reducer).map_err(|error| self.blame_mount(error))
     }
 
     fn note_change(&self, path: &Path, change: Change) -> Result<()> {
-        if change == Change::Update { Ok(()) } else { self.open()?.add_change(path, change) }
+        if change == Change::Update {
+            return Ok(());
+        }
+        self.open()
+            .and_then(|it| it.add_change(path, change))
+            .map_err(|error| self.blame_mount(error))
     }
 
     fn environment(&self) -> Result<Option<Arc<Environment>>> {
-        Ok(self.open()?.environment.clone())
+        self.open().map(|it| it.environment.clone()).map_err(|error| self.blame_mount(error))
     }
 }
 

@@ -166,6 +166,7 @@ impl Job for Stream {
             host_variables: watch.host_var.clone(),
             named_variables: named.into_iter().filter(|it| !watch.host_var.contains(it)).collect(),
             checks_finished: true,
+            may_lose_logs: true,
         })
     }
 

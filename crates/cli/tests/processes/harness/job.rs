@@ -189,8 +189,16 @@ impl Job {
         // So that an interrupted test leaves nothing running.
         command.args(["--pdeathsig", "KILL"]).args(wrapper).args(&self.command);
         command.arg("--output").arg(&self.output).args(options.split_whitespace());
-        if !self.compares && self.command.get(1).is_some_and(|it| it == "stream") {
-            command.arg("--host-path").arg(self.dir.path());
+        if self.command.get(1).is_some_and(|it| it == "stream") {
+            if !self.compares {
+                command.arg("--host-path").arg(self.dir.path());
+            }
+            // What injects a fault is no change of the job, for which `--overwrite` would do its work again.
+            let names = wrapper.iter().filter_map(|it| Some(it.split_once('=')?.0));
+            let is_of_fault = |name: &&str| {
+                ["LD_PRELOAD", "FAULT", "TRIP_"].iter().any(|it| name.starts_with(it))
+            };
+            command.args(names.filter(is_of_fault).map(|name| format!("--host-var={name}")));
         }
         let number = self.hosts_started.fetch_add(1, Ordering::Relaxed);
         Host::spawn(&mut command, self.path(&format!("host-{number}.log")))

@@ -36,9 +36,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
 fn refusal(entries: &[Entry], inputs: &[(&str, &str, u64)]) -> Option<String> {
     let old = dependencies(&[("a", "1", 10), ("b", "1", 10)]);
     let ledger = ledger(old.shape.clone(), entries.iter().cloned());
-    compare(ledger, &old, &dependencies(inputs), &[])
-        .err()
-        .map(|differences| differences.join("\n"))
+    compare(ledger, &old, &dependencies(inputs)).err().map(|differences| differences.join("\n"))
 }
 
 #[test]
@@ -84,10 +82,10 @@ fn a_new_reducer_drops_the_parts_and_a_new_mapper_is_refused() {
     };
     let waves = [reduced(Stage(0), 0..2, None, 1), reduced(Stage(1), 0..1, Some("k"), 2)];
     let (old, saved) = (with("m", "r"), ledger(with("m", "r").shape, waves));
-    assert_eq!(compare(saved.clone(), &old, &old, &[]), Ok(saved.clone()));
-    let kept = compare(saved.clone(), &old, &with("m", "R"), &[]).unwrap();
+    assert_eq!(compare(saved.clone(), &old, &old), Ok(saved.clone()));
+    let kept = compare(saved.clone(), &old, &with("m", "R")).unwrap();
     assert!(kept.parts().is_empty() && kept.saved_tasks() == saved.saved_tasks());
-    assert!(compare(saved, &old, &with("M", "r"), &[]).is_err());
+    assert!(compare(saved, &old, &with("M", "r")).is_err());
 }
 
 #[test]
@@ -99,7 +97,7 @@ fn a_repair_drops_the_work_of_the_repaired_input_and_excuses_no_other_change() {
     let kept = |repaired: std::ops::Range<u64>| {
         let mut ledger = ledger(old.shape.clone(), saved.clone());
         ledger.redo(&repaired.into());
-        let kept = compare(ledger, &old, &with_b("2"), &[]).ok()?;
+        let kept = compare(ledger, &old, &with_b("2")).ok()?;
         Some(kept.saved_tasks().iter().collect::<Vec<_>>())
     };
     assert_eq!(kept(10..20), Some((0..10).chain(20..30).collect()));

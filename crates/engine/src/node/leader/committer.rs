@@ -229,7 +229,12 @@ impl Committer {
 
     fn stage(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {
         let (runtime, view) = (&self.runtime, &self.writer.opening.view);
-        used::check_agreement(&runtime.node_state.spec, self.writer.opening.launch.id)?;
+        let node_state = &runtime.node_state;
+        used::check_agreement(
+            &node_state.spec,
+            &node_state.files.anchor,
+            self.writer.opening.launch.id,
+        )?;
         let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
         let staging = Staging {
             job: runtime.job(),

@@ -179,7 +179,7 @@ impl Workload for Benchmark {
                 path: path::absolute(path)?,
                 stamp,
                 checksum: None,
-                has_copy: false,
+                copy_crc32: None,
             })
         };
         let shared = self.shared.iter().map(share).collect::<Result<_>>()?;

@@ -164,6 +164,12 @@ fn check(files: &[SharedFile], crcs: &[u32]) -> Result<()> {
         if let Some(checksum) = &file.checksum {
             checksum.check(crc, &file.path)?;
         }
+        // Saved work records what has been loaded, and commands read the copy.
+        anyhow::ensure!(
+            file.copy_crc32.is_none_or(|copied| copied == crc),
+            "{} was edited as it was being loaded, and so has changed while the job ran",
+            file.path.display()
+        );
     }
     Ok(())
 }

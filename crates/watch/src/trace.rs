@@ -291,7 +291,7 @@ impl Tracer<'_> {
             let is_from_pipe = self.pipelines.handle_broken_pipe(tracee);
             self.signals.handle_broken_pipe(process, is_from_pipe);
         }
-        if self.signals.is_from_outside(tracee, process, signal) {
+        if self.signals.is_from_outside(tracee, process, signal) && !tracee.ignores(signal) {
             self.tree.note_fault(Fault::Signalled { program: program.to_string(), signal });
         }
     }

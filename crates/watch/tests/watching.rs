@@ -214,8 +214,8 @@ fn what_bash_lets_pass_on_purpose_counts() {
 
 #[test]
 fn a_signal_from_outside_is_a_fault_even_if_it_is_caught() {
-    for signal in [Signal::INT, Signal::KILL] {
-        let victim = "sh -c 'trap \"exit 0\" INT; echo $$; while :; do sleep .01; done' || true";
+    for signal in [Signal::TERM, Signal::KILL] {
+        let victim = "sh -c 'trap \"exit 0\" TERM; echo $$; while :; do sleep .01; done' || true";
         let mut shell = Shell::start("", victim);
         kill_process(Pid::from_raw(shell.line().parse().unwrap()).unwrap(), signal).unwrap();
         assert!(shell.watcher.wait(PATIENCE).unwrap().success());
@@ -224,9 +224,10 @@ fn a_signal_from_outside_is_a_fault_even_if_it_is_caught() {
 }
 
 #[test]
-fn a_pause_is_no_fault() {
-    let mut shell = Shell::start("", "echo $$; read");
+fn a_pause_is_no_fault_and_nor_is_a_signal_that_is_ignored() {
+    let mut shell = Shell::start("", "trap '' HUP; echo $$; read");
     let pid = Pid::from_raw(shell.line().parse().unwrap()).unwrap();
+    kill_process(pid, Signal::HUP).unwrap();
     kill_process(pid, Signal::STOP).unwrap();
     shell.go_on();
     assert!(shell.watcher.wait(Duration::from_millis(200)).is_none());

@@ -245,10 +245,10 @@ fn a_task_does_not_count_if_a_program_is_interrupted_and_takes_that_calmly() {
     for whom in ["$program", "$shell $program"] {
         let job = Job::grouping(b"a\nb\n").args(["--map", "sh tool $$"]);
         let wait = "echo program=$$ shell=$1 >new; mv new ids; while :; do sleep 0.1; done";
-        job.write("tool", format!("trap 'exit 0' INT; if mkdir once; then {wait}; fi; cat"));
+        job.write("tool", format!("trap 'exit 0' TERM; if mkdir once; then {wait}; fi; cat"));
         let host = job.start("--nodes 1 --threads 1");
         wait_until("it waits", || job.path("ids").exists());
-        job.sh(&format!(". ./ids; kill -INT {whom}"));
+        job.sh(&format!(". ./ids; kill -TERM {whom}"));
         job.finish([host]);
     }
 }

@@ -168,7 +168,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
         }
-        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum, has_copy: false });
+        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum, copy_crc32: None });
     }
     let shape = earlier.iter().fold(Shape::of(&plan)?, |shape, it| shape.following(&it.shape));
     let (repaired, earlier_makers) = Default::default();

@@ -28,12 +28,12 @@ pub fn make(state: &Anchor, launch: u64, files: &mut [SharedFile]) -> Result<()>
         statvfs(state.home()).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::NOEXEC));
     let copy = |file: &SharedFile| {
         if file.stamp.bytes > MOST_COPIED_BYTES {
-            return Ok(false);
+            return Ok(None);
         }
         let bytes = patiently(|| fs::read(&file.path))?;
         file.stamp.check_same(FileStamp::of(&file.path)?, &file.path)?;
         if runs_no_programs && (bytes.starts_with(b"#!") || bytes.starts_with(b"\x7fELF")) {
-            return Ok(false);
+            return Ok(None);
         }
         let path = folder.join(&file.name);
         patiently(|| {
@@ -46,14 +46,14 @@ pub fn make(state: &Anchor, launch: u64, files: &mut [SharedFile]) -> Result<()>
             copy.set_modified(file.stamp.modified())?;
             copy.set_mode(0o500)
         })?;
-        anyhow::Ok(true)
+        anyhow::Ok(Some(crc32fast::hash(&bytes)))
     };
     let made = parallel::map(files, copy);
-    for (file, has_copy) in files.iter_mut().zip(made) {
+    for (file, crc32) in files.iter_mut().zip(made) {
         let failed = || format!("cannot copy {} into {}", file.path.display(), folder.display());
-        file.has_copy = has_copy.with_context(failed)?;
+        file.copy_crc32 = crc32.with_context(failed)?;
     }
-    if files.iter().any(|file| file.has_copy) {
+    if files.iter().any(|file| file.copy_crc32.is_some()) {
         let sync = || folder.ancestors().take(2).try_for_each(|it| state.sync_dir(it));
         patiently(sync).with_context(|| format!("cannot write in {}", folder.display()))?;
     }
@@ -80,7 +80,12 @@ pub(super) fn open(
         *target = for_other_processes(copy.lasting_path().as_deref().unwrap_or(&path));
         Ok(copy)
     };
-    files.iter().zip(names).filter(|(file, _)| file.has_copy).map(|(_, name)| open(name)).collect()
+    files
+        .iter()
+        .zip(names)
+        .filter(|(file, _)| file.copy_crc32.is_some())
+        .map(|(_, name)| open(name))
+        .collect()
 }
 
 fn for_other_processes(path: &Path) -> PathBuf {

@@ -15,7 +15,7 @@ fn share(dir: &TempDir, name: &str, content: &[u8]) -> SharedFile {
         stamp: FileStamp::of(&path).unwrap(),
         path,
         checksum: None,
-        has_copy: false,
+        copy_crc32: None,
     }
 }
 

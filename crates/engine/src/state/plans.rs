@@ -107,7 +107,7 @@ pub fn write(
     };
     let stamp =
         write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
-    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None, has_copy: false })
+    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None, copy_crc32: None })
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {

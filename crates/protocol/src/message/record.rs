@@ -164,9 +164,9 @@ pub struct SharedFile {
     pub stamp: FileStamp,
     /// What it must hold, if the job knows.
     pub checksum: Option<Checksum>,
-    /// Whether the planner has put a copy in the state folder, for programs that need a real path.
+    /// Set if the planner has put a copy in the state folder, for programs that need a real path.
     #[serde(default)]
-    pub has_copy: bool,
+    pub copy_crc32: Option<u32>,
 }
 
 /// Work that is durable.

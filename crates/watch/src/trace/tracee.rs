@@ -240,6 +240,13 @@ impl Tracee {
         (number_in(&status, "Tgid:").unwrap_or(self.0), number_in(&status, "PPid:").unwrap_or(0))
     }
 
+    /// Whether a signal does nothing to it, as SIGHUP under `nohup`. A tracer is told even of those.
+    pub fn ignores(self, signal: i32) -> bool {
+        let mask = field_in(&self.entry("status"), "SigIgn:");
+        let mask = mask.and_then(|it| u64::from_str_radix(&it, 16).ok());
+        mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
+    }
+
     /// Its process group. That is 0 if the group's leader is outside the watcher's namespace.
     pub fn group(self) -> Option<i32> {
         // SAFETY: it takes and gives only numbers.
@@ -316,10 +323,14 @@ impl Tracee {
 
 /// The number after a label, in a file of `/proc`.
 pub fn number_in(file: &Path, label: &str) -> Option<i32> {
+    field_in(file, label)?.parse().ok()
+}
+
+fn field_in(file: &Path, label: &str) -> Option<String> {
     let text = fs::read(file).ok()?;
     String::from_utf8_lossy(&text)
         .lines()
-        .find_map(|it| it.strip_prefix(label)?.trim().parse().ok())
+        .find_map(|it| Some(it.strip_prefix(label)?.trim().into()))
 }
 
 fn checked(result: i64) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! All tasks of a `stream` job see one version of each file, folder or absence that they really use.
 
-use std::fs;
+use std::{fs, thread};
 
 use crate::harness::{Exit, Host, Job, machine, wait_until};
 
@@ -43,6 +43,15 @@ fn edited_as_it_runs(map: &str, set_up: &str, edit: &str) -> (Job, Exit) {
     (job, exit)
 }
 
+/// Tries some cases a few at a time, since each mostly waits.
+fn side_by_side<T: Sync>(cases: &[T], try_one: impl Fn(&T) + Sync) {
+    thread::scope(|scope| {
+        for some in cases.chunks(4) {
+            scope.spawn(|| some.iter().for_each(&try_one));
+        }
+    });
+}
+
 /// The set-up, what the mapper does before it passes its input on, an edit, and the path that it is of.
 #[rustfmt::skip]
 const CHANGES: &[[&str; 4]] = &[
@@ -74,21 +83,21 @@ const CHANGES: &[[&str; 4]] = &[
 
 #[test]
 fn a_resume_refuses_any_change_to_what_saved_tasks_have_used() {
-    for [set_up, uses, edit, named] in CHANGES {
+    side_by_side(CHANGES, |[set_up, uses, edit, named]| {
         let job = partly_saved(&format!("{{ {uses}; }} >&2; cat"), set_up, &MODULES);
         job.sh(edit);
         job.start_under(&MODULES, "--threads 1").wait().assert_refused(&["cannot resume", named]);
         assert!(job.attempts().is_empty(), "{uses}");
-    }
+    });
 }
 
 #[test]
 fn such_a_change_stops_a_running_job() {
-    for [set_up, uses, edit, named] in CHANGES {
+    side_by_side(CHANGES, |[set_up, uses, edit, named]| {
         let (job, exit) = edited_as_it_runs(&format!("{{ {uses}; }} >&2; cat"), set_up, edit);
         exit.assert_refused(&["changed while the job ran", named]);
         job.assert_no_output();
-    }
+    });
 }
 
 /// The same for what no task uses, or only the job's own tasks change.
@@ -111,7 +120,7 @@ const HARMLESS: &[[&str; 3]] = &[
 
 #[test]
 fn a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming() {
-    for [set_up, uses, edit] in HARMLESS {
+    side_by_side(HARMLESS, |[set_up, uses, edit]| {
         let map = format!("{{ {uses}; }} >&2; cat");
         let (job, exit) = edited_as_it_runs(&map, set_up, edit);
         exit.assert_success();
@@ -120,7 +129,7 @@ fn a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming() {
         job.sh(edit);
         assert_resumes(&job, &MODULES, "");
         job.finish([job.start_under(&MODULES, "--threads 1")]);
-    }
+    });
 }
 
 #[test]

@@ -30,7 +30,11 @@ pub fn make(state: &Anchor, launch: u64, files: &mut [SharedFile]) -> Result<()>
         if file.stamp.bytes > MOST_COPIED_BYTES {
             return Ok(None);
         }
-        let bytes = patiently(|| fs::read(&file.path))?;
+        let read = || {
+            let mut bytes = vec![0; file.stamp.bytes as usize];
+            File::open(&file.path)?.read_exact_at(&mut bytes, 0).map(|()| bytes)
+        };
+        let bytes = patiently(read)?;
         file.stamp.check_same(FileStamp::of(&file.path)?, &file.path)?;
         if runs_no_programs && (bytes.starts_with(b"#!") || bytes.starts_with(b"\x7fELF")) {
             return Ok(None);

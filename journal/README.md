@@ -72,6 +72,7 @@ a MooseFS file server on one machine.
 - [Split reads](split-reads.md): supplementary records, so that delly can use our CRAM.
 - [Genotyping a cohort](joint-genotyping.md): any number of alleles, one set of bytes, and joint bcftools.
 - [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.
+- [Receipts](receipts.md): checksums of what tasks have read, in place of excerpts and excuses.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples once shared a file.
 - [The sample as the unit of saved work](sample-as-the-unit.md): slots, and why a third stage keeps an edit of the sheet from costing the others.
 - [A CRAM for each sample](cram.md): one file from many reducers, without a chromosome in memory.

@@ -9,11 +9,11 @@ also among the README's [known issues](../../README.md#known-issues).
 - **Speed,** on 32 quiet cores, in three alternating runs against bc4a6a6. `bench/genome` took 52.7 s (51.4 to 53.5) at b45064b1, against 47.7 s (45.8 to 48.9), and 7% more CPU time.
   Those runs waited longer for the machine's own cores, so some of that may be noise: with 1,000 Mb, c360a315 took 15.0 s (14.5 to 15.7) against 15.1 s. SNPs scored the same, and indels' recall fell from 0.9347 to 0.9345.
 - **Storage.** `bench/gzip-cohort --patients 8 --seconds 40` moved 1.08x the input and output at cc93bea0, as at bc4a6a6. With a host killed it was 1.15x to 1.23x, against 1.13x to 1.30x.
-  The script has changed between the two, so its times do not compare. `call` has since come to [read each lane twice](storage-16-swapped-inputs-unnoticed.md), which the client's cache hides:
+  The script has changed between the two, so its times do not compare. Until [receipts](../receipts.md), `call` then read each lane twice, which the client's cache hid:
   at ab3fdbc5, one small run moved 1.07x, and one of `bench/large-files` was served 1.06x. Without a cache it would be about 2x.
 - **The real counts.** At cc93bea0, `bench/rehearsal --only runs` finished ten million lanes in 370 s on a crowded machine, with 42 million requests where it had made 0.8 million. With 10,000 patients, its slowest tick missed the goal of 50 ms, at 80.
 - **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again. Hosts of earlier versions cannot join a job.
-- **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [takes about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.
+- **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [took about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.
 - **Mounts.** One host whose mounts show more inputs than the others' stops the job, and the output may wait 30 s for it.
 - **Resumes** of `stream` and Python compare more, and so refuse some harmless changes, with a way out.
 - **`--overwrite`** runs a finished job of the user's own code again. After a `kill -9` it first waits for twice `--suspect-after`.
@@ -38,7 +38,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [No output can be replaced on a mount that forbids `chmod` or ACLs](new-output-mount-forbids-chmod.md).
 - new: [The thread that starts commands lost signals, and had its children killed](new-output-starter-loses-signals-and-kills-children.md).
 - new: [The estimate for `ulimit -u` left out the threads that wait for commands](new-output-waiting-threads-not-counted.md).
-- new: [A client's cache could hide a moved output or an edited lane](new-state-cache-hides-a-change.md). **Open.**
+- new: [A client's cache could hide a moved output or an edited lane](new-state-cache-hides-a-change.md).
 - new: [A locked file that the job did not need kept a bad block from being repaired](new-state-census-waits-for-a-locked-file.md).
 - new: [A rerun deletes in a folder that is no longer the job's](new-state-clean-up-in-a-foreign-folder.md).
 - new: [The last clean-up deleted a user's copies of the report](new-state-copies-of-the-report-deleted.md).
@@ -46,7 +46,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Under `--overwrite`, a passing error makes a finished job look changed](new-state-error-taken-for-change.md).
 - new: [Some errors of storage still passed for answers, and `demo` deleted calls that were not its own](new-state-errors-taken-for-answers.md).
 - new: [An excluded host exited 1 while the others published the output](new-state-excluded-host-fails-at-the-seal.md).
-- new: [The way out for one harmless edit hid all later ones](new-state-excuse-hides-later-edits.md). **Open.**
+- new: [The way out for one harmless edit hid all later ones](new-state-excuse-hides-later-edits.md).
 - new: [One failed look at a folder ended an `--overwrite`](new-state-failed-look-taken-for-a-file.md).
 - new: [The way out of a finished job's refusal worked only for the first host](new-state-first-host-deletes-the-excuse.md).
 - new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md). **Open.**

@@ -13,11 +13,11 @@ A sheet of over 1,000 files is checked against such listings too, so a rerun may
 folder above it. That always fails, and needs no right to write. On libfuse's passthrough file system, with names and listings kept for a day, a rerun exited 0 before this and exits 1 now. It has not been tried on NFS.
 A Python script does the same as it starts. It did not at first, and a tester showed that on MooseFS.
 
-**Open.** A client that keeps a file's attributes even when it is opened, as with `nocto`, shows no program the edit. The guide lists that among what it assumes of storage.
-Nothing has been tried against it, and the guide's wait is the way out.
+*A client that keeps a file's attributes even when it is opened,* as with `nocto`, still hid the edit. So a stamp is now one `statx` with `AT_STATX_FORCE_SYNC`, and no open. By its source, Linux's
+NFS client sends that to the server whatever the mount's options. It has not been tried on NFS. Where the kernel lacks the call, the file is opened as before.
 
 **Test.** Both tests in `caches`. A preloaded library stands for the client. In Python, `test_a_rerun_notices_a_moved_output_though_its_client_keeps_the_name`.
-Expected to fail: `known_issues::inputs::a_rerun_notices_an_edited_lane_on_a_mount_with_nocto`.
+Also `reuse::a_rerun_notices_an_edited_lane_on_a_mount_with_nocto`.
 
-**Cost.** Each listing of a lane takes a look, an open and a look at the open file, where a folder's listing did. For ten million pairs that is up to 80 million requests, with the closes. The nodes share them, beside the work.
-In a finished job's rerun, one host makes them all, on up to 64 threads: ten minutes at half a millisecond each. A look at the output takes a request for each step of its path.
+**Cost.** Each listing of a file takes one request, where a folder's listing did. The nodes share them, beside the work. In a finished job's rerun, one host makes them all.
+A look at the output takes a request for each step of its path.

@@ -14,12 +14,11 @@ The excuse for a whole subject remains for what keeps changing, and the refusal 
 One for a single difference still counts for that output's reruns, since a host may come just after another has published.
 A doubt about lanes is raised only if nothing else has changed or been lost.
 
-**Open.** If the lanes' clock is behind, an edit within that lag of the `mkdir`, and before the resume, still passes, if it keeps the lane's size, date and excerpts. Only the lanes' own server could date the excuse,
-and the job may not write there. The comparison of dates is what was tried.
+That left a hole: if the lanes' clock was behind, an edit within that lag of the `mkdir` passed.
 
-**Test.** `streaming::the_way_out_of_a_resume_covers_no_later_edit_unless_the_user_asks_for_that`, `large_files::the_way_out_for_a_touched_lane_covers_no_edit_after_the_resume`,
-`publishing::an_excuse_is_spent_before_there_is_an_output` and the one before it, and the ends of the tests of a finished job's start-up file and lanes.
-Expected to fail: `known_issues::inputs::the_way_out_for_a_touched_lane_covers_no_later_edit_on_a_server_whose_clock_lags`.
+**Closed** by [receipts](../receipts.md). There is no excuse for an input, and no clock is compared. `--trust-dates` holds only for the command that has it, and renews no stamp, so a later
+launch without it reads the file. `--assume-unchanged` has the file read, and keeps that checksum.
 
-**Cost.** Each new `chmod` or edit takes a new `mkdir`, and a resume may take one for each earlier launch whose listings stand. An excused rerun of `call` still reads up to 512 MiB of each touched source.
-A launch that is killed between spending and renaming needs its excuses given again.
+**Test.** `large_files::lanes_that_are_restored_from_tar_cost_no_saved_work_and_hide_no_later_edit`, `edits::dates_are_trusted_only_by_the_launch_that_is_told_to` and the one after it.
+
+**Cost.** A file that is in doubt is read again.

@@ -25,6 +25,7 @@ mod input_file;
 mod listing;
 mod named_output;
 mod names;
+mod no_files;
 mod output;
 mod pairs;
 pub mod parallel;
@@ -58,6 +59,7 @@ pub use logstep_io::process::{print_line, printable};
 pub use logstep_store::sum::{Sum, Summer};
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
 pub use names::{Found, FrozenNames};
+pub use no_files::NoFiles;
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;

@@ -44,6 +44,9 @@ pub struct Plan {
     /// in for receipts that are lost. Hosts need not agree on them.
     #[serde(skip)]
     pub stamps: BTreeMap<String, FileStamp>,
+    /// How much of the inputs planning has had to read, for the report.
+    #[serde(skip)]
+    pub read_bytes: u64,
     /// Settings that can be known only by reading storage, such as the version of a script. They
     /// are treated like [`Job::settings`](super::Job::settings).
     pub settings: Vec<Setting>,
@@ -122,6 +125,7 @@ impl Plan {
             combine: false,
             inputs: Vec::new(),
             stamps: BTreeMap::new(),
+            read_bytes: 0,
             settings: Vec::new(),
             scripts: Vec::new(),
             shared: Vec::new(),

@@ -184,7 +184,9 @@ impl Trust {
                         None => sum_of(file.insert(File::open(path)?), receipt.range(), progress),
                     };
                     if read().with_context(|| unreadable(path))? != sum {
-                        return Ok(changed("was edited, though it has its old size and date"));
+                        return Ok(changed(
+                            "was edited: it has other content, though its old size and date",
+                        ));
                     }
                     receipt.stamp = now;
                 }

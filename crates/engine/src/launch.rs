@@ -163,6 +163,7 @@ pub fn prepare(
         barren_folder: frozen.barren.first().map(|it| it.display().to_string()),
         state_mark,
         basis: dependencies.digest()?,
+        read_bytes: (plan.read_bytes + receipts.read_bytes) * witnesses as u64,
         input_bytes: dependencies.input_bytes(&shared),
         tasks,
         shared,

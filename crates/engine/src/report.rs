@@ -311,6 +311,10 @@ impl Reader {
             self.report.last_launch = Totals::default();
             (self.unix_ms, self.saved_before_launch) =
                 (opening.launch.unix_ms, self.progress.saved_tasks);
+            self.add_usage(&Usage {
+                storage_read_bytes: opening.launch.read_bytes,
+                ..Usage::default()
+            });
             self.event(self.unix_ms, EventKind::Launch);
         }
         let old: std::collections::HashSet<_> =

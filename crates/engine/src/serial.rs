@@ -35,10 +35,11 @@ use crate::{
     launch::{self, safeguards},
     names::{Frozen, file::Reader},
     output::{self, checksums::LIST},
-    panics, report,
+    panics, receipts, report,
     state::{files, ownership},
     used,
 };
+use logstep_protocol::saved::intake::Reading;
 
 /// Runs a job in this process, and commits its output.
 pub fn run(spec: &JobSpec) -> Result<()> {
@@ -133,6 +134,8 @@ struct Serial<'a> {
     threads: usize,
     /// What the groups have appended to files of the output, by name.
     appended: Mutex<Vec<(String, Vec<u8>)>>,
+    /// What the tasks have read.
+    readings: Mutex<Vec<Reading>>,
 }
 
 impl<'a> Serial<'a> {
@@ -170,6 +173,7 @@ impl<'a> Serial<'a> {
             node,
             threads,
             appended: Mutex::default(),
+            readings: Mutex::default(),
         })
     }
 
@@ -177,6 +181,7 @@ impl<'a> Serial<'a> {
     fn write(&self, staging: &Path) -> Result<Vec<String>> {
         let pairs = self.last_stage()?;
         let cx = Context::new(self.node.clone());
+        receipts::audit::at_once(self.job, cx.trust(), std::mem::take(&mut self.readings.lock()))?;
         let (name, header) = match &self.plan.layout {
             Layout::Parts => ("part-00000", Vec::new()),
             Layout::Joined(name) => (name.as_str(), self.job.header(&cx)?),
@@ -259,7 +264,11 @@ impl<'a> Serial<'a> {
         let cx = Context::new(self.node.clone());
         let attempt = || {
             let mut mapped = Heap::for_task(task);
-            panics::catch("map", || self.job.map(TaskId(task), &mut mapped, &cx))?;
+            let result = panics::catch("map", || self.job.map(TaskId(task), &mut mapped, &cx));
+            let receipts = cx.take_receipts().into_iter();
+            result?;
+            let reading = |(file, receipt)| Reading { file, receipt, tasks: task.into() };
+            self.readings.lock().extend(receipts.map(reading));
             if !self.plan.combine || mapped.is_empty() {
                 return Ok(mapped);
             }

@@ -103,6 +103,8 @@ pub enum Fault {
     BadMount(BadMount),
     /// A spill, a saved run or a part is damaged.
     Damage,
+    /// Somebody runs `chmod` on the inputs, migrates them, or restores them. That excuses nothing.
+    Chore,
     /// The user leaves a file in the folder that is to become the output.
     StrayFile,
     /// The user moves the output away as soon as it is there.
@@ -245,6 +247,7 @@ impl Fault {
             Self::ServerCrash => files::crash_server(),
             Self::BadMount(kind) => files::spoil_mount(machine, kind, term),
             Self::Damage => files::damage(),
+            Self::Chore => files::do_a_chore(),
             Self::StrayFile => files::leave_stray(),
             // That would rightly have `--overwrite` run the job a third time.
             Self::TakeOutput if site(|site| site.job.is_edited) => {}

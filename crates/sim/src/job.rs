@@ -9,13 +9,17 @@ mod sequences;
 mod sources;
 mod spec;
 
-use std::{io::Write, path::PathBuf};
+use std::{
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
 
 use anyhow::{Context as _, Result};
 use attempts::Call;
 use logstep_api::{
-    self as api, Context, Emit, FileStamp, Finish, Found, FrozenNames, Input, Job, Pairs, Part,
-    Plan, Setting, Source, Stage, TaskId, Values, WrittenPart,
+    self as api, Context, Emit, FileStamp, Finish, Found, FrozenNames, Input, InputFile, Job,
+    Pairs, Part, Plan, Setting, Source, Stage, TaskId, Values, WrittenPart,
 };
 use logstep_io::fs::File;
 pub use spec::Spec;
@@ -31,11 +35,9 @@ impl Job for Spec {
 
     fn plan(&self) -> Result<Plan> {
         excuses::note_plan();
-        let input =
-            |(path, tasks): (PathBuf, _)| Ok(Input::file(&path, FileStamp::of(&path)?, tasks));
         let more =
             self.has_more_inputs.then(|| Input::of_all_tasks(&format!("{MORE_INPUTS}/input"), ""));
-        let tasks = match self.has_sources {
+        let mut tasks = match self.has_sources {
             true => Plan::of_sources(sources::all(self)?),
             false if !self.sees_all_inputs()? => Plan::new(self.tasks.saturating_sub(1)),
             false => Plan {
@@ -44,11 +46,16 @@ impl Job for Spec {
                     .filter(|(_, tasks)| !tasks.is_empty())
                     .filter_map(|(_, tasks)| Some((tasks, self.sequence_width()?)))
                     .collect(),
-                inputs: self.input_files().map(input).chain(more.map(Ok)).collect::<Result<_>>()?,
+                inputs: Vec::from_iter(more),
                 ..Plan::new(self.tasks)
             },
         };
         let named = if self.names_groups { self.groups.len() } else { 0 };
+        if !self.has_sources && tasks.tasks == self.tasks {
+            for (path, readers) in self.input_files() {
+                tasks.add_input(&path, FileStamp::of(&path)?, readers);
+            }
+        }
         Ok(Plan {
             group_names: (0..named).map(|group| format!("group {group}")).collect(),
             stages: self.stages,
@@ -76,6 +83,10 @@ impl Job for Spec {
         sources::list(self, source, add)
     }
 
+    fn takes_receipts(&self) -> bool {
+        true
+    }
+
     fn shared_files(&self) -> Vec<PathBuf> {
         (self.shared_bytes > 0)
             .then(|| PathBuf::from("/data").join(SHARED_FILE))
@@ -91,15 +102,16 @@ impl Job for Spec {
         }
         attempts::work(Call::Map(task), self.time_of(task), cx)?;
         let (path, offset) = self.input_of(task);
-        let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        let input = read_word(&file, offset)?;
+        let file = InputFile::open("".as_ref(), &path, FileStamp::of(&path)?, cx)?;
+        let input = read_word(|word| file.read_exact_at(word, offset))?;
+        file.close()?;
         let table = cx.shared_dir().join(SHARED_FILE);
         let shared = match (self.shared_bytes > 0).then(|| File::open(&table)) {
             // Like a pipeline whose first command has failed, it succeeds with nothing to show.
             Some(Err(error)) if error.to_string() == GONE => return Ok(()),
             Some(file) => {
                 let file = file.with_context(|| format!("cannot open {}", table.display()))?;
-                read_word(&file, self.shared_offset(task))?
+                read_word(|word| file.read_exact_at(word, self.shared_offset(task)))?
             }
             None => 0,
         };
@@ -200,8 +212,8 @@ impl Spec {
     }
 }
 
-fn read_word(file: &File, offset: u64) -> Result<u64> {
+fn read_word(read: impl FnOnce(&mut [u8]) -> io::Result<()>) -> Result<u64> {
     let mut word = [0; 8];
-    file.read_exact_at(&mut word, offset).context("cannot read an input")?;
+    read(&mut word).context("cannot read an input")?;
     Ok(u64::from_le_bytes(word))
 }

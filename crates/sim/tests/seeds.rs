@@ -65,6 +65,11 @@ fn saved_work_keeps_growing_under_a_stream_of_faults() {
 }
 
 #[test]
+fn chores_on_the_inputs_stop_no_job_and_cost_no_saved_work() {
+    assert!(simulate("seeds 150 --faults Chore,KillHost,PowerCut").contains("fault: Chore"));
+}
+
+#[test]
 fn a_seed_replays_identically() {
     simulate("seeds 100 --twice");
 }

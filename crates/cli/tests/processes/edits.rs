@@ -208,6 +208,15 @@ fn an_input_that_is_replaced_as_the_job_runs_is_not_mixed_with_the_old_one() {
 }
 
 #[test]
+fn the_serial_run_tells_a_chore_from_an_edit_too() {
+    let job = disturbed(201_600, "chmod g+w in");
+    job.finish([job.start("--serial")]);
+    let job = disturbed(201_600, "cp -p new in");
+    job.run("--serial").assert_refused(&["in was edited", "changed while the job ran"]);
+    job.assert_no_output();
+}
+
+#[test]
 fn the_same_command_mends_a_job_that_an_edit_has_stopped() {
     let job = disturbed(201_600, "cp -p new $(echo ni | rev)");
     job.run("").assert_refused(&["in was edited", "Run the same command again"]);

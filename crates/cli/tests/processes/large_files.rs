@@ -69,8 +69,11 @@ fn a_job_resumes_from_the_middle_of_a_file() {
     let held = ["env", &job.preload("held_reads")];
     let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
     job.await_saved_over(10);
+    // Cursors are stored in the background. Each file's first ten have 40 bytes each in an index.
+    let indexed = "cat out.state/scratch/cursors/*/*.index 2>/dev/null | wc -c";
+    wait_until("its cursors are stored", || job.sh(indexed).trim().parse::<u64>().unwrap() >= 800);
     host.kill();
-    job.sh("test -n \"$(ls out.state/scratch/cursors)\" && cp -a out.state backup");
+    job.sh("cp -a out.state backup");
     // With the start of each file spoilt, only a job that does not go back there can succeed. Its first
     // bytes are spared, since they tell its format.
     job.sh("for f in R1 R2; do cp -p $f $f.whole

@@ -79,6 +79,26 @@ fn a_file_that_saved_work_has_read_is_refused_by_name_if_it_changes_comes_or_goe
 }
 
 #[test]
+fn saved_work_stands_if_all_its_files_are_archived_but_not_if_only_some_are() {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job =
+        Job::call(data.path(), "--patients 2 --genome-size 30000 --depth 20 --task-pairs 500");
+    std::os::unix::fs::symlink(data.path(), job.path("data")).unwrap();
+    let bad = "data/reads/P0002/00000_R1.fq.gz";
+    job.sh(&format!("mv {bad} good; echo 'not FASTQ' >{bad}"));
+    job.run("--nodes 2 --keep-going").assert_refused(&["00000_R1"]);
+    job.sh(&format!("mv good {bad}; mkdir archive; mv data/reads/P0001/00000_* archive"));
+    job.run("--nodes 2").assert_refused(&["P0001/00000_R1"]);
+    job.sh("mv data/reads/P0001/* archive");
+    job.finish(job.start_hosts(&[1, 1], ""));
+    assert_eq!(job.reported("tasks_run"), 1.0);
+    job.sh("rm -r data/reads/P0002");
+    let exit = job.run("");
+    assert!(exit.stderr.contains("is gone or offline"), "{}", exit.stderr);
+    exit.assert_success();
+}
+
+#[test]
 fn a_damaged_listing_is_made_again_unless_its_files_have_changed() {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let job =

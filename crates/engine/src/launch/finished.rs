@@ -77,7 +77,8 @@ fn share_check(
                     let commit_log = CommitLog::open(&spec.state, "checker");
                     check_is_unchanged(&spec, &launch, &commit_log)
                 }),
-                Look::Visible => check_has_nothing_new(&spec, &launch, tick),
+                Look::Visible => check_has_nothing_new(&spec, &launch, tick)
+                    .and_then(|()| check_visible_receipts(&spec, tick)),
                 Look::Names => check_has_no_new_name(&spec, &launch),
             })
         }
@@ -150,6 +151,17 @@ fn compare_names(spec: &JobSpec, launch: &Launch) -> Result<Comparison> {
         }
         (found, _) => Ok(found),
     })
+}
+
+/// Refuses an edit of any file that this host sees. The host that has passed the job may have taken it for
+/// one that has been archived.
+fn check_visible_receipts(spec: &JobSpec, tick: Tick) -> Result<()> {
+    let commit_log = &CommitLog::open(&spec.state, "checker");
+    let saved =
+        commit_log.count().and_then(|it| Ok(commit_log.ledger(it)?.map(|saved| (it, saved))));
+    let (Ok(planned), Ok(Some((records, ledger)))) = (plan(spec), &saved) else { return Ok(()) };
+    let work = Work { commit_log, records: *records, ledger, planned: &planned.dependencies };
+    refuse(&spec.state, receipts::differences(&review::of_finished(spec, work, tick)?))
 }
 
 /// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,
@@ -308,8 +320,11 @@ fn check_files(spec: &JobSpec, commit_log: &CommitLog, planned: &Planned) -> Res
     let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
     let ledger = &commit_log.ledger(records)?.ok_or_else(hidden)?;
     checks::all(&*spec.job, sources, Some(ledger), &spec.state)?;
-    let findings =
-        review::of_finished(spec, Work { commit_log, records, ledger, planned: dependencies })?;
+    let findings = review::of_finished(
+        spec,
+        Work { commit_log, records, ledger, planned: dependencies },
+        &|| {},
+    )?;
     report::warn(receipts::warning_of(&findings.gone).as_slice());
     refuse(&spec.state, receipts::differences(&findings))
 }

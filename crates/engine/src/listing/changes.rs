@@ -2,7 +2,8 @@
 //!
 //! What saved work has read must have its name and its size. Its [receipts](crate::receipts) tell the rest.
 //! Any other file may change or appear, but not vanish:
-//! that is how a folder looks when no host has its mount.
+//! that is how a folder looks when no host has its mount. But once all of a source's tasks are saved, all
+//! its files may be taken away together.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -10,8 +11,8 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Error, Result};
-use logstep_api::{FileStamp, Item, Job, Source};
+use anyhow::{Context, Error, Result};
+use logstep_api::{FileStamp, Item, Job, NoFiles, Source};
 use logstep_protocol::saved::listing::{Expected, Listing, Totals};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -65,7 +66,21 @@ pub fn list_checked(
     if let Some(change) = change.or_else(|| totals.as_ref().ok().and_then(|_| compare(None))) {
         return Err(refusal(state, vec![change]));
     }
-    let totals = totals?;
+    let totals = match totals {
+        Err(error)
+            if error.is::<NoFiles>()
+                && settled.covers(&listing.task_range().into())
+                && digest_of(source.1)? == listing.source_digest =>
+        {
+            // Saved work stands as it was read, so the new listing is the old one.
+            for item in pages::items(listing, state) {
+                let (tasks, item) = item.with_context(|| format!("{error:#}"))?;
+                add(tasks, item)?;
+            }
+            return Ok(listing.totals);
+        }
+        totals => totals?,
+    };
     match damage {
         // An old listing that cannot be read is not needed, if the new one has the same digest.
         _ if totals == listing.totals => Ok(()),

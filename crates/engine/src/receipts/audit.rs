@@ -11,19 +11,22 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::Result;
-use logstep_api::{FileStamp, Progress};
+use anyhow::{Result, ensure};
+use logstep_api::{FileStamp, Job, Progress, Trust};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{BadTasks, Halt, Launch},
-    saved::intake::{Findings, Reading},
+    saved::{
+        intake::{Findings, Reading},
+        ledger::Ledger,
+    },
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Work, differences, settle, trail::Trail, warning_of};
+use super::{differences, settle, store, trail::Trail, warning_of};
 use crate::{
     JobSpec,
-    state::{files::SCRATCH, refusal::listed},
+    state::{commit_log::CommitLog, files::SCRATCH, plans, refusal::listed},
 };
 
 /// A round takes a node some seconds, so that a failure costs little.
@@ -49,8 +52,16 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub fn new(spec: &JobSpec, launch: &Launch, work: Work) -> Result<Self> {
-        let trail = Trail::of(work)?;
+    pub fn new(
+        spec: &JobSpec,
+        launch: &Launch,
+        log: &CommitLog,
+        records: u64,
+        ledger: &Ledger,
+    ) -> Result<Self> {
+        // They are needed only if the project has been moved, so the job does not fail for want of them.
+        let inputs = plans::read_dependencies(&spec.state, launch.id).map(|it| it.inputs);
+        let trail = Trail::of(log, records, ledger, &inputs.unwrap_or_default())?;
         let (mut stamps, mut all, mut digest) = (Vec::new(), trail.clone(), launch.id);
         while let Some(batch) = all.next_batch()? {
             let of = |it: &Reading| (hash_of(&it.file), hash_of(&it.receipt.stamp));
@@ -137,6 +148,18 @@ impl Audit {
 pub fn check(spec: &JobSpec, readings: &[Reading], progress: Progress) -> Result<Findings> {
     let trust = spec.options.trust().for_later_changes();
     Ok(settle(&*spec.job, &trust, readings, progress)?.0)
+}
+
+/// The whole audit of a serial run, whose tasks have made these `readings`.
+pub fn at_once(job: &dyn Job, trust: &Trust, readings: Vec<Reading>) -> Result<()> {
+    let readings = store::merged(readings);
+    let is_mixed = |all: &&[Reading]| all.iter().any(|it| it.receipt.stamp != all[0].receipt.stamp);
+    let mixed =
+        Vec::from_iter(readings.chunk_by(|a, b| a.file == b.file).filter(is_mixed)).concat();
+    let (findings, _) = settle(job, &trust.for_later_changes(), &mixed, &|_| Ok(()))?;
+    let changes = listed(differences(&findings)).join("\n  ");
+    ensure!(changes.is_empty(), "an input has changed while the job ran:\n  {changes}");
+    Ok(())
 }
 
 pub(super) fn hash_of(value: &impl Hash) -> u64 {

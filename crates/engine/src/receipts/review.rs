@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, HashSet},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::Result;
@@ -10,7 +11,7 @@ use logstep_api::{FileStamp, Receipt, Trust, Verdict, parallel, size::format_siz
 use logstep_protocol::saved::intake::{Findings, Intake, Reading, Review};
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
-use super::{THREADS, Work, format_9, settle, store, trail::Trail, warning_of};
+use super::{THREADS, Work, format_9, settle, store, trail::Trail};
 use crate::{JobSpec, listing::pages, report, state::relocation};
 
 /// Planning holds at most so many readings against their files, and reads at most so much. That takes
@@ -22,6 +23,8 @@ const MOST_BYTES: u64 = 4 << 30;
 #[derive(Default)]
 pub struct Reviewed {
     pub findings: Findings,
+    /// How much it has read.
+    pub read_bytes: u64,
     /// The size of what is in doubt and has not been read, as far as that is known.
     deferred_bytes: u64,
     is_complete: bool,
@@ -69,7 +72,12 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
     }
 
     let readings = with_one_for_each_assumed(spec, &trust, readings);
-    let (findings, receipts) = settle(job, &trust, &readings, &|_| Ok(()))?;
+    let read_bytes = AtomicU64::new(0);
+    let count = |bytes| {
+        read_bytes.fetch_add(bytes, Relaxed);
+        Ok(())
+    };
+    let (findings, receipts) = settle(job, &trust, &readings, &count)?;
     let mut renewed = deferred;
     for (reading, receipts) in readings.into_iter().zip(receipts) {
         // A file can be renewed only as a whole.
@@ -80,11 +88,15 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
     }
     renewed.retain(|reading| renews.contains(&reading.file));
     let renewed = Intake { tasks: trail.unexplained, readings: renewed, files: Vec::new() };
-    Ok(Reviewed { findings, deferred_bytes, is_complete, renewed })
+    // This host may merely lack a mount, so the nodes look again.
+    let (is_complete, read_bytes) =
+        (is_complete && findings.gone.is_empty(), read_bytes.into_inner());
+    Ok(Reviewed { findings, read_bytes, deferred_bytes, is_complete, renewed })
 }
 
-/// Settles all of it, however long that takes. It stops soon after it has found a change.
-pub fn of_finished(spec: &JobSpec, work: Work) -> Result<Findings> {
+/// Settles all of it, however long that takes. It stops soon after it has found a change. `tick` is called
+/// as it reads.
+pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result<Findings> {
     let (trust, mut findings) = (spec.options.trust(), Findings::default());
     let Some(mut trail) = trail_of(spec, work)? else { return Ok(findings) };
     let (mut seen, mut is_over) = (HashSet::new(), false);
@@ -104,7 +116,11 @@ pub fn of_finished(spec: &JobSpec, work: Work) -> Result<Findings> {
         if bytes > MOST_BYTES {
             report::warn(&[format!("{}. They are read now{SPARING}", doubt_of(bytes))]);
         }
-        findings = findings.plus(settle(&*spec.job, &trust, &readings, &|_| Ok(()))?.0);
+        let progress = |_| {
+            tick();
+            Ok(())
+        };
+        findings = findings.plus(settle(&*spec.job, &trust, &readings, &progress)?.0);
     }
     Ok(findings)
 }
@@ -119,12 +135,12 @@ fn doubt_of(bytes: u64) -> String {
 impl Reviewed {
     /// Tells the user what is left, and makes the record of a review that the log's first `records` had.
     pub fn save(self, records: u64, state: &Anchor) -> Result<Review> {
-        let Self { findings, deferred_bytes, is_complete, renewed } = self;
+        let Self { deferred_bytes, is_complete, renewed, .. } = self;
         let deferral = (deferred_bytes > 0).then(|| {
             let doubt = doubt_of(deferred_bytes);
             format!("at least {doubt}. They will be read before the output is made{SPARING}")
         });
-        report::warn(&Vec::from_iter(deferral.into_iter().chain(warning_of(&findings.gone))));
+        report::warn(deferral.as_slice());
         Ok(Review {
             records,
             is_complete,
@@ -136,7 +152,9 @@ impl Reviewed {
 /// There is none if nothing is saved that could have receipts.
 fn trail_of(spec: &JobSpec, work: Work) -> Result<Option<Trail>> {
     let may_have_some = spec.job.takes_receipts() || !work.planned.stamps.is_empty();
-    (may_have_some && work.ledger.has_work()).then(|| Trail::of(work)).transpose()
+    (may_have_some && work.ledger.has_work())
+        .then(|| Trail::of(work.commit_log, work.records, work.ledger, &work.planned.inputs))
+        .transpose()
 }
 
 fn for_each_reading(mut trail: Trail, mut each: impl FnMut(Reading)) -> Result<()> {

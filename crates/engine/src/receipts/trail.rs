@@ -7,15 +7,21 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::parallel;
+use logstep_api::{Input, parallel};
 use logstep_protocol::{
     message::record::Record,
-    saved::intake::{Intake, Reading, Review},
+    saved::{
+        intake::{Intake, Reading, Review},
+        ledger::Ledger,
+    },
 };
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
-use super::{Work, store};
-use crate::state::{commit_log::unless_lost, relocation::Relocation};
+use super::store;
+use crate::state::{
+    commit_log::{CommitLog, unless_lost},
+    relocation::Relocation,
+};
 
 /// How many records are read at once, and how many files of receipts, which may be megabytes each.
 const RECORDS_AT_ONCE: u64 = 32;
@@ -53,7 +59,8 @@ struct Source {
 }
 
 impl Trail {
-    pub fn of(Work { commit_log: log, records, ledger, planned }: Work) -> Result<Self> {
+    /// That of the work in a `ledger`, by the first `records`. The `inputs` are those of the latest plan.
+    pub fn of(log: &CommitLog, records: u64, ledger: &Ledger, inputs: &[Input]) -> Result<Self> {
         let (state, mut unread) = (log.anchor().clone(), VecDeque::<Source>::new());
         let mut unexplained = ledger.saved_tasks().within(&ledger.known_tasks());
         // The last opening that has been passed, which says where the project lay, and the sources up to it.
@@ -98,7 +105,7 @@ impl Trail {
             }
         }
         unread.retain(|source| !source.tasks.is_empty());
-        let inputs = Arc::new(planned.inputs.iter().map(|it| it.name.clone()).collect());
+        let inputs = Arc::new(inputs.iter().map(|it| it.name.clone()).collect());
         Ok(Self {
             state,
             unread,

@@ -293,10 +293,9 @@ impl Job for Campaign {
                         "logstep: warning: the files of sample {sample} are gone, so its evidence in {output} stands for them"
                     ));
                 }
-                let note = |file: &Path, receipts: &[_]| cx.note_receipts(file, receipts);
                 relay::emit_contents(
                     sample,
-                    &archived.checked_contents(&sets, &self.folders, cx.trust(), note)?,
+                    &archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?,
                     out,
                 )?;
                 relay::reload(sample, &archived, candidates.maker_of(&archived)?, out, cx)

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use self::{file_columns::FileColumns, headings::Headings, pattern::Glob, phenotype::Phenotypes};
 pub use self::{
     lane::{Format, Lane},
-    origin::{Digest, Found, Inventory, Paths, Version},
+    origin::{Digest, Inventory, LaneFile, Paths, Version},
     pattern::Folders,
     phenotype::Sex,
     read_group::{Library, ReadGroup},

@@ -143,6 +143,7 @@ impl Planner {
             name += &format!(" (occurrence {occurrence})");
         }
         self.last_name.clone_from(&name);
+        self.plan.read_bytes += survey.sum.bytes;
         // The plan itself has the checksum of a file that it has read.
         if survey.checksum.is_none() && *occurrence == 1 {
             self.plan.stamps.insert(name.clone(), stamp);

@@ -226,7 +226,7 @@ impl Planner {
             {
                 let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
                 errand.asked.push(host.address);
-                let expected = |it| ledger.expected_of(it, &settled).filter(|_| !errand.is_review);
+                let expected = |it| ledger.expected_of(it, &settled);
                 let sources = errand.sources.iter().map(|it| (it as u32, expected(it as u32)));
                 let is_review = errand.is_review || errand.awaits_the_other(members);
                 batches.push((rank, Batch { id, sources: sources.collect(), is_review }));

@@ -91,6 +91,9 @@ pub struct Launch {
     pub basis: u64,
     /// The size of the plan's inputs, apart from shared files and what sources hold.
     pub input_bytes: u64,
+    /// How much of the inputs its planning has read, on all hosts.
+    #[serde(default)]
+    pub read_bytes: u64,
     /// The number of map tasks, or 0 if that is unknown until the nodes have listed them.
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.

@@ -12,7 +12,7 @@ mod tree;
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 pub use client::Client;
@@ -48,8 +48,27 @@ impl Server {
     /// Makes a durable file that was last written an hour ago, and any folders above it.
     pub fn put(&mut self, path: &Path, bytes: Vec<u8>) {
         let inode = self.tree.add(Content::File(bytes), 0o644, SHARED);
-        self.tree.node(inode).set_modified(server_date() - Duration::from_secs(3600));
+        self.tree.node(inode).set_modified(server_date() - Duration::from_millis(3_600_500));
+        self.tree.node(inode).identity = (inode as u64, 1);
         self.set_durably(path, Some(inode));
+    }
+
+    /// Gives a file a new change time, as a `chmod` or a hard link does.
+    pub fn touch_inode(&mut self, path: &Path) {
+        if let Some(inode) = self.tree.find(path) {
+            self.tree.node(inode).identity.1 += 1;
+        }
+    }
+
+    /// Puts a copy in a file's place, which keeps its date, or else only the whole seconds of that.
+    pub fn replace_by_copy(&mut self, path: &Path, keeps_fraction: bool) {
+        let Some(old) = self.tree.find(path) else { return };
+        let (date, new) = (self.tree.node(old).metadata().modified, self.tree.copy(old, SHARED));
+        let fraction = date.duration_since(UNIX_EPOCH).map_or(0, |it| it.subsec_nanos());
+        let lost = Duration::from_nanos(if keeps_fraction { 0 } else { fraction.into() });
+        self.tree.node(new).set_modified(date - lost);
+        self.tree.node(new).identity = (new as u64, 1);
+        self.set_durably(path, Some(new));
     }
 
     /// Moves a file or a folder durably, if it is there.

@@ -72,6 +72,20 @@ pub fn damage() {
     server(|server| server.damage(file, damage));
 }
 
+/// Gives some of the inputs, or all of them, other stamps and the same bytes.
+pub fn do_a_chore() {
+    let (chore, one_in) =
+        (chance::among(["chmod", "chmod", "migration", "restore"]), chance::among([1, 3]));
+    note!(Events, "a {chore} of the inputs");
+    let inputs = server(|server| server.files(INPUTS.as_ref()));
+    for file in inputs.iter().filter(|_| chance::one_in(one_in)) {
+        server(|server| match chore {
+            "chmod" => server.touch_inode(file),
+            _ => server.replace_by_copy(file, chore == "migration"),
+        });
+    }
+}
+
 /// Spoils a machine's view of the inputs, the state folder or a folder in that, if the one that is
 /// drawn exists.
 pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {

@@ -65,6 +65,7 @@ const WEIGHTS: &[(Fault, u32)] = &[
     (Fault::BadMount(BadMount::Empty), 2),
     (Fault::BadMount(BadMount::Copy), 2),
     (Fault::Damage, 8),
+    (Fault::Chore, 5),
     (Fault::StrayFile, 1),
     (Fault::TakeOutput, 2),
 ];

@@ -40,7 +40,7 @@ use crate::{
         blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
     },
     output::{self, Fate, Filled, Round, Staged, Staging},
-    receipts::{Work, audit::Audit, store},
+    receipts::{audit::Audit, store},
     shared,
     state::{cleanup, files, manifests, plans},
     used,
@@ -210,10 +210,8 @@ impl Committer {
         if !spec.job.takes_receipts() && launch.files_with_receipts().next().is_none() {
             return self.stage(write_id);
         }
-        let (commit_log, records) = (&self.writer.log(), self.writer.log_len());
-        let planned = &plans::read_dependencies(&spec.state, launch.id)?;
-        let work = Work { commit_log, records, ledger: self.phases.ledger(), planned };
-        let audit = Audit::new(spec, launch, work)?;
+        let (log, records) = (self.writer.log(), self.writer.log_len());
+        let audit = Audit::new(spec, launch, &log, records, self.phases.ledger())?;
         self.audit(write_id, Box::new(audit))
     }
 

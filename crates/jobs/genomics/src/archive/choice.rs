@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Trust, print_line};
 
 use super::{Archived, Candidate, catalogue::Likeness, contents::Recogniser, format_1};
-use crate::sheet::{Digest, Folders, Found, Inventory, Lane, RowSet};
+use crate::sheet::{Digest, Folders, Inventory, Lane, LaneFile, RowSet};
 
 pub enum Choice {
     Evidence(Archived),
@@ -149,7 +149,7 @@ impl<'c> Compared<'c> {
     fn new(
         candidate: &'c Candidate,
         recogniser: &Recogniser,
-        files: &[Found],
+        files: &[LaneFile],
         lanes: Option<&[Lane]>,
     ) -> Result<Self> {
         let versions = recogniser.versions(files)?;

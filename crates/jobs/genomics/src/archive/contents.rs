@@ -4,18 +4,19 @@ mod format_4;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
+    io,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context as _, Result, bail};
-use logstep_api::{FileStamp, Receipt, Settled, Trust, Verdict, parallel};
+use logstep_api::{Context, FileStamp, Receipt, Settled, Trust, Verdict, parallel};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::format_4::excerpts_vouch_for;
 use super::{Archived, pack};
-use crate::sheet::{Folders, Found, Inventory, RowSet, Version};
+use crate::sheet::{Folders, Inventory, LaneFile, RowSet, Version};
 
 /// Starts each stored [`Record`]. It is followed by the record's size, and the record in whole words.
 const MARK: [u8; 8] = *b"receipts";
@@ -56,6 +57,8 @@ pub struct Recogniser<'a> {
     by_hash: HashMap<u64, Vec<usize>>,
     root: &'a Path,
     trust: &'a Trust,
+    /// The task that its reading is counted for, if any.
+    task: Option<&'a Context>,
 }
 
 /// What a file is to some evidence.
@@ -136,7 +139,7 @@ impl<'a> Recogniser<'a> {
             by_hash.entry(record.path).or_default().push(at);
             by_hash.entry(record.outline).or_default().push(at);
         }
-        Ok(Self { contents, inventory: archived.inventory()?, by_hash, root, trust })
+        Ok(Self { contents, inventory: archived.inventory()?, by_hash, root, trust, task: None })
     }
 
     /// The files that the evidence was made from.
@@ -146,20 +149,28 @@ impl<'a> Recogniser<'a> {
 
     /// The version of each of a sample's files, which is one of the inventory's only if the file holds what
     /// that did. A large sample's files that have their old dates are left to [`Archived::checked_contents`].
-    pub fn versions(&self, files: &[Found]) -> Result<Vec<Version>> {
+    pub fn versions(&self, files: &[LaneFile]) -> Result<Vec<Version>> {
         let found = self.recognise_all(files, is_quick(files))?;
-        let version = |(recognition, found): (_, &Found)| match recognition {
+        let version = |(recognition, found): (_, &LaneFile)| match recognition {
             Recognition::Same(version, _) => version,
             Recognition::Edited | Recognition::Other => Version::of(&found.file).edited(),
         };
         Ok(found.into_iter().zip(files).map(version).collect())
     }
 
-    fn recognise_all(&self, files: &[Found], is_thorough: bool) -> Result<Vec<Recognition>> {
+    /// Counts some bytes as read, and fails if the task is no longer wanted.
+    fn count(&self, bytes: u64) -> io::Result<()> {
+        let Some(cx) = self.task else { return Ok(()) };
+        cx.count_read(bytes);
+        cx.restart_timeout();
+        cx.check_wanted().map_err(io::Error::other)
+    }
+
+    fn recognise_all(&self, files: &[LaneFile], is_thorough: bool) -> Result<Vec<Recognition>> {
         parallel::map_on(THREADS, files, |it| self.recognise(it, is_thorough)).into_iter().collect()
     }
 
-    fn recognise(&self, found: &Found, is_thorough: bool) -> Result<Recognition> {
+    fn recognise(&self, found: &LaneFile, is_thorough: bool) -> Result<Recognition> {
         let ((name, now), own) =
             (&found.file, Record::new(&found.file, Version::of(&found.file), vec![]));
         let places = [own.path, own.outline].into_iter().filter_map(|it| self.by_hash.get(&it));
@@ -183,7 +194,7 @@ impl<'a> Recogniser<'a> {
                 continue;
             }
             tried.push(&record.receipts);
-            match self.trust.settle(&path, &record.receipts)? {
+            match self.trust.settle_with(&path, &record.receipts, &|bytes| self.count(bytes))? {
                 Settled::Stands(receipts) => {
                     return Ok(Recognition::Same(record.version, receipts));
                 }
@@ -205,27 +216,27 @@ impl<'a> Recogniser<'a> {
 }
 
 impl Archived {
-    /// What its files held. It is refused if any that the `sets` of rows still find has been edited. It gives
-    /// `note` their receipts, so that the engine can notice a later edit too.
+    /// What its files held. It is refused if any that the `sets` of rows still find has been edited. A `task`
+    /// hands in their receipts, so that the engine can notice a later edit too.
     pub fn checked_contents(
         &self,
         sets: &[RowSet],
         folders: &Folders,
         trust: &Trust,
-        note: impl Fn(&Path, &[Receipt]),
+        task: Option<&Context>,
     ) -> Result<Contents> {
-        let recogniser = Recogniser::new(self, folders.root(), trust)?;
+        let recogniser = Recogniser { task, ..Recogniser::new(self, folders.root(), trust)? };
         let files = RowSet::files_left(sets, folders)?;
         let recognitions = recogniser.recognise_all(&files, true)?;
         let mut records = Vec::new();
-        for (Found { file, .. }, recognition) in files.iter().zip(recognitions) {
+        for (LaneFile { file, .. }, recognition) in files.iter().zip(recognitions) {
             match recognition {
                 Recognition::Same(_, receipts) if receipts.is_empty() => {}
                 Recognition::Same(version, receipts) => {
                     // Without a checksum, the engine would take a chmod for an edit. A small sample
                     // can do without, since each listing reads it.
                     if receipts.iter().all(|it| it.sum.is_some()) || !is_quick(&files) {
-                        note(&file.0, &receipts);
+                        task.inspect(|cx| cx.note_receipts(&file.0, &receipts));
                     }
                     records.push(Record::new(file, version, receipts));
                 }
@@ -246,6 +257,6 @@ impl Archived {
     }
 }
 
-fn is_quick(files: &[Found]) -> bool {
+fn is_quick(files: &[LaneFile]) -> bool {
     files.iter().map(|it| it.file.1.bytes).sum::<u64>() <= QUICK_BYTES
 }

@@ -49,9 +49,9 @@ pub fn check_samples(
             format!("sample {} has changed since {} was made", sample.name, output.display());
         let stands =
             candidates.choose(sets, folders, &options.trust).and_then(|choice| match choice {
-                Choice::Evidence(archived) => archived
-                    .checked_contents(sets, folders, &options.trust, |_, _| {})
-                    .map(|_| true),
+                Choice::Evidence(archived) => {
+                    archived.checked_contents(sets, folders, &options.trust, None).map(|_| true)
+                }
                 Choice::Reads(_) => Ok(false),
             });
         anyhow::Ok(match unless_trouble(stands)? {

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Context as _, bail};
-use logstep_api::{Context, Item, Result, Source, TaskId};
+use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
 
 use super::reuse::Candidates;
@@ -53,7 +53,12 @@ impl Rows {
 
     /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.
     pub fn list(self, slot: u32, folders: &Folders, options: &Options) -> Result<Vec<Item>> {
-        let lanes = match self.candidates.choose(&self.sets, folders, &options.trust)? {
+        let choice = self.candidates.choose(&self.sets, folders, &options.trust);
+        let mark = |error| match RowSet::are_gone(&self.sets, folders) {
+            Ok(true) => NoFiles(error).into(),
+            _ => error,
+        };
+        let lanes = match choice.map_err(mark)? {
             Choice::Reads(lanes) => lanes,
             Choice::Evidence(archived) => {
                 let data = postcard::to_stdvec(&(slot, &archived, ARCHIVED))?;

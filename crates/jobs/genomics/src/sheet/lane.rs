@@ -6,7 +6,7 @@ use anyhow::Result;
 use logstep_api::{FileStamp, Item, Width};
 use serde::{Deserialize, Serialize};
 
-use super::origin::{Found, Source};
+use super::origin::{LaneFile, Source};
 use crate::{bam, slice::Slice};
 
 /// The files of one read group.
@@ -55,8 +55,8 @@ impl Lane {
     }
 
     /// Its files, each with its row.
-    pub fn found(&self) -> Vec<Found> {
-        self.files.iter().map(|file| Found { file: file.clone(), source: self.source }).collect()
+    pub fn found(&self) -> Vec<LaneFile> {
+        self.files.iter().map(|file| LaneFile { file: file.clone(), source: self.source }).collect()
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

@@ -43,7 +43,7 @@ pub struct Inventory(Vec<Mark>);
 pub struct Version([u8; 8]);
 
 /// A file that a row has found.
-pub struct Found {
+pub struct LaneFile {
     /// Its path, from the sheet's folder.
     pub file: (PathBuf, FileStamp),
     pub(super) source: Source,
@@ -145,14 +145,14 @@ impl AddAssign for Digest {
 
 impl Inventory {
     /// That of some files, with their `versions`.
-    pub fn of(files: &[Found], versions: &[Version]) -> Self {
+    pub fn of(files: &[LaneFile], versions: &[Version]) -> Self {
         Self::sorted(
             files.iter().zip(versions).map(|(file, &version)| file.mark(version)).collect(),
         )
     }
 
     /// The versions of its files that had the place of this one among the sample's.
-    pub fn versions_in_place_of(&self, file: &Found) -> impl Iterator<Item = Version> {
+    pub fn versions_in_place_of(&self, file: &LaneFile) -> impl Iterator<Item = Version> {
         let [_, place, ..] = file.mark(Version([0; 8]));
         self.0.iter().filter(move |mark| mark[1] == place).map(|mark| Version(mark[0]))
     }
@@ -230,7 +230,7 @@ impl Inventory {
     }
 }
 
-impl Found {
+impl LaneFile {
     fn mark(&self, version: Version) -> Mark {
         let path = tidy(&self.file.0);
         let hash = |steps: usize, seed: u64| {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cell, Lane, Place, Row, mates,
-    origin::{self, Alias, Found, Source},
+    origin::{self, Alias, LaneFile, Source},
     pattern::{DeadLinks, Folders, Glob},
     stamps,
 };
@@ -95,14 +95,28 @@ impl RowSet {
     }
 
     /// Those files of some `sets` that are there, with or without their mates.
-    pub fn files_left(sets: &[Self], folders: &Folders) -> Result<Vec<Found>> {
+    pub fn files_left(sets: &[Self], folders: &Folders) -> Result<Vec<LaneFile>> {
         let mut found = Vec::new();
         for set in sets {
             let matches = set.matches(folders, DeadLinks::Skip)?;
             let left = stamps::of_those_left(&set.with_places(&matches), folders.root())?;
-            found.extend(left.into_iter().map(|file| Found { file, source: set.source }));
+            found.extend(left.into_iter().map(|file| LaneFile { file, source: set.source }));
         }
         Ok(found)
+    }
+
+    /// Whether none of the files of some `sets` is there. A pattern's frozen names count as there.
+    pub fn are_gone(sets: &[Self], folders: &Folders) -> Result<bool> {
+        for set in sets {
+            let matches = set.matches(folders, DeadLinks::Skip)?;
+            let is_named = |(cell, paths): (&Cell, &Vec<_>)| {
+                paths.iter().all(|it| it == Path::new(&cell.text))
+            };
+            if !set.cells().zip(&matches).all(is_named) {
+                return Ok(false);
+            }
+        }
+        Ok(Self::files_left(sets, folders)?.is_empty())
     }
 
     /// The ways to spell each pattern of `sets`.

@@ -38,6 +38,8 @@ pub struct Node {
     pub creator: Option<MachineId>,
     /// How often a crash has taken some of its bytes.
     pub losses: u32,
+    /// An input's inode number and change time. Other files have none.
+    pub identity: (u64, i64),
     modified: SystemTime,
     /// A later date, and when it will show.
     late_date: Option<(SystemTime, Duration)>,
@@ -80,6 +82,7 @@ impl Tree {
             mount,
             creator: None,
             losses: 0,
+            identity: (0, 0),
             modified,
             late_date,
             unsynced,
@@ -230,7 +233,7 @@ impl Node {
             modified,
             mode: self.mode,
             owner: (0, 0),
-            identity: (0, 0),
+            identity: self.identity,
             is_offline: false,
         }
     }

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 use super::{MOST_NAMESAKES, Recogniser, Recognition};
 use crate::{
     fastq::source::unreadable,
-    sheet::{Found, Version},
+    sheet::{LaneFile, Version},
 };
 
 const PIECE_BYTES: u64 = 4 << 20;
@@ -29,12 +29,10 @@ const EXCERPT_BYTES: u64 = 4 << 10;
 /// Unless it `is_thorough`, a file that has its old version is not read.
 pub(super) fn recognise(
     evidence: &Recogniser,
-    found: &Found,
+    found: &LaneFile,
     is_thorough: bool,
 ) -> Result<Recognition> {
     let (path, stamp) = (evidence.root.join(&found.file.0), found.file.1);
-    let is_known =
-        |hash: u64| evidence.contents.old_hashes.binary_search(&hash.to_le_bytes()).is_ok();
     let same = |version, sum| Recognition::Same(version, vec![Receipt { stamp, offset: 0, sum }]);
     let mut namesakes = evidence.inventory.versions_in_place_of(found).take(MOST_NAMESAKES);
     if evidence.trust.assumes(&path)
@@ -46,18 +44,21 @@ pub(super) fn recognise(
         let file = File::open(&path)?;
         let version = version_of(&file, &path, stamp)?;
         if evidence.inventory.has(version) {
-            return Ok(if is_known(xxh3_64_with_seed(&version.bytes(), stamp.changed_ns as u64)) {
-                same(version, None)
-            } else if !is_thorough || evidence.trust.dates {
-                Recognition::Same(version, Vec::new())
-            } else {
-                let sum = sum_if_known(&file, stamp.bytes, version, &is_known)?;
-                sum.map_or(Recognition::Edited, |sum| same(version, Some(sum)))
-            });
+            return Ok(
+                if is_known(xxh3_64_with_seed(&version.bytes(), stamp.changed_ns as u64), evidence)
+                {
+                    same(version, None)
+                } else if !is_thorough || evidence.trust.dates {
+                    Recognition::Same(version, Vec::new())
+                } else {
+                    let sum = sum_if_known(&file, stamp.bytes, version, evidence)?;
+                    sum.map_or(Recognition::Edited, |sum| same(version, Some(sum)))
+                },
+            );
         }
         // It may only have another date. Its old size is not known, so its last piece must show that.
         for version in namesakes.filter(|_| !stamp.bytes.is_multiple_of(PIECE_BYTES)) {
-            if let Some(sum) = sum_if_known(&file, stamp.bytes, version, &is_known)? {
+            if let Some(sum) = sum_if_known(&file, stamp.bytes, version, evidence)? {
                 return Ok(same(version, Some(sum)));
             }
         }
@@ -118,7 +119,7 @@ fn sum_if_known(
     file: &File,
     size: u64,
     version: Version,
-    is_known: &dyn Fn(u64) -> bool,
+    evidence: &Recogniser,
 ) -> io::Result<Option<Sum>> {
     let (mut buffer, mut summer) = (vec![0; PIECE_BYTES.min(size) as usize], Summer::default());
     for number in 0..size.div_ceil(PIECE_BYTES) {
@@ -128,10 +129,15 @@ fn sum_if_known(
         file.read_exact_at(piece, start)?;
         hash.update(&[version.bytes(), number.to_le_bytes()].concat());
         hash.update(piece);
-        if !is_known(hash.digest()) {
+        evidence.count(piece.len() as u64)?;
+        if !is_known(hash.digest(), evidence) {
             return Ok(None);
         }
         summer.add(piece);
     }
     Ok(Some(summer.sum()))
+}
+
+fn is_known(hash: u64, evidence: &Recogniser) -> bool {
+    evidence.contents.old_hashes.binary_search(&hash.to_le_bytes()).is_ok()
 }

@@ -23,7 +23,12 @@ pub struct Budget {
     pub plans: usize,
     /// What the caps leave over. It holds what reducers append to files of the output.
     pub spare: usize,
+    /// How many stored runs its merges may have open at once. Only the node itself knows.
+    pub open_runs: usize,
 }
+
+/// Any one merge may open this many stored runs.
+const LEAST_OPEN_RUNS: usize = 128;
 
 impl Budget {
     /// Divides `memory_bytes`. The working buffers have caps, beyond which they would gain nothing.
@@ -38,6 +43,7 @@ impl Budget {
             merge: sixteenth.min(threads.max(16) * (4 << 20)),
             plans: sixteenth.min(16 << 20),
             spare: 0,
+            open_runs: 0,
         };
         let capped = shares.router + threads * shares.sorter + shares.merge + shares.plans;
         Self { spare: 5 * sixteenth - capped, ..shares }
@@ -51,6 +57,24 @@ impl Budget {
 
     /// For one of `merges` that run at once.
     pub fn merge_limits(&self, merges: usize) -> MergeLimits {
-        MergeLimits { bytes: self.merge / merges.max(1) }
+        let merges = merges.max(1);
+        let files = (self.open_runs / merges).max(LEAST_OPEN_RUNS);
+        MergeLimits { bytes: self.merge / merges, files }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_merge_reads_as_many_runs_as_memory_and_descriptors_allow() {
+        let fan_in = |memory, open_runs, merges| {
+            Budget { open_runs, ..Budget::new(memory, 4) }.merge_limits(merges).fan_in()
+        };
+        assert_eq!(fan_in(2 << 30, 65536, 1), 1024);
+        assert_eq!(fan_in(64 << 20, 65536, 1), 64);
+        assert_eq!(fan_in(2 << 30, 512, 2), 256);
+        assert_eq!(fan_in(2 << 30, 128, 2), 128);
     }
 }

@@ -12,6 +12,7 @@ use logstep_net::Endpoint;
 use logstep_protocol::{
     budget::Budget, coordinator::Memory, message::usage::Usage, task_queue::Attempts,
 };
+use rustix::process::{Resource, getrlimit};
 
 use super::{
     handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, meter::Meter,
@@ -52,7 +53,10 @@ impl NodeState {
         endpoint: &Endpoint,
         to_host: HostLine,
     ) -> Self {
-        let budget = Budget::new(node_config.memory_bytes, node_config.threads);
+        let mut budget = Budget::new(node_config.memory_bytes, node_config.threads);
+        // Maps, a shuffle and a reduce may all merge at once, and links need descriptors too.
+        budget.open_runs =
+            getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 8);
         let uplink = Arc::new(Uplink::new(node_config, to_host.clone()));
         let files = NodeFiles::new(&spec.state, uplink.clone());
         Self {

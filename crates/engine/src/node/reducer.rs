@@ -94,8 +94,9 @@ impl Delivery {
     /// The memory for each range's merge. It includes the unused part of the inbox, which may save
     /// a merge pass over spills.
     fn limits(&self, runtime: &JobRuntime) -> MergeLimits {
-        let bytes = self.unused_memory(runtime);
-        MergeLimits { bytes: bytes / self.ranges.len().max(1) }
+        let merges = self.ranges.len().max(1);
+        let bytes = self.unused_memory(runtime) / merges;
+        MergeLimits { bytes, ..runtime.node_state.budget.merge_limits(merges) }
     }
 
     /// The memory for what its reducers append to files. Merges need none unless they read spills.

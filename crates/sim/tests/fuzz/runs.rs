@@ -9,7 +9,7 @@ use logstep_store::run::{
 
 use crate::mutation::{fuzz, garble, mutate};
 
-const LIMITS: MergeLimits = MergeLimits { bytes: 1 << 20 };
+const LIMITS: MergeLimits = MergeLimits { bytes: 1 << 20, files: 128 };
 
 fn record<'a>(key: &'a [u8], value: &'a [u8]) -> Record<'a> {
     Record { key, order: 0, unit: 1, sequence: 300, large: false, value }
@@ -85,7 +85,8 @@ fn a_garbled_index_yields_no_pair_that_was_not_written() {
         let garbled = StoredRun { index, ..run.clone() };
         let garbled = Run::saved(if rng.u8(..8) == 0 { garble(&run, rng) } else { garbled });
         let _ = garbled.sketch(&folder).map(|sketch| sketch.weight());
-        let (pieces, limits) = ([Piece::whole(garbled)], MergeLimits { bytes: 64 << 20 });
+        let (pieces, limits) =
+            ([Piece::whole(garbled)], MergeLimits { bytes: 64 << 20, files: 128 });
         let _ = Slices::cut(&pieces, &KeyRange::ALL, &folder, limits, 4);
         let values = read(&pieces, &[b'k', rng.u8(..8)], &folder);
         assert!(values.iter().flatten().all(|read| *read == value));

@@ -30,12 +30,14 @@ struct Player {
 pub struct MergeLimits {
     /// For all their read buffers together.
     pub bytes: usize,
+    /// How many it may have open.
+    pub files: usize,
 }
 
 impl MergeLimits {
     /// How many stored runs it may read at once, each with a buffer and an open file.
     pub fn fan_in(self) -> usize {
-        (self.bytes / BLOCK_BYTES).clamp(4, 128)
+        (self.bytes / BLOCK_BYTES).min(self.files).max(4)
     }
 }
 

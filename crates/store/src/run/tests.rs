@@ -6,7 +6,7 @@ use super::{record::Prefix, *};
 
 type Pair = (Vec<u8>, u64, Vec<u8>);
 
-const LIMITS: MergeLimits = MergeLimits { bytes: 1 << 20 };
+const LIMITS: MergeLimits = MergeLimits { bytes: 1 << 20, files: 128 };
 
 fn folder() -> (tempfile::TempDir, Folder) {
     let dir = tempfile::tempdir().unwrap();
@@ -33,7 +33,7 @@ fn run_of(unit: u64, pairs: &[Pair], folder: &Folder) -> Run {
 }
 
 fn store(pieces: &[Piece], number: u64, threads: usize, folder: &Folder) -> Run {
-    let limits = MergeLimits { bytes: threads << 21 };
+    let limits = MergeLimits { bytes: threads << 21, files: 128 };
     let slices = Slices::cut(pieces, &KeyRange::ALL, folder, limits, threads).unwrap();
     assert_eq!(slices.count(), threads);
     let (file, owner) = folder.create(format!("run-{number}")).unwrap();

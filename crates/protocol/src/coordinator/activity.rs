@@ -272,25 +272,27 @@ impl Coordinator {
     /// can reduce before it must be saved, which costs storage several times as much.
     pub(super) fn are_waves_behind(&self, now: Duration) -> bool {
         self.pacing.is_overdue(self.map.scheduler.longest_wait(now), now)
-            && self.ripe_groups(true).is_some_and(|(_, groups)| groups.len() > 1)
+            && self.complete_groups(Stage::FIRST).len() > 1
+    }
+
+    /// The groups whose pairs have all been made, and are not all reduced.
+    fn complete_groups(&self, stage: Stage) -> RangeSet {
+        let shape = self.ledger.shape();
+        let made = match stage {
+            Stage::FIRST => shape.tasks().minus(&self.map.unfinished()),
+            _ => self.ledger.covered(stage),
+        };
+        shape.groups_within(stage, &made).minus(&self.ledger.reduced(stage))
     }
 
     /// The groups to reduce now: the rest of one that is begun, or else, if a wave `is_due`, those
-    /// whose pairs have all been made.
+    /// that are complete.
     fn ripe_groups(&self, is_due: bool) -> Option<(Stage, RangeSet)> {
-        let shape = self.ledger.shape();
-        let complete = |stage| {
-            let made = match stage {
-                Stage::FIRST => shape.tasks().minus(&self.map.unfinished()),
-                _ => self.ledger.covered(stage),
-            };
-            shape.groups_within(stage, &made).minus(&self.ledger.reduced(stage))
-        };
-        shape.stages().find_map(|stage| match self.ledger.open(stage) {
+        self.ledger.shape().stages().find_map(|stage| match self.ledger.open(stage) {
             Some((group, _)) => Some((stage, group.into())),
             // Only the first stage has anything to gain by waiting for more groups.
             None => (is_due || stage != Stage::FIRST)
-                .then(|| (stage, complete(stage)))
+                .then(|| (stage, self.complete_groups(stage)))
                 .filter(|(_, it)| !it.is_empty()),
         })
     }

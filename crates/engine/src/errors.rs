@@ -7,15 +7,14 @@ use std::io::{
 
 use anyhow::{Error, Result};
 use logstep_api::{Damage, FullDisk};
-use logstep_io::{thread, time::Instant};
 use logstep_protocol::message::health::Origin;
 use logstep_store::{
     anchor::WrongMount,
     log::LogError,
+    retry::Outlast,
     run,
     storage::{self, is_cut_off, is_io_error},
 };
-use logstep_timing::{POLL, STORAGE_WAIT};
 
 /// What the system said, however the store or the job has passed that on.
 pub fn system_errors(error: &Error) -> impl Iterator<Item = &io::Error> {
@@ -43,16 +42,8 @@ pub fn is_trouble(error: &Error) -> bool {
 }
 
 /// Repeats a `look` while storage gives errors that may pass, for as long as a starting host would wait.
-/// That counts from the first error, so a long look is repeated too.
-pub fn outlast_trouble<T>(mut look: impl FnMut() -> Result<T>) -> Result<T> {
-    let mut first_error = None;
-    let mut is_patient = || first_error.get_or_insert_with(Instant::now).elapsed() < STORAGE_WAIT;
-    loop {
-        match look() {
-            Err(error) if is_trouble(&error) && is_patient() => thread::sleep(POLL.limit),
-            looked => return looked,
-        }
-    }
+pub fn outlast_trouble<T>(look: impl FnMut() -> Result<T>) -> Result<T> {
+    Outlast::Outage.errors(is_trouble, look)
 }
 
 /// Whether one host's mount may give it, while the same call works on another.

@@ -8,6 +8,7 @@
 pub mod anchor;
 pub mod log;
 pub mod ranges;
+pub mod retry;
 pub mod run;
 pub mod storage;
 pub mod stuck;

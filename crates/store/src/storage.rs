@@ -12,10 +12,10 @@ use logstep_io::{
     fs::{self, File},
     thread,
 };
-use logstep_timing::UNSEEN;
 
 use crate::{
     anchor::Anchor,
+    retry::Outlast,
     stuck::{Patience, write_until_it_returns},
 };
 
@@ -251,24 +251,12 @@ pub(crate) fn sync(file: &File) -> io::Result<()> {
 /// Looks for something that is known to have been written. A client may go on saying "not found"
 /// for a while after another host has made the name.
 pub fn until_seen<T, E>(look: impl Fn() -> Result<Option<T>, E>) -> Result<Option<T>, E> {
-    for pause in UNSEEN.pauses() {
-        if let Some(found) = look()? {
-            return Ok(Some(found));
-        }
-        thread::sleep(pause);
-    }
-    look()
+    Outlast::Moment.repeat(look, |found| matches!(found, Ok(None)))
 }
 
 /// Repeats a call for a few seconds while it fails as a file server in trouble makes calls fail.
 pub fn patiently<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    for pause in UNSEEN.pauses() {
-        match call() {
-            Err(error) if is_trouble(&error) => thread::sleep(pause),
-            result => return result,
-        }
-    }
-    call()
+    Outlast::Moment.errors(is_trouble, call)
 }
 
 /// Whether an error is one that a file server in trouble gives, and so says nothing of the file.

@@ -18,6 +18,7 @@ use logstep_net::{Endpoint, MAX_UNPROVEN, Secret};
 use logstep_protocol::message::record::Halt;
 use logstep_store::{
     anchor::{Anchor, WrongMount},
+    retry::Outlast,
     storage::sync_dir,
 };
 use logstep_timing::{NOTABLE_WAIT, POLL, PORT_WAIT, STORAGE_WAIT};
@@ -255,15 +256,7 @@ fn stand_by<T>(
 /// Makes something that any one host may make for all. If storage fails this host, it tries again for
 /// a while, and so finds what another has made.
 fn await_others<T>(has_company: bool, make: impl Fn() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + STORAGE_WAIT;
-    loop {
-        match make() {
-            Err(error) if has_company && may_be_this_hosts(&error) && Instant::now() < deadline => {
-                thread::sleep(POLL.limit);
-            }
-            result => return result,
-        }
-    }
+    Outlast::Outage.errors(|error| has_company && may_be_this_hosts(error), make)
 }
 
 /// Whether it is an error that one host's mount may give while the others' work.
@@ -319,22 +312,18 @@ fn patiently(
     has_company: bool,
     look: impl Fn(&mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>>,
 ) -> Result<LogStatus<LoggedEpoch, Ending>> {
-    let deadline = Instant::now() + STORAGE_WAIT;
-    let is_worth_a_wait = |error: &Error| {
-        may_pass(error) || is_trouble(error) || has_company && is_log_unusable(error)
-    };
-    loop {
-        match look(log_client) {
-            Err(error) if is_worth_a_wait(&error) && Instant::now() < deadline => {}
+    let look = || {
+        let result = look(log_client);
+        let is_worth_a_wait = match &result {
+            Err(error) => {
+                may_pass(error) || is_trouble(error) || has_company && is_log_unusable(error)
+            }
             // An earlier launch's ending would show later, and pass for this one's.
-            Ok(_)
-                if !log_client.is_blind
-                    && log_client.is_log_hidden()
-                    && Instant::now() < deadline => {}
-            result => return result,
-        }
-        thread::sleep(POLL.limit);
-    }
+            Ok(_) => !log_client.is_blind && log_client.is_log_hidden(),
+        };
+        (result, is_worth_a_wait)
+    };
+    Outlast::Outage.repeat(look, |it| it.1).0
 }
 
 /// Makes sure of a port and a descriptor for each node. The nodes inherit the raised limit.

@@ -12,16 +12,15 @@ use anyhow::{Context, Result};
 use logstep_api::{FileStamp, Input, Layout, Setting, Source};
 use logstep_io::{
     fs::{self, File, Mapping},
-    thread,
-    time::{self, Instant},
+    time,
 };
 use logstep_protocol::{
     message::record::SharedFile,
     shape::Shape,
     stored::{self, Stored},
 };
-use logstep_store::{anchor::Anchor, ranges::RangeSet, storage};
-use logstep_timing::{CACHE_LIFE, POLL, STORAGE_WAIT};
+use logstep_store::{anchor::Anchor, ranges::RangeSet, retry::Outlast, storage};
+use logstep_timing::CACHE_LIFE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -142,15 +141,8 @@ pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, [Section; 2])> {
 
 /// The copy is in memory, but the link to it is on storage, which may fail for a while.
 fn open_patiently(link: &Path) -> io::Result<File> {
-    let deadline = Instant::now() + STORAGE_WAIT;
-    loop {
-        match File::open(link) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound && Instant::now() < deadline => {
-                thread::sleep(POLL.limit);
-            }
-            opened => return opened,
-        }
-    }
+    Outlast::Outage
+        .errors(|it: &io::Error| it.kind() != io::ErrorKind::NotFound, || File::open(link))
 }
 
 impl Dependencies {

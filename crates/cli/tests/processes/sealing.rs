@@ -1,12 +1,7 @@
 //! Damage at the last moment: the output is sealed, and not yet in place.
 
-use std::{
-    fs,
-    io::Write,
-    path::{Path, PathBuf},
-};
+use std::{fs, path::PathBuf};
 
-use rustix::fs::{Mode, OFlags};
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -20,63 +15,44 @@ const OPTIONS: &str = "--threads 1 --save-every 100ms";
 const OVERWRITE: &str = "printf damage | dd conv=notrunc bs=1 seek=9 of=$file";
 const DAMAGES: [&str; 4] = [OVERWRITE, "truncate -s -1 $file", "echo more >>$file", "rm $file"];
 
-/// Holds the leader up after the seal. It then reads the whole log for the report, and finds a pipe
-/// in the place of a record that nobody else needs any more.
-struct Gate {
-    pipe: fs::File,
-    record: Vec<u8>,
-}
+/// Holds the leader up after the seal, as its last check is about to read the list of checksums.
+struct Gate(PathBuf);
 
 impl Gate {
-    /// Lets a job that has been held up since its second phase run on to the gate.
-    fn reach(job: &Job, go_on: impl FnOnce()) -> Self {
-        let path = PathBuf::from(job.sh("ls $PWD/out.state/log/[0-9]* | sed -n 2p").trim());
-        let record = fs::read(&path).unwrap();
-        job.sh(&format!("cd out.state; mkfifo pipe; cp {0} record; mv pipe {0}", path.display()));
-        go_on();
-        // The leader reads to the end, so no command that is started meanwhile may inherit it.
-        let (flags, mut pipe) = (OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, None);
-        wait_until("the leader reads the log", || {
-            pipe = rustix::fs::open(&path, flags, Mode::empty()).ok();
-            pipe.is_some()
-        });
-        // The host reads the log too, for its report of the running job, and may have come first.
-        wait_until("the reader is a node", || is_open_in_a_node(job, &path));
-        fs::rename(job.state().join("record"), path).unwrap();
+    /// Starts the host that is to lead.
+    fn start_leader(job: &Job, options: &str) -> Host {
+        job.write("hold", "");
+        job.start_faulty(Calls::first("pread64", "*.staging/checksums.tsv"), Fault::Hold, options)
+    }
+
+    fn reach(job: &Job) -> Self {
+        wait_until("the leader is at the gate", || job.matching_calls() > 0);
+        assert!(job.state().join("report.json").exists(), "that comes after the seal");
         job.assert_no_output();
-        Self { pipe: pipe.unwrap().into(), record }
+        Self(job.path("hold"))
     }
 
-    fn open(mut self) {
-        self.pipe.write_all(&self.record).unwrap();
+    fn open(self) {
+        fs::remove_file(self.0).unwrap();
     }
-}
-
-fn is_open_in_a_node(job: &Job, file: &Path) -> bool {
-    let [file, home] = [file, &job.path("")].map(|it| fs::canonicalize(it).unwrap());
-    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
-    let is_node = |process: &PathBuf| {
-        let variables = fs::read(process.join("environ")).unwrap_or_default();
-        variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"LOGSTEP_NODE="))
-    };
-    // Reading a process's variables waits for a lock of that process, so other tests' are left out.
-    let is_the_jobs = |it: &PathBuf| fs::read_link(it.join("cwd")).is_ok_and(|cwd| cwd == home);
-    let mut descriptors = entries("/proc".into())
-        .filter(is_the_jobs)
-        .filter(is_node)
-        .flat_map(|it| entries(it.join("fd")));
-    descriptors.any(|descriptor| fs::read_link(descriptor).is_ok_and(|target| target == file))
 }
 
 /// A `stream` job on two hosts, at the gate.
 fn sealed_job() -> (Job, Vec<Host>, Gate) {
-    let job = Job::paced(&data::skewed(2 * MIB), 12).unbatched();
+    let mut job = Job::paced(&data::skewed(2 * MIB), 12).unbatched();
+    // The paced one would wait for the gate's file.
+    job.set("--reduce", "cat");
     job.allow(4);
-    let hosts = job.start_hosts(&[1, 2], OPTIONS);
+    let list = Job::loopback_hosts(2);
+    let options = |index| {
+        format!("{list} --host-index {index} --nodes {} --start-wait 5m {OPTIONS}", index + 1)
+    };
+    let hosts = vec![Gate::start_leader(&job, &options(0)), job.start(&options(1))];
     job.await_saved_over(0);
     job.allow(8);
     job.await_saved_over(4);
-    let gate = Gate::reach(&job, || job.allow_all());
+    job.allow_all();
+    let gate = Gate::reach(&job);
     (job, hosts, gate)
 }
 
@@ -165,17 +141,8 @@ fn a_leader_whose_seal_was_withdrawn_by_another_launch_goes_on() {
 fn a_vcf_that_is_damaged_after_the_seal_is_joined_again() {
     let data = TempDir::new().unwrap();
     let job = Job::call(data.path(), "--patients 4 --genome-size 300k --depth 20 --task-pairs 500");
-    let host = job.start(&format!("--nodes 1 {OPTIONS}"));
-    // Paused for each look, so that it cannot finish first.
-    wait_until("two phases are saved", || {
-        host.signal_all(Signal::STOP);
-        let saved = job.sh("ls out.state/log/[0-9]* | wc -l").trim().parse::<u32>().unwrap() > 2;
-        if !saved {
-            host.signal_all(Signal::CONT);
-        }
-        saved
-    });
-    let gate = Gate::reach(&job, || host.signal_all(Signal::CONT));
+    let host = Gate::start_leader(&job, &format!("--nodes 1 {OPTIONS}"));
+    let gate = Gate::reach(&job);
     damage(&job, "cohort.vcf.gz", OVERWRITE);
     gate.open();
     job.finish([host]);

@@ -129,10 +129,10 @@ pub trait Job: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Whether saved work that read an `old` item stands for a `new` one, though the two name other files.
-    /// A job can know that if its items carry a checksum of what they read.
-    fn is_same_content(&self, _old: &Item, _new: &Item) -> bool {
-        false
+    /// A checksum of all that an item's tasks read, if the item carries one that they verify. Saved work
+    /// then depends on that, and not on the names or the stamps of the item's files.
+    fn checksum_of(&self, _item: &Item) -> Option<u64> {
+        None
     }
 
     /// Gives `add` each item of one of [`Plan::sources`], in an order that depends on the input alone.

@@ -174,8 +174,9 @@ fn difference(job: &dyn Job, old: Option<&Numbered>, new: Option<&Numbered>) -> 
         Some((path, _)) => path.display().to_string(),
         None => format!("task {}", tasks.start),
     };
+    let content = |(tasks, item): &Numbered| Some((tasks.clone(), job.checksum_of(item)?));
     let (old, new) = match (old, new) {
-        (Some(old), Some(new)) if old.0 == new.0 && job.is_same_content(&old.1, &new.1) => {
+        (Some(old), Some(new)) if content(old).is_some() && content(old) == content(new) => {
             return None;
         }
         (Some(old), Some(new)) => (old, new),

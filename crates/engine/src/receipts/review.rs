@@ -217,7 +217,8 @@ fn by_stamps_alone(
     let listings = ledger.listings().filter(|it| tasks.meets(&it.task_range().into()));
     for listing in listings.filter(|_| spec.job.takes_receipts()) {
         // What a damaged listing means is decided as it is compared with the new one.
-        for (readers, item) in pages::items(listing, &spec.state).map_while(Result::ok) {
+        let items = pages::items(listing, &spec.state).map_while(Result::ok);
+        for (readers, item) in items.filter(|(_, item)| spec.job.checksum_of(item).is_none()) {
             item.files.iter().for_each(|(file, stamp)| add(file, *stamp, readers.clone().into()));
         }
     }

@@ -236,8 +236,8 @@ impl Job for Campaign {
         Maker::of_settings(makers).check("the saved work of some samples", &self.options)
     }
 
-    fn is_same_content(&self, old: &Item, new: &Item) -> bool {
-        Work::is_same_evidence(old, new)
+    fn checksum_of(&self, item: &Item) -> Option<u64> {
+        Work::checksum_of(item)
     }
 
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {

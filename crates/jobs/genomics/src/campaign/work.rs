@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use anyhow::{Context as _, bail};
 use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::reuse::Candidates;
 use crate::{
@@ -85,15 +86,11 @@ impl Work {
         Self::of_item(item, index, task_size).with_context(|| format!("task {task}"))
     }
 
-    /// Whether two items are one sample's evidence, with the same checksums, wherever that lies.
-    pub fn is_same_evidence(old: &Item, new: &Item) -> bool {
-        let content = |item: &Item| {
-            let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
-            let (slot, Archived { receipt, cram, .. }) =
-                postcard::from_bytes::<(u32, _)>(data).ok()?;
-            Some((slot, receipt, cram))
-        };
-        content(old).is_some_and(|old| Some(old) == content(new))
+    /// If an item is a sample's evidence, a hash of the checksums of that and of its CRAM file.
+    pub fn checksum_of(item: &Item) -> Option<u64> {
+        let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
+        let (slot, Archived { receipt, cram, .. }) = postcard::from_bytes::<(u32, _)>(data).ok()?;
+        Some(xxh3_64(&postcard::to_stdvec(&(slot, receipt, cram)).ok()?))
     }
 
     /// That of an item's task of this `index`.

@@ -173,7 +173,7 @@ impl Checker {
                 self.saved_work.note_manifest(&path, bytes);
             }
         }
-        let is_joined = path.extension().is_some_and(|it| it == "joined");
+        let is_joined = path.extension().is_some_and(|it| it == "joined" || it == "begun");
         if call == Call::Link && (is_joined || path.ancestors().any(fault::is_staging)) {
             self.saved_work.note_link(server(|server| server.hard_links(path, STATE.as_ref())));
         }

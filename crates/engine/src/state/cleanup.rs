@@ -22,8 +22,8 @@ use logstep_store::run::{Folder, MARKER};
 use super::{
     commit_log::CommitLog,
     files::{
-        CURSORS, Folders, JOINED, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of,
-        is_host, leftovers,
+        CURSORS, Folders, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of, is_host,
+        is_second_name, leftovers,
     },
     manifests::loose_files,
     ownership::DRAFT,
@@ -74,7 +74,7 @@ pub fn sweep(view: &View, ledgers: &[Ledger], folders: &Folders, commit_log: &Co
             is_old(name)
                 && name.contains('.')
                 && !name.ends_with(WITHDRAWN)
-                && !(keeps_joined && name.ends_with(JOINED))
+                && !(keeps_joined && is_second_name(name))
         });
         for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
             hosts.extend(leftovers(&epoch, is_host));
@@ -124,7 +124,7 @@ pub fn writers_folders(root: &Path, last: Epoch) -> Vec<PathBuf> {
 pub fn parts_in(out: &Path, last: Epoch) -> Vec<PathBuf> {
     let hosts = writers_folders(out, last);
     let mut names = parallel::map(&hosts, |host| leftovers(host, |name| name.ends_with(".part")));
-    names.push(leftovers(out, |name| name.ends_with(JOINED) && is_made_by(name, last)));
+    names.push(leftovers(out, |name| is_second_name(name) && is_made_by(name, last)));
     let withdrawn = leftovers(out, |name| name.ends_with(WITHDRAWN));
     names.extend(withdrawn.iter().map(|folder| leftovers(folder, |_| true)));
     names.concat()

@@ -14,6 +14,7 @@
 //! out/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.part
 //! out/EPOCH-PHASE-LAUNCH.staging/
 //! out/EPOCH-KEY-CRC.joined
+//! out/EPOCH-KEY-ROUND.begun
 //! ```
 
 use std::{
@@ -45,7 +46,9 @@ use crate::errors::{is_not_found, is_trouble};
 pub(crate) const WITHDRAWN: &str = "withdrawn";
 
 /// The extension of a file that has been joined for the output, and that later epochs may link.
-pub(crate) const JOINED: &str = "joined";
+const JOINED: &str = "joined";
+/// The same while it is still being joined.
+const BEGUN: &str = "begun";
 
 /// The extension of an empty file that says that a staging folder is about to become the output.
 pub(crate) const LEAVING: &str = "leaving";
@@ -343,17 +346,22 @@ pub(crate) fn parse_joined(name: &str) -> Option<(u128, u64)> {
 
 /// The second name of a file that is still being joined in `staging`, in the round of this number.
 pub(crate) fn begun_path(staging: &Path, key: u128, round: u64) -> PathBuf {
-    joined_path(staging, key, round).with_extension(format!("begun.{JOINED}"))
+    joined_path(staging, key, round).with_extension(BEGUN)
 }
 
 /// The key and the round in such a name.
 pub(crate) fn parse_begun(name: &str) -> Option<(u128, u64)> {
-    parse_joined(&name.contains(".begun.").then(|| name.replace(".begun.", "."))?)
+    parse_joined(&format!("{}{JOINED}", name.strip_suffix(BEGUN)?))
+}
+
+/// Whether it is either kind of second name.
+pub(crate) fn is_second_name(name: &str) -> bool {
+    name.ends_with(JOINED) || name.ends_with(BEGUN)
 }
 
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
 pub(super) fn epoch_of(name: &str) -> Option<Epoch> {
-    const EXTENSIONS: [&str; 5] = ["probe", "staging", JOINED, LEAVING, WITHDRAWN];
+    const EXTENSIONS: [&str; 6] = ["probe", "staging", BEGUN, JOINED, LEAVING, WITHDRAWN];
     let is_ours =
         name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));
     name.split(['-', '+']).next()?.parse().ok().filter(|_| is_ours).map(Epoch)

@@ -78,7 +78,7 @@ impl Bench {
     }
 
     fn kept(&self) -> Vec<PathBuf> {
-        files::leftovers(self.folders.out.path(), |name| name.ends_with(files::JOINED))
+        files::leftovers(self.folders.out.path(), files::is_second_name)
     }
 }
 

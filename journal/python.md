@@ -78,8 +78,8 @@ that a refusal can name it. An object that it cannot describe is refused. It use
 That walk follows names, and code has other ways to reach a step. Mending them one by one failed twice. So two coarse rules now stand
 behind it: `overwrite=True` runs a finished job again (`_runs.py`), and a resume compares all of the user's source that has run (`_outline.py`).
 
-Looking for paths deep inside tasks finds their outputs too, and `(source, target)` would then never resume. So the state folder has a ledger of
-those files, and each change is judged once, by the workers' notes or else by the job's last sign of life (`_inputs.py`, `_life.py`).
+Looking for paths deep inside tasks finds their outputs too, and `(source, target)` would then never resume. So version 0.1.0 had a ledger of
+those files, and judged each change by the workers' notes or else by the job's last sign of life. [A watcher](python-scripts.md) has replaced that, and the audit hooks below.
 A result counts by a sum of its records' digests, which does not depend on the cluster.
 Each record also has a checksum, since an independent check once damaged a finished step unnoticed.
 

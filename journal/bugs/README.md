@@ -54,7 +54,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A launch wrote its epoch into a gap in the log](new-state-gap-in-log-is-filled.md).
 - new: [On GlusterFS, a file that had just been given its name was taken for a damaged one](new-state-glusterfs-stub-taken-for-damage.md).
 - new: [Another account could have `logstep index` overwrite the owner's files](new-state-index-follows-a-planted-link.md).
-- new: [`--overwrite` deleted inputs that lay in the old output](new-state-inputs-deleted-with-the-old-output.md). **Open.**
+- new: [`--overwrite` deleted inputs that lay in the old output](new-state-inputs-deleted-with-the-old-output.md).
 - new: [Kills leave drafts and probes in a finished state folder](new-state-kills-leave-drafts-and-probes.md).
 - new: [The last host to plan ends the others with its own wrong mount](new-state-last-planner-blames-its-mount.md).
 - new: [The clean-up of a finished job failed the run that overwrote it](new-state-late-clean-up-fails-overwrite.md).
@@ -339,7 +339,7 @@ also among the README's [known issues](../../README.md#known-issues).
 
 - jobs 1: [Tasks that each had a job of their own exited with 0, and no output](jobs-01-ranks-exit-0-without-output.md).
 - jobs 2: [A program that is killed to the left of `&&` loses its lines](jobs-02-failure-before-and.md).
-- jobs 3: [A resume can mix two versions of what only other code reads](jobs-03-python-resume-misses-unseen-inputs.md). **Open.**
+- jobs 3: [A resume can mix two versions of what only other code reads](jobs-03-python-resume-misses-unseen-inputs.md).
 - jobs 3: [Python reruns gave the old answer after an edit](jobs-03-python-stale-reruns.md).
 - jobs 4: [An edit to a script left the old output in place](jobs-04-stale-scripts.md).
 - jobs 5: [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md).
@@ -368,7 +368,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Every job failed once the script had imported a module of cffi's](new-python-cffi-module-fails-every-job.md).
 - new: [A Python resume missed a command's files in other folders, and refused a folder that a task had removed](new-python-commands-and-used-up-folders.md).
 - new: [One flipped bit in a step's index gave the next step some pairs twice](new-python-damaged-index-repeats-pairs.md).
-- new: [A Python resume took other people's changes for the job's own, by their dates](new-python-dates-hide-a-change.md). **Open.**
+- new: [A Python resume took other people's changes for the job's own, by their dates](new-python-dates-hide-a-change.md).
 - new: [A `Counter` of two-letter keys was taken for pairs](new-python-dict-taken-for-pairs.md).
 - new: [A kill as a script published left a hidden copy of the output](new-python-draft-left-by-kill.md).
 - new: [What functions wrote to a file that they kept open was lost](new-python-file-left-open.md). **Open.**
@@ -378,48 +378,48 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A script that ignores SIGCHLD took every failure of the program for success](new-python-ignored-sigchld.md).
 - new: [After a kill, a later step's last file got an earlier step refused](new-python-kill-refuses-an-earlier-step.md).
 - new: [A Python step that is killed before its clean-up keeps its map's output](new-python-killed-step-keeps-its-packs.md). **Open.**
-- new: [A late host put an old round's file under the running step](new-python-late-host-writes-an-old-round.md). **Open.**
+- new: [A late host put an old round's file under the running step](new-python-late-host-writes-an-old-round.md).
 - new: [Steps that were saved after a kill at the very end of a run are discarded](new-python-late-run-loses-saved-steps.md).
 - new: [A Python resume missed edits in later steps, in `python -m`, and behind a frame](new-python-later-step-misses-edits.md).
 - new: [A script whose host lacked the output's mount could still publish there](new-python-lone-host-publishes-privately.md).
 - new: [One error of a client's connection failed a script at once](new-python-lost-server-fails-a-script.md).
-- new: [The notes of what functions had read were not synced, and their loss hid an edit](new-python-notes-not-synced.md). **Open.**
+- new: [The notes of what functions had read were not synced, and their loss hid an edit](new-python-notes-not-synced.md).
 - new: [A script's output and its last saved step could be changed through each other](new-python-output-linked-to-saved-step.md).
-- new: [`overwrite=True` takes a command's word for the old output](new-python-outputs-name-as-a-word.md). **Open.**
+- new: [`overwrite=True` takes a command's word for the old output](new-python-outputs-name-as-a-word.md).
 - new: [A resume mixed two values of a variable that seemed to be only logged, or two listings of a folder](new-python-parameter-taken-for-a-message.md).
 - new: [A Python script failed if a node's port was taken between two steps](new-python-port-taken-between-steps.md).
 - new: [A script published on its own host's view](new-python-publishes-on-one-view.md).
-- new: [Hosts that all write one file in each round may refuse an unchanged resume](new-python-quicker-host-refuses-a-resume.md). **Open.**
+- new: [Hosts that all write one file in each round may refuse an unchanged resume](new-python-quicker-host-refuses-a-resume.md).
 - new: [Compiled code refuses a global array, which is read-only](new-python-read-only-array-refused.md). **Open.**
 - new: [The README's k-mer example failed on an empty file](new-python-readme-example-on-empty-file.md).
 - new: [A damaged step was done again with other files, and gave a wrong answer](new-python-repair-gives-another-answer.md).
 - new: [Hosts could not read a step that had just been done again](new-python-replaced-step-not-found.md).
 - new: [An output that was restored from a backup could never be replaced](new-python-restored-output-blocks-overwrite.md).
 - new: [A Python resume mixed two versions of a file that it could have compared](new-python-resume-mixes-used-files.md).
-- new: [A Python resume can mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). **Open.**
+- new: [A Python resume can mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md).
 - new: [A resumed Python script read the notes of every host](new-python-resume-reads-all-notes.md).
-- new: [`overwrite=True` discarded the earlier steps of a script that was running](new-python-running-script-overwritten.md). **Open.**
+- new: [`overwrite=True` discarded the earlier steps of a script that was running](new-python-running-script-overwritten.md).
 - new: [A script whose functions used long doubles or an open xarray file could never resume](new-python-same-value-other-digest.md). **Open.**
-- new: [A script that begins by clearing its folders resumed without its tasks' files](new-python-script-clears-its-tasks-files.md). **Open.**
-- new: [A script that begins its result file anew resumed without what tasks had put there](new-python-script-empties-its-tasks-file.md). **Open.**
+- new: [A script that begins by clearing its folders resumed without its tasks' files](new-python-script-clears-its-tasks-files.md).
+- new: [A script that begins its result file anew resumed without what tasks had put there](new-python-script-empties-its-tasks-file.md).
 - new: [A `seed` on one generator hid that tasks shared another](new-python-seed-excuses-other-generators.md).
 - new: [A saved step's part from another run was believed](new-python-stale-part-believed.md).
 - new: [A script used a folder that another account had put in the place of its state folder](new-python-state-folder-swapped.md). **Open.**
 - new: [A script failed for nothing once its finished job's state folder was removed or moved](new-python-state-removed-or-moved.md).
-- new: [A step began while another host's script was writing its file](new-python-step-begins-before-its-file-is-written.md). **Open.**
-- new: [A damaged step was done again, and the later steps were kept though they no longer held](new-python-step-done-again-under-later-ones.md). **Open.**
+- new: [A step began while another host's script was writing its file](new-python-step-begins-before-its-file-is-written.md).
+- new: [A damaged step was done again, and the later steps were kept though they no longer held](new-python-step-done-again-under-later-ones.md).
 - new: [One build reused the steps that another had saved](new-python-steps-of-two-builds.md).
 - new: [A script that was stopped between steps died by the signal](new-python-stop-between-steps.md).
 - new: [A Python step failed if a task's program removed the task's file](new-python-task-uses-up-its-file.md).
-- new: [A scheduler's signal cut tasks' programs short, and the tasks were saved](new-python-time-limit-saves-cut-tasks.md). **Open.**
+- new: [A scheduler's signal cut tasks' programs short, and the tasks were saved](new-python-time-limit-saves-cut-tasks.md).
 - new: [An unchanged Python job was refused, and could only go on by losing its work](new-python-unchanged-job-refused.md). **Open.**
 - new: [Sound Python scripts failed, or did not resume](new-python-unchanged-script-refused.md).
 - new: [An edit that was undone revived a step whose files it had written over](new-python-undone-edit-revives-a-step.md).
 - new: [A script's later steps were done by another build](new-python-upgrade-between-steps.md).
 - new: [A Python resume mixed versions of things that the guide says are compared](new-python-uses-that-were-not-noted.md).
-- new: [The hosts of a Python job can work with different values of a variable](new-python-variable-differs-by-host.md). **Open.**
+- new: [The hosts of a Python job can work with different values of a variable](new-python-variable-differs-by-host.md).
 - new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md). **Open.**
-- new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md). **Open.**
+- new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md).
 - new: [A step hung if the script had computed with dask, Numba or LightGBM](new-python-worker-waits-for-lost-threads.md).
 - new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md). **Open.**
 - new: [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md).

@@ -11,7 +11,7 @@ code names, if the edit is not clearly later than a kill.
 
 **Cause.** Workers see only what passes through Python.
 
-**Open.** A look at `/proc/self/fd` after each call is kept, but sees no file that has been closed, and no other
+**What stayed open in 0.1.0.** A look at `/proc/self/fd` after each call is kept, but sees no file that has been closed, and no other
 process's. A trial of inotify on the working folder saw what `xargs cat` read there. It missed a file in another folder,
 and reported a log that an unrelated process read, with nothing to tell the two apart, so unchanged jobs would be
 refused. A seccomp filter needs `no_new_privs`, under which a setuid program, as Singularity may be, lost its rights in
@@ -19,10 +19,8 @@ a trial. Some sites forbid ptrace. A program's `getenv` is no system call at all
 answer, and one whose tool ignores it, look the same, and only the first may be refused. Nor does
 `os.path.exists` show whether its answer goes into a pair, or ends a wait for a file that comes while the job is stopped.
 
-**Test.** `test_a_resume_does_not_mix_versions_of_what_only_other_code_reads` in `python/tests/test_resumes.py`, which
-is expected to fail, as is `test_a_resume_does_not_mix_answers_to_whether_a_file_exists`. The mended cases are in the tests around them.
+**Closed.** Workers run under [the watcher](../python-scripts.md), which sees what any program reads, lists or finds absent. They get the environment that the job began with.
 
-**Cost.** A variable that differs in each launch, and that a function reads for more than a message,
-[gets the step refused](new-python-unchanged-job-refused.md), unless its name shows that or it is read from `os.environb`. A host that comes late with another value is left out. A
-variable that workers have found to differ between hosts only gets a warning. Each call lists its descriptors, and a
-command's patterns are expanded twice.
+**Test.** `test_a_resume_does_not_mix_versions_of_what_only_other_code_reads`, `test_a_resume_does_not_mix_answers_to_whether_a_file_exists` and `test_one_that_no_code_names_stays_as_it_was`, in `python/tests/test_resumes.py`.
+
+**Cost.** A file that a function waits for must be named in `host_path`.

@@ -15,10 +15,12 @@ Another broke the second: a folder's arrival is now noted with its inode, and so
 
 A third found a local project taken to have the fast clock of the output's server. The working folder's clock is now read too, from a file without a name.
 
-**Open.** That tester found other sound jobs that are now refused, each with a way out. The same signs mean a change in the cases above, which were worse:
+**What stayed open in 0.1.0.** That tester found other sound jobs that are now refused, each with a way out. The same signs mean a change in the cases above, which were worse:
 a file is added to a folder that a task had missed and the job then made; each host has its own copy of the project, with a file of its own in a subfolder;
 or `chmod -R` reaches files that tasks have rewritten and others read. So is one whose tasks ask the sizes of the working folder's entries, among which is a wrapper's log.
 
-**Test.** Expected to fail: `test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_then_made` and `test_a_job_resumes_after_a_chore_that_changes_no_input`. Mended: `test_a_fast_clock_of_the_outputs_server_is_not_taken_for_the_projects`, `test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates`, `test_a_link_that_is_turned_to_an_older_file_is_a_change` and `test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads`, in `python/tests/test_resumes.py`.
+**Closed.** No date decides any more who has made a change: [the watcher](../python-scripts.md) sees that. A file with new dates counts by its checksum.
 
-**Cost.** A few more requests a step on each host. What other programs wrote among a task's files counts as a change if the job was killed and its state then copied without its dates. The clocks of other file servers are taken to be the later of the host's and the state folder's. Real clocks that differ, and whole seconds, were tried on MooseFS by hand.
+**Test.** `test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates` and `test_a_job_resumes_after_a_chore_that_changes_no_input`, in `python/tests/test_resumes.py`. One case of that is expected to fail, for [a file that has really changed](new-python-unchanged-job-refused.md).
+
+**Cost.** None.

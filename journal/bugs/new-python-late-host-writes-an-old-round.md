@@ -11,10 +11,11 @@ waits up to 20 s, and else fails, unless the step's own tasks write the file. A 
 
 An old version was not known if each host's differs, as when it holds a time. Now a script leaves a sign before it writes a file for a step that is saved already. While that is there, another host's version counts as old.
 
-**Open.** A program that the script starts is not seen to write the file. No fix is possible: a late host's tool may have written an old round's, or a tool of the step's own tasks a newer one, and Python sees the same.
+**What stayed open in 0.1.0.** A program that the script starts is not seen to write the file. No fix is possible: a late host's tool may have written an old round's, or a tool of the step's own tasks a newer one, and Python sees the same.
 A file that is written in place may also be taken for right as a worker starts, or change while a function has it open, and a host may be paused between its look at the step and its write. Write such files under `is_first_host`.
 
-**Test.** `test_a_function_waits_while_a_slow_host_puts_part_of_a_file_there_or_an_old_one` and the next three in `python/tests/test_script_files.py`. Expected to fail: the last case of `test_nor_does_it_use_an_old_one_that_differs_from_its_own_scripts`.
+**Closed.** [Only the lead changes shared files](../python-scripts.md#one-writer). A late host's write of the same file does nothing, whatever program makes it.
 
-**Cost.** Before each step, a script reads up to 1 MiB of each of the last 100 files that it has written. A call looks at one before each use. A step fails if its programs, unseen, cut such a file short.
-A host that is behind, or resumes, makes and removes a folder for each file that it writes again. If it stalls there, a step may fail though another host has since written a right version of its own.
+**Test.** `test_a_slow_host_puts_no_old_or_partial_file_under_a_running_step` and the two after it, in `python/tests/test_lead.py`.
+
+**Cost.** Such a write waits for the lead. A step fails if a late host overwrites its file from above the `with` block.

@@ -12,9 +12,11 @@ At first they were, and a tester showed that those calls used up a worker's room
 Deleted notes were not missed either. Now each record of how an input first looked has an empty folder, which shows its loss (`keep`). At first that lay beside it, and was lost with it. It is now in `witnesses/`, so a deleted or restored `inputs/` is refused. A state folder with steps
 must also have `inputs/` and `runs/id`, its oldest file, which a purge by age takes first.
 
-**Open.** A copy that was made as the job ran may have older notes and witnesses than its saved work, and nothing shows that. Only the engine's own record of a phase could.
+**What stayed open in 0.1.0.** A copy that was made as the job ran may have older notes and witnesses than its saved work, and nothing shows that. Only the engine's own record of a phase could.
 That was not built: the leader would list up to ten million notes at each commit, since they do not pass through the engine. Copy a state folder only while the job is stopped.
 
-**Test.** `test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence` in `python/tests/test_faults.py`. `test_a_task_that_writes_many_files_still_has_its_reads_noted`. `test_a_resume_is_refused_if_notes_have_been_deleted`, in `test_resumes.py`, whose last case is expected to fail.
+**Closed.** The notes are gone. The engine keeps the table of paths, syncs it before the work that needs it, and refuses saved work whose table is missing.
 
-**Cost.** Two syncs for each call that uses a file which its worker has not met before, and a folder for each note.
+**Test.** `test_a_resume_is_refused_if_notes_have_been_deleted`, in `python/tests/test_resumes.py`, and `test_a_damaged_table_of_what_functions_have_read_is_not_passed_over` in `test_faults.py`.
+
+**Cost.** None.

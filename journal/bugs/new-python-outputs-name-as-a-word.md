@@ -6,8 +6,10 @@
 
 **Cause.** Every word of a command that names something is taken for a path.
 
-**Open.** No fix has been tried. The two commands look alike, and the old bug lost data. Remove the old output, or give it another name.
+**What stayed open in 0.1.0.** No fix has been tried. The two commands look alike, and the old bug lost data. Remove the old output, or give it another name.
 
-**Test.** Expected to fail: `test_a_command_may_have_the_outputs_name_as_a_mere_word`, in `python/tests/test_overwrite.py`.
+**Closed.** Commands are no longer read. Only what [the watcher](../python-scripts.md) has seen opened or listed counts.
+
+**Test.** `test_a_command_may_have_the_outputs_name_as_a_mere_word` in `python/tests/test_overwrite.py`.
 
 **Cost.** None.

@@ -6,8 +6,10 @@
 
 **Cause.** Hosts go through the saved rounds at their own pace. One compares the file for its round when another has already put the next round's there.
 
-**Open.** No fix has been tried. The script could compare the version that it has itself written, which is known only if it wrote by way of a rename. Write such a file under `if job.is_first_host:`.
+**What stayed open in 0.1.0.** No fix has been tried. The script could compare the version that it has itself written, which is known only if it wrote by way of a rename. Write such a file under `if job.is_first_host:`.
 
-**Test.** None. One that held a host back a round showed it in only 15 runs of 20, and so could not be expected to fail.
+**Closed.** [Only the lead](../python-scripts.md#one-writer) writes such a file, and judges whether a saved step holds.
+
+**Test.** `test_a_finished_job_can_be_run_again_though_the_first_host_is_ahead` in `python/tests/test_lead.py`.
 
 **Cost.** None.

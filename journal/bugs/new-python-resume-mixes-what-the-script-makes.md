@@ -9,17 +9,15 @@ same.
 
 **Cause.** What the script itself read was not noted, h5py's files were not seen, and large files were only sampled.
 
-**Open.** All three are mended where the number comes from a file: those that the script reads now count
+**What stayed open in 0.1.0.** All three are mended where the number comes from a file: those that the script reads now count
 (`_script_reads`). An HDF5 file counts like any other. A large file that the script has written has a checksum, which
 counts if the arguments differ, since an archive holds the time at which it was made. What remains is an argument or a
 variable that only becomes a package's setting, and a variable that changes a large file between its samples. An attempt let the variables that the script reads count like its arguments. It refused resumes with another number of threads or hosts, and was taken out.
 `job.py 1` and `job.py 2` look the same whether the number is set in a library in C, and must be refused, or is the
 number of processes for the script's own plots, and must resume. Pass such a value in `shared`, where it is compared.
 
-**Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it in
-`python/tests/test_resumes.py`. Expected to fail: one case of `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument`,
-and `test_a_resume_does_not_mix_versions_of_a_large_file_that_is_made_of_a_variable`.
+**Closed.** The script runs under [the watcher](../python-scripts.md) too, so what its programs and libraries read counts. So do its arguments, and the variables that it names. A file that it makes counts by its checksum.
 
-**Cost.** An edit to a file of parameters refuses every step before which it was read, even if only a later step or a
-reducer uses the new value. Only the job's own options may change there. An audit hook stays in the script. A large file
-that the script has written is read once more, and by each worker that uses it if the code does not name it.
+**Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it, in `python/tests/test_resumes.py`.
+
+**Cost.** A harmless argument, or a time in such a file, takes `assume_unchanged`.

@@ -12,8 +12,10 @@ by opening, truncating or replacing it, or by a shell's `>`. A tester broke the 
 
 On one host, that is also so if the file has become shorter than a task left it while the script's own code ran, whatever wrote it.
 
-**Open.** A program or a library in C that the script has write the file is not seen to do so, if the size stays or there are several hosts. No fix is possible: it may have read the file while another host's task rewrote it, or have added to it in place, and sizes and dates are the same.
+**What stayed open in 0.1.0.** A program or a library in C that the script has write the file is not seen to do so, if the size stays or there are several hosts. No fix is possible: it may have read the file while another host's task rewrote it, or have added to it in place, and sizes and dates are the same.
 
-**Test.** `test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in`, whose last case is expected to fail, and the test after it, in `python/tests/test_resumes.py`.
+**Closed.** The writes of the script and of its programs are seen by [the watcher](../python-scripts.md). A step has changed if one of them begins a file anew that its saved tasks have written.
 
-**Cost.** Such a script is refused, with a way out, or does the step again under `overwrite=True`. So is one that empties a log whose name does not show it to be one.
+**Test.** `test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in` and the test after it, in `python/tests/test_resumes.py`.
+
+**Cost.** Such a script is refused, or does the step again under `overwrite=True`.

@@ -18,13 +18,13 @@ Now the sign lasts until that host's next job or its exit, and the others watch 
 A file that all hosts had once written, and that only the first updates, passed for everybody's. Now it does only if this script has written it after the same line.
 A third tester found an `else` that passed for only printing, a file that was noted only at a nested question, and one that all had written before a kept answer. Those are mended.
 
-**Open.** A lost first host's file is not known if a program or a library in C writes it, or if no launch has seen it written at that line. An older version is then used. So it is if that host's own code raises an `OSError` in the block, which passes for its loss, and if the script has kept the answer, between two jobs or for a file that all hosts have written since they asked.
+**What stayed open in 0.1.0.** A lost first host's file is not known if a program or a library in C writes it, or if no launch has seen it written at that line. An older version is then used. So it is if that host's own code raises an `OSError` in the block, which passes for its loss, and if the script has kept the answer, between two jobs or for a file that all hosts have written since they asked.
 Since a file is noted at every line that was passed, one that was written only once can also stop the job for nothing. So can a handler that exits on SIGINT or SIGXCPU, or that first removes itself.
 An attempt took the names in the code under the `if`, in its variables and in the functions that it calls. It missed `args.model` and names that are put together, took a report's words for 400,000 patterns, failed a job for a message, and kept the script's local variables alive. It was taken out.
 To stop whenever that host is lost would stop every script that only writes a summary there.
 
-**Test.** `python/tests/test_script_files.py`. Expected to fail: `test_nor_what_it_would_have_written_at_a_line_that_it_has_never_reached`, the test after it, and `test_nor_if_the_script_has_kept_the_answer_for_that`, `test_a_kept_answer_guards_a_file_that_all_hosts_began_after_the_question`, and the file's last two. The same wait keeps the other ranks of one host from giving up on a first rank that is busy for five minutes.
+**Closed.** Every step waits for [the lead](../python-scripts.md#one-writer). If that is lost, another script takes its place, and does what it would have done.
 
-**Cost.** The first host has one more process, which writes a small file twice a second. A script that asks `is_first_host` waits for it, and for 10 s more if it is lost, or for `start_wait` if it never starts.
-A job whose steps read what a lost first host writes has to be resumed. So has a second job, if that host would have done more than print before it. A first host that exits with an error in the block, unless its status is that of a signal which it handles, fails the others.
-A file that all hosts update in place after such a line passes for the first's, so the job stops if that host is lost.
+**Test.** `python/tests/test_lead.py`.
+
+**Cost.** The loss of the first host costs 10 s, and the successor's script may run again from its first line.

@@ -9,8 +9,10 @@ The later steps were reused, and the wrong answer had status 0.
 
 **Fix.** A missing or short part is repaired like any other damage. A step depends on the pairs of the one before, and on its repair if that step writes files or runs other code.
 
-**Open.** A later step that was resumed, and so has written a file of its own twice, counts as having rewritten one, and the repair is refused. No fix has been tried: the note would have to say which step first made the file.
+**What stayed open in 0.1.0.** A later step that was resumed, and so has written a file of its own twice, counts as having rewritten one, and the repair is refused. No fix has been tried: the note would have to say which step first made the file.
 
-**Test.** Expected to fail: `test_a_damaged_step_is_done_again_though_a_later_one_has_written_its_own_file_twice`. Mended: `test_overwrite_does_not_do_a_damaged_step_again_over_a_later_ones_files` and the two tests after it, in `python/tests/test_faults.py`.
+**Closed.** A repair is refused only if a later step has changed a path that the damaged one has used or written.
 
-**Cost.** After the repair of a step that may write files, the later steps are refused until `overwrite=True` does them again.
+**Test.** `test_a_damaged_step_is_done_again_though_a_later_one_has_written_its_own_file_twice` and `test_a_repair_that_writes_files_again_does_not_undo_a_later_steps_work`, in `python/tests/test_faults.py`.
+
+**Cost.** That step and the later ones must then be removed by hand.

@@ -9,9 +9,11 @@
 **Fix.** A worker that has had such a signal reports no more success. Its node hangs up, or else the attempt fails after 10 s.
 Children may be signalled first, so a worker that has started any waits a little before it answers.
 
-**Open.** A program that is ended longer before its worker, or alone, as for want of memory, costs its lines if the function does not ask its status. So it would in plain Python.
+**What stayed open in 0.1.0.** A program that is ended longer before its worker, or alone, as for want of memory, costs its lines if the function does not ask its status. So it would in plain Python.
 No fix is possible. Take two runs in which a program dies of SIGKILL after some lines. In one the kernel has sent that, and the call must fail. In the other its own watchdog has, as the function intends, and the call must count. A status names no sender.
 
-**Test.** `test_a_call_does_not_count_if_a_signal_to_stop_may_have_cut_its_program_short` and the next two in `python/tests/test_faults.py`. Expected to fail: `test_nor_if_it_gets_it_long_before_the_worker`.
+**Closed.** [The watcher](../python-scripts.md) sees who has sent a signal. One from outside the task voids the attempt, at any depth. The wait after each call is gone.
 
-**Cost.** Once a worker has started a process, each call takes 5% longer: at least 5 ms, and at most 0.2 s. A program that runs `kill 0` fails its task, as it would end a plain script.
+**Test.** `test_a_call_does_not_count_if_a_signal_to_stop_may_have_cut_its_program_short` and the next two, in `python/tests/test_faults.py`.
+
+**Cost.** With `unwatched=True`, only a signal that the worker itself has had counts.

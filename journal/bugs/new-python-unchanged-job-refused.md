@@ -10,16 +10,12 @@ was `overwrite=True`. And a variable was missed, so that versions mixed, if othe
 **Cause.** [Variables, patterns](jobs-03-python-resume-misses-unseen-inputs.md) and
 [the script's files](new-python-resume-mixes-what-the-script-makes.md) had come to be compared, whatever became of them.
 
-**Open.** A variable that the source shows to go only into a message is left out (`_messages`). So are the job's own
-logs, and a file that just one task of a later step names. A folder that has grown while the step ran may grow in the
-seconds after a kill. For any other change, a warning gives a `mkdir`, after which that name keeps the version with
-which workers last ran. The refusal itself remains, and until that `mkdir`, a script that always passes `overwrite=True`
-does the step again instead. A function that hands `$K` to a tool looks the same whether that is
-a token or a parameter, and so does a script that hands a package what it has read. Only one of each may resume.
+**Open.** Version 0.1.0 left out a variable that the source showed to go only into a message, and a file that just one task of a later step names. Those guesses
+[have gone](../python-scripts.md). A variable that no code names is frozen, and so refuses nothing. For anything else, `host_var`, `host_path` or `assume_unchanged` keeps the saved work.
+The refusal itself remains, and a script that always passes `overwrite=True` does the step again instead. A function that hands `$K` to a tool looks the same whether that is
+a token or a parameter, and so does a script that hands a package what it has read. Only one of each may resume. Nor does anything show whether a later step needs a file that tasks have made.
 
-**Test.** `test_a_variable_may_differ_if_it_only_goes_into_messages` and the four tests after it in
-`python/tests/test_resumes.py`. `test_a_job_resumes_by_itself_if_a_change_does_not_matter` is expected to fail.
+**Test.** `test_a_variable_that_the_code_names_may_differ_only_if_the_user_says_so` and the three tests after it in `python/tests/test_resumes.py`. Expected to fail:
+`test_a_job_resumes_by_itself_if_a_change_does_not_matter`, `test_nor_for_the_scratch_files_of_a_step_that_was_stopped`, and a case of `test_a_job_resumes_after_a_chore_that_changes_no_input`.
 
-**Cost.** A worker parses a module in which a function reads a variable. What tasks print or append may have both values
-of one. A step is kept if a file that only one later task names has changed, though the script may have made a package's
-setting of it.
+**Cost.** The user's word is needed in each later launch.

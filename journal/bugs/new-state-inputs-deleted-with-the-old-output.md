@@ -8,12 +8,12 @@
 
 **Fix.** An input is refused if its folder has the inode and the change time of one of the output's. `call` names all its files. A Python step fails if its tasks are the old output, or a call has opened or named it, or a file in it.
 
-**Open.** What a script has read into memory before a step is not known to be an input: it may only have printed it, or be updating it on purpose. No fix has been tried.
+**What stayed open in 0.1.0.** What a script has read into memory before a step is not known to be an input: it may only have printed it, or be updating it on purpose. No fix has been tried.
 Nor is a file known that a program finds by itself, as in a folder above the output, or whose size alone is asked, or that is itself a mount.
 The check that the state folder and the output lie apart still goes by their paths.
 
-**Test.** In `publishing`, the two after `an_input_in_the_old_output_is_refused`, and the test of that name in `test_overwrite.py`.
-Expected to fail, there: `test_so_is_an_old_output_that_was_read_before_the_step`.
+**Closed.** In Python, [the watcher](../python-scripts.md) sees whatever the script or a task has read in the old output, and the step is refused.
 
-**Cost.** A launch that replaces an output looks at each file of that, and once more at each input. A snapshot of the output has its inodes, and is refused too. So is a function that only compares with the old output,
-or whose command has the output's name as a word by chance. The old output must then be removed by hand.
+**Test.** In `publishing`, the two after `an_input_in_the_old_output_is_refused`. The test of that name and `test_so_is_an_old_output_that_was_read_before_the_step`, in `python/tests/test_overwrite.py`.
+
+**Cost.** A launch that replaces an output looks at each file of that, and once more at each input. A snapshot of the output has its inodes, and is refused too. So is a script that only prints the old output, which must then be removed by hand.

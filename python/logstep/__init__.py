@@ -17,13 +17,14 @@ from . import _salt
 
 _salt.fix()
 
-from . import _outline, _script_reads
+from . import _lead, _outline, _watcher
 from ._errors import JobFailed
 from ._job import Job
 from ._keys import Key
+from ._lead import is_first_host
 from ._result import Result, read
 
-_outline.read_sources()
-_script_reads.listen()
+_lead.resume_after_restart()
+_watcher.watch_from_import(_outline.source_of(_outline.read_sources().get("__main__", "")))
 
-__all__ = ["Job", "JobFailed", "Key", "Result", "read"]
+__all__ = ["Job", "JobFailed", "Key", "Result", "is_first_host", "read"]

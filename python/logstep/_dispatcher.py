@@ -21,7 +21,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Callable, Dict, Iterator, NamedTuple
 
-from . import _inherited, _stops
+from . import _inherited, _stops, _watcher
 from ._trail import Trail
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
@@ -42,7 +42,7 @@ Serve = Callable[[socket.socket, Trail, Dict[int, Death]], None]
 
 @contextmanager
 def workers(
-    prepare: Callable[[], None], serve: Serve, locks: list[tuple[str, Any]]
+    prepare: Callable[[], None], serve: Serve, locks: list[tuple[str, Any]], are_watched: bool
 ) -> Iterator[str]:
     """Yields the abstract socket at which nodes find them. `prepare` runs once, outside the script."""
     address = f"logstep-workers-{secrets.token_hex(16)}"
@@ -67,7 +67,7 @@ def workers(
             sys.__stdin__.close()
         _inherited.limit_threads(limiters)
         prepare()
-        _Dispatcher(listener, theirs, inherited, serve).run()
+        _Dispatcher(listener, theirs, inherited, serve, are_watched).run()
 
     with ours:
         with theirs, socket.socket(socket.AF_UNIX) as listener:
@@ -87,9 +87,14 @@ def workers(
 
 class _Dispatcher:
     def __init__(
-        self, listener: socket.socket, script: socket.socket, inherited: set[int], serve: Serve
+        self,
+        listener: socket.socket,
+        script: socket.socket,
+        inherited: set[int],
+        serve: Serve,
+        are_watched: bool,
     ) -> None:
-        self._listener, self._script = listener, script
+        self._listener, self._script, self._are_watched = listener, script, are_watched
         self._inherited, self._serve = inherited, serve
         self._nodes: dict[int, socket.socket] = {}
         self._trails: dict[int, Trail] = {}
@@ -164,13 +169,20 @@ class _Dispatcher:
             *self._nodes.values(),
         ):
             other.close()
+        if self._are_watched:
+            _watcher.hand_over(node_process)
+        with suppress(ConnectionError):
+            node.sendall(os.getpid().to_bytes(4, "little"))
+            if node.recv(1):
+                self._work_for(node, node_process, trail)
+
+    def _work_for(self, node: socket.socket, node_process: int, trail: Trail) -> None:
         _inherited.separate(self._inherited)
         _stops.keep_from_children(signal.SIGTERM)
         # A launcher may have bound the script to one core, and lent the node the others.
         with suppress(OSError):
             os.sched_setaffinity(0, os.sched_getaffinity(node_process))
-        with suppress(ConnectionError):
-            self._serve(node, trail, self._dead)
+        self._serve(node, trail, self._dead)
 
     def _end(self, worker: int) -> None:
         if node := self._nodes.pop(worker, None):

@@ -6,18 +6,19 @@ import ctypes
 import hashlib
 import json
 import os
-import shutil
+import re
 import signal
+import socket
 import subprocess
-import sysconfig
 import time
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import Any, Iterable, Iterator, NamedTuple
 
-from . import _stops
+from . import _stops, _watcher
 from ._errors import JobFailed, say
+from ._program import program
 
 # A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
 _QUIET_SECONDS = 2
@@ -25,6 +26,8 @@ _QUIET_SECONDS = 2
 _LATER_START_WAIT = "2s"
 # More than `struct sigaction` has.
 _SIGACTION_BYTES = 256
+# Starts the watcher's last line, which has the engine's exit status or minus its signal.
+_END = b"\0end "
 
 
 def _module_digest() -> str:
@@ -43,10 +46,21 @@ class Series:
     later steps can start without a host that has been lost, whichever it is.
     """
 
-    def __init__(self, options: dict[str, Any]) -> None:
-        self._file = os.memfd_create("logstep-series")
+    def __init__(self, options: dict[str, Any], kept: int | None) -> None:
+        """`kept` is the file from before the script was started again."""
+        self._file = kept or os.memfd_create("logstep-series")
+        os.set_inheritable(self._file, False)
         self._options = {**options, "series": f"/proc/{os.getpid()}/fd/{self._file}"}
-        self._has_begun = False
+        self._has_begun, self._is_open = False, True
+        if kept:
+            self._options.setdefault("start_wait", _LATER_START_WAIT)
+
+    def keep(self) -> int | None:
+        """As the script starts again."""
+        if not (self._is_open and self._has_begun):
+            return None
+        os.set_inheritable(self._file, True)
+        return self._file
 
     def must_run(self, is_saved: bool) -> bool:
         """Whether to launch a step.
@@ -56,12 +70,12 @@ class Series:
         """
         return self._has_begun or not is_saved
 
-    def run_step(self, arguments: list[str], inputs: Any, *, overwrites: bool) -> None:
+    def run_step(self, arguments: list[str], written: Any, *, overwrites: bool) -> None:
         """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
-        with open(os.memfd_create("logstep-inputs"), "w") as file:
-            json.dump(inputs, file)
+        with open(os.memfd_create("logstep-written"), "w") as file:
+            json.dump(written, file)
             file.flush()
-            table = f"--inputs=/proc/{os.getpid()}/fd/{file.fileno()}"
+            table = f"--written=/proc/{os.getpid()}/fd/{file.fileno()}"
             options = {**self._options, "overwrite": True} if overwrites else self._options
             arguments = [*arguments, table, *flags(options)]
             self._has_begun = True
@@ -69,6 +83,7 @@ class Series:
             _run_engine(arguments)
 
     def close(self) -> None:
+        self._is_open = False
         os.close(self._file)
 
 
@@ -86,6 +101,14 @@ class Place(NamedTuple):
 
 def place(options: dict[str, Any]) -> Place:
     return Place(**json.loads(_ask("python-host", *flags(options))))
+
+
+def has_saved_tasks(state: str) -> bool:
+    """Of a step. In doubt, it has."""
+    try:
+        return bool(json.loads(_ask("status", "--json", state))["saved_tasks"])
+    except JobFailed:
+        return True
 
 
 def verify(folder: Path) -> None:
@@ -129,7 +152,7 @@ def _keeping_statuses() -> Iterator[None]:
 
 @_keeping_statuses()
 def _ask(*arguments: str | Path, lines: Iterable[str] = ()) -> bytes:
-    command, text = [_program(), *arguments], "\n".join(lines).encode()
+    command, text = [program(), *arguments], "\n".join(lines).encode()
     answer = subprocess.run(command, input=text, capture_output=True, check=False)
     said = answer.stderr.decode(errors="replace")
     if answer.returncode != 0:
@@ -145,64 +168,66 @@ def flags(options: dict[str, Any]) -> list[str]:
         flag = "--" + name.replace("_", "-")
         if value is True:
             words.append(flag)
-        elif isinstance(value, (list, tuple)):
+        elif isinstance(value, (list, tuple)) and name == "hosts":
             words.append(f"{flag}={','.join(value)}")
+        elif isinstance(value, (list, tuple)):
+            words += [f"{flag}={it}" for it in value]
         elif value is not None and value is not False:
             words.append(f"{flag}={value}")
     return words
 
 
-@_keeping_statuses()
 def _run_engine(arguments: list[str]) -> None:
     digests = f"--module={_MODULE_DIGEST}", f"--program={_program_digest()}"
-    command = [_program(), "python-step", *digests, *arguments]
-    started, said, engine, is_stopped = time.monotonic(), [], None, False
+    started, said, engine, stop_signal = time.monotonic(), [], None, 0
 
-    def forward() -> None:
-        nonlocal is_stopped
-        is_stopped = True
+    def forward(number: int) -> None:
+        nonlocal stop_signal
+        # Ctrl-C may have reached the engine too, and it takes a second one to mean "quit at once".
+        stop_signal = number if number == signal.SIGTERM else signal.SIGUSR1
         if engine:
-            # Ctrl-C may have reached the engine too, and it takes a second one to mean "quit at once".
-            engine.send_signal(signal.SIGTERM)
+            with suppress(OSError):
+                engine.send(bytes([stop_signal]), socket.MSG_NOSIGNAL)
 
-    with _stops.diverted(forward):
-        with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE) as engine:
-            if is_stopped:
-                forward()
-            for line in engine.stderr or ():
+    with _stops.diverted(forward), _start(["python-step", *digests, *arguments]) as connection:
+        with connection.makefile("rb") as lines:
+            _watcher.answer_in(lines.readline())
+            engine = connection
+            if stop_signal:
+                forward(stop_signal)
+            while (line := lines.readline()) and not line.startswith(_END):
                 said = [*said[-200:], line.decode(errors="replace")]
-                if (
-                    line.startswith(b"logstep: warning:")
-                    or time.monotonic() > started + _QUIET_SECONDS
-                ):
+                is_warning = line.startswith(b"logstep: warning:")
+                if is_warning or time.monotonic() > started + _QUIET_SECONDS:
                     say(said[-1])
-            status = engine.wait()
-    if status == _stops.STOPPED or is_stopped:
+            status = int(line[len(_END) :]) if line else _watcher.answer_in(line)
+    if status == _stops.STOPPED or stop_signal:
         _stops.stop()
     if status != 0:
         cause = ("\n" + "".join(said)).rpartition("\nlogstep: ")[2].strip()
+        # Such a setting is only there once something differs from the first launch.
+        cause = re.sub(r" was not given, and is now `\w+`", " has changed", cause)
         raise JobFailed(cause if status > 0 else f"the engine was killed by signal {-status}")
 
 
-def builds() -> dict[str, str]:
-    """The settings by which the engine names the code of a step."""
-    return {
-        "the build's python digest": _program_digest(),
-        "the build's Python module digest": _MODULE_DIGEST,
-    }
+def _start(arguments: list[str]) -> socket.socket:
+    """By way of the watcher, which takes each byte as the letter of that number."""
+
+    def letters(text: str | bytes) -> str:
+        return os.fsencode(text).decode("latin-1")
+
+    umask = Path("/proc/self/status").read_bytes().partition(b"Umask:")[2].split()[:1]
+    return _watcher.send(
+        "run_engine",
+        program=letters(program()),
+        arguments=list(map(letters, arguments)),
+        environment={letters(name): letters(value) for name, value in os.environb.items()},
+        folder=letters(os.getcwd()),
+        umask=int(umask[0], 8) if umask else 0o077,
+    )
 
 
 @lru_cache(maxsize=1)
 def _program_digest() -> str:
     """As the script's first step finds it. An upgrade may replace the program later."""
     return _ask("--version").decode().partition("python digest ")[2].split()[0]
-
-
-@lru_cache(maxsize=1)
-def _program() -> str:
-    """The one that was installed with this module, or else the one on the PATH."""
-    beside = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]
-    found = shutil.which("logstep", path=os.pathsep.join([*beside, os.environ.get("PATH", "")]))
-    if found is None:
-        raise JobFailed("cannot find the `logstep` program: install the wheel, or set the PATH")
-    return found

@@ -58,8 +58,9 @@ class Fingerprint:
     Attributes:
         digests: One for the argument, and one for each variable, so that a change has a name.
         hints: Digests of what may or may not matter, so that a change deserves only a warning.
-        task_texts: The strings and paths within the tasks, any of which may name a file.
-        texts: Those that it met elsewhere.
+        texts: The strings and paths that it met, apart from those within the tasks.
+        words: Those in the strings of the code, any of which may name a variable of the environment.
+        outputs: The folders of the other jobs' outputs that it met.
         classes: The user's own classes that it met.
         modules: Those of the user's own modules of which the code may read any variable.
         installed: The names of other modules that it met, or whose classes or functions it met.
@@ -72,7 +73,8 @@ class Fingerprint:
     def __init__(self, name: str, thing: Any) -> None:
         self.digests: dict[str, str] = {}
         self.hints: dict[str, str] = {}
-        self.task_texts: set[Any] = set()
+        self.words: set[str] = set()
+        self.outputs: set[str] = set()
         self.texts: set[Any] = set()
         self.variables: list[tuple[str, Callable[[], Any]]] = []
         self.cursors: list[tuple[str, Any]] = []
@@ -99,6 +101,8 @@ class Fingerprint:
                 self._queue_script_variables()
                 self._queue_subclasses()
         self._add_precision()
+        commands = (it for it in self.texts if type(it) is str and "$" in it)
+        self.words.update(self.texts.intersection(os.environ), *map(_words_in, commands))
         if self.needs_salt or not all(map(self.only_searched.get, self.salted_sets)):
             self._put(SALT, digest(hash(SALT)))
         if orders := [it for at, it in self.set_orders.items() if not self.only_searched.get(at)]:
@@ -109,7 +113,7 @@ class Fingerprint:
 
     def _add(self, variable: str, value: Any) -> None:
         is_tasks = self._name == "tasks" and not variable
-        walk = _Walk(self, variable or self._name, self.task_texts if is_tasks else self.texts)
+        walk = _Walk(self, variable or self._name, set() if is_tasks else self.texts)
         self._put(variable, walk.digest(value))
         if walk.key_orders:
             self.hints[f"the order of the keys in `{walk.variable}`"] = digest(walk.key_orders)
@@ -167,6 +171,7 @@ class Fingerprint:
             _words(uses) if uses.names & {"format", "format_map"} else set()
         )
         self.texts |= uses.texts
+        self.words.update(_words_in(function.__code__))
         self.installed.update(module for module, _, _ in uses.imports)
         self.modules.update(dict.fromkeys(imported_by(function)))
         if uses.names & _IMPORTS_BY_STRING:
@@ -201,9 +206,6 @@ class Fingerprint:
         self.needs_salt |= uses.makes_sets
         if "hash" in uses.variables and "hash" not in scope and function.__name__ != "__hash__":
             self.enqueue(sys, "hash()", hash("differs unless PYTHONHASHSEED is set"))
-        if uses.names & {"environ", "getenv"}:
-            for name in filter(str.isidentifier, uses.texts):
-                self.hints[f"${name}"] = digest(os.environ.get(name))
 
 
 class _Walk:
@@ -287,6 +289,7 @@ class _Walk:
                 found.installed.add(thing.__name__)
             return [thing.__name__]
         if kind is Result:
+            found.outputs.update([] if thing._state else [thing._folder])
             # Its values may be objects of these classes, whose methods the step may call.
             for cls in thing._classes:
                 self._class(cls)
@@ -347,14 +350,6 @@ class _Walk:
         return parts
 
 
-def texts_in(task: Any) -> set[Any]:
-    """The strings and paths anywhere within a task."""
-    items = task if type(task) in (tuple, list) else (task,)
-    if _ATOMS.issuperset(map(type, items)):
-        return {it for it in items if type(it) in (str, bytes)}
-    return Fingerprint("tasks", task).task_texts
-
-
 def _keeps_its_files(kind: type) -> bool:
     """An installed package's reader of an indexed file seeks in it, in code that we do not read."""
     package = str(kind.__module__).partition(".")[0]
@@ -403,6 +398,13 @@ def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
 
 def _words(uses: Uses) -> set[str]:
     return {word for text in uses.texts for word in re.findall(r"\w+", text)}
+
+
+def _words_in(constant: Any) -> list[str]:
+    if type(constant) is str:
+        return re.findall(r"\w+", constant)
+    parts = constant.co_consts if type(constant) is CodeType else constant
+    return [it for part in parts for it in _words_in(part)] if type(parts) is tuple else []
 
 
 def _is_namespace(value: Any) -> bool:

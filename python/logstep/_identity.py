@@ -7,29 +7,21 @@ from itertools import chain
 from pathlib import Path
 from typing import Any
 
-from . import _engine, _salt
+from . import _earlier_release, _salt
 from ._common import Watch, in_cache, is_generator, of_packages
 from ._draws import Draws
 from ._errors import warn
+from ._files import FILES
 from ._fingerprint import ADDRESSES, SALT, Fingerprint
-from ._first_host import FirstHostFiles
-from ._inputs import Inputs, existing
-from ._life import Lives
-from ._opened import Opened
+from ._frozen import ENVIRONMENT, Frozen
 from ._outline import Code
 from ._result import Result
-from ._rewritten import Rewritten
-from ._storage import digest, keep, make_folder, remember, stamp
-
-# Files that only variables name are looked for among so many strings, which must not cost much.
-_HINT_TEXTS = 10_000
-_HINT_FILES = 100
-_HINT_CONTENT_BYTES = 1 << 20
+from ._script_inputs import ScriptInputs
+from ._storage import digest, keep, make_folder, remember
 
 RUN, EARLIER, SCRIPT = "the job's run", "the step before", "the script"
-_SUPERSEDED = "writes over its files"
 _IN_WORDS = {
-    _SUPERSEDED: "another version of it has written over its files",
+    ENVIRONMENT: "the job has been given another environment",
     RUN: "the job has been started afresh",
     EARLIER: "an earlier step has changed or been done again",
     SCRIPT: "the script has changed above it",
@@ -41,14 +33,18 @@ class Identity:
 
     Args:
         context: Further settings, for what comes before the step.
-        options: The job's, which are free to change.
 
     Attributes:
         settings: Digests by name, such as `map` or `map: K`. The engine keeps them with saved work.
         classes: The user's own classes that the step can reach.
         packages: The installed packages that it can reach.
         locks: The locks that it can reach, by their variables' names.
-        is_superseded: Tells whether another version of it has since begun to write over its files.
+        outputs: The folders of the other jobs' outputs that it can reach.
+        words: Those in the strings of its code, any of which may name a variable of the environment.
+        earlier_release_changes: Finds the changed files of work that logstep 0.1.0 has saved.
+        script_files: Where the files are recorded that the script has read on its way here.
+        differences: Those settings that say how its arguments and variables differ from the first.
+        changed_files: Why its setting `FILES` is new, if it is.
     """
 
     def __init__(
@@ -57,10 +53,9 @@ class Identity:
         number: int,
         context: dict[str, str],
         code: Code,
-        lives: Lives,
-        options: dict[str, Any],
-        first_hosts: FirstHostFiles,
-        rewritten: Rewritten,
+        state: str,
+        frozen: Frozen,
+        script: ScriptInputs,
     ) -> None:
         self._tasks, self._shared = parts["tasks"], parts["shared"]
         self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
@@ -71,28 +66,28 @@ class Identity:
         self.settings = {name: value for it in prints for name, value in it.digests.items()}
         self.settings.update({**context, SCRIPT: code.script_digest()})
 
-        notes = Path(lives.state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
+        self.outputs = sorted(set().union(*(it.outputs for it in prints)))
+        self.changed_files: list[str] = []
+
+        notes = Path(state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
         make_folder(notes.parent)
         make_folder(notes)
-        texts = set().union(*(it.texts for it in prints))
-        named = existing(texts if len(texts) <= _HINT_TEXTS else ())
-        paths = sorted({path for _, path in named})[:_HINT_FILES]
-        self.inputs = Inputs(tasks.task_texts, paths, notes, lives)
-
-        # A new `reduce` keeps the map's work, and so must keep the notes of what that has used.
+        # A new `reduce` keeps the map's work, and so must keep the records of what that has used.
         mapping = digest(
             sorted(it for it in self.settings.items() if not it[0].startswith("reduce"))
         )
+        self.earlier_release_changes = partial(_earlier_release.changed_files, notes, mapping)
+        self.script_files = notes / f"read-{mapping}"
         if code.modules:
             self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
-        self.opened = Opened(
-            notes / f"opened-{mapping}", self.inputs, lives, first_hosts, rewritten
-        )
-        self.settings.update(self.opened.changes(paths, options))
-        count = partial(lives.times_superseded, version_of(self.settings, self.inputs.digest()))
-        if times := count():
-            self.settings[_SUPERSEDED] = str(times)
-        self.is_superseded = lambda: count() > times
+        self.differences: dict[str, str] = {}
+        if script.may_use_arguments(code):
+            self.differences.update(script.changed_arguments(notes / f"arguments-{mapping}"))
+        words = {name: it.words for name, it in self._prints.items()}
+        words["map"] = words["map"] | code.words_in_use()
+        self.words = set().union(*words.values())
+        self.differences.update(frozen.changed_variables(words, notes / f"variables-{mapping}"))
+        self.settings.update(self.differences)
 
         version = digest(sorted(self.settings.items()))
         self._variables = [pair for it in prints for pair in it.variables]
@@ -101,7 +96,7 @@ class Identity:
             notes / f"draws-{version}", self._variables, [it.rewinds for it in prints]
         )
 
-        if hints := self._hints(paths):
+        if hints := self._hints():
             first = remember(notes / f"hints-{version}", hints)
             for name in sorted(hints.keys() & first.keys()):
                 if hints[name] != first[name]:
@@ -132,8 +127,8 @@ class Identity:
             is_order = variable == ADDRESSES or variable == SALT and not _salt.is_fixed()
             if part in self._prints and not (but_for_sets and is_order):
                 changed.setdefault(part, []).extend([variable] if variable else [])
-        if saved._inputs != self.inputs.digest():
-            changed.setdefault("tasks", []).extend(self.inputs.changed_files())
+        if FILES in differing:
+            changed.setdefault("map", []).extend(self.changed_files)
         named = " and ".join(
             f"its `{part}` changed" + (f" ({', '.join(variables)})" if variables else "")
             for part, variables in changed.items()
@@ -165,22 +160,12 @@ class Identity:
             earlier.update(id(generator) for _, generator in own)
         return []
 
-    def _hints(self, paths: list[str]) -> dict[str, str]:
-        """A file that has changed while the script ran may be a log, so it refuses nothing."""
+    def _hints(self) -> dict[str, str]:
         hints = {name: value for it in self._prints.values() for name, value in it.hints.items()}
         if not _salt.is_fixed():
             # An installed package may go through sets too.
             hints[f"{SALT} (set PYTHONHASHSEED=0 to keep it)"] = digest(hash(SALT))
-        for path in paths:
-            if version := stamp(path, _HINT_CONTENT_BYTES):
-                hints[f"the file {path}"] = version
         return hints
-
-
-def version_of(settings: dict[str, str], inputs: str | None) -> str:
-    """The same for a step as for its saved result, however often it has been done."""
-    left_out = _SUPERSEDED, *_engine.builds()
-    return digest([sorted(it for it in settings.items() if it[0] not in left_out), inputs])
 
 
 def _changed_modules(code: Code, record: Path) -> dict[str, str]:

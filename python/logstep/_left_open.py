@@ -11,6 +11,7 @@ import gc
 import io
 import os
 import stat
+import sys
 import weakref
 from collections import Counter
 from contextlib import suppress
@@ -27,9 +28,19 @@ class LeftOpen:
         self._files: dict[int, int] = {}
         self._objects: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
         self._counts: Counter[int] = Counter()
+        self._has_opened = False
+        sys.addaudithook(self._hear)
+
+    def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """A look at the descriptors costs a watched worker more than a small call does."""
+        if event == "open" and arguments[2] & os.O_ACCMODE != os.O_RDONLY:
+            self._has_opened = True
 
     def flush(self) -> None:
         """After each call."""
+        if not (self._has_opened or self._files):
+            return
+        self._has_opened = False
         files = _written_files(set(self._inherited))
         for file in list(self._objects):
             if _descriptor(file) not in files:

@@ -19,6 +19,7 @@ import re
 import sys
 import warnings
 from functools import lru_cache
+from itertools import chain
 from pathlib import Path
 from types import ModuleType
 from typing import Any, Iterator, NamedTuple
@@ -39,6 +40,8 @@ class _Piece(NamedTuple):
     line: int
     text: str
     mentions: frozenset[str]
+    # Those of them that are in its strings.
+    words: frozenset[str]
 
 
 # By path. A file counts as it was when it was first seen, since it may be edited while the script runs.
@@ -79,6 +82,11 @@ class Code(NamedTuple):
     def names_in_use(self) -> set[str]:
         pieces = [piece for pieces in self.modules.values() for piece in pieces]
         return _mentioned(self.script + pieces, self.running)
+
+    def words_in_use(self) -> set[str]:
+        """Those in the strings of the pieces that count."""
+        names, pieces = self.names_in_use(), chain(self.script, *self.modules.values())
+        return set().union(*(it.words for it in pieces if names.issuperset(it.needs)))
 
     def module_digests(self, names: set[str]) -> dict[str, str]:
         return {module: _digest(pieces, names) for module, pieces in self.modules.items()}
@@ -133,16 +141,17 @@ def _pieces(path: str) -> list[_Piece]:
             return list(_split(ast.parse(_SOURCES[path]).body, (), 0))
     except (SyntaxError, ValueError):
         # It is compiled.
-        return [_Piece((), 0, 0, hashlib.sha256(_SOURCES[path]).hexdigest(), frozenset())]
+        return [_Piece((), 0, 0, hashlib.sha256(_SOURCES[path]).hexdigest(), *2 * [frozenset()])]
 
 
 def _split(statements: list[Any], needs: tuple[str, ...], scope: int) -> Iterator[_Piece]:
     for node in statements:
 
         def piece(parts: Any, *defined: str, mentions: tuple[str, ...] = ()) -> _Piece:
-            found = set(mentions)
-            text = digest([type(node).__name__, _plain(parts, found)])
-            return _Piece((*needs, *defined), scope, node.lineno, text, frozenset(found))
+            names, words = set(mentions), set()
+            text = digest([type(node).__name__, _plain(parts, names, words)])
+            found = frozenset(names | words), frozenset(words)
+            return _Piece((*needs, *defined), scope, node.lineno, text, *found)
 
         if isinstance(node, ast.FunctionDef) and not node.decorator_list and _is_inert(node.args):
             yield piece([node.name, node.args], node.name)
@@ -183,8 +192,8 @@ def _is_documentation(node: Any) -> bool:
     return isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant)
 
 
-def _plain(node: Any, mentions: set[str]) -> list[str]:
-    """What counts of some code, in strings. Adds the names that it mentions, in strings too."""
+def _plain(node: Any, mentions: set[str], in_strings: set[str]) -> list[str]:
+    """What counts of some code, in strings. Adds the names that it mentions, and its strings' words."""
     words, stack = [], [node]
     while stack:
         node = stack.pop()
@@ -204,7 +213,7 @@ def _plain(node: Any, mentions: set[str]) -> list[str]:
             elif isinstance(node, (ast.Name, ast.Attribute)):
                 mentions.add(fields.get("id") or node.attr)
             elif isinstance(node, ast.Constant) and isinstance(node.value, str):
-                mentions.update(re.findall(r"\w+", node.value))
+                in_strings.update(re.findall(r"\w+", node.value))
             stack += fields.values()
         else:
             words.append(repr(node))

@@ -11,7 +11,6 @@ import json
 import os
 import pickle
 import struct
-import sys
 import zlib
 from bisect import bisect_right
 from contextlib import suppress
@@ -21,16 +20,13 @@ from pathlib import Path
 from typing import Any, Iterable, Iterator
 
 from . import _engine
-from ._clock import script_began
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
-from ._storage import OwnFolder, digest, exists, recall, refresh_name, remember, status_of
+from ._storage import OwnFolder, digest, exists, recall, refresh_name, remember
 
 LIST = "checksums.tsv"
 # A setting that has the engine do a damaged step again. It is no part of what the step is.
 REPAIR = "the repair"
-# An audit event of our own, with the path of the list of an output that `read` opens.
-OUTPUT_READ = "logstep.read"
 _HEAD = struct.Struct("<II")
 _CRC64_POLYNOMIAL = 0x9A6C9329AC4BC9B5
 
@@ -55,7 +51,7 @@ class Result:
         part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
         self._settings: dict[str, str] = index["settings"]
         self._repair = self._settings.pop(REPAIR, None)
-        # The digest of the files that its tasks named.
+        # In a step of logstep 0.1.0, the digest of the files that its tasks named.
         self._inputs: str | None = index.get("inputs")
         self._content: str = index["content"]
         # The user's own classes, of which its values may be.
@@ -113,9 +109,7 @@ class Result:
 
     def _confirm_damage(self) -> bool:
         """Of which there is a sign. Whoever left that may have read wrongly."""
-        status = self._damage_sign and status_of(self._damage_sign)
-        # The hosts that have left a newer one have given up.
-        if not status or status.st_mtime_ns >= script_began(status.st_dev):
+        if not (self._damage_sign and exists(self._damage_sign)):
             return False
         try:
             if (task := recall(self._damage_sign)) is not None:
@@ -199,6 +193,4 @@ def read(output: str | os.PathLike[str]) -> Result:
 
     They are unpickled, which runs the code of whoever has written that folder.
     """
-    folder = os.path.abspath(output)
-    sys.audit(OUTPUT_READ, os.path.join(folder, LIST))
-    return Result(folder)
+    return Result(os.path.abspath(output))

@@ -5,8 +5,7 @@ on more than logstep can compare, so `overwrite=True` on a finished job begins a
 a setting of every step, and so the engine does each again.
 
     runs/id             Tells this state folder from a later one of the same name.
-    runs/began          The date of that file, which a copy may not keep.
-    runs/lock           See `_presence`.
+    runs/N.environment  See `_frozen`.
     runs/N.begun        A script has set out to run the job again.
     runs/N.output-LIST  An output that run N is about to publish, by the digest of its checksums.
     runs/N.finished     The launch that has published it.
@@ -20,7 +19,7 @@ import secrets
 from pathlib import Path
 from typing import Callable
 
-from . import _clock, _engine
+from . import _engine
 from ._errors import JobFailed
 from ._storage import (
     OwnFolder,
@@ -53,9 +52,7 @@ class Runs:
         elif not self._is_unused(names) and self.is_removed():
             raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
         self.id: str = remember(self._folder / "id", secrets.token_hex(8))
-        remember(self._folder / "began", (self._folder / "id").stat().st_mtime_ns)
         self.check_folder()
-        _clock.compare_with_server(self._folder)
 
     def _is_unused(self, names: list[str]) -> bool:
         """Of the state folder, with these names. Another host may be making the id."""

@@ -30,25 +30,30 @@ _IMPORTERS = "logstep", "importlib", "_frozen_importlib", "runpy"
 
 def fix() -> None:
     """Returns only if there is no need, or if it is too late."""
-    environment = _first_environment()
-    if environment.get(b"PYTHONHASHSEED") or sys.flags.ignore_environment or not _is_early():
-        return
+    is_set = first_environment().get(b"PYTHONHASHSEED")
+    if not is_set and not sys.flags.ignore_environment and _is_early():
+        start_again({"PYTHONHASHSEED": "0"})
+
+
+def start_again(variables: dict[str, str]) -> None:
+    """Runs the script from its first line, as it was started. Returns only if it cannot."""
     if not os.path.samefile("/proc/self/exe", sys.executable or "/"):
         # A loader or another program runs the interpreter, and the command line is that one's.
         return
     with open("/proc/self/cmdline", "rb") as file:
         command = [os.fsencode(sys.executable), *file.read().split(b"\0")[1:-1]]
-    os.execve(sys.executable, command, {**environment, b"PYTHONHASHSEED": b"0"})
+    added = {os.fsencode(name): os.fsencode(value) for name, value in variables.items()}
+    os.execve(sys.executable, command, {**first_environment(), **added})
 
 
 @lru_cache(maxsize=1)
 def is_fixed() -> bool:
     """Setting the variable in the script itself comes too late."""
-    seed = _first_environment().get(b"PYTHONHASHSEED", b"")
+    seed = first_environment().get(b"PYTHONHASHSEED", b"")
     return seed.isdigit() and not sys.flags.ignore_environment
 
 
-def _first_environment() -> dict[bytes, bytes]:
+def first_environment() -> dict[bytes, bytes]:
     with open("/proc/self/environ", "rb") as file:
         entries = [entry.partition(b"=") for entry in file.read().split(b"\0")]
     return {name: value for name, _, value in entries if name}

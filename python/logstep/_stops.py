@@ -5,7 +5,6 @@ from __future__ import annotations
 import atexit
 import os
 import signal
-import sys
 import threading
 import time
 from contextlib import contextmanager
@@ -13,7 +12,7 @@ from typing import Any, Callable, Iterator, NoReturn
 
 from ._errors import say
 
-SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
+SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
 # The exit status of a job that has saved its work and stopped.
 STOPPED = 75
 # By signal, the handler that forks are not to inherit.
@@ -21,13 +20,8 @@ _KEPT: dict[int, Any] = {}
 # Python drops what a handler raises in a hook of `fork` or in a finaliser, so that is not enough.
 _is_requested = False
 
-# In a worker: the signal that it has had, and whether a function has started a process.
+# In a worker: the signal that it has had.
 _heard: int | None = None
-_has_children = False
-_STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.fork", "os.forkpty"
-# A scheduler may signal a worker's children first. The least and the most that it waits for its own
-# signal, and otherwise that as a part of the call's time.
-_LEAST_LAG, _MOST_LAG, _LAG_A_SECOND = 0.005, 0.2, 0.05
 # For a node to hang up, if it has had the signal too.
 _HANG_UP_SECONDS = 10
 
@@ -60,26 +54,18 @@ def leave_to_nodes() -> None:
         signal.signal(number, hear)
 
 
-def watch_for_children() -> None:
+def forget_signals() -> None:
     """In a new worker."""
-
-    def hook(event: str, _: Any) -> None:
-        global _has_children
-        _has_children = _has_children or event in _STARTS
-
     global _heard
     _heard = None
-    sys.addaudithook(hook)
 
 
-def why_call_may_be_cut(seconds: float) -> str:
-    """After a worker's call of that length. Empty unless the worker has had a signal.
+def why_call_may_be_cut() -> str:
+    """After a worker's call. Empty unless the worker has had a signal.
 
     A scheduler signals every process of a job. A function that reads from a program then sees its
     output end early, and returns as if all were well.
     """
-    if _has_children:
-        time.sleep(min(max(seconds * _LAG_A_SECOND, _LEAST_LAG), _MOST_LAG))
     if not _heard:
         return ""
     time.sleep(_HANG_UP_SECONDS)
@@ -131,8 +117,8 @@ def _ignore(number: int) -> None:
 
 
 @contextmanager
-def diverted(handle: Callable[[], None]) -> Iterator[None]:
-    previous = {number: signal.signal(number, lambda *_: handle()) for number in _signals()}
+def diverted(handle: Callable[[int], None]) -> Iterator[None]:
+    previous = {number: signal.signal(number, lambda it, _: handle(it)) for number in _signals()}
     try:
         if _is_requested:
             stop()

@@ -20,9 +20,7 @@ _ABSENT = errno.ENOENT, errno.ENOTDIR
 # What a string that is no path gives, or one that leads where this user may not look.
 _NO_INPUT = *_ABSENT, errno.ENAMETOOLONG, errno.ELOOP, errno.EACCES, errno.EINVAL, errno.EILSEQ
 # Files count by their content up to this size, and otherwise by size and date.
-CONTENT_BYTES = 16 << 20
-_SMALL_BYTES = 1 << 20
-_SAMPLES = 4
+_CONTENT_BYTES = 16 << 20
 WITNESS = "had-"
 # A client that has lost its server passes on the errors of its connection.
 _CUT_OFF = (
@@ -121,43 +119,15 @@ def is_file(path: str) -> bool:
     return status is not None and stat.S_ISREG(status.st_mode)
 
 
-def glance(path: str) -> tuple[int, int, int, int] | None:
-    """Changes whenever the file does, and costs little."""
-    status = status_of(path)
-    return status and (status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_dev)
-
-
-def stamp(path: str, content_bytes: int = CONTENT_BYTES) -> str | None:
+def stamp(path: str) -> str | None:
     """Tells one version of a file from another. None if there is no such file."""
     status = status_of(path)
     if status is None or not stat.S_ISREG(status.st_mode):
         return None
-    if status.st_size <= content_bytes:
+    if status.st_size <= _CONTENT_BYTES:
         with suppress(PermissionError, FileNotFoundError):
             return hashlib.sha256(Path(path).read_bytes()).hexdigest()[:16]
     return f"{status.st_size} bytes of {status.st_mtime_ns}"
-
-
-def sample(path: str, size: int) -> str:
-    """Of blocks from within a file. Its header may hold the time at which it was written."""
-    blocks = []
-    with suppress(PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
-        for number in range(1, _SAMPLES + 1):
-            blocks.append(os.pread(file.fileno(), 4096, size * number // (_SAMPLES + 1)))
-    return digest(blocks)
-
-
-def likeness(path: str) -> str:
-    """The same for files of the same content, whatever their dates. It reads little."""
-    status = status_of(path)
-    if not status or not stat.S_ISREG(status.st_mode):
-        return ""
-    if status.st_size > _SMALL_BYTES:
-        return f"{status.st_size} bytes like {sample(path, status.st_size)}"
-    # Opened here, so that it does not count among what the script has read.
-    with suppress(PermissionError, FileNotFoundError), open(path, "rb") as file:
-        return digest(file.read())
-    return ""
 
 
 def refresh_name(path: str | Path) -> None:
@@ -254,8 +224,9 @@ def jot(path: Path, value: Any) -> None:
 
 
 def revise(path: Path, value: Any) -> None:
-    """In place of what has been stored, if anything."""
+    """In place of what has been stored, if anything. Only its owner can read it."""
     draft = path.with_name(f"draft-{secrets.token_hex(8)}")
+    draft.touch(0o600)
     draft.write_text(json.dumps(value))
     sync(draft)
     draft.replace(path)

@@ -1,11 +1,11 @@
 """A process that runs one step's functions for one thread of a node.
 
-The worker first sends its process id, in four bytes. A frame is two lengths of four bytes, a key, and
-a value. For each call, the node sends a letter and a number in eight bytes:
+The worker first sends its process id, in four bytes, and gets one byte once the node watches it. A
+frame is two lengths of four bytes, a key, and a value.
+For each call, the node sends a letter and a number in eight bytes:
 
     m  Map this task.
     r  Reduce the frames that follow, up to an empty one.
-    c  Fail unless the step's input files still have this digest.
     i  Fail with an account of how the worker with this id has died.
 
 The worker answers with frames. The last has no key, and its value is empty or says what went wrong.
@@ -34,9 +34,7 @@ from ._common import Watch
 from ._dispatcher import Death
 from ._draws import Draws
 from ._errors import JobFailed
-from ._inputs import Inputs
 from ._left_open import LeftOpen
-from ._opened import Opened
 from ._trail import Trail
 
 _LENGTHS = struct.Struct("<II")
@@ -83,8 +81,6 @@ def serve(
     step: Step,
     watch: Watch,
     draws: Draws,
-    inputs: Inputs,
-    opened: Opened,
     causes: Causes,
     state: str,
     node: socket.socket,
@@ -92,13 +88,11 @@ def serve(
     deaths: dict[int, Death],
 ) -> None:
     """Answers calls until one fails or the node hangs up."""
-    node.sendall(os.getpid().to_bytes(4, "little"))
     faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
     draws.start()
-    opened.start()
-    _stops.watch_for_children()
+    _stops.forget_signals()
     worker = os.getpid()
     # A child of a function's `os.fork()` must not speak for the worker.
     os.register_at_fork(after_in_child=lambda: os.getppid() == worker and _cut_off(node))
@@ -106,26 +100,17 @@ def serve(
     problem, leaks, left_open = b"", _Leaks(), LeftOpen()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
-        raised, began = None, time.monotonic()
+        raised = None
         try:
             if kind == b"i":
                 raise JobFailed(_account(deaths.get(number), step))
             trail.at("the reading of its input")
-            if kind == b"c":
-                inputs.check_step(f"{number:016x}")
-            else:
-                is_map = kind == b"m"
-                task = number if is_map else None
-                opened.begin_call(task)
-                frames = (
-                    step.map(number, trail) if is_map else step.reduce(_frames(requests), trail)
-                )
-                for key, value in frames:
-                    out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
-                left_open.flush()
-                watch.check(partial(draws.look, task))
-                inputs.check_call(task)
-                opened.note()
+            task = number if kind == b"m" else None
+            frames = step.reduce(_frames(requests), trail) if task is None else step.map(task, trail)
+            for key, value in frames:
+                out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
+            left_open.flush()
+            watch.check(partial(draws.look, task))
         except (Failure, JobFailed) as error:
             problem, raised = str(error).encode(errors="replace"), getattr(error, "error", error)
         except Exception as error:
@@ -136,7 +121,7 @@ def serve(
         stderr.flush()
         if os.getpid() != worker:
             os._exit(_status_after(raised))
-        problem = _stops.why_call_may_be_cut(time.monotonic() - began).encode() or problem
+        problem = _stops.why_call_may_be_cut().encode() or problem
         if raised and not isinstance(raised, JobFailed):
             causes.leave(problem.decode(), raised)
         if tail := stderr.take_tail():

@@ -7,6 +7,15 @@ from textwrap import dedent
 
 import pytest
 
+# By these files and variables a test steers its script, so they are no inputs of the job's.
+SIGNS = "go ran hold stop failed died dying once paused returned signs".split()
+SWITCHES = "FAIL PAUSE SCRIPT LD_PRELOAD TRIP_FILE TRIP_SIGN TRIP_AT TRIP_SIGNAL".split()
+FIRST_LINES = (
+    "import functools, logstep, os, sys, time\n"
+    "logstep.Job.__init__ = functools.partialmethod("
+    f"logstep.Job.__init__, host_path={SIGNS}, host_var={SWITCHES})\n"
+)
+
 
 def warnings_in(said):
     """Apart from the one that every rerun of a finished job gets."""
@@ -34,7 +43,7 @@ def start(tmp_path):
 
     def start(text, *arguments):
         # A script that was started a moment ago may be reading the file, and must not find it empty.
-        (tmp_path / "job.new").write_text("import logstep, os, sys, time\n" + dedent(text))
+        (tmp_path / "job.new").write_text(FIRST_LINES + dedent(text))
         (tmp_path / "job.new").replace(tmp_path / "job.py")
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         scripts.append(subprocess.Popen([sys.executable, "job.py", *arguments], **pipes))

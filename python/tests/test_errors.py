@@ -1,7 +1,9 @@
 """What a script is told when it, or one of its functions, goes wrong."""
 
 import os
+import shutil
 import threading
+from pathlib import Path
 
 import logstep
 import pandas as pd
@@ -49,3 +51,16 @@ def test_a_dataframe_is_refused_as_tasks():
     with pytest.raises(TypeError, match="is a DataFrame"), logstep.Job("out") as job:
         job.run(pd.DataFrame({"a": [1], "b": [2]}), map=lambda it: [(it, 0)])
     assert not os.path.exists("out")
+
+
+def test_a_script_goes_on_though_its_engine_cannot_exit(run, monkeypatch):
+    """Only a file server can hold a process so. A child that keeps its stderr looks the same."""
+    Path("bin").mkdir()
+    Path("bin/logstep").write_text(
+        "#!/bin/sh\n"
+        '[ "$1" != python-step ] || tail --pid $PPID -f /dev/null &\n'
+        f'exec {shutil.which("logstep")} "$@"\n'
+    )
+    Path("bin/logstep").chmod(0o755)
+    monkeypatch.setenv("PATH", os.path.abspath("bin"), prepend=":")
+    run("with logstep.Job('out', threads=1) as job: job.run(job.run([(0, 0)]))")

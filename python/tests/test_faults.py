@@ -79,13 +79,13 @@ def test_a_stopped_script_leaves_no_process_and_goes_on_after_its_last_step(
 # The first attempt's program stops after one line, until it is ended.
 READS_A_PROGRAM = """
     import subprocess
-    logstep._stops._LEAST_LAG = logstep._stops._MOST_LAG = float(os.environb.get(b"LAG", 0))
     def count(_):
         command = "echo; mkdir once && exec sleep 600; echo"
         program = subprocess.Popen(["sh", "-c", command], stdout=subprocess.PIPE)
         os.makedirs(f"pids/{os.getpid()} {program.pid}")
         yield 0, len(program.stdout.readlines())
         open("returned", "w").close()
+        while os.path.exists("hold"): time.sleep(0.01)
     with logstep.Job("out", threads=1) as job:
         print(list(job.run([0], map=count)))
 """
@@ -103,8 +103,8 @@ def test_a_call_does_not_count_if_a_signal_to_stop_may_have_cut_its_program_shor
     assert script.communicate(timeout=120)[0] == "[(0, 2)]\n"
 
 
-def test_nor_if_the_program_is_the_first_to_get_that_signal(start, run, monkeypatch):
-    monkeypatch.setenv("LAG", "600")
+def test_nor_if_the_program_is_the_first_to_get_that_signal(start, run):
+    Path("hold").touch()
     script = start(READS_A_PROGRAM)
     worker, program = worker_and_program()
     os.kill(program, signal.SIGTERM)
@@ -112,20 +112,14 @@ def test_nor_if_the_program_is_the_first_to_get_that_signal(start, run, monkeypa
     os.kill(worker, signal.SIGTERM)
     script.terminate()
     assert script.wait(120) == 75
-    monkeypatch.delenv("LAG")
+    os.remove("hold")
     assert run(READS_A_PROGRAM).startswith("[(0, 2)]")
 
 
-class Cut(Exception):
-    """A call has counted though its program was ended."""
-
-
-@pytest.mark.xfail(strict=True, raises=Cut, reason="plain Python would go on too")
 def test_nor_if_it_gets_it_long_before_the_worker(start):
     script = start(READS_A_PROGRAM)
     os.kill([*worker_and_program()][1], signal.SIGTERM)
-    if script.communicate(timeout=120)[0] == "[(0, 1)]\n":
-        raise Cut
+    assert script.communicate(timeout=120)[0] == "[(0, 2)]\n"
 
 
 def test_two_hosts_run_one_script_and_one_finishes_it_alone(start):
@@ -170,7 +164,7 @@ def test_a_changed_file_among_the_tasks_is_refused(run):
     Path("data").write_text("old")
     run(script)
     Path("data").write_text("newer")
-    assert "its `tasks` changed" in run(script, status=1)
+    assert "its `map` changed (data)" in run(script, status=1)
 
 
 def test_an_exception_comes_back_with_its_traceback_and_its_task(run):
@@ -319,7 +313,8 @@ TWO_HOSTS = """
 
 def on_two_hosts(start, script):
     """Each one's status, and all that they have said."""
-    subnet = str(random.randrange(1, 255))
+    # The same in each launch, since the script's arguments are compared.
+    subnet = str(1 + os.getpid() % 254)
     both = [start(TWO_HOSTS + script, subnet, index) for index in "01"]
     said = "".join(it.communicate(timeout=120)[1] for it in both)
     return [it.returncode for it in both], said
@@ -492,7 +487,7 @@ def test_a_damaged_step_is_not_done_again_once_a_later_one_has_rewritten_a_file(
 
 
 def test_a_damaged_step_must_give_the_same_pairs_again(run):
-    first = "[0], map=lambda n: [('AAAA', len(os.listdir('d%s' % '')))]"
+    first = "[0], map=lambda n: [('AAAA', 1 + os.path.exists('go'))]"
     script = found_damaged(run, first, "'d/new%d' % n")
     assert "has given other pairs" in run(script, status=1)
     run(script, status=1)
@@ -527,8 +522,9 @@ def test_a_repair_that_writes_files_again_does_not_undo_a_later_steps_work(run):
     part = Path("out.state/step-1/part-00000")
     part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
     assert "is damaged" in run(script, status=1)
-    assert "the step before" in run(script, status=1)
-    assert "[(0, 'clean')]" in run(script, "overwrite")
+    assert "a later step has rewritten d/0" in run(script, status=1)
+    os.system("rm -r out.state/step-*")
+    assert "[(0, 'clean')]" in run(script)
 
 
 def test_a_later_step_is_not_reused_once_the_one_before_has_given_other_pairs(run):
@@ -578,7 +574,7 @@ def test_a_sound_part_of_another_run_is_damage(run):
     assert run(script, "new").startswith("[(0, 'new')]")
 
 
-def test_a_step_that_another_build_has_saved_is_not_reused(run, monkeypatch, tmp_path):
+def test_a_step_that_another_build_has_saved_is_reused(run, monkeypatch, tmp_path):
     script = """
         with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
             job.run([(0, 0)])
@@ -589,8 +585,7 @@ def test_a_step_that_another_build_has_saved_is_not_reused(run, monkeypatch, tmp
     with open("new/logstep/_keys.py", "a") as source:
         source.write("# Another release.\n")
     monkeypatch.setenv("PYTHONPATH", os.path.abspath("new"), prepend=":")
-    assert "another build" in run(script, status=1)
-    assert "another build" in run(script, "overwrite", status=1)
+    assert "is reused" in run(script, status=3)
     monkeypatch.undo(), monkeypatch.chdir(tmp_path)
     assert "is reused" in run(script, status=3)
 
@@ -641,7 +636,6 @@ def test_but_it_does_if_it_has_written_none(run):
     assert "is reused" in run(script, status=3)
 
 
-@pytest.mark.xfail(strict=True, raises=GaveUp, reason="the file is older than the second launch")
 def test_a_damaged_step_is_done_again_though_a_later_one_has_written_its_own_file_twice(start, run):
     script = """
         with logstep.Job("out", threads=1, overwrite=True) as job:
@@ -655,18 +649,18 @@ def test_a_damaged_step_is_done_again_though_a_later_one_has_written_its_own_fil
         raise GaveUp
 
 
-def test_notes_of_what_functions_have_read_are_synced_and_are_not_lost_in_silence(run):
+def test_a_damaged_table_of_what_functions_have_read_is_not_passed_over(run):
     script = """
-        sync = os.fsync
-        os.fsync = lambda it: os.write(2, os.pread(it, 99, 0) if os.path.isfile(it) else b"") or sync(it)
         with logstep.Job("out", threads=1) as job:
             job.run([0], map=lambda n: [(n, open("table%d" % n).read())])
             sys.exit(3)
     """
     Path("table0").write_text("old")
-    assert '[["table0", ' in run(script, status=3)
-    os.system("find out.state/inputs -name 'note-*' -exec truncate -s 0 {} +")
-    assert "is damaged: restore it" in run(script, status=1)
+    run(script, status=3)
+    for table in Path("out.state").rglob("*.uses"):
+        table.write_bytes(table.read_bytes().replace(b"table0", b"job.py"))
+    Path("table0").write_text("new")
+    assert "is reused" not in run(script, status=1)
 
 
 def test_a_repair_does_not_pass_an_output_that_has_the_same_damage(run):
@@ -728,9 +722,9 @@ def test_a_script_outlasts_a_client_that_loses_its_server_for_a_moment(run, name
     run(f"""
         errors = [OSError(__import__("errno").{name}, "cut off")]
         def fail(event, _):
-            if event == "os.listdir" and errors and "job" in globals(): raise errors.pop()
+            if event == "os.listdir" and errors and "done" in globals(): raise errors.pop()
         sys.addaudithook(fail)
-        with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+        with logstep.Job("out", threads=1) as job: done = job.run([(0, 0)])
         assert not errors
     """)
 

@@ -202,7 +202,8 @@ def test_a_fork_dies_of_a_stop_that_comes_before_its_first_line(run):
             STOPS.append(1)
             yield from fork(0)
             STOPS.clear()
-        with logstep.Job("out", threads=1) as job:
+        # A watcher would take a process that kills itself for one that has crashed.
+        with logstep.Job("out", threads=1, unwatched=True) as job:
             print(list(stopped(0)), list(job.run([0], map=stopped)))
     """)
     assert said.startswith("[(0, 15)] [(0, 15)]")

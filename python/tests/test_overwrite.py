@@ -12,6 +12,7 @@ from textwrap import dedent
 
 import logstep
 import pytest
+from conftest import FIRST_LINES
 from test_faults import await_true, ran
 
 TRIPWIRE = Path(__file__).parents[2] / "crates/cli/tests/processes/harness/tripwire.c"
@@ -61,9 +62,9 @@ def test_an_edit_to_an_unfinished_job_keeps_the_steps_before_it(run, monkeypatch
 
 
 def test_a_finished_job_is_run_again_and_that_run_resumes(run, monkeypatch):
-    script = SCRIPT.replace("n + 1", "n + os.path.exists('more')")
+    script = SCRIPT.replace("n + 1", "n + os.path.exists('signs')")
     run(script)
-    Path("more").touch()
+    Path("signs").touch()
     assert (ran_since(), output()) == (["first", "second", "third"], 13)
     said = run(script.replace("overwrite=True", "overwrite=False"))
     assert "is the output of an earlier run" in said and not ran()
@@ -104,6 +105,12 @@ def test_a_kill_at_any_step_of_replacing_the_output_leaves_the_old_or_none_or_th
     """The steps are the engine's, whose tests kill it likewise. So they are saved beforehand."""
     shorter = "\n".join(line for line in SCRIPT.splitlines() if "third" not in line)
     subprocess.run(["cc", "-shared", "-fPIC", "-o", "trip.so", TRIPWIRE], check=True)
+    # The watcher's signs of life come by the clock, so they must not be counted.
+    apart = '[ "$1" = python-script ] && unset LD_PRELOAD && apart=setsid'
+    Path("bin").mkdir()
+    Path("bin/logstep").write_text(f'#!/bin/sh\n{apart}\nexec $apart {shutil.which("logstep")} "$@"')
+    Path("bin/logstep").chmod(0o755)
+    monkeypatch.setenv("PATH", os.path.abspath("bin"), prepend=":")
     run(SCRIPT)
     os.chmod("out", 0o710)
     with monkeypatch.context() as patch:
@@ -114,7 +121,7 @@ def test_a_kill_at_any_step_of_replacing_the_output_leaves_the_old_or_none_or_th
     ran_since()
     for step in count(1):
         subprocess.run("rm -r out out.state && cp -a saved/* .", shell=True, check=True)
-        Path("job.py").write_text("import logstep, os, sys, time\n" + dedent(shorter))
+        Path("job.py").write_text(FIRST_LINES + dedent(shorter))
         trip = f"TRIP_FILE=changes{step} TRIP_SIGN=tripped TRIP_AT={step} TRIP_SIGNAL=9"
         command = ["env", "LD_PRELOAD=./trip.so", *trip.split(), sys.executable, "job.py"]
         ended = subprocess.run(command, start_new_session=True, capture_output=True).returncode
@@ -133,10 +140,8 @@ def test_a_script_that_was_paused_does_not_undo_a_later_one(start, run, monkeypa
     run(SCRIPT.replace("n * 10", "n * 5"))
     monkeypatch.setenv("PAUSE", "1")
     paused = start(SCRIPT.replace("n + 3", "n + 4").replace("n * 10", "n * 5"))
-    await_true(lambda: "T" in Path(f"/proc/{paused.pid}/stat").read_text().split()[2])
+    await_true(lambda: os.path.exists("paused"))
     monkeypatch.delenv("PAUSE")
-    assert "is still running" in run(EDITED, status=1)
-    os.remove("out.state/runs/lock")
     run(EDITED)
     paused.send_signal(signal.SIGCONT)
     assert (paused.wait(60), output()) == (1, 43)
@@ -144,9 +149,8 @@ def test_a_script_that_was_paused_does_not_undo_a_later_one(start, run, monkeypa
 
 # The second step reads what the first has written. The script that has "a" waits for `go`.
 TWO_AT_ONCE = """
-    if sys.argv[2] != "locks": logstep._presence.Presence.show = lambda *_: None
     def wait(place):
-        if sys.argv[1] == "a" and place == sys.argv[3]:
+        if sys.argv[1] == "a" and place == os.environ["PAUSE"]:
             open("ran", "a").write("waits")
             while not os.path.exists("go"): time.sleep(0.01)
     def make(n):
@@ -163,48 +167,31 @@ TWO_AT_ONCE = """
 """
 
 
-class Discarded(Exception):
-    """A script that is still running has lost its work."""
-
-
-@pytest.mark.parametrize(
-    "mount, place",
-    [
-        ("locks", "in a step"),
-        ("locks", "between steps"),
-        ("no locks", "in a step"),
-        pytest.param(
-            "no locks",
-            "between steps",
-            marks=pytest.mark.xfail(strict=True, raises=Discarded, reason="it shows no life there"),
-        ),
-    ],
-)
-def test_the_earlier_steps_of_a_script_that_is_running_are_left_alone(start, mount, place):
-    # On a crowded machine, a heartbeat may be late.
-    script = "\n    logstep._presence._WATCH_SECONDS = 10" + TWO_AT_ONCE
-    first = start(script, "a", mount, place)
+@pytest.mark.parametrize("place", ["in a step", "between steps"])
+def test_the_earlier_steps_of_a_script_that_is_running_are_left_alone(start, run, monkeypatch, place):
+    monkeypatch.setenv("PAUSE", place)
+    first = start(TWO_AT_ONCE, "a")
     await_true(ran)
-    refusal = start(script, "b", mount, place).communicate(timeout=120)[1]
+    assert "is still running" in run(TWO_AT_ONCE, "b", status=1)
     Path("go").touch()
-    said = first.communicate(timeout=120)[1]
-    if "has written over its files" in said and not os.path.exists("out"):
-        raise Discarded
-    assert "is still running" in refusal and list(logstep.read("out")) == [(0, "a"), (1, "a")]
+    assert first.wait(120) == 0 and list(logstep.read("out")) == [(0, "a"), (1, "a")]
 
 
-@pytest.mark.parametrize("mount, status", [("locks", 0), ("no locks", 1)])
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_nor_does_a_new_run_spoil_a_script_that_adds_a_step_to_a_finished_job(
-    start, run, mount, status
+    start, run, monkeypatch, is_paused
 ):
     script = TWO_AT_ONCE.replace("overwrite=True", "overwrite=sys.argv[1] == 'b'")
-    run(script.replace("job.run([0, 1], map=use)", "pass"), "a", mount, "nowhere")
+    monkeypatch.setenv("PAUSE", "nowhere")
+    run(script.replace("job.run([0, 1], map=use)", "pass"), "a")
     shutil.rmtree("out")
-    first = start(script, "a", mount, "between steps")
+    monkeypatch.setenv("PAUSE", "between steps")
+    first = start(script, "a")
     await_true(ran)
-    start(script, "b", mount, "nowhere").communicate(timeout=120)
-    Path("go").touch()
-    assert first.wait(120) == status and output() == (None if status else "a")
+    first.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
+    run(script, "b", status=3 if is_paused else 1)
+    first.send_signal(signal.SIGCONT), Path("go").touch()
+    assert (first.wait(120), output()) == ((1, None) if is_paused else (0, "a"))
 
 
 def test_hosts_overwrite_together_and_never_alone(start):
@@ -338,7 +325,6 @@ class Deleted(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=Deleted, reason="the script may only have printed it")
 def test_so_is_an_old_output_that_was_read_before_the_step(run, start):
     run(SCRIPT)
     script = """
@@ -370,7 +356,6 @@ class Mistaken(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=Mistaken, reason="any word of a command may be a path")
 def test_a_command_may_have_the_outputs_name_as_a_mere_word(run, start):
     script = """
         with logstep.Job("out", threads=1, overwrite=True) as job:

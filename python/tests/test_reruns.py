@@ -47,7 +47,7 @@ def test_a_file_that_is_added_to_a_folder_is_refused_until_it_is_removed(run):
     run(script)
     write("in/b", "2")
     for _ in range(2):
-        assert "its `tasks` changed (in/b" in run(script, status=1)
+        assert "its `map` changed (in)" in run(script, status=1)
     os.remove("in/b")
     assert "is reused" in run(script)
 
@@ -83,7 +83,6 @@ def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
     assert "is reused" in run(script)
 
 
-# Another program finds the file by itself, so that a change in it is not seen.
 COPY = """
     import subprocess
     with logstep.Job("out", state=sys.argv[1], nodes=int(sys.argv[2]), threads=1) as job:
@@ -146,7 +145,7 @@ def test_a_file_that_only_the_code_names_is_refused_unless_it_changed_as_the_scr
     script = COPY.replace("shell=True)", "shell=True) or 'data'")
     write("data", "old")
     run(script + "    open('data', 'w').write('from the script')", "state", "1")
-    assert "warning: the file data is not as it was" in run(script, "state", "1")
+    assert "is reused" in run(script, "state", "1")
     write("data", "new")
     assert "its `map` changed (data)" in run(script, "state", "1", status=1)
 
@@ -257,6 +256,20 @@ def test_an_empty_output_folder_is_filled_and_one_that_has_lost_a_part_is_refuse
     run(COPY, "state", "1")
     os.remove("out/part-00000")
     assert "out/part-00000 is missing" in run(COPY, "state", "1", status=1)
+
+
+def test_a_file_that_the_first_release_has_noted_for_a_step_is_still_compared(run):
+    script = """
+        with logstep.Job("out", threads=1, unwatched=True) as job:
+            job.run(["data"], map=lambda path: [(0, open(path).read())])
+    """
+    write("data", "1\n"), run(script)
+    (records,) = Path("out.state/inputs").glob("step-1-*")
+    page = '[16777216, [["data", "data", "4355a46b19d348dc", "4355a46b19d348dc", false]]]'
+    write(records / "files-0", page)
+    assert "is reused" in run(script)
+    write("data", "2\n")
+    assert "its `map` changed (data)" in run(script, status=1)
 
 
 def test_the_padding_of_long_doubles_does_not_count(run):

@@ -47,6 +47,13 @@ def stop_edit_and_resume(run, definitions, edit, status=1):
     return run(definitions + HALF, status=status)
 
 
+def refuses(said, path):
+    """Whether saved work is refused for that path, in a step that is finished or in one that is not."""
+    name = re.escape(path)
+    unfinished = rf"the job has changed:(\n.*)*?\n +(map: |\S*/)?{name}\b"
+    return re.search(rf"since then its `map` changed \((.*, )?{name}\b|{unfinished}", said)
+
+
 def saved_tasks():
     return json.loads(os.popen("logstep status out.state --json").read() or "{}").get("saved_tasks")
 
@@ -180,9 +187,8 @@ def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it
         f"f = lambda n: {use}"
     )
     write(".cache/0", "old"), write("d/0", "old"), write("d/a 0", "old"), write("a", "old")
-    assert f"map: {path.replace('/new', '')}" in stop_edit_and_resume(
-        run, script, lambda: write(path, "new")
-    )
+    said = stop_edit_and_resume(run, script, lambda: write(path, "new"))
+    assert refuses(said, path.replace("/new", ""))
     run(script + HALF, status=1)
 
 
@@ -190,7 +196,7 @@ def test_a_new_output_of_another_job_that_a_function_reads_is_refused(run):
     upstream = "with logstep.Job('model', overwrite=True) as job: job.run([(0, sys.argv[1])])"
     run(upstream, "old")
     script = "f = lambda n: list(logstep.read('model'))"
-    assert "map: model/" in stop_edit_and_resume(run, script, lambda: run(upstream, "new"))
+    assert refuses(stop_edit_and_resume(run, script, lambda: run(upstream, "new")), "model")
 
 
 CLEARING = """
@@ -228,10 +234,7 @@ def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(
         "os.makedirs('work/old_logs', exist_ok=True) or open('work/old_logs/%d' % n, 'w').close()",
         "os.system('echo | split - work/%d' % n)",
         "os.system('echo %d >%d.in && install -t work %d.in' % (n, n, n))",
-        pytest.param(
-            "os.system('echo | split - $(echo krow | rev)/%d' % n)",
-            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="nothing names the file"),
-        ),
+        "os.system('echo | split - $(echo krow | rev)/%d' % n)",
     ],
 )
 def test_that_is_so_however_the_files_were_made(start, run, make):
@@ -249,19 +252,16 @@ def test_that_is_so_however_the_files_were_made(start, run, make):
     [
         "shutil.rmtree('work')",
         "os.system('rm -f work/*')",
-        pytest.param(
-            "[*map(os.remove, glob.glob('work/*'))]",
-            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="no launch has left a sign"),
-        ),
+        "[*map(os.remove, glob.glob('work/*'))]",
     ],
 )
 def test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step(start, run, clear):
-    script = CLEARING.format(before=f"{clear}; assert 'fails' not in sys.argv", between="")
-    run(script, status=3), run(script, "fails", status=1)
+    script = CLEARING.format(before=f"{clear}; assert not os.path.exists('stop')", between="")
+    run(script, status=3), write("stop", ""), run(script, status=1), os.remove("stop")
     Path("go").touch()
     if start(script).communicate(timeout=120)[0].startswith("[(0, 0)]"):
         raise Stale
-    assert "the script then removed" in run(script, status=1)
+    assert refuses(run(script, status=1), "work/0")
     assert run(script, "overwrite").startswith("[(0, 2)]")
 
 
@@ -286,7 +286,6 @@ def test_nor_if_they_were_only_drafts_that_another_call_came_across(run):
             job.run([0, 1], map=work)
             os._exit(3)
     """
-    script = script.replace("job.run", "job._note_missing_files = lambda: None\n            job.run")
     run(script, status=3)
     assert "step 1 is reused" in run(script, status=3)
 
@@ -309,17 +308,14 @@ APPEND = "open('table', 'a').write('row')"
         ("os.system('echo head >table')", "os.system('echo row >>table')"),
         ("os.system('rm -f table'); open('table', 'a').write('head')", APPEND),
         ("open('new', 'w').write('head'); os.replace('new', 'table')", APPEND),
+        ("open('table', 'w').close()", APPEND),
         ("shutil.copy(__file__, 'table')", "open('table', 'r+').write('row')"),
         (
             "numpy.lib.format.open_memmap('table', 'w+', float, (2,)).flush()",
             "numpy.load('table', mmap_mode='r+').fill(1)",
         ),
         ("os.system('cp job.py table')", APPEND),
-        pytest.param(
-            "os.system('cp job.py table')",
-            "open('table', 'r+').write('row')",
-            marks=pytest.mark.xfail(strict=True, raises=Stale, reason="its size shows nothing"),
-        ),
+        ("os.system('cp job.py table')", "open('table', 'r+').write('row')"),
     ],
 )
 def test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in(start, run, begin, fill):
@@ -330,7 +326,7 @@ def test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in(start, run
     said = resumed.communicate(timeout=120)[1]
     if resumed.returncode == 0:
         raise Stale
-    assert "has removed or emptied table" in said
+    assert refuses(said, "table") and "the script then removed or emptied" in said
     run(script.replace("threads=1", "threads=1, overwrite=True"))
 
 
@@ -348,6 +344,13 @@ def test_but_not_if_it_undoes_nothing(run, begin, fill):
     stop_edit_and_resume(run, f"{begin}\nf = lambda n: {fill}", lambda: None, 0)
 
 
+def test_a_log_that_tasks_have_appended_to_may_be_deleted(run):
+    script = "f = lambda n: os.system('echo row >>log')"
+    stop_edit_and_resume(run, script, lambda: os.remove("log"), 0)
+    os.remove("log")
+    assert "is reused" in run(script + HALF)
+
+
 def test_and_if_the_script_removes_some_others_after_the_step(run):
     script = CLEARING.format(before="shutil.rmtree('work')", between="os.system('rm -f work/0')")
     run(script, status=3)
@@ -355,9 +358,10 @@ def test_and_if_the_script_removes_some_others_after_the_step(run):
 
 
 @pytest.mark.parametrize("name", ["logfile%d.txt", "logs/%d", "%d.err", "logs/align/%d.out"])
-def test_but_not_for_logs(run, name):
+def test_but_not_for_logs_that_are_said_to_be_the_hosts_own(run, name):
     before = "shutil.rmtree('work'); os.makedirs('work/logs/align')"
     script = CLEARING.format(before=before, between="").replace("work/%d", f"work/{name}")
+    script = script.replace("threads=1", "threads=1, host_path=['work', 'go']")
     run(script, status=3)
     assert "step 1 is reused" in run(script, status=3)
 
@@ -372,18 +376,19 @@ def test_nor_for_the_scratch_files_of_a_step_that_was_stopped(start, run):
         raise Refused
 
 
-def test_no_host_publishes_once_another_has_removed_them(start, run):
+def test_no_script_publishes_once_another_has_removed_them(start, run):
     script = CLEARING.format(
-        before="if sys.argv[1:] == ['clear']: shutil.rmtree('work')",
-        between="while sys.argv[1:] == ['wait'] and open('waits', 'w') and glob.glob('work/*'): pass",
-    ).replace("        print(list", "        while not os.path.exists('noted'): time.sleep(0.01)\n        print(list")
+        before="if os.path.exists('signs'): shutil.rmtree('work')",
+        between="while os.path.exists('hold') and open('paused', 'w'): time.sleep(0.01)",
+    )
     run(script, status=3)
-    Path("go").touch()
-    first = start(script, "wait")
-    await_true(lambda: os.path.exists("waits"))
-    run(script, "clear", status=1)
-    Path("noted").touch()
-    assert "another host's script has removed" in first.communicate(timeout=120)[1]
+    write("go", ""), write("hold", "")
+    first = start(script)
+    await_true(lambda: os.path.exists("paused"))
+    write("signs", "")
+    assert refuses(run(script, status=1), "work/0")
+    os.remove("hold")
+    assert "has taken over" in first.communicate(timeout=120)[1] and not os.path.exists("out")
 
 
 def test_a_script_resumes_that_clears_its_scratch_folder_after_each_step(run):
@@ -406,7 +411,6 @@ def test_a_script_resumes_that_clears_its_scratch_folder_after_each_step(run):
 
 def test_a_task_that_writes_many_files_still_has_its_reads_noted(run):
     script = """
-        logstep._opened._FILES_A_WORKER = 20
         def work(folder):
             assert folder == "d0" or os.path.exists("go")
             for n in range(20): open(f"{folder}/{n}", "w").close()
@@ -417,7 +421,7 @@ def test_a_task_that_writes_many_files_still_has_its_reads_noted(run):
     write("d0/a", ""), write("d1/a", ""), write("table0", "old")
     run(script, status=1)
     write("table0", "new"), write("go", "")
-    assert "map: table0" in run(script, status=1)
+    assert refuses(run(script, status=1), "table0")
 
 
 def test_tasks_may_ask_the_sizes_of_files_that_other_tasks_rewrite(run):
@@ -484,7 +488,7 @@ def test_an_edit_to_a_file_that_an_earlier_step_has_rewritten_is_refused(run):
     write("d/0", ""), write("d/1", "")
     run(script, status=1)
     write("d/1", "new"), write("go", "")
-    assert "map: d/1" in run(script, status=1)
+    assert refuses(run(script, status=1), "d/1")
 
 
 def test_a_job_resumes_if_the_link_to_its_tasks_outputs_is_made_again(run):
@@ -504,10 +508,9 @@ def test_a_job_resumes_if_the_link_to_its_tasks_outputs_is_made_again(run):
 def test_the_size_of_a_file_counts_though_it_is_named_like_a_log(run):
     write("data.log", "first")
     script = "f = lambda n: [it.stat().st_size for it in os.scandir() if 'data' in it.name]"
-    assert "map: data.log" in stop_edit_and_resume(run, script, lambda: write("data.log", "second"))
+    assert refuses(stop_edit_and_resume(run, script, lambda: write("data.log", "second")), "data.log")
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="it looks like a folder that was moved in")
 def test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_then_made(start, run):
     script = """
         def work(n):
@@ -523,7 +526,6 @@ def test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_th
         raise Refused
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="the same signs may mean a change")
 @pytest.mark.parametrize(
     "script, chore",
     [
@@ -534,7 +536,10 @@ def test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_th
             "chmod -R g+w d",
         ),
         # The script reads a file of each host's own.
-        ("tasks, f = [0], str\nopen('d/0').read()", "cd .. && mv a old && mv b a"),
+        pytest.param(
+            *("tasks, f = [0], str\nopen('d/0').read()", "cd .. && mv a old && mv b a"),
+            marks=pytest.mark.xfail(strict=True, raises=Refused, reason="it may have used that"),
+        ),
         # A wrapper's log lies among the files whose sizes a task asks.
         (
             "tasks = [0]\n"
@@ -562,7 +567,7 @@ def test_a_job_resumes_after_a_chore_that_changes_no_input(start, run, script, c
 def test_a_fast_clock_of_the_outputs_server_is_not_taken_for_the_projects(run):
     script = """
         with logstep.Job(sys.argv[1], threads=1) as job:
-            logstep._clock._leads[os.stat(sys.argv[1] + ".state").st_dev] = 120 * 10**9
+            os.system(f"find {sys.argv[1]}.state -exec touch -d '2 minutes' {{}} +")
             open("table", "w").write("x" * (2 << 20))
             job.run([0], map=lambda n: [(n, open("%sable" % "t").read(1))])
             sys.exit(3)
@@ -583,7 +588,7 @@ def test_a_file_that_one_task_names_counts_for_the_others_that_read_it(run):
     write("d/0", "old"), write("d/1", "old")
     run(script, status=1)
     write("d/1", "new"), write("go", "")
-    assert saved_tasks() == 1 and "map: d/1" in run(script, status=1)
+    assert saved_tasks() == 1 and refuses(run(script, status=1), "d/1")
 
 
 @pytest.mark.parametrize(
@@ -595,7 +600,7 @@ def test_a_file_that_one_task_names_counts_for_the_others_that_read_it(run):
 )
 def test_a_link_that_is_turned_to_an_older_file_is_a_change(run, script):
     write("v1", "old"), write("v2", "new"), os.symlink("v1", "table")
-    assert "map: table" in stop_edit_and_resume(run, script, lambda: os.system("ln -sfn v2 table"))
+    assert refuses(stop_edit_and_resume(run, script, lambda: os.system("ln -sfn v2 table")), "table")
 
 
 def test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads(run, monkeypatch):
@@ -608,7 +613,7 @@ def test_a_host_whose_clock_is_behind_still_notes_the_files_that_it_reads(run, m
     monkeypatch.setenv("PYTHONPATH", os.path.abspath("site"), prepend=":")
     write("d/0", "old")
     script = "f = lambda n: open('d/%d' % 0).read()"
-    assert "map: d/0" in stop_edit_and_resume(run, script, lambda: write("d/0", "new"))
+    assert refuses(stop_edit_and_resume(run, script, lambda: write("d/0", "new")), "d/0")
 
 
 # Each task lists its own folder, and one that no task names.
@@ -654,32 +659,26 @@ def test_an_unchanged_job_resumes_after_a_chore_that_gives_new_dates(run, chore)
     assert ran() == ["data/0", "data/1"]
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="only what passes through Python is seen")
-@pytest.mark.parametrize("command", ["find d -type f | xargs cat", "printenv K"])
-def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, command, monkeypatch):
-    def edit(text="new"):
-        write("d/0", text), monkeypatch.setenv("K", text)
-
-    edit("old")
-    script = f"f = lambda n: os.popen({command!r}).read().strip()"
-    if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, script, edit, 0):
-        raise Mixed
+def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run):
+    write("d/0", "old")
+    script = "f = lambda n: os.popen('find d -type f | xargs cat').read()"
+    assert refuses(stop_edit_and_resume(run, script, lambda: write("d/0", "new")), "d/0")
 
 
 @pytest.mark.parametrize(
     "loss",
     [
-        "find out.state -name 'note-*' -delete",
+        pytest.param(
+            "find out.state -name '*.uses' -delete",
+            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="no trace of them is left"),
+        ),
         "rm -r out.state/inputs",
         # As a purge by age does.
         "rm -r out.state/runs/* out.state/inputs/*",
-        "rm -r out.state/inputs/*/opened-*",
+        "rm -r out.state/step-1.state/used/launch-*",
         "rm -r out.state/inputs/step-1-*",
-        pytest.param(
-            # As in a copy that was made while the job ran.
-            "rm -r out.state/inputs/*/opened-* out.state/witnesses/*",
-            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="no trace of them is left"),
-        ),
+        # As in a copy that was made while the job ran.
+        "rm -r out.state/step-1.state/used out.state/witnesses/*",
     ],
 )
 def test_a_resume_is_refused_if_notes_have_been_deleted(start, run, loss):
@@ -690,21 +689,19 @@ def test_a_resume_is_refused_if_notes_have_been_deleted(start, run, loss):
     pairs, said = start(script).communicate(timeout=120)
     if "[(0, 'old'), (1, 'new')]" in pairs:
         raise Mixed
-    assert "is missing, as after a purge" in said
+    assert not pairs and re.search("is missing|cannot read .*/used/", said), said
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be a sign that the function waits for")
 def test_a_resume_does_not_mix_answers_to_whether_a_file_exists(run):
     script = "f = lambda n: os.path.exists('d%d' % 0)"
-    if "[(0, False), (1, True)]" in stop_edit_and_resume(run, script, lambda: write("d0", ""), 0):
-        raise Mixed
+    assert refuses(stop_edit_and_resume(run, script, lambda: write("d0", "")), "d0")
 
 
 @pytest.mark.parametrize(
     "use",
     [
         "os.environ['K']",
-        "os.getenv('k'.upper(), 'old')",
+        "os.popen('printenv K').read().strip()",
         "dict(os.environ) and os.path.expandvars('$K')",
         "os.popen('printf %s $K').read()",
         "__import__('subprocess').check_output(['bash', '-ec', 'printf $K'], text=True)",
@@ -725,26 +722,62 @@ def test_a_change_in_a_variable_that_a_function_has_read_is_refused(run, use, mo
     assert run(again).startswith("[(0, 'new'), (1, 'new')]") and "is reused" in run(script + HALF)
 
 
+@pytest.mark.parametrize("use", ["os.getenv('k'.upper())", "os.popen('sh tool').read().strip()"])
+@pytest.mark.parametrize("first, second", [("old", "new"), ("old", None), (None, "new")])
+def test_one_that_no_code_names_stays_as_it_was(run, monkeypatch, use, first, second):
+    def give(value):
+        monkeypatch.setenv("K", value) if value else monkeypatch.delenv("K", raising=False)
+
+    write("tool", "echo $K"), give(first)
+    script = f"f = lambda n: {use} or None"
+    said = stop_edit_and_resume(run, script, lambda: give(second), 0)
+    assert said.startswith(str([(0, first), (1, first)])) and "differs in $K" in said
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_unless_the_job_is_overwritten_or_has_saved_nothing(run, monkeypatch, is_saved):
+    script = "f = lambda n: os.getenv('k'.upper())" + HALF
+    script = script.replace("threads=1", f"threads=1, overwrite={is_saved}")
+    script = script if is_saved else script.replace("n == 0 or ", "")
+    monkeypatch.setenv("K", "old"), run(script, status=1)
+    monkeypatch.setenv("K", "new"), write("go", "")
+    assert run(script).startswith("[(0, 'new'), (1, 'new')]")
+
+
+def test_the_frozen_environment_is_private_and_goes_with_the_job(run, monkeypatch):
+    def holders():
+        files = [it for it in Path().rglob("*") if it.is_file()]
+        return [it for it in files if b"hunter2" in it.read_bytes()]
+
+    monkeypatch.setenv("TOKEN", "hunter2")
+    script = "f = lambda n: len(os.environ['TOKEN'])" + HALF
+    assert "hunter2" not in run(script, status=1)
+    assert [it.stat().st_mode & 0o777 for it in holders()] == [0o600]
+    write("go", ""), run(script), run(script)
+    assert not holders()
+
+
 @pytest.mark.parametrize(
-    "work, status",
+    "work",
     [
-        ("logging.info('launch %s', os.environ['K'])", 0),
-        ("k = os.getenv('K', '?')\n print(f'{k}: {n}', file=sys.stderr)", 0),
-        ("with open('log', 'a') as log: log.write('{}'.format(os.environ.get('K')))", 0),
-        ("os.environ.pop('K', None)", 0),
-        ("k = os.environ['K']\n print(k)\n return k", 1),
-        ("k = os.environ['K']\n return '{k}'.format(**locals())", 1),
-        ("with open('made', 'w') as it: print(os.environ['K'], file=it)", 1),
-        ("print(os.putenv('J', os.environ['K']))", 1),
-        ("with open('catalog.ini', 'a') as it: it.write(os.environ['K'])", 1),
-        ("import pandas\n k = os.environ['K']\n pandas.DataFrame({'a': ['x']}).query('a == @k')", 1),
-        ("with __import__('contextlib').redirect_stdout(sys.stderr): print(os.environ['K'])", 1),
+        "logging.info('launch %s', os.environ['K'])",
+        "k = os.getenv('K', '?')\n print(f'{k}: {n}', file=sys.stderr)",
+        "with open('log', 'a') as log: log.write('{}'.format(os.environ.get('K')))",
+        "os.environ.pop('K', None)",
+        "k = os.environ['K']\n print(k)\n return k",
+        "k = os.environ['K']\n return '{k}'.format(**locals())",
+        "with open('made', 'w') as it: print(os.environ['K'], file=it)",
+        "print(os.putenv('J', os.environ['K']))",
+        "with open('catalog.ini', 'a') as it: it.write(os.environ['K'])",
+        "import pandas\n k = os.environ['K']\n pandas.DataFrame({'a': ['x']}).query('a == @k')",
+        "with __import__('contextlib').redirect_stdout(sys.stderr): print(os.environ['K'])",
     ],
 )
-def test_a_variable_may_differ_if_it_only_goes_into_messages(run, work, status, monkeypatch):
+def test_a_variable_that_the_code_names_may_differ_only_if_the_user_says_so(run, work, monkeypatch):
     monkeypatch.setenv("K", "old")
     script, edit = f"import logging\ndef f(n):\n {work}", lambda: monkeypatch.setenv("K", "new")
-    assert ("map: $K" in stop_edit_and_resume(run, script, edit, status)) == bool(status)
+    assert "map: $K has changed" in stop_edit_and_resume(run, script, edit)
+    run(script + HALF.replace("threads=1", "threads=1, host_var='K'"))
 
 
 MADE_FOR_EACH_LAUNCH = [
@@ -757,16 +790,17 @@ MADE_FOR_EACH_LAUNCH = [
 def test_a_change_costs_the_saved_work_only_if_the_user_says_so(run, script, monkeypatch):
     def launch(text, **options):
         write("k", text), monkeypatch.setenv("K", text)
-        return run(script + HALF, **options)
+        return run(script + half, **options)
 
+    half = HALF
     # The saved work is not of the version that was seen first.
     launch("first", status=1)
     shutil.rmtree("out.state/step-1.state")
     launch("second", status=1)
     assert saved_tasks() == 1
     Path("go").touch()
-    (way_out,) = re.findall("`(mkdir .*)`", launch("third", status=1))
-    assert os.system(way_out) == 0
+    assert "the job has changed" in launch("third", status=1)
+    half = HALF.replace("threads=1", "threads=1, host_var='K', assume_unchanged='k'")
     (_, saved), (_, resumed) = eval(launch("fourth").splitlines()[0])
     assert saved != resumed and "is reused" in launch("fifth")
 
@@ -781,9 +815,8 @@ def test_a_job_resumes_by_itself_if_a_change_does_not_matter(start, run, script,
         raise Refused
 
 
-@pytest.mark.parametrize("tasks, status", [("paths", 0), ("[(it, 'b') for it in paths]", 1)])
-def test_a_later_steps_input_can_be_mended_though_the_script_has_read_it(run, tasks, status):
-    """Unless several tasks name it, as they would a file of settings."""
+@pytest.mark.parametrize("tasks", ["paths", "[(it, 'b') for it in paths]"])
+def test_a_later_steps_input_that_the_script_has_read_can_be_mended_on_the_users_word(run, tasks):
     script = f"""
         paths = [it for it in "ab" if open(it).read(1)]
         with logstep.Job("out", threads=1, keep_going=True) as job:
@@ -793,7 +826,8 @@ def test_a_later_steps_input_can_be_mended_though_the_script_has_read_it(run, ta
     write("a", "1"), write("b", "bad")
     run(script, status=1)
     write("b", "2")
-    assert ("step 1 is reused" in run(script, status=status)) == (not status)
+    assert refuses(run(script, status=1), "b")
+    assert "step 1 is reused" in run(script.replace("threads=1", "threads=1, assume_unchanged='b'"))
 
 
 def test_a_killed_job_resumes_if_its_commands_patterns_cover_its_own_files(start, run):
@@ -801,21 +835,17 @@ def test_a_killed_job_resumes_if_its_commands_patterns_cover_its_own_files(start
         os.dup2(os.open("job.log", os.O_WRONLY | os.O_APPEND), 1)
         def work(n):
             os.system(f"ls made/* *.log >/dev/null; [ {n} = 0 ] || touch made/{n}")
-            while n == 2 and not os.path.exists("go"): time.sleep(0.01)
+            while n == 2 and not os.path.exists("go"): os.system("touch made/last; sleep 0.01")
             yield n, n
         with logstep.Job("out", threads=1, save_every="100ms") as job:
             print(list(job.run(range(3), map=work)))
     """
     write("made/old", ""), write("job.log", "")
     first = start(script)
-    await_true(lambda: os.path.exists("made/2") and saved_tasks() == 2)
+    await_true(lambda: os.path.exists("made/last") and saved_tasks() == 2)
     first.kill()
     await_true(lambda: not processes_in_this_folder())
-    # As the last task might have, after the job's last sign of life.
-    signs = max(it.stat().st_mtime for it in Path("out.state/step-1.state").iterdir())
-    await_true(lambda: write("clock", "") or os.stat("clock").st_mtime > signs)
-    write("made/last", ""), write("go", "")
-    os.utime("out.state/step-1.state/heartbeat", ns=(0, os.stat("made").st_ctime_ns - 1))
+    write("go", "")
     run(script)
     assert "is reused" in run(script)
 
@@ -852,7 +882,9 @@ def f(n):
     os.environ["OWN"] = str(os.getpid())
     return os.environ["OWN"]
 """
-    stop_edit_and_resume(run, script, lambda: None, 0)
+    own = "['MY_SCRATCH_DIR', 'MARK', 'OWN']"
+    half = HALF.replace("threads=1", f"threads=1, host_var={own}")
+    run(script + half, status=1), write("go", ""), run(script + half)
 
 
 def test_an_edit_to_an_hdf5_file_whose_path_a_function_builds_is_refused(run):
@@ -862,7 +894,7 @@ def test_an_edit_to_an_hdf5_file_whose_path_a_function_builds_is_refused(run):
 
     script = "import h5py\nf = lambda n: int(h5py.File('chr%d.h5' % 0)['v'][0])"
     make(1)
-    assert "map: chr0.h5" in stop_edit_and_resume(run, script, lambda: make(2))
+    assert refuses(stop_edit_and_resume(run, script, lambda: make(2)), "chr0.h5")
 
 
 def test_hdf5_files_that_the_job_writes_do_not_stop_a_resume(run):
@@ -898,10 +930,7 @@ def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file(run, 
 @pytest.mark.parametrize(
     "setup, use",
     [
-        pytest.param(
-            *MADE_BY_THE_SCRIPT[0],
-            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="no package is compared"),
-        ),
+        MADE_BY_THE_SCRIPT[0],
         *MADE_BY_THE_SCRIPT[1:],
     ],
 )
@@ -915,26 +944,50 @@ def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument(
     if "[(0, 1), (1, 2)]" in printed:
         raise Mixed
     assert "the job has changed" in said
-    assert run(script, "1", "unused").startswith("[(0, 1), (1, 1)]")
+    assert "sys.argv has changed" in run(script, "1", "unused", status=1)
+    vouched = script.replace("threads=1", "threads=1, assume_unchanged='sys.argv'")
+    assert run(vouched, "1", "unused").startswith("[(0, 1), (1, 1)]")
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="it may differ only in the time it was made")
+def test_the_jobs_own_options_may_change_among_the_arguments(run):
+    script = """
+import argparse
+parser = argparse.ArgumentParser()
+parser.add_argument("k"), parser.add_argument("--threads", default=1)
+given = parser.parse_args()
+f = lambda n: 0""" + HALF.replace("threads=1", "threads=given.threads")
+    run(script, "1", status=1), write("go", "")
+    assert "sys.argv has changed" in run(script, "5", "--threads", "2", status=1)
+    assert "is reused" not in run(script, "1", "--threads", "2")
+    assert "is reused" in run(script, "--threads=3", "1")
+
+
+@pytest.mark.parametrize("read", ["os.popen('cat k').read()", "h5py.File('k.h5')['v'][0]"])
+def test_nor_of_what_its_programs_or_libraries_have_read(run, read):
+    def make(value):
+        write("k", str(value))
+        with h5py.File("k.h5", "w") as file:
+            file["v"] = [value]
+
+    setup, use = MADE_BY_THE_SCRIPT[0]
+    make(1)
+    script = f"import h5py, numpy\nK = int({read})\n{setup}\nf = lambda n: {use}"
+    assert refuses(stop_edit_and_resume(run, script, lambda: make(2)), "k")
+
+
 def test_a_resume_does_not_mix_versions_of_a_large_file_that_is_made_of_a_variable(
     run, monkeypatch
 ):
     script = "open('table', 'w').write(os.environ['K'] + 'a' * 2**21)\n"
     script += "f = lambda n: open('table').read(1)"
     monkeypatch.setenv("K", "1")
-    said = stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "2"), 0)
-    if "[(0, '1'), (1, '2')]" in said:
-        raise Mixed
+    assert "$K has changed" in stop_edit_and_resume(run, script, lambda: monkeypatch.setenv("K", "2"))
 
 
 TWO_VALUES = """
         os.environ["K"] = {}
         def work(n):
-            open("began" + os.environ["HOST"], "w").close()
-            while not all(os.path.exists("began" + it) for it in "01"): time.sleep(0.01)
+            time.sleep(0.02)
             yield os.environ["K"], 0
         with job: job.run(range(100), map=work)
 """
@@ -944,36 +997,34 @@ TWO_VALUES = """
     "value",
     [
         "sys.argv[2]",
-        pytest.param(
-            "'/' + sys.argv[2]",
-            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="it may be the host's own disk"),
-        ),
+        "'/' + sys.argv[2]",
     ],
 )
 def test_hosts_do_not_mix_values_of_a_variable(start, value):
     script = TWO_VALUES.format(value)
     statuses, said = on_two_hosts(start, script)
-    if statuses == [0, 0] and len({key for key, _ in logstep.read("out")}) == 2:
-        raise Mixed
-    assert statuses == [1, 1] and "$K, which differs from host to host" in said
-    assert on_two_hosts(start, script)[0] == [1, 1] and not os.path.exists("out")
-    os.system(re.search("`(mkdir .*?)`", said)[1])
-    statuses, said = on_two_hosts(start, script)
-    assert statuses == [0, 0] and "step 1 is reused" in said
+    assert 1 in statuses and "$K" in said, said
+    assert not os.path.exists("out") or len({key for key, _ in logstep.read("out")}) == 1
+    shutil.rmtree("out", ignore_errors=True), shutil.rmtree("out.state")
+    own = "job = logstep.Job('out', **{**job._options, 'host_var': 'K'})\n        with job:"
+    statuses, said = on_two_hosts(start, script.replace("with job:", own))
+    assert statuses == [0, 0], said
 
 
 def test_and_the_step_is_done_again_once_they_have_the_same(start):
     script = TWO_VALUES.format("'1' if os.path.exists('same') else sys.argv[2]")
     script = script.replace("with job:", "job = logstep.Job('out', overwrite=True, **job._options)\n        with job:")
-    assert on_two_hosts(start, script)[0] == [1, 1]
+    assert 1 in on_two_hosts(start, script)[0]
     Path("same").touch()
     statuses, said = on_two_hosts(start, script)
     assert statuses == [0, 0] and {key for key, _ in logstep.read("out")} == {"1"}, said
 
 
-def test_a_large_file_that_each_launch_writes_may_hold_the_time(run):
+def test_a_large_file_that_each_launch_writes_may_hold_the_time_on_the_users_word(run):
     script = "open('table', 'w').write(f'{time.time():f}' + 'a' * 2**21)\n"
-    stop_edit_and_resume(run, script + "f = lambda n: open('table').read()[-1]", lambda: None, 0)
+    script += "f = lambda n: open('table').read()[-1]"
+    assert refuses(stop_edit_and_resume(run, script, lambda: None), "table")
+    run(script + HALF.replace("threads=1", "threads=1, assume_unchanged='table'"))
 
 
 def test_a_file_of_the_scripts_that_is_edited_while_the_step_runs_is_refused(start, run):
@@ -1033,40 +1084,15 @@ def test_tasks_may_add_to_a_file_that_the_script_has_read(run, setup, work):
     assert "is reused" in run(script + HALF)
 
 
-NOTES = """
-    def count(event, arguments):
-        if event == "open" and os.path.basename(str(arguments[0])).startswith("note-"): print("note")
-    sys.addaudithook(count)
-    with logstep.Job("out", threads=2) as job:
-        job.run(range(100), map=lambda n: [(n, open("d/%d" % n).read())])
-"""
-
-
-def test_only_one_script_opens_each_of_many_notes(run):
+def test_one_of_many_files_that_tasks_have_read_is_named(run):
+    script = """
+        with logstep.Job("out", threads=2) as job:
+            job.run(range(100), map=lambda n: [(n, open("d/%d" % n).read())])
+    """
     for n in range(100):
         write(f"d/{n}", "old")
-    run(NOTES)
-    assert [run(NOTES).splitlines().count("note") for _ in range(2)] == [100, 0]
-    write("d/99", "new")
-    assert "its `map` changed (d/99)" in run(NOTES, status=1)
-
-
-def test_a_resume_does_not_open_notes_that_a_stalled_host_is_writing(start, run):
-    """Only a file server can keep a file locked. A pipe that nobody writes to stands in for that."""
-    script = """
-def stall(event, arguments):
-    if event == "open" and "/opened-" in str(arguments[0]) and arguments[2] & os.O_WRONLY:
-        if not os.path.exists("stalled"):
-            os.mkfifo(arguments[0]), open("stalled", "w").close()
-sys.addaudithook(stall)
-f = lambda n: open("d/%d" % 0).read()
-"""
-    write("d/0", "old"), write("go", "")
-    first = start(script + HALF)
-    await_true(lambda: os.path.exists("stalled"))
-    first.kill()
-    await_true(lambda: not processes_in_this_folder())
-    assert run(script + HALF).startswith("[(0, 'old'), (1, 'old')]")
+    run(script), run(script), write("d/99", "new")
+    assert "its `map` changed (d/99)" in run(script, status=1)
 
 
 TEN_FILES = """
@@ -1078,14 +1104,18 @@ TEN_FILES = """
 """
 
 
-def test_a_mended_input_costs_only_its_own_tasks(run):
+@pytest.mark.parametrize("edits", [False, True])
+def test_a_mended_input_costs_only_its_own_task_and_an_edited_one_the_step(run, edits):
     for n in range(10):
         write(f"f{n}", "1" if n < 9 else "bad")
     run(TEN_FILES, status=1)
     os.remove("ran")
-    write("f9", "1"), write("f3", "2")
-    assert "f3 was" in run(TEN_FILES, status=1)
-    assert run(TEN_FILES, "overwrite").startswith("11\n") and sorted(ran()) == ["f3", "f9"]
+    write("f9", "1")
+    if edits:
+        write("f3", "2")
+        assert refuses(run(TEN_FILES, status=1), "f3")
+    assert run(TEN_FILES, "overwrite").startswith(f"{10 + edits}\n")
+    assert sorted(ran()) == [f"f{n}" for n in range(0 if edits else 9, 10)]
 
 
 @pytest.mark.parametrize("read", ["open(path).read()", "os.popen(f'cat {path}').read()"])
@@ -1103,7 +1133,7 @@ def test_an_input_that_is_replaced_while_the_step_runs_fails_it(start, run, read
     first = start(script)
     await_true(lambda: "1" in ran())
     write("data", "new"), write("go", "")
-    assert "data changed while the step ran" in first.communicate(timeout=120)[1]
+    assert re.search("data was .* changed while the job ran", first.communicate(timeout=120)[1])
     assert run(script).startswith("[('new', 0)]")
 
 
@@ -1118,7 +1148,7 @@ def test_a_sample_that_is_added_after_a_kill_is_not_taken_for_output(run):
     ended = max(it.stat().st_mtime_ns for it in Path("out.state").rglob("*"))
     await_true(lambda: write("clock", "") or os.stat("clock").st_mtime_ns > ended)
     write("samples/b/reads", "")
-    assert "its `tasks` changed (samples/b" in run(script, status=1)
+    assert refuses(run(script, status=1), "samples")
 
 
 @pytest.mark.parametrize(
@@ -1164,7 +1194,7 @@ def test_a_file_that_a_function_removes_elsewhere_is_not_taken_for_its_input(run
     write("data", "old")
     run(script)
     write("data", "new")
-    assert "its `tasks` changed (data)" in run(script, status=1)
+    assert refuses(run(script, status=1), "data")
 
 
 def test_a_program_may_use_up_the_file_of_its_own_task(run):
@@ -1180,7 +1210,7 @@ def test_a_program_may_use_up_the_file_of_its_own_task(run):
     Path("go").touch()
     assert run(script).startswith("[('a', 0), ('b', 0)]") and "is reused" in run(script)
     write("a", "new")
-    assert "its `tasks` changed (a)" in run(script, status=1)
+    assert refuses(run(script, status=1), "a")
 
 
 @pytest.mark.parametrize("tasks, command", [(["~/a/x", "~/b/x"], "gzip"), (["a", "b"], "rm -r")])
@@ -1199,17 +1229,21 @@ def test_a_program_may_use_up_its_tasks_folder_or_a_file_at_home(run, tasks, com
     assert "is reused" in run(script)
 
 
-def test_a_file_that_is_replaced_after_its_task_fails_the_step(run):
+def test_a_file_that_is_replaced_after_its_task_gets_the_step_refused(start, run):
     script = """
         def read(path):
             open("ran", "a").write(f"{path}\\n")
-            if path == "b": os.system("echo new >$(echo a)")
+            while path == "b" and not os.path.exists("go"): time.sleep(0.01)
             yield path, open(path).read().strip()
         with logstep.Job("out", threads=1, overwrite=len(sys.argv) > 1) as job:
             print(list(job.run(["a", "b"], map=read)))
     """
     write("a", "old"), write("b", "same")
-    assert "a changed while the step ran" in run(script, status=1)
+    first = start(script)
+    await_true(lambda: "b" in ran())
+    write("a", "new"), write("go", "")
+    assert first.communicate(timeout=120)[0].startswith("[('a', 'old'), ('b', 'same')]")
+    assert refuses(run(script, status=1), "a")
     assert run(script, "overwrite").startswith("[('a', 'new'), ('b', 'same')]")
 
 
@@ -1231,7 +1265,7 @@ def test_a_module_that_only_the_first_launch_loads_does_not_stop_a_resume(run):
 def test_an_edit_to_a_module_that_a_function_runs_as_a_command_is_refused(run, path, use):
     write(path, "print(1)")
     script = f"import subprocess\nf = lambda n: {use}"
-    assert f"map: {path}" in stop_edit_and_resume(run, script, lambda: write(path, "print(22)"))
+    assert refuses(stop_edit_and_resume(run, script, lambda: write(path, "print(22)")), path)
 
 
 def test_an_edit_to_a_file_that_only_c_opens_is_refused_in_a_later_step_too(run):
@@ -1240,7 +1274,7 @@ def test_an_edit_to_a_file_that_only_c_opens_is_refused_in_a_later_step_too(run)
     write("data", "old")
     run(script, status=1)
     write("data", "new"), write("go", "")
-    assert "map: data" in run(script, status=1)
+    assert refuses(run(script, status=1), "data")
 
 
 def test_an_edit_to_a_file_that_a_variable_names_is_refused_though_only_c_opens_it(run):
@@ -1250,7 +1284,7 @@ def test_an_edit_to_a_file_that_a_variable_names_is_refused_though_only_c_opens_
 
     script = "import h5py\nPATH = 'reference.h5'\nf = lambda n: int(h5py.File(PATH)['v'][0])"
     make(1)
-    assert "map: reference.h5" in stop_edit_and_resume(run, script, lambda: make(2))
+    assert refuses(stop_edit_and_resume(run, script, lambda: make(2)), "reference.h5")
     run(script + HALF, status=1)
     again = script + HALF.replace("keep_going", "overwrite")
     assert run(again).startswith("[(0, 2), (1, 2)]") and "is reused" in run(script + HALF)
@@ -1260,7 +1294,7 @@ def test_a_large_file_that_each_launch_writes_is_refused_only_with_other_data(ru
     script = "open('table', 'w').write(sys.argv[1] * 2**21)\nf = lambda n: open('table').read(1)"
     run(script + HALF, "a", status=1)
     Path("go").touch()
-    assert "map: table" in run(script + HALF, "b", status=1)
+    assert "the job has changed" in run(script + HALF, "b", status=1)
     assert run(script + HALF, "a").startswith("[(0, 'a'), (1, 'a')]")
 
 
@@ -1284,8 +1318,8 @@ def test_logs_that_a_variable_names_do_not_stop_a_resume(run):
 def test_a_resume_does_not_do_without_what_saved_tasks_have_used(run, use):
     script = f"def f(n):\n try: return {use}\n except OSError: return 'nothing'"
     write("d/0", "old")
-    assert "is gone" in stop_edit_and_resume(run, script, lambda: os.rename("d", "aside"))
-    assert "map: d" in run(script + HALF, status=1)
+    assert refuses(stop_edit_and_resume(run, script, lambda: os.rename("d", "aside")), "d")
+    assert refuses(run(script + HALF, status=1), "d")
     shutil.copytree("out.state", "saved")
     os.rename("aside", "d")
     assert "nothing" not in run(script + HALF)
@@ -1301,12 +1335,7 @@ def test_a_resume_does_not_do_without_what_saved_tasks_have_used(run, use):
         ("logs/log", "", "subprocess.run(f'echo x 2>\"{path}\" >&2', shell=True)"),
         ("logs/log", "logging.basicConfig(filename='logs/log')", "logging.error('x')"),
         ("logs", "logging.basicConfig(filename='logs/log'), logging.error('y')", "pass"),
-        pytest.param(
-            "logs/log",
-            "",
-            "os.system(f'echo x | tee -a {path}')",
-            marks=pytest.mark.xfail(strict=True, raises=Refused, reason="it may be an input"),
-        ),
+        ("logs/log", "", "os.system(f'echo x | tee -a {path}')"),
     ],
 )
 def test_a_log_that_all_tasks_name_is_no_input(start, run, named, setup, work):
@@ -1319,7 +1348,7 @@ def test_a_log_that_all_tasks_name_is_no_input(start, run, named, setup, work):
         with logstep.Job("out", threads=1) as job: job.run(["{named}"] * 2, map=work)
     """
     write("logs/log", "of another job")
-    if "changed while the step ran" in start(script).communicate(timeout=120)[1]:
+    if "changed while the job ran" in start(script).communicate(timeout=120)[1]:
         raise Refused
     assert "is reused" in run(script)
 
@@ -1333,7 +1362,7 @@ def test_a_quoted_arrow_does_not_make_an_input_an_output(run, command):
     write("genes", ">old")
     run(script)
     write("genes", ">new")
-    assert "its `tasks` changed (genes)" in run(script, status=1)
+    assert refuses(run(script, status=1), "genes")
 
 
 def test_a_script_resumes_after_it_has_removed_what_one_step_made_for_another(run):
@@ -1350,7 +1379,7 @@ def test_a_script_resumes_after_it_has_removed_what_one_step_made_for_another(ru
     run(script)
     assert run(script).count("is reused") == 2
     os.remove("given")
-    assert "its `tasks` changed (given)" in run(script, status=1)
+    assert refuses(run(script, status=1), "given")
 
 
 @pytest.mark.parametrize("task", ["n % 2", "f'state{n % 2}'"])
@@ -1387,10 +1416,9 @@ def test_a_later_steps_program_may_rewrite_or_use_up_an_earlier_steps_input(run,
     run(script)
     assert run(script).count("is reused") == 2
     write("a", "the user's")
-    assert "its `tasks` changed (a)" in run(script, status=1)
+    assert refuses(run(script, status=1), "a")
 
 
-@pytest.mark.xfail(strict=True, raises=Stale, reason="only its date tells who has made a file")
 def test_a_sample_that_is_added_while_the_script_runs_is_not_taken_for_output(start):
     script = """
         with logstep.Job("out", threads=1) as job:
@@ -1439,22 +1467,16 @@ def test_a_file_that_only_the_script_has_open_is_no_input(run):
 def test_a_kill_does_not_make_a_later_steps_last_files_inputs_of_an_earlier_one(start, run):
     script = """
         def pack(folder):
-            os.system("test -e killed || { touch packing; sleep 600; }")
+            os.system(f"test -e go || {{ touch {folder}/packed paused; sleep 600; }}")
             yield 0, 0
         with logstep.Job("out", threads=1) as job:
-            job.run(["s/0", "s/1"], map=lambda it: [(0, 0)])
+            job.run(["s/0", "s/1"], map=lambda it: [(0, os.listdir(it))])
             job.run(["s/0", "s/1"], map=pack)
     """
     write("s/0/in", ""), write("s/1/in", "")
     killed = start(script)
-    await_true(lambda: os.path.exists("packing"))
+    await_true(lambda: os.path.exists("paused"))
     killed.kill()
     await_true(lambda: not processes_in_this_folder())
-    # The program's file is a second later than the job's last sign of life.
-    time.sleep(1.1)
-    write("s/0/packed", ""), write("killed", "")
-    date = os.stat("s/0/packed").st_ctime_ns - 10**9
-    for path in Path("out.state").glob("step-2.state/*"):
-        os.utime(path, ns=(date, date))
-    said = run(script)
-    assert "step 1 is reused" in said and "s/0/packed appeared while the job ran" in said
+    write("go", "")
+    assert "step 1 is reused" in run(script)

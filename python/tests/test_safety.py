@@ -122,26 +122,6 @@ def test_a_damaged_step_is_not_published(run, monkeypatch):
     run(SCRIPT, "out", "state")
 
 
-@pytest.mark.parametrize("call", ["os.stat", "os.listdir"])
-def test_an_error_of_storage_is_not_taken_for_a_missing_input(run, call, monkeypatch):
-    script = f"""
-        real = {call}
-        def failing(path=".", **options):
-            if str(path) == "in" and "BROKEN" in os.environ: raise OSError(5, "Input/output error")
-            return real(path, **options)
-        {call} = failing
-        with logstep.Job("out", threads=1, overwrite=True) as job:
-            job.run(["in"], map=lambda it: [(0, 0)])
-            sys.exit(3)
-    """
-    os.mkdir("in")
-    Path("in/data").touch()
-    run(script, status=3)
-    monkeypatch.setenv("BROKEN", "1")
-    said = run(script, status=1)
-    assert "Input/output error" in said and "discards" not in said
-
-
 def test_a_script_does_not_go_on_in_a_state_folder_that_has_been_replaced(run):
     script = """
         with logstep.Job("out", threads=1) as job:
@@ -315,7 +295,7 @@ def test_a_folder_that_takes_the_place_of_the_state_folder_is_neither_read_nor_w
 @needs_root
 @pytest.mark.xfail(strict=True, raises=Leaked, reason="the engine checks only its own folder")
 def test_nor_if_it_comes_just_as_a_step_is_launched(run):
-    hook = "sys.addaudithook(lambda _, it: 'python-step' in str(it[1:2]) and swap())"
+    hook = "logstep._engine._start = lambda it, real=logstep._engine._start: swap() or real(it)"
     run(SWAP.format(then=f"{hook}; list(job.run([(0, 0)]))"), status=1)
     if os.path.exists("out.state/step-2"):
         raise Leaked

@@ -9,6 +9,7 @@ mod command {
     pub mod logs;
     pub mod python_folder;
     pub mod python_host;
+    pub mod python_script;
     pub mod python_step;
     pub mod score;
     pub mod simulate;
@@ -49,6 +50,7 @@ enum Command {
     Bench(command::bench::Args),
     PythonFolder(command::python_folder::Args),
     PythonHost(command::python_host::Args),
+    PythonScript(command::python_script::Args),
     PythonStep(command::python_step::Args),
     Completions(command::completions::Args),
 }
@@ -89,6 +91,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => args.run(),
         Command::PythonFolder(args) => args.run(),
         Command::PythonHost(args) => args.run(),
+        Command::PythonScript(args) => args.run(),
         Command::PythonStep(args) => args.run(),
         Command::Completions(args) => args.run(),
     };

@@ -24,6 +24,7 @@
 //! leader or the log, and no node reads another's unless it meets a second version.
 
 mod changes;
+pub mod finished;
 mod guesses;
 mod journal;
 mod review;
@@ -94,7 +95,8 @@ logstep_protocol::stored!(Entry, Head);
 
 /// Tells the versions of a path apart, as far as the job's answer can depend on them.
 struct Comparer {
-    job: Arc<dyn Job>,
+    /// Without it, no path is the host's own.
+    job: Option<Arc<dyn Job>>,
     trust: Trust,
     working: PathBuf,
     /// The real path of the output.
@@ -108,7 +110,7 @@ impl Comparer {
         let output = patiently(|| fs::resolve(&spec.output))
             .with_context(|| format!("cannot read {}", spec.output.display()))?;
         Ok(Self {
-            job: spec.job.clone(),
+            job: Some(spec.job.clone()),
             changes: Changes::new(folder, &working),
             trust,
             working,
@@ -131,7 +133,9 @@ impl Comparer {
     }
 
     fn may_differ(&self, path: &Path) -> bool {
-        self.job.is_hosts_own(path) || self.is_output(path) || self.trust.assumes(path)
+        self.job.as_ref().is_some_and(|job| job.is_hosts_own(path))
+            || self.is_output(path)
+            || self.trust.assumes(path)
     }
 
     /// Whether a path is of the output, or of the hidden folder in which that may be put together.
@@ -197,29 +201,6 @@ pub(crate) fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64) -> R
     })
 }
 
-/// All that the last launch to save work in a state folder has used, finished or not.
-pub fn of_last_launch(state: &Path) -> Result<Vec<Use>> {
-    let commit_log = CommitLog::open(state, "reader");
-    let mut uses = Vec::new();
-    if let Some(ledger) = commit_log.ledger(commit_log.count()?)? {
-        each_entry(&launch_folder(state, ledger.launch()), |entries| {
-            uses.extend(entries.into_iter().map(|it| it.used));
-            Ok(())
-        })?;
-    }
-    Ok(uses)
-}
-
-/// Tells whether the processes of that launch, or of those that it went on from, have changed a path.
-pub fn changed_by_last_launch(state: &Path) -> Result<impl Fn(&Path) -> bool + use<>> {
-    let commit_log = CommitLog::open(state, "reader");
-    let launch = commit_log.ledger(commit_log.count()?)?.map(|it| it.launch());
-    let head = launch.map(|launch| find_head(state, launch)).transpose()?.flatten();
-    let changes = Changes::new(head.map(|it| work_folder(state, it.work)), &working_folder());
-    changes.refresh()?;
-    Ok(move |path: &Path| changes.hold(path))
-}
-
 /// Once the output of a `launch` is in place, deletes its environment and its copies, and all of earlier launches.
 pub(crate) fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launch: u64) {
     let head = job.watching().and_then(|_| find_head(state, launch).ok()?);
@@ -232,8 +213,7 @@ pub(crate) fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog
         return;
     }
     for folder in files::leftovers(&state.join(FOLDER), |_| true) {
-        let name = folder.file_name().unwrap_or_default().to_string_lossy();
-        let id = name.strip_prefix("launch-").and_then(|id| u64::from_str_radix(id, 16).ok());
+        let id = launch_of(&folder);
         let is_earlier =
             |&id: &u64| matches!(find_head(state, id), Ok(Some(it)) if it.records < records);
         if let Some(id) = id.filter(|&id| id != launch).filter(is_earlier) {
@@ -285,6 +265,11 @@ pub(crate) fn folder_of_copies(state: &Path, launch: u64) -> PathBuf {
 
 fn launch_folder(state: &Path, launch: u64) -> PathBuf {
     state.join(format!("{FOLDER}/launch-{launch:016x}"))
+}
+
+/// The launch whose folder this is, if it is one's.
+fn launch_of(folder: &Path) -> Option<u64> {
+    u64::from_str_radix(folder.file_name()?.to_str()?.strip_prefix("launch-")?, 16).ok()
 }
 
 fn work_folder(state: &Path, work: u64) -> PathBuf {

@@ -69,6 +69,18 @@ pub struct Options {
 /// [`Fault`] too.
 pub type Gate = Box<dyn FnMut(&Path, Change) -> io::Result<()> + Send>;
 
+/// As a [`Gate`]'s error, has the call seem to succeed and change nothing. A file that it opens is then
+/// a new one in memory.
+#[derive(Debug, thiserror::Error)]
+#[error("the change is only pretended")]
+pub struct Pretend;
+
+impl Pretend {
+    fn is(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|it| it.is::<Self>())
+    }
+}
+
 /// What a [`Watcher`] looks for.
 pub struct Rules {
     /// Which paths it reports.
@@ -164,6 +176,16 @@ impl Watcher {
     /// The id of the first process.
     pub fn pid(&self) -> u32 {
         self.pid
+    }
+
+    /// While it is paused, it takes no notice of paths.
+    pub fn pause(&self, is_paused: bool) {
+        self.tree.is_paused.store(is_paused, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// From now on, it takes no notice of these files, or of these folders and all below them.
+    pub fn ignore(&self, paths: &[PathBuf]) {
+        paths.iter().for_each(|path| self.tree.paths().ignore(path));
     }
 
     /// What an attempt has used, unless it does not count. It may wait for storage.

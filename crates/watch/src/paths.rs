@@ -91,6 +91,10 @@ impl Paths {
         }
     }
 
+    pub fn ignore(&mut self, path: &Path) {
+        self.folders = self.folders.clone().ignoring(path);
+    }
+
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
         let path = match (self.classify(named, access), access) {

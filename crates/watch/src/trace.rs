@@ -3,6 +3,7 @@
 mod calls;
 mod mounts;
 mod pipelines;
+mod pretence;
 mod signals;
 mod tracee;
 
@@ -14,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitStatus,
     rc::Rc,
-    sync::mpsc,
+    sync::{atomic::Ordering, mpsc},
 };
 
 use logstep_api::Change;
@@ -27,7 +28,7 @@ use self::{
     tracee::{Stop, Tracee},
 };
 use crate::{
-    Fault, RELEASE, SHELL, STATUSES,
+    Fault, Pretend, RELEASE, SHELL, STATUSES,
     paths::{Access, Named, Trouble},
     tree::Tree,
 };
@@ -132,9 +133,7 @@ impl Tracer<'_> {
         let Some((number, arguments)) = tracee.call() else { return };
         let Thread { process, is_shell, .. } = self.threads[&tracee.0];
         let noted = match calls::decode(tracee, number, arguments) {
-            Call::Paths(targets) => {
-                targets.into_iter().flatten().try_for_each(|it| self.handle_path(tracee, it))
-            }
+            Call::Paths(targets) => self.handle_paths(tracee, targets),
             Call::Write { descriptor } if self.tree.paths().has_updatable() => {
                 let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
                 file.map_or(Ok(()), |file| self.tree.paths().note_write(file))
@@ -161,6 +160,9 @@ impl Tracer<'_> {
             Err(Trouble::Storage(error)) => {
                 self.tree.note_fault(Fault::Storage(format!("{error:#}")))
             }
+            Err(Trouble::Refused(error)) if Pretend::is(&error) => {
+                pretence::pretend(tracee, number, arguments);
+            }
             Err(Trouble::Refused(error)) => {
                 tracee.fail_call(error.raw_os_error().unwrap_or_else(|| {
                     self.tree.note_fault(Fault::Storage(error.to_string()));
@@ -168,6 +170,27 @@ impl Tracer<'_> {
                 }));
             }
         }
+    }
+
+    fn handle_paths(
+        &mut self,
+        tracee: Tracee,
+        targets: [Option<Target>; 2],
+    ) -> Result<(), Trouble> {
+        let [first, second] = targets;
+        let moved = first.as_ref().filter(|it| it.access == calls::REMOVE);
+        let moved = moved.and_then(|it| Some((it.folder, it.name?)));
+        first.map_or(Ok(()), |it| self.handle_path(tracee, it))?;
+        let noted = second.map_or(Ok(()), |it| self.handle_path(tracee, it));
+        // A file that is only pretended to be renamed must still go.
+        if matches!(&noted, Err(Trouble::Refused(error)) if Pretend::is(error))
+            && let Some((folder, name)) = moved
+            && let Ok(name) = tracee.read_string(name)
+            && let Some(draft) = self.locate(tracee, folder, OsStr::from_bytes(&name).as_ref())
+        {
+            _ = fs::remove_file(draft.absolute);
+        }
+        noted
     }
 
     fn handle_path(&mut self, tracee: Tracee, target: Target) -> Result<(), Trouble> {
@@ -186,6 +209,9 @@ impl Tracer<'_> {
         if name == RELEASE.as_bytes() {
             tracee.release();
             self.forget(tracee.0);
+            return Ok(());
+        }
+        if self.tree.is_paused.load(Ordering::Relaxed) {
             return Ok(());
         }
         if name == SHELL.as_bytes() {
@@ -259,7 +285,8 @@ impl Tracer<'_> {
 
     /// The kernel opens the interpreter of a script by itself.
     fn note_program(&self, tracee: Tracee) {
-        let program = tracee.program().and_then(|it| self.host_path(tracee, it));
+        let program = tracee.program().filter(|_| !self.tree.is_paused.load(Ordering::Relaxed));
+        let program = program.and_then(|it| self.host_path(tracee, it));
         program.into_iter().for_each(|program| self.note_open(program, Access::Read));
     }
 
@@ -267,6 +294,13 @@ impl Tracer<'_> {
     fn note_open_files(&self, tracee: Tracee) {
         let update = Access::Open { present: Some(Change::Update), absent: None };
         for link in fs::read_dir(tracee.entry("fd")).into_iter().flatten().flatten() {
+            let name = link.file_name();
+            if name == "1" || name == "2" || tracee.appends_to(&name) {
+                // A log grows by no call that is seen.
+                let log = fs::read_link(link.path()).ok().filter(|it| it.is_absolute());
+                log.inspect(|log| self.tree.paths().ignore(log));
+                continue;
+            }
             let access = match link.metadata().map(|it| it.mode() & 0o600) {
                 Ok(0o400) => Access::Read,
                 Ok(0o600) => update,

@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     process::ExitStatus,
-    sync::{Condvar, Mutex, MutexGuard, PoisonError},
+    sync::{Condvar, Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -18,6 +18,7 @@ pub struct Tree {
     changed: Condvar,
     /// Its holder may be waiting for storage, so nothing that kills or judges needs it.
     paths: Mutex<Paths>,
+    pub is_paused: AtomicBool,
 }
 
 #[derive(Default)]
@@ -35,7 +36,12 @@ pub struct State {
 
 impl Tree {
     pub fn new(paths: Paths) -> Self {
-        Self { state: Mutex::default(), changed: Condvar::new(), paths: Mutex::new(paths) }
+        Self {
+            state: Mutex::default(),
+            changed: Condvar::new(),
+            paths: Mutex::new(paths),
+            is_paused: false.into(),
+        }
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

@@ -11,6 +11,8 @@ use logstep_engine::ClusterOptions;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterOptions,
+    #[command(flatten)]
+    watching: logstep_watch::Options,
 }
 
 impl Args {

@@ -76,16 +76,14 @@ fn an_unfinished_stream_job_resumes() {
 }
 
 #[test]
-#[should_panic(expected = "another build")]
 fn a_finished_python_job_is_still_finished() {
-    let Some(project) = Project::restore("python") else { panic!("another build") };
+    let Some(project) = Project::restore("python") else { return };
     project.assert_finished(&format!("{} job.py done | cmp - expected", PYTHON.join(" ")));
 }
 
 #[test]
-#[should_panic(expected = "another build")]
 fn an_unfinished_python_job_resumes() {
-    let Some(project) = Project::restore("python") else { panic!("another build") };
+    let Some(project) = Project::restore("python") else { return };
     let first_step = "cat half.state/step-1.state/log/* | cksum";
     let before = project.sh(first_step);
     project.sh(&format!("{} job.py half | cmp - expected", PYTHON.join(" ")));

@@ -102,6 +102,10 @@ pub fn names_inputs_alike(launch: &Launch, state: &Path, new: &[Setting]) -> boo
 /// What the work of a `launch` depends on, to be compared with a `new` plan.
 pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<Dependencies> {
     let mut old = plans::read_dependencies(state, launch)?;
+    // Version 0.1.0 gave the files that Python's tasks name as inputs. The script compares those now.
+    if new.settings.iter().any(|it| it.is_maker && it.name == "python") {
+        old.inputs.clear();
+    }
     let names: HashSet<_> = new.inputs.iter().map(|it| &*it.name).collect();
     let has_same_output =
         old.settings.iter().any(|it| it.name == OUTPUT && new.settings.contains(it));

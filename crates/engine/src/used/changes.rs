@@ -1,10 +1,11 @@
 //! The paths that the job's own processes have changed: caches, logs, and files that tasks write.
 //!
 //! A change is written down before it is made. So another node that finds it can tell it from an edit, and
-//! so can a resume, even if the attempt was killed. A path is known by a digest of its real name.
+//! so can a resume, even if the attempt was killed. In memory, a path is a digest of its real name.
 
 use std::{
     collections::HashMap,
+    ffi::OsString,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
@@ -29,7 +30,8 @@ const MOST_REMEMBERED: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Mark {
-    path: [u8; 8],
+    /// From the working folder, if it is in that.
+    path: OsString,
     change: Change,
 }
 
@@ -51,8 +53,8 @@ impl Changes {
 
     /// Notes a change of a real path, and writes it down unless that would say nothing new.
     pub fn add(&self, real: &Path, change: Change, journal: Option<&mut Journal>) -> Result<()> {
-        let mark = Mark { path: self.digest_of(real), change };
-        let known = self.weights.lock().get(&mark.path).copied();
+        let mark = Mark { path: self.stored(real).into(), change };
+        let known = self.weights.lock().get(&digest_of(mark.path.as_ref())).copied();
         if known.is_some_and(|weight| weight >= UNSETTLED || mark.weight() == 0) {
             return Ok(());
         }
@@ -68,14 +70,8 @@ impl Changes {
     /// Reads what all nodes have written down.
     pub fn refresh(&self) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        refresh(folder);
-        let paths = files::list(folder, |name| name.ends_with(EXTENSION))
-            .with_context(|| format!("cannot read {}", folder.display()))?;
         let mut weights = HashMap::new();
-        journal::read_all(&paths, |marks: Vec<Mark>| {
-            marks.iter().for_each(|mark| mark.add_to(&mut weights));
-            Ok(())
-        })?;
+        each_mark(folder, |mark| mark.add_to(&mut weights))?;
         *self.weights.lock() = weights;
         Ok(())
     }
@@ -103,14 +99,34 @@ impl Changes {
         let name = || Some(fs::resolve(path.parent()?).ok()?.join(path.file_name()?));
         let (reals, weights) = ([name(), fs::resolve(&path).ok()], self.weights.lock());
         let holders = reals.iter().flatten().flat_map(|real| real.ancestors());
-        holders.filter_map(|it| weights.get(&self.digest_of(it)).copied()).max()
+        holders.filter_map(|it| weights.get(&digest_of(self.stored(it))).copied()).max()
     }
 
     /// It stays the same if the working folder is moved.
-    fn digest_of(&self, real: &Path) -> [u8; 8] {
-        xxh3_64(real.strip_prefix(&self.working).unwrap_or(real).as_os_str().as_bytes())
-            .to_le_bytes()
+    fn stored<'a>(&self, real: &'a Path) -> &'a Path {
+        real.strip_prefix(&self.working).unwrap_or(real)
     }
+}
+
+/// Those that have been written down in a folder, as they are stored.
+pub fn paths_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    each_mark(folder, |mark| paths.push(mark.path.into()))?;
+    Ok(paths)
+}
+
+fn each_mark(folder: &Path, mut take: impl FnMut(Mark)) -> Result<()> {
+    refresh(folder);
+    let paths = files::list(folder, |name| name.ends_with(EXTENSION))
+        .with_context(|| format!("cannot read {}", folder.display()))?;
+    journal::read_all(&paths, |marks: Vec<Mark>| {
+        marks.into_iter().for_each(&mut take);
+        Ok(())
+    })
+}
+
+fn digest_of(stored: &Path) -> [u8; 8] {
+    xxh3_64(stored.as_os_str().as_bytes()).to_le_bytes()
 }
 
 impl Mark {
@@ -123,7 +139,7 @@ impl Mark {
     }
 
     fn add_to(&self, weights: &mut HashMap<[u8; 8], u8>) {
-        let weight = weights.entry(self.path).or_default();
+        let weight = weights.entry(digest_of(self.path.as_ref())).or_default();
         *weight = weight.saturating_add(self.weight());
     }
 }

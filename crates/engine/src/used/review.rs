@@ -185,7 +185,8 @@ impl Review {
                     && !(is_finished && it.used.version.aspect() == Aspect::Made)
                     && seen.insert(digest_of(postcard::to_stdvec(it).ok()))
             });
-            let findings = parallel::map(&entries, |it| examine(&it.used, &comparer, old_working));
+            let findings =
+                parallel::map(&entries, |it| examine(&it.used, &comparer, old_working, &|_| false));
             for (Entry { used, is_of_reducer }, finding) in entries.into_iter().zip(findings) {
                 let carried =
                     if is_of_reducer { self.reducers.as_mut() } else { Some(&mut self.mappers) };
@@ -277,7 +278,7 @@ fn changed_guesses(
 }
 
 /// That of a launch, unless it was of a release that kept no table.
-fn head_of(state: &Path, launch: u64) -> Result<Option<Head>> {
+pub(super) fn head_of(state: &Path, launch: u64) -> Result<Option<Head>> {
     match find_head(state, launch)? {
         None if plans::read_dependencies(state, launch)?.watched_tasks.is_some() => {
             read_head(state, launch).map(Some)
@@ -286,8 +287,23 @@ fn head_of(state: &Path, launch: u64) -> Result<Option<Head>> {
     }
 }
 
+/// Whether a path is not as it was used, for no reason that `is_excused`.
+pub(super) fn differs(
+    used: &Use,
+    comparer: &Comparer,
+    old_working: &Path,
+    is_excused: &dyn Fn(&Path) -> bool,
+) -> Result<bool> {
+    Ok(matches!(examine(used, comparer, old_working, is_excused)?, Finding::Differs(_)))
+}
+
 /// Looks at a path again. `old_working` is the folder that the job ran in.
-fn examine(used: &Use, comparer: &Comparer, old_working: &Path) -> Result<Finding> {
+fn examine(
+    used: &Use,
+    comparer: &Comparer,
+    old_working: &Path,
+    is_excused: &dyn Fn(&Path) -> bool,
+) -> Result<Finding> {
     let mut standing = Vec::new();
     for path in places_of(used, &comparer.working, old_working)? {
         let used = Use { path, version: used.version.clone() };
@@ -296,7 +312,7 @@ fn examine(used: &Use, comparer: &Comparer, old_working: &Path) -> Result<Findin
         let now = used.now(trust)?;
         let mut of_note = |path: &Path| {
             let is_own = if is_made { changes.may_have_undone(path) } else { changes.hold(path) };
-            !is_own && !comparer.may_differ(path)
+            !is_own && !comparer.may_differ(path) && !is_excused(path)
         };
         match used.difference(&now, trust, &mut of_note) {
             Some(how) if of_note(&used.path) => {

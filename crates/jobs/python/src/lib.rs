@@ -5,23 +5,23 @@
 //! back. The other side is in `python/logstep`.
 
 mod borders;
+mod watch;
 mod worker;
 
 use std::{
-    fs,
     io::Write,
     path::{Path, PathBuf},
     thread,
 };
 
-use anyhow::Context as _;
 use logstep_api::{
-    Context, Emit, Finish, Input, Job, Pairs, Part, Plan, Result, Setting, TaskId, WrittenPart,
+    Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, TaskId, Watching, WrittenPart,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::{
     borders::Borders,
+    watch::Watch,
     worker::{Request, Workers},
 };
 
@@ -56,12 +56,11 @@ pub struct Options {
     /// NAME=DIGEST of something that the work depends on. Names that start with `reduce` are the reducer's
     #[arg(long)]
     setting: Vec<String>,
-    /// A JSON file with the digest of the files that tasks name, and a row for each range of tasks
-    #[arg(long)]
-    inputs: Option<PathBuf>,
     /// The digest of the Python module
     #[arg(long)]
     module: String,
+    #[command(flatten)]
+    watch: watch::Options,
 }
 
 /// Maps and reduces with a script's functions.
@@ -73,7 +72,7 @@ pub struct Step {
 impl Step {
     /// Connects to no worker before the first call.
     pub fn new(options: Options) -> Self {
-        Self { workers: Workers::new(&options.workers), options }
+        Self { workers: Workers::new(&options.workers, Watch::new(options.watch.clone())), options }
     }
 }
 
@@ -96,16 +95,23 @@ impl Job for Step {
     }
 
     fn plan(&self) -> Result<Plan> {
-        let mut plan = Plan::new(self.options.tasks);
-        let Some(table) = &self.options.inputs else { return Ok(plan) };
-        let table = fs::read(table).context("cannot read the script's list of inputs")?;
-        let (digest, rows): (String, Vec<(String, String, u64, u64)>) =
-            serde_json::from_slice(&table)?;
-        let input =
-            |(name, version, start, end)| Input { name, version, bytes: 0, tasks: start..end };
-        plan.inputs = rows.into_iter().map(input).collect();
-        plan.data = digest.into_bytes();
-        Ok(plan)
+        Ok(Plan::new(self.options.tasks))
+    }
+
+    fn input_options(&self) -> Vec<Setting> {
+        vec![Setting::new("unwatched", self.options.watch.user.unwatched.to_string())]
+    }
+
+    /// The script freezes the environment for all its steps. It also compares the files of those that
+    /// are finished, since it knows what the job itself has changed since.
+    fn watching(&self) -> Option<Watching> {
+        let is_watched = !self.options.watch.user.unwatched;
+        // The script's watcher sees whether the script itself has removed or emptied such a file.
+        Some(Watching { is_watched, may_lose_logs: true, ..Watching::default() })
+    }
+
+    fn is_hosts_own(&self, path: &Path) -> bool {
+        self.workers.watch.folders().is_ok_and(|folders| !folders.shares(path))
     }
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
@@ -148,19 +154,12 @@ impl Job for Step {
         Ok(postcard::to_stdvec(&(borders.thinned(), content))?)
     }
 
-    fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
-        // Each host has checked its tasks against its own view of the files, and not the plan's.
-        let inputs = str::from_utf8(cx.plan_data())?;
-        if !inputs.is_empty() {
-            let check = Request::Check { inputs: u64::from_str_radix(inputs, 16)? };
-            self.workers.call(check, cx, |_, replies| replies.each(|_, _| Ok(())))?;
-        }
+    fn finish(&self, whole: &WrittenPart, _: &Context) -> Result<Finish> {
         let (borders, content): (Borders, u128) = postcard::from_bytes(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
         let places = borders.of_tasks();
         let index = serde_json::json!({
             "settings": settings.collect::<serde_json::Map<_, _>>(),
-            "inputs": (!inputs.is_empty()).then_some(inputs),
             "content": format!("{content:032x}"),
             "task_starts": Vec::from_iter(places[..places.len() - 1].iter().map(|it| it.offset)),
             "task_sums": Vec::from_iter(places.windows(2).map(|it| it[1].sum.wrapping_sub(it[0].sum))),

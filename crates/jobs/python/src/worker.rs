@@ -14,7 +14,10 @@ use std::{
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use logstep_api::{Context, CpuWatch, FullDisk, Pairs, TaskId};
+use logstep_watch::Watcher;
 use rustix::{net::sockopt::socket_peercred, process::geteuid};
+
+use crate::watch::Watch;
 
 /// How often a call that waits for its worker looks whether it is still wanted.
 const CANCEL_PERIOD: Duration = Duration::from_millis(100);
@@ -24,6 +27,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// Each connection has a worker to itself. Closing it ends that worker.
 pub struct Workers {
     address: String,
+    pub watch: Watch,
     idle: Mutex<Vec<Worker>>,
 }
 
@@ -32,6 +36,7 @@ struct Worker {
     /// A function may change its task, so a second attempt needs a new fork of the script.
     mapped: HashSet<u64>,
     pid: u32,
+    watcher: Option<Watcher>,
 }
 
 /// The worker's end of a connection has closed.
@@ -46,10 +51,6 @@ pub enum Request {
         task: u64,
     },
     Reduce,
-    /// Fail unless the step's input files still have this digest.
-    Check {
-        inputs: u64,
-    },
     /// Fail with an account of how another worker has died.
     Inquest {
         pid: u32,
@@ -76,8 +77,8 @@ struct Patient<'a> {
 }
 
 impl Workers {
-    pub fn new(address: &str) -> Self {
-        Self { address: address.to_owned(), idle: Mutex::default() }
+    pub fn new(address: &str, watch: Watch) -> Self {
+        Self { address: address.to_owned(), watch, idle: Mutex::default() }
     }
 
     /// Sends a request to a worker, and leaves the rest of the call to `converse`.
@@ -89,15 +90,17 @@ impl Workers {
     ) -> Result<()> {
         let is_new = |it: &Worker| match request {
             Request::Map { task } => !it.mapped.contains(&task),
-            // A function may have left its worker in another folder.
-            Request::Check { .. } => false,
             Request::Reduce | Request::Inquest { .. } => true,
         };
         let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner).pop();
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
         match worker.call(request, cx, converse) {
-            Ok(false) => self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(worker),
-            Ok(true) => {}
+            Ok(retires) => {
+                worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))?;
+                if !retires {
+                    self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(worker);
+                }
+            }
             Err(error) if error.is::<Died>() && !cx.is_cancelled() => {
                 let inquest = Request::Inquest { pid: worker.pid };
                 self.connect(cx)
@@ -105,7 +108,11 @@ impl Workers {
                     .call(inquest, cx, |_, it| it.each(|_, _| Ok(())))?;
                 return Err(error);
             }
-            Err(error) => return Err(error),
+            Err(error) => {
+                // A program that was killed, or has lost its rights, explains what the function raised.
+                let fault = worker.watcher.as_ref().and_then(Watcher::fault);
+                return Err(fault.into_iter().fold(error, anyhow::Error::context));
+            }
         }
         Ok(())
     }
@@ -119,9 +126,12 @@ impl Workers {
             stream.set_read_timeout(Some(CANCEL_PERIOD))?;
             let mut pid = [0; 4];
             Patient { stream: &stream, cx, cpu: None }.read_exact(&mut pid)?;
-            Ok(Worker { stream, mapped: HashSet::new(), pid: u32::from_le_bytes(pid) })
+            Ok((stream, u32::from_le_bytes(pid)))
         };
-        connect().context("cannot reach the script's Python workers")
+        let (mut stream, pid) = connect().context("cannot reach the script's Python workers")?;
+        let watcher = self.watch.attach(pid, cx)?;
+        stream.write_all(&[0]).context(Died)?;
+        Ok(Worker { stream, mapped: HashSet::new(), pid, watcher })
     }
 }
 
@@ -139,7 +149,6 @@ impl Worker {
                 (b'm', task, Some(CpuWatch::new(self.pid)))
             }
             Request::Reduce => (b'r', 0, Some(CpuWatch::new(self.pid))),
-            Request::Check { inputs } => (b'c', inputs, Some(CpuWatch::new(self.pid))),
             Request::Inquest { pid } => (b'i', pid.into(), None),
         };
         let (mut stream, mut retires) = (&self.stream, false);

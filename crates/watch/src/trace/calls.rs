@@ -27,7 +27,7 @@ const X32: u32 = 0x4000_0000;
 
 const CREATE: Access = Access::Name { present: None, absent: Some(Change::Append) };
 const REPLACE: Access = Access::Name { present: Some(Change::Write), absent: Some(Change::Write) };
-const REMOVE: Access = Access::Name { present: Some(Change::Remove), absent: None };
+pub const REMOVE: Access = Access::Name { present: Some(Change::Remove), absent: None };
 
 /// What a stopped call is about to do.
 pub enum Call {

@@ -171,6 +171,16 @@ impl Tracee {
         _ = self.registers().and_then(skip);
     }
 
+    /// Has it make another call in place of that one, and get that one's result.
+    pub fn replace_call(self, number: i64, [rdi, rsi]: [u64; 2]) {
+        _ = self.registers().and_then(|own| {
+            let orig_rax = number.cast_unsigned();
+            self.set_registers(&user_regs_struct { orig_rax, rdi, rsi, ..own })?;
+            self.step(0)?;
+            self.set_registers(&user_regs_struct { rax: self.registers()?.rax, ..own })
+        });
+    }
+
     /// How the signal that it is about to get was sent, and by which process if by one.
     pub fn signal_source(self) -> Option<(i32, i32)> {
         let mut info = MaybeUninit::<libc::siginfo_t>::zeroed();
@@ -221,6 +231,14 @@ impl Tracee {
     pub fn file(self, descriptor: i32) -> Option<PathBuf> {
         let name = if descriptor == libc::AT_FDCWD { "cwd" } else { &format!("fd/{descriptor}") };
         fs::read_link(self.entry(name)).ok().filter(|path| path.is_absolute())
+    }
+
+    /// Whether it has this descriptor open for appending, as to a log.
+    pub fn appends_to(self, descriptor: &std::ffi::OsStr) -> bool {
+        let info = fs::read_to_string(self.entry("fdinfo").join(descriptor)).unwrap_or_default();
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:"));
+        let flags = flags.and_then(|it| c_int::from_str_radix(it.trim(), 8).ok());
+        flags.is_some_and(|flags| flags & libc::O_APPEND != 0)
     }
 
     /// The file that it runs.

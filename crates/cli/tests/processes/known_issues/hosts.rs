@@ -61,7 +61,7 @@ def first(n):
     yield n, 1
 _, _, hosts, _, port, index = sys.argv
 options = dict(hosts=hosts, port=int(port), host_index=int(index), nodes=1, threads=1)
-with logstep.Job('out', suspect_after='2s', start_wait='1s', **options) as job:
+with logstep.Job('out', suspect_after='2s', start_wait='1s', host_path='.', **options) as job:
     try:
         job.run(range(2), map=first)
     except logstep.JobFailed:

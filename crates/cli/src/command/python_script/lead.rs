@@ -1,0 +1,390 @@
+//! Which of a job's scripts leads, and what it tells the others.
+//!
+//! Every host runs the whole script, but only the lead changes shared files. It leaves a note each
+//! time that it reaches a step, the end of the `with` block, or its own end. The others pass no step
+//! before its note is there. If the lead is lost, the first to claim the next term takes its place.
+//!
+//! Terms that go on from each other's notes form a series, which is named by its first term. A launch
+//! starts a new one, since files may have changed. All of this is in the folder `lead`:
+//!
+//! ```text
+//! terms/N             Term N. Like a note, it is written once.
+//! N/beat              Changes while the script of term N runs.
+//! N/gone              That script has stopped leading.
+//! SERIES/note-K       The series' note number K.
+//! SERIES/left         The lead has left the `with` block, and whether all was well.
+//! SERIES/joined/RANK  Whoever has this rank from now on is of a later launch.
+//! ```
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Result, bail, ensure};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
+use serde::{Deserialize, Serialize};
+
+use super::records::{HeldFolder, date_of, read, replace, write_once};
+
+/// How often the lead shows life.
+pub const BEAT: Duration = Duration::from_millis(250);
+
+/// A lead that shows no life for so long is replaced.
+const SILENCE: Duration = Duration::from_secs(10);
+
+/// And so is one that is this slow to come back from a step which others have finished.
+const STUCK: Duration = Duration::from_secs(30);
+
+/// How long a new launch watches an earlier one that may still be running.
+const LOOK_FOR_LIFE: Duration = Duration::from_secs(2);
+
+/// Where a script runs, among all that were started together.
+#[derive(Clone, Deserialize)]
+pub struct Place {
+    /// The same for all of them. None for one that was started alone.
+    pub launch: Option<String>,
+    pub rank: u64,
+    pub is_first: bool,
+    /// In seconds.
+    pub start_wait: f64,
+}
+
+/// What a script has done above its `with` block.
+pub struct Past<'a> {
+    /// It must not if it has left work to a first host, and that host never comes.
+    pub may_lead: bool,
+    /// Whether it has removed files that the job's tasks have made. A script that is running must then be
+    /// kept from going on without them.
+    pub has_undone_work: &'a dyn Fn() -> bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Term {
+    launch: Option<String>,
+    run: u64,
+    series: u64,
+}
+
+/// What the lead has come to.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reached {
+    /// With what its script has to say of that.
+    Step(serde_json::Value),
+    End,
+    /// An error of the script's own, which would have ended the job on one machine too.
+    Failure(String),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Note {
+    pub reached: Reached,
+    /// The shared paths that the lead has changed since the note before.
+    pub changed: BTreeSet<PathBuf>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Beat {
+    count: u64,
+    /// The note of the step that the script is in, if it is not in its own code.
+    busy_with: Option<u64>,
+}
+
+/// One script's part in one job.
+pub struct Lead {
+    state: PathBuf,
+    held: HeldFolder,
+    place: Place,
+    role: Mutex<Role>,
+}
+
+#[derive(Clone)]
+struct Role {
+    number: u64,
+    term: Term,
+    leads: bool,
+}
+
+impl Lead {
+    /// Joins the scripts that are at work on this run of the job, or else leads it.
+    pub fn enter(state: &Path, place: Place, run: u64, past: &Past) -> Result<Self> {
+        let term = Term { launch: place.launch.clone(), run, series: 0 };
+        let role = Mutex::new(Role { number: 0, term, leads: false });
+        let lead = Self { state: state.to_owned(), held: HeldFolder::open(state)?, place, role };
+        *lead.role() = lead.find_role(run, past)?;
+        if lead.place.launch.is_some() {
+            let joined = lead.joined(&lead.role().term);
+            // Without it, a later launch's script may take itself for late, and do nothing.
+            let _ = fs::create_dir_all(joined);
+        }
+        Ok(lead)
+    }
+
+    fn find_role(&self, run: u64, past: &Past) -> Result<Role> {
+        let launch = &self.place.launch;
+        let first_seen = self.latest_term()?.map_or(0, |role| role.number);
+        let (mut waited, mut last_life) = (Waited::new(), None);
+        loop {
+            let mut patience = Duration::from_secs_f64(self.place.start_wait);
+            if self.place.is_first {
+                patience = Duration::ZERO;
+            }
+            let latest = self.latest_term()?;
+            if let Some(role @ Role { number, term, .. }) = &latest {
+                let has_left: Option<bool> = read(&self.file(term.series, "left"))?;
+                let is_ours = launch.is_some() && (&term.launch, term.run) == (launch, run);
+                let may_be_late = is_ours && !self.joined(term).try_exists()?;
+                if is_ours && *number > first_seen || may_be_late && has_left == Some(true) {
+                    return Ok(role.clone());
+                }
+                let is_over = has_left.is_some() || term.launch.is_none() && self.is_gone(role)?;
+                let life = self.signs_of_life(*number)?;
+                if !is_over && last_life.replace(life.clone()).is_some_and(|last| last != life) {
+                    if term.launch.is_some() && term.run == run {
+                        return Ok(role.clone());
+                    }
+                    ensure!(
+                        (past.has_undone_work)(),
+                        "the job in {} is still running: wait for it, or stop it first",
+                        self.state.display()
+                    );
+                    waited.total = Duration::MAX / 2;
+                }
+                patience = match (self.place.is_first, is_over) {
+                    (true, false) => LOOK_FOR_LIFE,
+                    (false, true) if may_be_late => LOOK_FOR_LIFE,
+                    (false, false) => patience.max(LOOK_FOR_LIFE),
+                    _ => patience,
+                };
+            }
+            if waited.total >= patience {
+                ensure!(
+                    past.may_lead,
+                    "the first host has not begun this job, and may not have made its inputs: run \
+                     the script again. If that host is only slow, give a longer start_wait"
+                );
+                let number = latest.map_or(1, |role| role.number + 1);
+                let term = Term { launch: launch.clone(), run, series: number };
+                match self.claim(number, &term) {
+                    Ok(false) => waited = Waited::new(),
+                    // A finished job's folder may be read-only. Then no script can do any work there.
+                    Err(error) if !is_read_only(&error) => return Err(error.into()),
+                    _ => return Ok(Role { number, term, leads: true }),
+                }
+            }
+            waited.sleep();
+        }
+    }
+
+    pub fn leads(&self) -> bool {
+        self.role().leads
+    }
+
+    /// Whether other scripts may be at work on the job.
+    pub fn has_others(&self) -> bool {
+        self.role().term.launch.is_some()
+    }
+
+    /// Whether this script follows those of another launch, which may be for another command.
+    pub fn is_guest(&self) -> bool {
+        self.role().term.launch != self.place.launch
+    }
+
+    /// Tells this script's term from all others.
+    pub fn term(&self) -> u64 {
+        self.role().number
+    }
+
+    /// Waits for a note. None means that this script leads, and that the note is its to leave.
+    pub fn await_note(&self, number: u64, is_wanted: impl Fn() -> bool) -> Result<Option<Note>> {
+        let (mut silent, mut stuck, mut last) = (Waited::new(), Duration::ZERO, None);
+        let mut waited = Waited::new();
+        while is_wanted() {
+            let role = self.role().clone();
+            if let Some(note) = read(&self.note(&role.term, number))? {
+                return Ok(Some(note));
+            }
+            if self.heed_later_term()? {
+                (silent, stuck) = (Waited::new(), Duration::ZERO);
+                continue;
+            }
+            if role.leads {
+                return Ok(None);
+            }
+            let beat: Option<Beat> = read(&self.file(role.number, "beat"))?;
+            let is_behind = beat.as_ref().and_then(|it| it.busy_with).is_some_and(|it| it < number);
+            ensure!(beat.is_some() || !self.is_removed(), "{} is gone", self.state.display());
+            let life = (beat, date_of(&self.file(role.number, "beat")));
+            if last.as_ref() != Some(&life) {
+                (silent, last) = (Waited::new(), Some(life));
+            }
+            let is_lost = silent.total > SILENCE || stuck > STUCK || self.is_gone(&role)?;
+            if is_lost && self.claim(role.number + 1, &role.term)? {
+                *self.role() = Role { number: role.number + 1, leads: true, ..role };
+                self.beat(0, None);
+                continue;
+            }
+            let slept = waited.sleep();
+            silent.total += slept;
+            stuck = if is_behind { stuck + slept } else { Duration::ZERO };
+        }
+        bail!("the script has ended")
+    }
+
+    /// Follows the next term, if there is one. Fails if that is another command's.
+    pub fn heed_later_term(&self) -> Result<bool> {
+        let ours = self.role().clone();
+        let number = ours.number + 1;
+        let Some(term) = read::<Term>(&self.term_file(number))? else { return Ok(false) };
+        ensure!(
+            term.series == ours.term.series
+                || term.launch.is_some() && term.launch == ours.term.launch,
+            "another script has taken over the job in {}, since this one showed no life",
+            self.state.display()
+        );
+        // Those that have gone on to the job's next run have left this one's notes behind.
+        let term = if term.run == ours.term.run { term } else { ours.term };
+        *self.role() = Role { number, term, leads: false };
+        Ok(true)
+    }
+
+    /// Returns the note that counts, which is another's if this script has been replaced meanwhile.
+    pub fn leave_note(&self, number: u64, note: Note) -> Result<Note> {
+        let term = self.role().term.clone();
+        let path = self.note(&term, number);
+        // Nobody follows a script that was started alone.
+        if term.launch.is_none() {
+            return Ok(note);
+        }
+        match write_once(&path, &note) {
+            Ok(false) => Ok(read(&path)?.unwrap_or(note)),
+            Err(error) if !is_read_only(&error) => Err(error.into()),
+            _ => Ok(note),
+        }
+    }
+
+    /// As the lead leaves the `with` block. Without this, the next launch looks for life first.
+    pub fn mark_left(&self, is_well: bool) {
+        let series = self.role().term.series;
+        let _ = write_once(&self.file(series, "left"), &is_well);
+        if self.has_others() {
+            self.beat(0, None);
+        }
+    }
+
+    /// Lets another script take over at once. Without this, it waits for the silence.
+    pub fn resign(&self) {
+        let role = self.role().clone();
+        if role.leads {
+            // One that is alone goes on with its ledger.
+            self.role().leads = role.term.launch.is_none();
+            let _ = write_once(&self.file(role.number, "gone"), &());
+        }
+    }
+
+    /// A lead that cannot write is replaced.
+    pub fn beat(&self, count: u64, busy_with: Option<u64>) {
+        let role = self.role().clone();
+        if role.leads {
+            let _ = replace(&self.file(role.number, "beat"), &Beat { count, busy_with });
+        }
+    }
+
+    /// As [`Self::beat`], past the `with` block. It makes no file, since the script may be removing the
+    /// state folder.
+    pub fn beat_in_place(&self) {
+        let (role, now) = (self.role().clone(), Timespec { tv_sec: 0, tv_nsec: UTIME_NOW });
+        let dates = Timestamps { last_access: now, last_modification: now };
+        if role.leads {
+            _ = utimensat(CWD, self.file(role.number, "beat"), &dates, AtFlags::empty());
+        }
+    }
+
+    /// Whether the script has removed the state folder, as it may once it has left the job.
+    pub fn is_removed(&self) -> bool {
+        read::<Term>(&self.term_file(self.term())).is_ok_and(|term| term.is_none())
+    }
+
+    fn claim(&self, number: u64, term: &Term) -> io::Result<bool> {
+        let folder = self.held.join("lead");
+        for folder in [&folder, &folder.join("terms"), &folder.join(number.to_string())] {
+            fs::create_dir(folder).or_else(|it| if folder.is_dir() { Ok(()) } else { Err(it) })?;
+        }
+        write_once(&self.term_file(number), term)
+    }
+
+    fn latest_term(&self) -> Result<Option<Role>> {
+        let entries = match fs::read_dir(self.held.join("lead/terms")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let numbers = entries.iter().filter_map(|it| it.file_name().to_str()?.parse::<u64>().ok());
+        let Some(number) = numbers.max() else { return Ok(None) };
+        // A crash of storage may have left it empty.
+        let lost = Term { launch: None, run: 0, series: number };
+        let term = read(&self.term_file(number))?.unwrap_or(lost);
+        Ok(Some(Role { number, term, leads: false }))
+    }
+
+    /// The others go on with a step whose lead is lost, so that step's heartbeat counts too.
+    fn signs_of_life(&self, term: u64) -> Result<(Option<Beat>, Option<SystemTime>)> {
+        let heartbeat = logstep_python::latest_step(&self.state).join("heartbeat");
+        Ok((read(&self.file(term, "beat"))?, date_of(&heartbeat)))
+    }
+
+    fn is_gone(&self, role: &Role) -> Result<bool> {
+        Ok(read::<()>(&self.file(role.number, "gone"))?.is_some())
+    }
+
+    fn joined(&self, term: &Term) -> PathBuf {
+        self.file(term.series, &format!("joined/{}", self.place.rank))
+    }
+
+    fn note(&self, term: &Term, number: u64) -> PathBuf {
+        self.file(term.series, &format!("note-{number}"))
+    }
+
+    fn term_file(&self, number: u64) -> PathBuf {
+        self.held.join(&format!("lead/terms/{number}"))
+    }
+
+    fn file(&self, term: u64, name: &str) -> PathBuf {
+        self.held.join(&format!("lead/{term}/{name}"))
+    }
+
+    fn role(&self) -> MutexGuard<'_, Role> {
+        self.role.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn is_read_only(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+}
+
+/// Time spent in looking again and again. Thousands of hosts may do that, so each looks ever less often.
+struct Waited {
+    total: Duration,
+    looked: Instant,
+}
+
+impl Waited {
+    const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+    fn new() -> Self {
+        Self { total: Duration::ZERO, looked: Instant::now() }
+    }
+
+    /// Returns the time that it counts. This host's own pause says nothing of another host.
+    fn sleep(&mut self) -> Duration {
+        thread::sleep((Duration::from_millis(5) + self.total / 4).min(Self::LONGEST_PAUSE));
+        let passed = self.looked.elapsed().min(2 * Self::LONGEST_PAUSE);
+        (self.total, self.looked) = (self.total + passed, Instant::now());
+        passed
+    }
+}

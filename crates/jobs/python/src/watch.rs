@@ -1,0 +1,118 @@
+//! Watches a node's workers, and tells the engine what each of their calls has used.
+
+use std::{
+    collections::HashMap,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
+
+use anyhow::{Context as _, Result, ensure};
+use logstep_api::{Context, Use, Version};
+use logstep_watch::{Folders, Rules, Watcher};
+
+#[derive(clap::Args, Clone, Debug)]
+#[group(id = "python-watching")]
+pub struct Options {
+    #[command(flatten)]
+    pub user: logstep_watch::Options,
+    /// The script's output
+    #[arg(long)]
+    published: Option<PathBuf>,
+    /// That output is there, and is to be replaced
+    #[arg(long)]
+    replaces: bool,
+    /// A JSON file with the versions of the files that the script has written for this step
+    #[arg(long)]
+    written: Option<PathBuf>,
+}
+
+pub struct Watch {
+    options: Options,
+    folders: OnceLock<Folders>,
+    /// By their real paths.
+    written: OnceLock<HashMap<PathBuf, Version>>,
+}
+
+impl Watch {
+    pub fn new(options: Options) -> Self {
+        Self { options, folders: OnceLock::new(), written: OnceLock::new() }
+    }
+
+    /// For a new worker, which waits meanwhile.
+    pub fn attach(&self, worker: u32, cx: &Context) -> Result<Option<Watcher>> {
+        if self.options.user.unwatched {
+            return Ok(None);
+        }
+        Watcher::attach(worker, Rules::for_calls(self.folders()?.clone(), cx)).map(Some)
+    }
+
+    pub fn folders(&self) -> Result<&Folders> {
+        if let Some(folders) = self.folders.get() {
+            return Ok(folders);
+        }
+        let folders = Folders::new(&self.options.user.host_path)?;
+        let ignored = self.options.published.iter().filter(|_| !self.options.replaces);
+        Ok(self.folders.get_or_init(|| ignored.fold(folders, |folders, it| folders.ignoring(it))))
+    }
+
+    /// Fails unless a call that has succeeded counts.
+    pub fn judge_call(&self, watcher: &Watcher, cx: &Context) -> Result<()> {
+        let mut uses = Vec::new();
+        for used in watcher.take()? {
+            self.spare_old_output(&used)?;
+            // The engine then finds two versions, unless a task has made the second.
+            uses.extend(self.as_the_script_wrote_it(&used)?);
+            uses.push(used);
+        }
+        cx.note_uses(uses)
+    }
+
+    /// If a call has found another version. A host that comes late may have written an earlier round's,
+    /// above its `with` block, where it cannot know of the lead yet.
+    fn as_the_script_wrote_it(&self, used: &Use) -> Result<Option<Use>> {
+        let (written, Some(found)) = (self.written()?, used.version.stamp()) else {
+            return Ok(None);
+        };
+        let real = (!written.is_empty()).then(|| used.path.canonicalize().ok()).flatten();
+        let version = real.and_then(|real| written.get(&real));
+        let other = version.filter(|it| it.stamp().is_some_and(|stamp| !stamp.is_like(found)));
+        Ok(other.map(|version| Use { path: used.path.clone(), version: version.clone() }))
+    }
+
+    fn written(&self) -> Result<&HashMap<PathBuf, Version>> {
+        if let Some(written) = self.written.get() {
+            return Ok(written);
+        }
+        let text = self.options.written.as_ref().map(fs::read).transpose();
+        let text = text.context("cannot read the script's list of files")?;
+        let uses: Vec<Use> = serde_json::from_slice(text.as_deref().unwrap_or(b"[]"))?;
+        Ok(self.written.get_or_init(|| uses.into_iter().map(|it| (it.path, it.version)).collect()))
+    }
+
+    fn spare_old_output(&self, used: &Use) -> Result<()> {
+        let Some(output) = self.options.published.as_ref().filter(|_| self.options.replaces) else {
+            return Ok(());
+        };
+        let Ok(real) = Path::new(".").join(&used.path).canonicalize() else { return Ok(()) };
+        // Not by the file itself, since a hard link elsewhere outlives the output.
+        let folder = match used.version {
+            Version::File { is_read: true, .. } => real.parent(),
+            Version::Listing(_) => Some(&*real),
+            _ => None,
+        };
+        // Another mount of a folder has another path, and may have another device.
+        let identity = |folder: &Path| {
+            fs::metadata(folder).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+        };
+        ensure!(
+            folder.and_then(identity).is_none_or(|it| Some(it) != identity(output)),
+            "overwrite=True would delete the input {} with the old output {}: copy it elsewhere \
+             first, or choose another output. If it is no input, remove the old output yourself",
+            used.name(),
+            output.display()
+        );
+        Ok(())
+    }
+}

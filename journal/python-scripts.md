@@ -1,0 +1,72 @@
+# What a Python job uses, and which script may write
+
+Code: `crates/cli/src/command/python_script`, `crates/jobs/python/src/watch.rs`, and `_watcher`, `_lead`, `_saved`, `_frozen` and `_script_inputs` in `python/logstep`.
+The contract is in [docs/python.md](../docs/python.md#what-must-stay-the-same).
+
+## The problem
+Version 0.1.0 guessed. Audit hooks told what Python opened, regular expressions what a command might open, and dates who had written a file. Every host's script wrote what it liked, and
+workers waited for a file to look right. That was 3,000 lines in 13 modules, and a dozen pages of wrong answers in [bugs/](bugs/README.md) said "no fix is possible". They were right, for what Python can see.
+
+Now each node watches its workers with the watcher that `stream` uses, and the engine keeps one table of paths for each step. What is left to decide is the script.
+
+## Watching the script
+| Option | Outcome |
+| --- | --- |
+| Do not. Fail a step if one of its files has a later change time than the step's start | Not built. A late host can write an old round's file just before that start, and all tasks then agree on the wrong version. |
+| Landlock, or a read-only mount, for all scripts but one | Not built. RHEL 8 lacks the first, many sites forbid the second, and workers would inherit either. |
+| Stop at every system call, with no filter | Not built. It can be undone, so the engine could stay the script's child. But each `read` would cost two stops, and it would be a second tracer. |
+| Start the script again under the watcher | Not built. That is only safe while the script has done nothing but import. |
+| **Attach at `import logstep`, with the same filter** | Chosen. The script keeps its process, its streams and its exit status. |
+
+A filter is inherited for good. So the watcher, `logstep python-script`, starts the engine on the script's behalf, and a new worker is released to be attached by its node. One tracer for all
+of a host's workers would have put their `stat`s on a file server in one queue.
+
+A filter also costs setuid programs their rights, and `unwatched=True` comes too late to prevent that. So the watch is put off until the `Job` if the script's text or arguments have that word, or if its text has no `Job`.
+That is a guess, but a wrong one fails loudly, or at worst misses what the script reads above its job. A notebook on one host is never filtered.
+
+## One writer
+The first design gave every other script `EROFS`. But the guide had said that every host writes whatever the script writes, so a script that saves a plot in each round would have lost all hosts but one.
+Such a call now waits for the lead's next note, which lists what the lead has changed. If the path is there, the call is pretended. If not, it is that host's own file, and passes.
+A file that is opened for reading and writing cannot be pretended, and does get `EROFS`. SQLite then opens it for reading.
+
+**Every step waits for the lead's note,** whether or not the script has asked `is_first_host`. Only the lead knows that the files are those of this round, so only it can say whether a saved step holds.
+It costs a wait of 10 s, once, when the lead's host is lost without a word. Before a verdict discards work, each host compares for itself.
+
+**A new lead starts its script again only if it has ever been told that it is not the first.** We first meant to make the question wait, and answer yes to the successor. But a script may keep the answer.
+
+**The notes are on shared storage,** since the scripts have no connections between steps. The lead writes four small files a second. A script that waits reads at most eight.
+
+Above the first `with` block the state folder is unknown, so all hosts write there. The note has the versions of what the lead has written for the step, and a task that finds another fails.
+
+The terms also replace the lock by which `overwrite=True` knew of a running script. A script that shows life refuses another. One that is paused is replaced, and fails when it wakes.
+
+## Steps that rewrite each other's files
+The engine would refuse a finished step whose file has changed, but a loop that rewrites its model changes one in each round. So the lead keeps a ledger of what the job has left at each path, and when.
+A path that differs is excused only if it is still as a later step, or the script after the step, has left it. A step that runs again voids what came after it.
+
+The engine holds a task's file to being there, and no shorter. That misses an array of zeros that the script makes anew. The script's watcher sees that write, so the step has then changed.
+
+## The environment and the arguments
+The first design started the script again in the frozen environment, and counted all of `sys.argv`. But the state folder is only known at the `Job`, and by-hand launches get their `host_index` from one or the other.
+So the script keeps its own environment, and only workers get the frozen one. A variable whose name is a word of the code is compared instead, since the script may have made a package's setting of it.
+Arguments count unless they spell one of the job's options. What remains is a variable that a package reads by itself as the script imports it.
+
+The files that the script has read are settings, and are not in the table. Otherwise an edit to a file of parameters, made for the next run, would fail this one at its end.
+
+## Where it has been tried
+Each trial stopped a job half way, edited a file that only `cat` finds, resumed, undid the edit, and resumed again. It ran as `nobody` unless the table says otherwise.
+
+| Where | Outcome |
+| --- | --- |
+| `rig/slurm.sh`, four ranks on two hosts | Refused by name, and then right |
+| Linux 6.1 in a guest, `ptrace_scope` 1 | The same |
+| The same guest, `ptrace_scope` 2 | Fails at once, naming `--unwatched`. With that it runs, and mixes the two versions, as it may |
+| Tasks in unprivileged Apptainer 1.4.5, from a sandbox, with the folder bound under another name | Refused by the host's name for the file, and then right |
+| The same from an image file, as root with `--userns` | The same. As `nobody` the image could not be mounted even unwatched, since `/dev/fuse` was closed |
+| Tasks that run a setuid program | Fail, naming it and `--unwatched`. With that it has its rights |
+
+**Not tried:** setuid Apptainer itself, Lustre, RHEL's kernels, Slurm's `proctrack/cgroup`, and any real cluster.
+
+## An engine that cannot exit
+After a stall, MooseFS may keep a file locked for two minutes, and a process cannot exit while one of its threads waits for that. A script waited for the exit, so a job of 12 s stood still for 130.
+The engine now reports its status on its last line, and the script goes on 2 s later at most.

@@ -1,0 +1,205 @@
+"""Whether a step's saved result holds, is to be repaired, or is to be made again.
+
+The lead judges that, since only it knows that the shared files are those of this step's round. The
+others take its word, unless that would discard work.
+"""
+
+from __future__ import annotations
+
+import os
+import shutil
+from functools import partial
+from typing import Any, NamedTuple
+
+from . import _engine
+from ._errors import JobFailed, warn
+from ._files import FILES, Files, Findings
+from ._identity import Identity
+from ._result import Result
+from ._script_inputs import ScriptInputs
+from ._storage import OwnFolder, digest, exists, recall, refresh_name, revise, wait_for
+from ._watcher import ask
+
+# For a client to forget what it has cached.
+CACHE_SECONDS = 4
+
+
+class Verdict(NamedTuple):
+    """The lead's, for all hosts."""
+
+    folder: str
+    # A digest of the settings that every host makes for itself.
+    step: str
+    # The others.
+    settings: dict[str, str]
+    # What has changed of the files that the saved result has used.
+    changed_files: list[str]
+    # The step's `REPAIR` setting, and whether that is new because the saved result is damaged. It
+    # starts with the content that the step must have.
+    repair: str | None
+    is_damaged: bool
+    # Whether a repaired step's tasks change files.
+    has_written: bool
+    # The versions of the files that the script has written for the step.
+    written: list[Any]
+
+
+class SavedStep:
+    """The step of a `number`, which the script now asks for with an `identity`."""
+
+    def __init__(
+        self,
+        folder: str,
+        number: int,
+        identity: Identity,
+        files: Files,
+        state: OwnFolder,
+        overwrites: bool,
+    ) -> None:
+        self.folder, self.number = folder, number
+        self._identity, self._files = identity, files
+        self._state, self._overwrites = state, overwrites
+        self._digest = digest(sorted(identity.settings.items()))
+
+    def has_work(self) -> bool:
+        """Whether any of it is saved."""
+        state = f"{self.folder}.state"
+        return exists(self.folder) or exists(state) and _engine.has_saved_tasks(state)
+
+    def discard_if_serial(self) -> None:
+        """The reference run keeps no table of paths, so nothing shows that its step holds."""
+        if exists(self.folder) and not exists(f"{self.folder}.state"):
+            shutil.rmtree(self.folder)
+
+    def changed_script_files(
+        self, script: ScriptInputs, reads: list[tuple[str, str]]
+    ) -> dict[str, str]:
+        # Another job's output counts by its pairs.
+        reads = [it for it in reads if os.path.dirname(it[0]) not in self._identity.outputs]
+        unexplained = partial(self._files.without_own_changes, self.number)
+        settings: dict[str, str] = script.changed_files(
+            self._identity.script_files, reads, unexplained
+        )
+        return settings
+
+    def undone_work(self) -> dict[str, str]:
+        """As a setting, how often the script has removed or emptied what tasks had written."""
+        record = self._identity.script_files.with_suffix(".undone")
+        refresh_name(record)
+        times, path = recall(record) if exists(record) else (0, "")
+        if (undone := self._files.undone(self.number)) and self.has_work():
+            times, path = times + 1, undone
+            # The next launch may find nothing left to remove.
+            revise(record, [times, path])
+        name = f"map: {path} (tasks wrote it, and the script then removed or emptied it)"
+        return {name: str(times)} if times else {}
+
+    def earlier_release_changes(self) -> list[tuple[str, str]]:
+        changed = dict(self._identity.earlier_release_changes())
+        paths = self._files.without_own_changes(self.number, list(changed)) if changed else []
+        return [(path, changed[path]) for path in paths]
+
+    def vouched_for(self, settings: dict[str, str], names: set[str]) -> dict[str, str]:
+        """The settings that saved work has for the files and variables that the user names.
+
+        There are such only if they differed from the first launch's when that work was done.
+        """
+        record = self._identity.script_files.with_suffix(".accepted")
+        accepted = recall(record) if exists(record) else {}
+        vouched = {it: accepted[it] for it in accepted if it.partition(": ")[2] in names}
+        now = {**vouched, **self._identity.differences, **settings}
+        if now != accepted and (self._overwrites or not self.has_work()):
+            revise(record, now)
+        return vouched
+
+    def judge(self, settings: dict[str, str], *, has_others: bool) -> Verdict:
+        """In the lead, which has found these further `settings`."""
+        findings, repair, is_damaged = Findings([], [], False), None, False
+        if saved := self._result():
+            settings.update({it: saved._settings[it] for it in {FILES} & saved._settings.keys()})
+            self._identity.settings.update(settings)
+            if not self._identity.changes_from(saved, but_for_sets=True):
+                findings = self._compare(CACHE_SECONDS * has_others)
+            if findings.changed:
+                settings[FILES] = digest(saved._list)
+            elif not self._identity.changes_from(saved):
+                repair, is_damaged = self._repair_of(saved, findings)
+        elif exists(self._following_state()):
+            # So this one has been saved before.
+            findings = self._compare(0)._replace(changed=[])
+            self._refuse_if_rewritten(findings)
+        name = os.path.basename(os.path.dirname(self.folder)), os.path.basename(self.folder)
+        return Verdict(
+            *(os.path.join(*name), self._digest, settings, findings.changed),
+            *(repair, is_damaged, findings.has_written),
+            written=ask("newly_written") if has_others else [],
+        )
+
+    def adopt(self, verdict: Verdict, is_guest: bool) -> Verdict:
+        """In every script. A guest follows the lead of another launch."""
+        if not self.folder.endswith(verdict.folder) or is_guest and verdict.step != self._digest:
+            raise JobFailed(
+                f"the job in {os.path.dirname(self.folder)} is still running, and its step "
+                f"{self.number} is another than this script's: wait for it, or stop it first"
+            )
+        settings, saved = dict(verdict.settings), self._result()
+        is_discarded = self._overwrites and saved and settings.get(FILES) == digest(saved._list)
+        if saved and is_discarded and not self._compare(0).changed:
+            # The lead may have a wrong mount.
+            del settings[FILES]
+            settings.update({it: saved._settings[it] for it in {FILES} & saved._settings.keys()})
+        self._identity.settings.update(settings)
+        self._identity.changed_files = verdict.changed_files
+        return verdict
+
+    def is_reusable(self) -> bool:
+        """Without `overwrite`, one that has changed is refused later."""
+        return self.holds(explains=True) if self._overwrites else bool(exists(self.folder))
+
+    def holds(self, *, explains: bool = False) -> bool:
+        """If not, the engine decides what to discard, together with the other hosts."""
+        refresh_name(self.folder)
+        saved = self._result()
+        if not saved or saved._incomplete_file():
+            return False
+        changes = self._identity.changes_from(saved)
+        if changes and explains:
+            warn(f"step {self.number} no longer holds, since {changes}")
+        return not changes
+
+    def _result(self) -> Result | None:
+        try:
+            return Result(self.folder, state=self._state)
+        except (FileNotFoundError, ValueError):
+            return None
+
+    def _compare(self, seconds: float) -> Findings:
+        """For some seconds, another host's script may be writing a file above its `with` block."""
+        found: list[Findings] = []
+
+        def stands() -> bool:
+            found.append(self._files.compare(self.number))
+            return not found[-1].changed
+
+        wait_for(stands, seconds) if seconds else stands()
+        return found[-1]
+
+    def _repair_of(self, saved: Result, findings: Findings) -> tuple[str | None, bool]:
+        """The engine does a damaged step again, once two hosts ask for that."""
+        if not (saved._confirm_damage() or self._overwrites and saved._incomplete_file()):
+            return saved._repair, False
+        self._refuse_if_rewritten(findings)
+        warn(f"{self.folder} is damaged, so that step is done again")
+        return f"{saved._content} {digest([saved._list, saved._repair])}", True
+
+    def _refuse_if_rewritten(self, findings: Findings) -> None:
+        if findings.rewritten:
+            raise JobFailed(
+                f"{self.folder} is damaged, and is not done again, since a later step has "
+                f"rewritten {findings.rewritten[0]}. Put such files back as they were, remove the "
+                f"folders of this and all later steps from {os.path.dirname(self.folder)}, and run "
+                "the script again"
+            )
+
+    def _following_state(self) -> str:
+        return os.path.join(os.path.dirname(self.folder), f"step-{self.number + 1}.state")

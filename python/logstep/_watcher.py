@@ -1,0 +1,169 @@
+"""The process that watches this script, `logstep python-script`, and how to ask it for something.
+
+It sees what the script and its programs read and change, and talks to the other hosts' watchers. It
+also starts the engine, since whatever a watched script starts is watched too. Each request is a
+line of JSON on a connection of its own.
+"""
+
+from __future__ import annotations
+
+import builtins
+import ctypes
+import json
+import os
+import secrets
+import socket
+import struct
+import subprocess
+import sys
+import threading
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, Iterator
+
+from ._errors import JobFailed
+from ._own_code import is_installed_file
+from ._program import program
+
+_PR_SET_PTRACER = 0x59616D61
+_LIBC = ctypes.CDLL(None)
+# A watched process that looks for this path is let go.
+_RELEASE = "/.logstep/release"
+
+
+class _Watcher:
+    """There is one for the script and its forks. It outlasts a restart of the script."""
+
+    def __init__(self) -> None:
+        self.address: str | None = None
+        self.is_watching = False
+        # Each file that the script has opened, by its absolute path, with the version that it saw.
+        self.reads: list[tuple[str, str]] = []
+
+
+WATCHER = _Watcher()
+
+
+def is_a_session() -> bool:
+    """Whether this is a notebook, a shell or a test runner, in which a job is one thing of many."""
+    is_interactive = hasattr(sys, "ps1") or hasattr(builtins, "__IPYTHON__")
+    return is_interactive or "_pytest" in sys.modules
+
+
+def watch_from_import(source: bytes) -> None:
+    """So that what the script reads before its job counts too.
+
+    A watch cannot be undone, so it is put off if this source may want no job, or an unwatched one.
+    If it fails, the job says so.
+    """
+    may_opt_out = b"unwatched" in source or any("unwatched" in it for it in sys.argv)
+    is_the_script = "__mp_main__" not in sys.modules or _is_main("__mp_main__")
+    if b"Job" in source and is_the_script and not may_opt_out and not is_a_session():
+        with suppress(JobFailed, OSError):
+            watch()
+
+
+def _is_main(module: str) -> bool:
+    """`multiprocessing` gives the script a second name, and loads it again in its children."""
+    return sys.modules[module].__name__ == "__main__"
+
+
+def watch() -> None:
+    """Has this thread watched from now on, with all that it starts."""
+    if not WATCHER.is_watching:
+        process = ask("process")
+        installed = [program(), sys.prefix, sys.base_prefix, *filter(_holds_packages, sys.path)]
+        hand_over(process) if _is_started_by_a_script() else allow_tracing_by(process)
+        ask("watch", thread=threading.get_native_id(), working=os.getcwd(), ignored=installed)
+        WATCHER.is_watching = True
+
+
+def _is_started_by_a_script() -> bool:
+    """By one that is watched. A process can have only one watcher."""
+    with suppress(OSError):
+        tracer = Path("/proc/thread-self/status").read_bytes().split(b"TracerPid:")[1].split()[0]
+        return b"\0python-script\0" in Path(f"/proc/{int(tracer)}/cmdline").read_bytes()
+    return False
+
+
+def _holds_packages(folder: str) -> bool:
+    return bool(is_installed_file(f"{folder}/"))
+
+
+def allow_tracing_by(process: int) -> None:
+    """Under Yama's `ptrace_scope` 1, only an ancestor may trace a process without its leave."""
+    _LIBC.prctl(_PR_SET_PTRACER, ctypes.c_ulong(process), 0, 0, 0)
+
+
+def hand_over(process: int) -> None:
+    """Leaves the present watcher for another. No call with a path works until that has attached."""
+    allow_tracing_by(process)
+    os.access(_RELEASE, os.F_OK)
+
+
+@contextmanager
+def paused() -> Iterator[None]:
+    """While logstep is at work, nothing is the script's own doing."""
+    WATCHER.reads += map(tuple, ask("pause"))
+    try:
+        yield
+    finally:
+        ask("resume")
+
+
+def ask(request: str, **fields: Any) -> Any:
+    """Raises OSError for an error of storage, and JobFailed for any other."""
+    with send(request, **fields) as connection, connection.makefile("rb") as lines:
+        return answer_in(lines.readline())
+
+
+def ask_of(job: int, action: str, **fields: Any) -> Any:
+    """About one of the script's jobs, by the watcher's number for it."""
+    return ask("of_job", job=job, action=action, **fields)
+
+
+def answer_in(line: bytes) -> Any:
+    if not line:
+        raise JobFailed("the process that watches this script has died: run the script again")
+    reply = json.loads(line)
+    if "error" in reply:
+        raise (
+            OSError(reply["errno"], reply["error"]) if reply["errno"] else JobFailed(reply["error"])
+        )
+    return reply["answer"]
+
+
+def send(request: str, **fields: Any) -> socket.socket:
+    """Starts the watcher if need be, and returns the connection on which it answers."""
+    WATCHER.address = WATCHER.address or _start()
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(None)
+    try:
+        connection.connect(f"\0{WATCHER.address}")
+        # Once the watcher has died, anyone can take its address.
+        if user_at(connection) != os.geteuid():
+            raise ConnectionRefusedError
+        connection.sendall(json.dumps({"request": request, **fields}).encode() + b"\n")
+    except ConnectionError:
+        connection.close()
+        answer_in(b"")
+    return connection
+
+
+def user_at(connection: socket.socket) -> int:
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+    user: int = struct.unpack("3i", credentials)[1]
+    return user
+
+
+def _start() -> str:
+    """The command leaves an orphan, since a script may wait for all its children."""
+    address = f"logstep-script-{secrets.token_hex(16)}"
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.settimeout(None)
+        listener.bind(f"\0{address}")
+        listener.listen(128)
+        command = [program(), "python-script", f"--script={os.getpid()}"]
+        nowhere = subprocess.DEVNULL
+        subprocess.call(command, stdin=listener.fileno(), stdout=nowhere, stderr=nowhere)
+    return address

@@ -67,6 +67,8 @@ a MooseFS file server on one machine.
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
 - [The built-in caller](caller.md): haplotypes without dynamic programming, and error rates that are learnt.
 - [When the caller should doubt](doubt.md): lost reads, tandem duplications, and libraries without proper pairs.
+- [Phase](phasing.md): fragments' votes, and sets that cross a border which neither side can see over.
+- [Records that said more than the reads](gvcf-records.md): deletions, targets, the mitochondrion, the gVCF's readers, and imprecise lengths.
 - [Divergent haplotypes](divergent-haplotypes.md): guessed seeds, assembly and breakpoints, and what minibwa's index earns.
 - [Unreliable regions](unreliable-regions.md): masking a missing paralogue's calls, and not a true haplotype's.
 - [Thinning](thinning.md): what must not notice it, and the accuracy at 300x.

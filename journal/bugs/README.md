@@ -287,7 +287,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - large-inputs 7: [Patterns paired the wrong files if an R1 and an R2 were both missing](large-inputs-07-patterns-pair-wrong-files.md).
 - large-inputs 8: [`logstep index` passed an edited reference, and a truncated one](large-inputs-08-reference-edit-unnoticed.md).
 - new: [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md). **Open.**
-- new: [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md). **Open.**
+- new: [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md).
 - new: [A sheet was not read as meant: a link that leads nowhere, and a row behind `#`](new-call-dead-link-and-comment-in-a-sheet.md).
 - new: [A deep haploid genotype with mixed reads was decided by the prior](new-call-deep-haploid-genotype-by-prior.md).
 - new: [At 300x, true homozygotes were filtered as `StrandBias`](new-call-deep-homozygotes-fail-strand-bias.md).
@@ -298,10 +298,11 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The rules against strays lost true heterozygotes](new-call-grown-repeats-lost-in-deep-piles.md).
 - new: [A homozygous duplication with a SNP in one copy is called at twice its length](new-call-homozygous-duplication-doubled.md).
 - new: [A hot spot with stray reads has its true homozygotes masked](new-call-hot-spot-with-strays-masked.md). **Open.**
+- new: [An indel at the mitochondrion's origin is missed, or spelt as SNPs](new-call-indel-at-the-origin.md). **Open.**
 - new: [Joined CRAM files that store no read names are refused](new-call-joined-cram-without-names.md).
 - new: [Repeats of long units that had grown were lost, or got a wrong length](new-call-long-units-miscounted.md). **Open.**
 - new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
-- new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md). **Open.**
+- new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md).
 - new: [An edit of one sample in the sheet cost the saved work of all](new-call-one-sample-costs-the-campaign.md).
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
 - new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).
@@ -310,12 +311,12 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [Under `--reuse`, a new file can pass for a lost one of its name, size and date](new-call-reuse-takes-a-twin-for-a-lost-file.md).
 - new: [A site had no record if two alleles explained its reads about as well](new-call-rival-alleles-hide-a-site.md).
 - new: [True heterozygotes were taken for strays, because their reads counted for no allele](new-call-shares-of-clear-reads.md).
-- new: [A SNP within a long duplication may be lost](new-call-snp-within-a-long-duplication.md). **Open.**
+- new: [A SNP within a long duplication may be lost](new-call-snp-within-a-long-duplication.md).
 - new: [In short repeats, a few strays made a deep homozygote heterozygous](new-call-strays-in-short-repeats.md).
 - new: [Reads from elsewhere make false heterozygotes more surely at 300x than at 30x](new-call-strays-pass-at-300x.md). **Open.**
 - new: [Two further copies of a stretch are called as one](new-call-triplication-called-as-duplication.md). **Open.**
 - new: [`--keep-duplicates` counts a lane twice if it comes again in another order](new-call-twin-lanes-in-another-order.md).
-- new: [Every human sample has a deletion of the `N` at chrM:3107](new-call-unknown-base-deleted.md). **Open.**
+- new: [Every human sample has a deletion of the `N` at chrM:3107](new-call-unknown-base-deleted.md).
 - new: [One badly overrated quality made heterozygotes homozygous](new-call-usual-quality-of-a-bad-bin.md).
 
 ## Security

@@ -18,9 +18,10 @@ And mates that stayed apart counted as forward there. All of an amplicon's pairs
 
 An indel so near an amplicon's end that the read's start is clipped still moves the turn by its length.
 
-**Open.** Where only one allele's mates stay apart, as in a repeat, its whole overlap counts as forward, and a true SNP there may be filtered or lost.
-Turning those mates' strands too was tried, and is in the table. It was taken out again, since it [let one strand's misreadings pass](new-call-mates-merged-wrongly.md).
+**A second fix.** Where only one allele's mates stayed apart, as in a repeat, its whole overlap counted as forward. Turning all such mates' strands is in the table, and was taken out again, since it
+[let one strand's misreadings pass](new-call-mates-merged-wrongly.md). Now they turn only if no two good bases of theirs differ, and a poor base that the other mate contradicts is doubted (`corroborate` in `read/mates.rs`).
+Of 300 SNPs in repeats in amplicons, none is lost, where 22 were. Of 150 beside an indel, one fails `LowQD`, as one did before.
 
-**Test.** `amplicons::an_indel_does_not_put_the_alleles_on_different_strands`. `mates_that_stay_apart_do_not_put_the_alleles_on_different_strands` is expected to fail.
+**Test.** `amplicons::an_indel_does_not_put_the_alleles_on_different_strands`, and `mates_that_stay_apart_do_not_put_the_alleles_on_different_strands`.
 
-**Cost.** Beside an indel, a few bases count for the other mate's strand. Under `--cram`, a few more pairs cross the shuffle in both forms.
+**Cost.** Beside an indel, a few bases count for the other mate's strand. Under `--cram`, a few more pairs cross the shuffle in both forms. Mates that cannot be merged are compared twice.

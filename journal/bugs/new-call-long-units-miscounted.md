@@ -24,7 +24,7 @@ These are windows of chromosome 20, half of them homozygous, with fragments of 4
 | Homozygous triplications of 40 to 99 bases | 80 | 65 (13) | 76 (2) | 32 (48) | 67 (13) |
 | The same on one chromosome, with a duplication on the other | 80 | 44 (0) | 38 (0) | 77 (0) | 70 (0) |
 
-**Open.** A repeat that has grown by over 100 bases, or to more than a read's length, often passes with a wrong length. Merging mates across 150 bases in place of 100 mended 10 more of the first row at each depth.
+**Open.** A repeat that has grown by over 100 bases, or to more than a read's length, often gets a wrong length. That is [filtered as `Imprecise`](../gvcf-records.md#lengths-that-no-read-spans). Merging mates across 150 bases in place of 100 mended 10 more of the first row at each depth.
 But it gave a false allele to half of the homozygous triplications of 100 to 119 bases at 300x, and was not kept.
 
 **Test.** `mates_are_merged_across_a_further_unit_that_differs_by_a_few_bases`, `a_repeat_that_has_grown_by_two_long_units_gets_no_longer_allele` and `mates_that_are_merged_a_copy_too_soon_do_not_give_a_triplication_a_shorter_allele`.

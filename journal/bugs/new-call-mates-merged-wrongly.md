@@ -16,10 +16,10 @@ even if that one's bases were thrown away for disagreeing (3).
 Mates that stay apart keep their own strands. If they differ by one base outside a repeat, the forward one's quality there falls by the reverse one's, which is then trimmed.
 Without that, a base that 60% of the forward mates misread passed in 30 amplicons of 40 at 30x. Now it passes in none.
 
-**Open.** At 30x, 7 of 300 insertions of 160 to 220 bases are misspelt, where 5 were before those fixes and 14 in between. At 300x none is. Few placed reads reach the middle of one.
+**What is left** no longer passes: no read spans such an insertion, so it is [filtered as `Imprecise`](../gvcf-records.md#lengths-that-no-read-spans). At 30x, 7 of 300 insertions of 160 to 220 bases are misspelt, where 5 were before those fixes and 14 in between. At 300x none is. Few placed reads reach the middle of one.
 A window wide enough for each of those to vote there was tried, and left 7 or 8.
 
 **Test.** `mates_that_barely_meet_in_a_repeat_are_not_merged_a_unit_further_on` and `no_single_pair_spells_a_very_long_insertion` in `read/mates/tests.rs`,
-and `amplicons::a_base_that_only_forward_mates_misread_is_not_called`, with its twin `a_base_that_only_forward_mates_misread_is_not_called_at_30x`. Expected to fail: `haplotypes::a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x`.
+and `amplicons::a_base_that_only_forward_mates_misread_is_not_called`, with its twin `a_base_that_only_forward_mates_misread_is_not_called_at_30x`. And `haplotypes::a_long_insertion_does_not_pass_with_a_reads_error_in_it_at_30x`.
 
-**Cost.** Fewer pairs are merged across a long indel, and a part of the bug in amplicons' strands is back. The counts on those two pages are from before this change.
+**Cost.** Fewer pairs are merged across a long indel.

@@ -8,9 +8,24 @@ Of 40 homozygous ones with a SNP in one second copy, 15 lost an allele. At any l
 **Cause.** If no read crosses a copy, the SNP may be in the copy or on the other chromosome. The doubt gives both records a low `QUAL`, and so `LowQD`.
 And spellings of one duplication at one site are made one allele, since too few reads tell them apart.
 
-**Open.** Two spellings of a duplication were given the prior of one, and a SNP. That mended 25 of 30 of the homozygous kind at 30x, where 11 were right. But it lost
-about a third of the remaining SNPs of the first kind, which is commoner. It was not kept. The lengths of the fragments would tell more, but the caller is not given them.
+**Fix.** Where the reads leave the SNP's place open, or cannot span both copies, each haplotype's records are an exact copy and a SNP (`expose_snps` in `haplotype/duplication.rs`). The rival
+spellings then agree on both records. The SNP's reads are counted in its column, and it has no phase. It is spared the rules on strands and shares, and does not count towards an unreliable region.
+The rule on strands alone lost one in seven of the SNPs in a second copy.
 
-**Test.** Expected to fail: `a_snp_is_called_under_a_duplication_that_is_longer_than_a_read`.
+| SNPs that pass, of 40, under duplications of 45 to 300 bases | 30x, before | after | 300x, before | after |
+| --- | --- | --- | --- | --- |
+| On the other chromosome (of 39) | 20 | 39 | 16 | 39 |
+| In the first copy | 0 | 32 | 0 | 32 |
+| In the second | 1 | 37 | 0 | 37 |
+| In both | 33 | 40 | 34 | 40 |
+| In one first copy of a homozygote | 1 | 40 | 0 | 40 |
+| In one second copy of a homozygote | 0 | 38 | 0 | 39 |
 
-**Cost.** None.
+In the second and third rows, the others are duplications of 45 bases, whose own record spells the SNP. Of the last row's, two lie 14 bases from the junction, in one copy of four, and one is at a duplication that was missed before too.
+
+Giving two spellings of a duplication the prior of one and a SNP was tried earlier. It lost a third of the SNPs on the other chromosome. Respelling every inexact copy made
+homozygous SNPs of the differences between a repeat's units, so a spelling that the reads prove is given up only for a single difference.
+
+**Test.** `a_snp_is_called_under_a_duplication_that_is_longer_than_a_read`, `a_snp_in_one_copy_of_a_homozygous_duplication_is_called`, and `a_snp_in_the_second_copy_of_a_duplication_passes_though_its_reads_favour_one_strand`.
+
+**Cost.** The records no longer say which copy of a long duplication has the SNP.

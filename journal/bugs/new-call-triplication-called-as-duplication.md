@@ -10,7 +10,7 @@
 likelier. Of 300 such triplications, 282 are right at 30x and 293 at 300x. It made [some duplications](new-call-homozygous-duplication-doubled.md) and [some repeats](new-call-long-units-miscounted.md) worse, which is mended.
 
 **Open.** From about a read's length, no read has both junctions, and two further copies on one chromosome give the same reads as one on each.
-Of 300 of 120 to 250 bases, 43 are right at 300x, and the others pass as duplications. Widening their windows too mended none to speak of, and lost a few true duplications.
+Of 300 of 120 to 250 bases, 43 are right at 300x, and the others are called as duplications. All are [filtered as `Imprecise`](../gvcf-records.md#lengths-that-no-read-spans). Widening their windows too mended none to speak of, and lost a few true duplications.
 Shorter ones may be wrong if the other chromosome has further copies too, since mates that are merged across one copy may belong across two. At 300x, 13 of 40 homozygous triplications of 70 to 99 bases
 get a false second allele, where 28 did before [mates were laid apart rightly](new-call-long-units-miscounted.md). Beside a duplication, one of 70 bases or more often loses an allele.
 

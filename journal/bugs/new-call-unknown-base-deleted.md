@@ -6,13 +6,12 @@
 
 **Cause.** A mismatch at an `N` is no evidence, but a gap there is.
 
-**Open.** We left a deletion of nothing but `N` out of the alleles that are genotyped, and out of the gVCF. That mended this case. But a tester of the fix found two faults, and it was taken out:
+**Fix.** After a window is decoded, such a deletion is merged with the reference's allele: its reads, its likelihoods and its phase (`evidence/unknown_bases.rs`).
+So it holds for older evidence too. A gap counts if it can move onto nothing but `N`, with `N` matching any base. An aligner takes an `N` for some base, and may put the gap on the one before.
 
-- The reads that lacked the `N` then counted for no allele. Where the other chromosome had another indel there, that passed as `1/1`, at 9 of 20 sites. Without the rule it is `1/2`, as it should be.
-- In the context of chrM:3107, `TCTACNTTC`, the gap lay on the `C` at 8 of 20 places, so `AC>A` passed, with the rule as without it. Why it lies there was not traced.
+An earlier fix only left that allele out, and was taken back. Its reads then counted for no allele, so another indel there passed as `1/1` at 9 of 20 sites. And in chrM's own
+context, `TCTACNTTC`, the gap lay on the `C` at 8 of 20 places.
 
-A fix would have to move such a gap onto the `N`, and count its reads for the reference's allele. That was not tried. Leave out deletions at or just before an `N`.
+**Test.** `to_lack_an_unknown_base_of_the_reference_is_no_variant`, and `an_unknown_base_gives_no_deletion_in_any_context_and_hides_no_other_indel`.
 
-**Test.** Expected to fail: `to_lack_an_unknown_base_of_the_reference_is_no_variant`.
-
-**Cost.** None.
+**Cost.** A few bases of the reference are fetched for each deletion that is decoded. A true deletion of the base before an `N` is not called.

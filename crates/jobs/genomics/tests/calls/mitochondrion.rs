@@ -82,3 +82,12 @@ fn indels_near_the_origin_are_called() {
     add_copies(&mut cohort, "a", &[(30, 3, ""), (LENGTH - 30, 0, "CC")], 100);
     assert_eq!(cohort.genotypes(Builtin), ["chrM 30 GTCA G 1", "chrM 4970 G GCC 1"]);
 }
+
+/// An open bug: see `journal/bugs/new-call-indel-at-the-origin.md`.
+#[test]
+#[should_panic(expected = "an indel at the origin is wrong")]
+fn an_indel_at_the_origin_is_called() {
+    let mut cohort = cohort(&[(0, "GATCACAGG")]);
+    add_copies(&mut cohort, "a", &[(1, 2, "")], 100);
+    assert_eq!(cohort.genotypes(Builtin), ["chrM 1 GAT G 1"], "an indel at the origin is wrong");
+}

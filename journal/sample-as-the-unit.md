@@ -68,6 +68,9 @@ A file of the old output that is gone or cut short has its sample aligned. One t
 
 Such a job's listings name evidence that has since been replaced, so a rerun cannot compare them. It asks the output instead, which says what each sample was made from (`campaign/finished.rs`).
 
+A reused sample was at first known by the path and the stamp of its evidence, like any input, so moving the old output cost its work. Its item holds the checksums that its tasks verify,
+and the engine now asks for those (`Job::checksum_of`).
+
 ## Linked CRAM files
 A copy of a reused CRAM reads it, writes it and reads it back. A link reads it once, or not at all under `--trust-dates`. Whether a link is as good as a copy is not worked out from umasks and
 default ACLs: the engine makes an empty file where the copy would go, and compares owner, group, mode and ACLs. The engine dates every other file before it reads it back, so that a later write shows.
@@ -83,6 +86,9 @@ The pairs of half-finished samples are dropped whenever the digest differs, even
 ## State format 9
 Its pairs for the last stage already held each finished sample's chunks, counts and inventory under one key. So nothing is rewritten: the ledger gains a stage, and those pairs feed stage 2, which passes
 over the old keys of blocks. They have no group prefix, so in such a job stage 2 is a single group, and runs once all samples are weighed.
+
+23 campaigns that 74314151 ran were stopped at random, some were edited, and all resumed to `--serial`'s output. At first 9 that had `--reuse` were refused, for the stamps of their evidence. No
+checked-in folder of format 9 has `--reuse`.
 
 ## What is left for later
 One reducer takes a whole sample through stage 2, with its node's idle threads helping on the gVCF. The chunks are independent and ordered by

@@ -191,10 +191,23 @@ fn job_with_subfolders(data: &TempDir) -> Job {
 }
 
 #[test]
-fn a_cram_file_or_evidence_in_the_old_output_is_refused() {
+fn the_old_output_can_be_reused_in_place() {
+    let data = TempDir::new().unwrap();
+    let job = job_with_subfolders(&data);
+    job.sh("cp -r out first");
+    for _ in 0..2 {
+        job.run("--overwrite --reuse out --gvcf").assert_success();
+        job.sh("logstep verify out && test -s out/samples/P0001.g.vcf.gz");
+        job.sh(
+            "for it in samples/P0001.cram cohort.vcf.gz; do cmp first/$it out/$it || exit; done",
+        );
+    }
+}
+
+#[test]
+fn a_cram_file_in_the_old_output_is_refused() {
     let data = TempDir::new().unwrap();
     let mut job = job_with_subfolders(&data);
-    job.run("--overwrite --reuse out").assert_refused(&["out/evidence", "copy it"]);
     job.sh("mkdir sheets");
     job.write("sheets/again.csv", "patient,sample,lane,cram\nP,P,1,../out/samples/P0001.cram\n");
     job.set("--samples", "sheets/again.csv");

@@ -38,7 +38,7 @@ pub struct Digest {
 pub struct Inventory(Vec<Mark>);
 
 /// A hash of a file's name, size and date, as it was when its reads were aligned. It only names the file:
-/// whether another holds the same is for its [receipts](crate::archive::Contents) to say.
+/// whether another holds the same is for its receipts to say.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version([u8; 8]);
 

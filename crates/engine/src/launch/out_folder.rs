@@ -67,7 +67,12 @@ pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
         Ok(is_one_mount && can_rename(&probe, &hidden.with_added_extension("probe"))?)
     });
     let _ = patiently(|| fs::remove_dir(&probe));
-    Ok(if is_within_reach? { state.join("out") } else { hidden })
+    if is_within_reach? {
+        return Ok(state.join("out"));
+    }
+    // So does one that has come since.
+    anchor.find(state)?;
+    Ok(hidden)
 }
 
 /// Tries it with an empty folder. One mount may refuse too, as between project quotas or filesets.

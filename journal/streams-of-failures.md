@@ -57,4 +57,23 @@ Seeds from 400,000,000,000 on have a long job, with kills, pauses, departures an
 
 ## Figures
 
-FIGURES
+`call --cram` on hosts that share one machine and a modelled file server, which is the bottleneck. Victims are drawn at random, the leader too. A killed host is started again after 3 s,
+and a paused one wakes after 15 s. Each figure is one run, on four crowded cores. Every run that ended gave the right answer.
+
+| | 74314151 | Now | Over the calm time | Goal | MB written, then and now |
+| --- | --- | --- | --- | --- | --- |
+| 32 hosts, calm | 145 s | 146 s | | | 168 and 169 |
+| A kill every 10 s | 8% saved at 300 s | 160 s | 1.10x | 1.25x | 2,430 and 180 |
+| A pause every 10 s | nothing saved at 300 s | 165 s | 1.13x | 1.25x | 2,625 and 172 |
+| A kill every 5 s | 39% saved at 300 s | 214 s | 1.47x | 2x | 1,850 and 320 |
+| A pause every 5 s | 60% saved at 300 s | 291 s | 1.99x | 2x | 188 and 386 |
+
+![Throughput under a stream of failures](streams-of-failures.svg)
+
+A pause every 5 s is at the edge of its goal, and a build with only a slightly weaker hold on maps did not finish. An earlier review, with quieter cores, saw 74314151 end under a kill every 10 s, in 1.2x.
+
+## What is left
+
+- Reading the output back suffers most: 60 s in place of 20 under a pause every 5 s. It read the output three times over. We have not found out why.
+- Each wave still leaves a pack on every host.
+- Stalls are still found by many detectors, and hosts blamed in many ways. Only the retrying of storage has become one thing (`store::retry`).

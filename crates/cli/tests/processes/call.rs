@@ -115,6 +115,9 @@ fn gvcfs_cover_the_genome_agree_with_the_cohort_and_have_one_set_of_bytes() {
     }
 }
 
+/// Changes the date in the gzip header of a lane, and so neither its size nor its reads.
+const EDIT: &str = "printf x | dd of=00000_R1.fq.gz bs=1 seek=5 conv=notrunc";
+
 #[test]
 fn a_mended_file_resumes_with_the_work_that_did_not_depend_on_it() {
     let (mut job, data) = campaign(COHORT);
@@ -135,7 +138,7 @@ fn a_mended_file_resumes_with_the_work_that_did_not_depend_on_it() {
 
     // A file that saved work does depend on may not change.
     job.sh(&format!(
-        "cd '{}'/reads/P0001 && cp -p 00000_R1.fq.gz old && touch 00000_R1.fq.gz",
+        "cd '{}'/reads/P0001 && cp -p 00000_R1.fq.gz old && {EDIT}",
         data.path().display()
     ));
     fs::write(&path, whole).unwrap();
@@ -154,11 +157,8 @@ fn overwrite_does_a_changed_sample_again_and_keeps_the_others() {
     fs::write(&path, &whole[..whole.len() - 8]).unwrap();
     job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
     fs::write(&path, whole).unwrap();
-    let touch = format!(
-        "cd '{}'/reads/P0001 && touch 00000_R1* && ls *_R1* | wc -l",
-        data.path().display()
-    );
-    let tasks: usize = job.sh(&touch).trim().parse().unwrap();
+    let edit = format!("cd '{}'/reads/P0001 && {EDIT} && ls *_R1* | wc -l", data.path().display());
+    let tasks: usize = job.sh(&edit).trim().parse().unwrap();
     let unsaved = job.count("total_tasks") - job.count("saved_tasks");
     job.finish([job.start("--threads 2 --overwrite")]);
     assert_eq!(job.reported("tasks_run") as usize, unsaved + tasks);

@@ -56,7 +56,7 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
         }
     }
     // Later launches will have other stamps in their plans, so these are saved with this one.
-    let substitutes = by_stamps_alone(spec, work, &trail.unexplained)?;
+    let substitutes = with_sums(spec, by_stamps_alone(spec, work, &trail.unexplained)?);
     let mut renews = BTreeSet::from_iter(substitutes.iter().map(|it| it.file.clone()));
     let mut readings = store::merged([readings, substitutes].concat());
 
@@ -224,4 +224,20 @@ fn by_stamps_alone(
     }
     format_9::vouch(spec, ledger, &mut readings, MOST_BYTES)?;
     Ok(readings)
+}
+
+/// Takes the checksums of those files that still have the stamps of their `readings`, if that is quick.
+/// A later `chmod` or copy then costs their work nothing either.
+fn with_sums(spec: &JobSpec, readings: Vec<Reading>) -> Vec<Reading> {
+    if readings.iter().map(|it| it.receipt.stamp.bytes).sum::<u64>() > MOST_BYTES {
+        return readings;
+    }
+    parallel::map_on(THREADS, &readings, |reading @ Reading { file, receipt: old, .. }| {
+        let path = spec.job.path_of(file);
+        let stands = |now| Trust::default().verdict(&path, old.stamp, now) == Verdict::Stands;
+        let new = old.sum.is_none().then(|| Receipt::of_file(&path).ok()).flatten();
+        // An edit as it was read would show in its stamp by now.
+        let new = new.filter(|_| FileStamp::of(&path).is_ok_and(stands));
+        Reading { receipt: new.unwrap_or(*old), ..reading.clone() }
+    })
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use serde::{Deserialize, Serialize};
 
-use crate::zlib::WINDOW_BYTES;
+use crate::{Format, zlib::WINDOW_BYTES};
 
 /// A place in a file's text. The default is the start. In the middle of a gzip member it takes
 /// about 10 KB, and elsewhere a few bytes.
@@ -67,6 +67,16 @@ impl State {
 }
 
 impl Bookmark {
+    /// That of its file, unless it is the start.
+    pub fn format(&self) -> Option<Format> {
+        match self.block.state {
+            State::Start => None,
+            State::Plain => Some(Format::Plain),
+            State::BetweenFrames => Some(Format::Zstd),
+            State::BetweenMembers { .. } | State::InMember { .. } => Some(Format::Gzip),
+        }
+    }
+
     /// How much text lies before the place.
     pub fn text_offset(&self) -> u64 {
         self.text_offset

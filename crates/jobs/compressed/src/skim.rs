@@ -43,6 +43,7 @@ pub enum End {
 pub struct Skim<'a> {
     file: File,
     size: u64,
+    format: Option<Format>,
     /// Fails if the work should stop.
     check_wanted: &'a dyn Fn() -> Result<()>,
     /// By the file offset of their first block.
@@ -83,7 +84,21 @@ impl<'a> Skim<'a> {
         let file: File = Arc::new(file);
         let room = memory_bytes - most_stretches * STRETCH_BYTES;
         let (text, stretches) = (Text::new(file.clone(), size, room), BTreeMap::new());
-        Ok(Self { file, size, check_wanted, stretches, most_stretches, scouted: None, text })
+        Ok(Self {
+            file,
+            size,
+            format: None,
+            check_wanted,
+            stretches,
+            most_stretches,
+            scouted: None,
+            text,
+        })
+    }
+
+    /// Takes the file's format from any bookmark in it, which spares a request for the file's first bytes.
+    pub fn learn_from(&mut self, bookmark: &Bookmark) {
+        self.format = self.format.or(bookmark.format());
     }
 
     /// Goes from `start`, which is that of a record, to `end`.

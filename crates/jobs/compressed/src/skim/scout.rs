@@ -95,9 +95,14 @@ impl Skim<'_> {
         if bytes.is_empty() || self.most_stretches == 0 {
             return Ok(());
         }
-        let mut head = [0; 4];
-        let known = self.file.read_at(&mut head, 0)?;
-        let format = Format::of(&head[..known]);
+        let format = match self.format {
+            Some(format) => format,
+            None => {
+                let mut head = [0; 4];
+                let known = self.file.read_at(&mut head, 0)?;
+                *self.format.insert(Format::of(&head[..known]))
+            }
+        };
         let new = match &self.scouted {
             _ if format == Format::Zstd => Vec::new(),
             None => vec![bytes],

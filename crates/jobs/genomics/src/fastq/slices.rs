@@ -119,7 +119,7 @@ impl<'f> Part<'f> {
                 start = self.wait_for(start.slice)?;
             }
             if start.slice < index {
-                self.scout(&mut skim, Pace::within(self.slice.range()))?;
+                self.scout(&mut skim, &start, Pace::within(self.slice.range()))?;
                 start = self.wait_for(index)?;
             }
         }
@@ -145,7 +145,7 @@ impl<'f> Part<'f> {
                 self.file.fetch(sure.clone())?;
                 is_fetched = !sure.is_empty();
             }
-            self.scout(&mut skim, sure)?;
+            self.scout(&mut skim, &start, sure)?;
             near = index - lead / 2;
             start = self.wait_for(near)?;
         }
@@ -164,7 +164,8 @@ impl<'f> Part<'f> {
     }
 
     /// No task waits for the last, which need not skim.
-    fn scout(&mut self, skim: &mut Skim, bytes: Range<u64>) -> Result<()> {
+    fn scout(&mut self, skim: &mut Skim, earlier: &Start, bytes: Range<u64>) -> Result<()> {
+        skim.learn_from(&earlier.bookmark);
         if self.slice.is_last() {
             Ok(())
         } else {

@@ -164,7 +164,7 @@ impl Save {
                 tasks: due,
                 saved_runs,
                 left_out,
-                intake: used.intake,
+                intake: used.intake(),
             })
         }
     }

@@ -208,7 +208,7 @@ impl Wave {
             }
             (Kind::Survey, Answer::Surveyed(survey)) => {
                 (self.step, self.measures.planning) = (Kind::Sample, took);
-                self.intake.clone_from(&survey.tasks.intake);
+                self.intake = survey.tasks.intake();
                 Next::Step(self.narrow(&survey, ledger, members))
             }
             (Kind::Sample, Answer::Sampled(sketch, _)) => {

@@ -114,8 +114,10 @@ pub struct UsedTasks {
     pub set: RangeSet,
     /// The sum of each node's count. It exceeds the size of the set if a task was used twice.
     count: u64,
-    /// What some of them have read.
-    pub intake: Intake,
+    /// What they have read. Its own set is left empty, since it would double the size of a message.
+    intake: Intake,
+    /// Those that have been saved meanwhile, and their receipts with them.
+    saved: RangeSet,
 }
 
 /// One host's report that a file is damaged.
@@ -245,7 +247,14 @@ impl SaveAnswers {
 impl UsedTasks {
     /// One node's.
     pub fn new(set: RangeSet, intake: Intake) -> Self {
-        Self { count: set.len(), set, intake }
+        let (saved, intake) =
+            (set.minus(&intake.tasks), Intake { tasks: RangeSet::default(), ..intake });
+        Self { count: set.len(), set, intake, saved }
+    }
+
+    /// What they have read.
+    pub fn intake(&self) -> Intake {
+        Intake { tasks: self.set.minus(&self.saved), ..self.intake.clone() }
     }
 
     /// Whether the nodes used each of these tasks once, and no other.
@@ -258,6 +267,7 @@ impl UsedTasks {
             set: self.set.plus(&other.set),
             count: self.count.saturating_add(other.count),
             intake: self.intake.plus(&other.intake),
+            saved: self.saved.plus(&other.saved),
         }
     }
 }
@@ -265,7 +275,7 @@ impl UsedTasks {
 impl From<RangeSet> for UsedTasks {
     /// One node's, if they have no receipts.
     fn from(set: RangeSet) -> Self {
-        Self::new(set, Intake::default())
+        Self::new(set.clone(), Intake { tasks: set, ..Intake::default() })
     }
 }
 

@@ -88,6 +88,28 @@ fn a_job_resumes_from_the_middle_of_a_file() {
 }
 
 #[test]
+fn evidence_stands_for_all_of_a_lane_that_was_touched_while_half_read() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("cat");
+    job.write("hold", "");
+    let held = ["env", &job.preload("held_reads")];
+    let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
+    job.await_saved_over(10);
+    host.kill();
+    job.sh("touch R1 R2");
+    job.finish([job.start("--threads 3")]);
+    job.sh("mv out old");
+    job.reset();
+    job.finish([job.start("--threads 3 --reuse old")]);
+    assert_eq!(job.reported("total_tasks"), 1.0);
+
+    job.reset();
+    job.sh("sed -i 202y/ACGT/CGTA/ R1");
+    job.run("--threads 3 --reuse old").assert_success();
+    assert!(job.reported("total_tasks") >= 50.0);
+}
+
+#[test]
 fn hosts_may_die_while_they_hand_over_cursors() {
     let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");

@@ -23,7 +23,7 @@ pub struct Saves {
 
 enum State {
     Idle,
-    UnderWay(Save),
+    UnderWay(Box<Save>),
     /// The last one has left tasks for the next.
     HasMore,
     /// The last one ended at this time, without the silent nodes.
@@ -92,14 +92,14 @@ impl Saves {
 
     pub fn start(&mut self, id: WriteId, sequence: u64, tasks: RangeSet, is_for_leavers: bool) {
         assert!(!self.is_under_way(), "two saves at once");
-        self.state = State::UnderWay(Save {
+        self.state = State::UnderWay(Box::new(Save {
             id,
             sequence,
             tasks,
             is_for_leavers,
             answers: None,
             is_void: false,
-        });
+        }));
     }
 
     /// Lets no more start in this epoch.

@@ -120,6 +120,21 @@ impl Contents {
         }
         Ok(pieces)
     }
+
+    /// Gives each file one record. One that was touched while it was half read has had two versions, of
+    /// which the `inventory` has that of its first slice.
+    fn named_as_in(self, inventory: &Inventory) -> Self {
+        let (mut records, strays): (Vec<_>, _) =
+            self.records.into_iter().partition(|it| inventory.has(it.version));
+        for stray in strays {
+            let file = |it: &Record| (it.path, it.outline);
+            if let Ok(at) = records.binary_search_by_key(&file(&stray), file) {
+                let receipts = &mut records[at].receipts;
+                *receipts = Receipt::joined([&receipts[..], &stray.receipts].concat());
+            }
+        }
+        Self { records, ..self }
+    }
 }
 
 impl Record {
@@ -133,13 +148,15 @@ impl Record {
 impl<'a> Recogniser<'a> {
     /// For files whose paths start from `root`.
     pub fn new(archived: &Archived, root: &'a Path, trust: &'a Trust) -> Result<Self> {
+        let inventory = archived.inventory()?;
         let contents = pack::read_contents(&archived.path(), &archived.receipt)?;
+        let contents = contents.named_as_in(&inventory);
         let mut by_hash = HashMap::<_, Vec<_>>::new();
         for (at, record) in contents.records.iter().enumerate() {
             by_hash.entry(record.path).or_default().push(at);
             by_hash.entry(record.outline).or_default().push(at);
         }
-        Ok(Self { contents, inventory: archived.inventory()?, by_hash, root, trust, task: None })
+        Ok(Self { contents, inventory, by_hash, root, trust, task: None })
     }
 
     /// The files that the evidence was made from.

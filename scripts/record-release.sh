@@ -15,7 +15,7 @@ if "$2" --version | grep -q unlisted; then
   exit 1
 fi
 mount -t tmpfs tmpfs /mnt
-mkdir -p /mnt/release/python /mnt/project/{call,stream,python}
+mkdir -p /mnt/release/python /mnt/project/{call,stream,python,python-files}
 cp "$2" /mnt/release/logstep
 cp -r "$3/logstep" /mnt/release/python
 archive=$4
@@ -81,7 +81,29 @@ with logstep.Job(sys.argv[1], nodes=2, threads=1, keep_going=True) as job:
 END
 fails /usr/bin/python3 job.py half
 
+# Its tasks name files. It has only an unfinished job.
+cd ../python-files
+for number in 1 2 3; do echo $number >file$number; done
+cat >job.py <<'END'
+import os
+
+import logstep
+
+
+def read(path):
+    if path == "file3" and os.uname().nodename == "unlucky":
+        raise RuntimeError("an unlucky host")
+    with open(path) as file:
+        yield path, int(file.read())
+
+
+with logstep.Job("half", threads=1, keep_going=True) as job:
+    print(sum(number for _, number in job.run(["file1", "file2", "file3"], map=read)))
+END
+fails /usr/bin/python3 job.py
+
 hostname lucky
+cd ../python
 run /usr/bin/python3 job.py done >expected
 cd ../stream
 run "${stream[@]}" --output done

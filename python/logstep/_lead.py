@@ -22,7 +22,7 @@ from ._watcher import WATCHER, ask, ask_of, is_a_session
 
 # Tells a script that has been started again where it left off.
 _RESTART = "LOGSTEP_RESTART"
-_STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2
+_STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
 # As `Reached` in lead.rs.
 _Reached = Union[str, Dict[str, str], None]
 

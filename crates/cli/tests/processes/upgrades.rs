@@ -24,6 +24,7 @@ impl Project {
             fs::create_dir(job.path("project")).unwrap();
             job.sh(&format!(
                 "tar --extract --file {releases}/0.1.0.tar.zst --directory project &&
+                 tar --extract --file {releases}/0.1.0-python-files.tar.zst --directory project &&
                  tar --extract --file {releases}/bc4a6a6.tar.zst --directory project && mount --bind . /mnt"
             ));
             Self { job, folder }
@@ -89,6 +90,16 @@ fn an_unfinished_python_job_resumes() {
     project.sh(&format!("{} job.py half | cmp - expected", PYTHON.join(" ")));
     assert_eq!(project.sh(first_step), before);
     assert_eq!(project.tasks_run("half.state/step-2.state"), 3);
+}
+
+#[test]
+fn so_does_one_whose_tasks_name_files_unless_one_is_edited() {
+    let Some(project) = Project::restore("python-files") else { return };
+    let script = format!("{} job.py", PYTHON.join(" "));
+    let said = project.sh(&format!("echo 7 >file1 && ! {script} 2>&1"));
+    assert!(said.contains("the job has changed") && said.contains("file1"), "{said}");
+    assert_eq!(project.sh(&format!("echo 1 >file1 && {script}")).trim(), "6");
+    assert_eq!(project.tasks_run("half.state/step-1.state"), 1);
 }
 
 #[test]

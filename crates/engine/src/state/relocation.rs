@@ -103,7 +103,8 @@ pub fn names_inputs_alike(launch: &Launch, state: &Path, new: &[Setting]) -> boo
 pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<Dependencies> {
     let mut old = plans::read_dependencies(state, launch)?;
     // Version 0.1.0 gave the files that Python's tasks name as inputs. The script compares those now.
-    if new.settings.iter().any(|it| it.is_maker && it.name == "python") {
+    let python = Setting::maker("python", "").name;
+    if new.settings.iter().any(|it| it.name == python) {
         old.inputs.clear();
     }
     let names: HashSet<_> = new.inputs.iter().map(|it| &*it.name).collect();

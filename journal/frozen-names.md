@@ -21,7 +21,8 @@ examples of what they have beyond the names, and of what they lack: the first hu
 No message holds all names, and a host whose digests match reads none of them.
 
 A launch goes ahead if no host finds more, and a second finds the same. The second is needed since a file that one host alone sees may be on its own disk, and the
-job must not run there alone. Whatever hosts differ over is stored by name, and later launches must find it.
+job must not run there alone. Whatever hosts differ over is stored by name, and later launches must find it. The committer checks
+that too before it makes the output, since the leader that has heard of a name may be lost before it can stop the job.
 
 Whom to ask is decided by tables of mounts, which cost the file server nothing. A table now has each mount's source and root, so a wrong export in the right
 place shows. But in containers every host may then have a table of its own, and 8,000 looks at ten million lanes would take 280 million requests. So the

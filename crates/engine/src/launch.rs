@@ -53,7 +53,6 @@ use crate::{
     JobSpec,
     date::unix_ms,
     listing::checks::Preview,
-    names::disputed,
     report,
     state::{
         cleanup,
@@ -147,7 +146,6 @@ pub fn prepare(
     }
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
-    disputed::forget(anchor);
     Ok(Launch {
         id,
         log: <_>::default(),

@@ -1,7 +1,7 @@
 //! Which files are inputs: the names that a launch freezes, and how other hosts' looks compare with them.
 //!
 //! A *look* expands all of a job's patterns and folders, by listing folders alone. The host that plans
-//! [freezes](Frozen) its look in a [`file`], and other hosts [`compare`] theirs with that. A name that
+//! [freezes](Frozen) its look in a [`file`](mod@file), and other hosts [`compare`] theirs with that. A name that
 //! one of them has found and another lacks is [`disputed`], and no later launch may do without it.
 //! See journal/frozen-names.md.
 
@@ -46,7 +46,7 @@ const EXAMPLE_BYTES: usize = 128 << 10;
 
 /// One host's look, ready to be stored.
 pub struct Frozen {
-    /// The content of its [`file`].
+    /// The content of its [`file`](mod@file).
     pub bytes: Vec<u8>,
     /// Equal for looks that have found the same.
     pub digest: u64,

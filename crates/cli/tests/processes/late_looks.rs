@@ -633,3 +633,18 @@ fn hosts_that_take_the_lanes_for_gone_do_not_keep_an_overwrite_from_an_edited_on
     // Once they are gone for all, the output stands.
     job.finish(run(&[0, 1, 2]));
 }
+
+#[test]
+fn a_name_that_an_earlier_leader_has_heard_of_keeps_the_output_from_being_made() {
+    if !machine::have_root() {
+        return;
+    }
+    let (other, job) = (disputed(), two_folders(WAITS));
+    job.sh("rm in/b/1");
+    let host = job.start("");
+    wait_until("it maps", || job.path("mapping").exists());
+    let file = "results/out.state/disputed-inputs";
+    std::fs::copy(other.path(file), job.path(file)).unwrap();
+    job.write("go", "");
+    assert_all_stop(&job, [host], &DISPUTED);
+}

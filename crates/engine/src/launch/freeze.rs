@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     JobSpec,
-    names::{self, Frozen, Unplanned, disputed},
+    names::{self, Frozen, Unplanned, disputed, file::Reader},
 };
 
 /// Inputs whose names change through so many rounds are refused. They have no serial answer either.
@@ -150,7 +150,7 @@ impl Round {
 
     fn accept(self, anchor: &Anchor, id: u64, peers: &mut Peers) -> Result<Settled> {
         let Self { frozen, survey, views } = self;
-        if let Some(why) = disputed::objection(anchor, &frozen)? {
+        if let Some(why) = disputed::objection(anchor, &Reader::in_memory(frozen.bytes.clone())?)? {
             bail!(Objection::Final(why));
         }
         let survey = survey?;

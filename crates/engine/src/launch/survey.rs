@@ -46,7 +46,7 @@ pub(super) struct Survey {
     pub sight: Sight,
 }
 
-/// Whether an error of [`prepare`] says only that the job is complete as it is.
+/// Whether an error of [`prepare`](super::prepare) says only that the job is complete as it is.
 pub fn is_needless(refusal: &anyhow::Error) -> bool {
     refusal.to_string().ends_with(NOTHING_TO_OVERWRITE)
 }

@@ -1,19 +1,21 @@
-//! The names that one host has found and another has not. The next launch must find them, whichever hosts
-//! take part in it, or else the hosts that lack a mount could simply go on without the one that has it.
+//! The names that one host has found and another has not. No output is made without them, whichever hosts
+//! take part, or else the hosts that lack a mount could simply go on without the one that has it.
 //!
 //! They are kept in a file, since a refusal adds nothing to the log. The user deletes that to say that they
 //! are no inputs. `--overwrite` does not, since workflows give it every time.
 
 use std::{collections::BTreeSet, io::ErrorKind::NotFound, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use logstep_api::FrozenNames;
 use logstep_io::fs;
+use logstep_protocol::message::record::Launch;
 use logstep_store::{
     anchor::Anchor,
     storage::{patiently, refresh, replace_within},
 };
 
-use super::{Examples, Frozen, Name, file::Reader};
+use super::{Examples, Name, file::OnDemand};
 use crate::report;
 
 fn path_of(anchor: &Anchor) -> PathBuf {
@@ -39,14 +41,11 @@ pub fn remember(anchor: &Anchor, new: impl IntoIterator<Item = Name>) {
 
 /// Why the `frozen` names will not do, if they lack some of them. A pattern that is gone has been taken
 /// off the job on purpose.
-pub fn objection(anchor: &Anchor, frozen: &Frozen) -> Result<Option<String>> {
+pub fn objection(anchor: &Anchor, frozen: &dyn FrozenNames) -> Result<Option<String>> {
     let disputed = Vec::from_iter(recall(anchor)?);
-    if disputed.is_empty() {
-        return Ok(None);
-    }
-    let (reader, mut names) = (Reader::in_memory(frozen.bytes.clone())?, Vec::new());
+    let mut names = Vec::new();
     for alike in disputed.chunk_by(|a, b| a.pattern == b.pattern) {
-        let Some(files) = reader.files_of(&alike[0].pattern)? else { continue };
+        let Some(files) = frozen.of(&alike[0].pattern)? else { continue };
         let files = BTreeSet::from_iter(files.iter().map(|it| it.as_os_str()));
         names.extend(alike.iter().filter(|it| !files.contains(&*it.file)).cloned());
     }
@@ -60,9 +59,18 @@ pub fn objection(anchor: &Anchor, frozen: &Frozen) -> Result<Option<String>> {
     }))
 }
 
-/// For a launch that has them all. If they stay, they can do no more than refuse a later one.
-pub fn forget(anchor: &Anchor) {
+/// Refuses to make the output of a `launch` that lacks some of them, and otherwise forgets them. The leader
+/// whose host has heard of one may have been lost before it could stop the job.
+pub fn settle(anchor: &Anchor, launch: &Launch) -> Result<()> {
+    if launch.roots.is_empty() {
+        return Ok(());
+    }
+    if let Some(why) = objection(anchor, &OnDemand::new(anchor.clone(), launch.id))? {
+        bail!(why);
+    }
+    // If they stay, they can do no more than refuse a later launch.
     let _ = fs::remove_file(path_of(anchor));
+    Ok(())
 }
 
 fn recall(anchor: &Anchor) -> Result<BTreeSet<Name>> {

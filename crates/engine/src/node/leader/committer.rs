@@ -36,6 +36,7 @@ use crate::{
     errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     host::messages::{Ending, ToHost},
     launch::resume,
+    names::disputed,
     node::{
         blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
     },
@@ -233,6 +234,7 @@ impl Committer {
             &node_state.files.anchor,
             self.writer.opening.launch.id,
         )?;
+        disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
         let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
         let staging = Staging {
             job: runtime.job(),

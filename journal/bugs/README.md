@@ -208,6 +208,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [One host with the last release took a new job from all the others](new-control-host-of-another-version.md).
 - new: [A host whose storage stalls is dropped, and never excluded](new-control-host-with-stalled-storage-is-not-excluded.md).
 - new: [The only host left did not take over while its trial hung](new-control-hung-trial-blocks-a-takeover.md).
+- new: [Hosts that had been left behind exited 1 beside a complete job](new-control-failed-commit-beside-a-complete-job.md).
 - new: [An input that most hosts lacked for a moment ended the launch](new-control-input-hidden-for-a-moment.md). **Open.**
 - new: [Of two hosts with a failing link, the junior may be excluded, whichever end is bad](new-control-junior-of-two-is-blamed.md). **Open.**
 - new: [Several tasks that each take down their host take down all](new-control-killer-tasks-excuse-each-other.md).

@@ -96,15 +96,18 @@ impl Fitness {
         match &mut self.mount {
             Mount::BeingChecked(first) | Mount::Bad(first) => *first = first.take().or(stake),
             Mount::Trusted => {
+                let ending_epoch = stake.is_some().then_some(epoch.view.epoch);
                 self.mount = Mount::BeingChecked(stake);
                 let (witness, chore, peers) =
                     (self.witness.clone(), chore(epoch), self.peers(epoch));
                 self.spawn(async move {
-                    let is_alone = peers.is_empty();
-                    Event::MountChecked(if is_alone {
-                        Diagnosis::Shared
-                    } else {
-                        witness.check_mount(chore, missed, peers).await
+                    let diagnosis = match peers.is_empty() {
+                        true => Diagnosis::Shared,
+                        false => Arc::clone(&witness).check_mount(chore, missed, peers).await,
+                    };
+                    Event::MountChecked(match ending_epoch {
+                        Some(epoch) if witness.is_left_behind(epoch).await => Diagnosis::LeftBehind,
+                        _ => diagnosis,
                     })
                 });
             }
@@ -121,6 +124,7 @@ impl Fitness {
     /// Takes the outcome of that check, and gives what membership has to be told.
     pub fn handle_mount_check(&mut self, diagnosis: Diagnosis) -> Option<Local<Ending>> {
         match (mem::replace(&mut self.mount, Mount::Trusted), diagnosis) {
+            (Mount::BeingChecked(_), Diagnosis::LeftBehind) => Some(Local::Fenced),
             (Mount::BeingChecked(stake), Diagnosis::Own(reason)) => {
                 self.mount = Mount::Bad(stake);
                 Some(self.resign(reason, Trial::Write { within: None }))

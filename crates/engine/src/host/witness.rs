@@ -22,7 +22,10 @@ use logstep_io::{
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
-use logstep_protocol::{message::record::Launch, probation::TRIAL_BYTES};
+use logstep_protocol::{
+    message::record::{EpochRecord, Launch, Record},
+    probation::TRIAL_BYTES,
+};
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
@@ -39,7 +42,7 @@ use crate::{
         peers::{Answers, Peer, Peers},
     },
     names::{self, Name},
-    state::files,
+    state::{commit_log::CommitLog, files},
 };
 
 /// A trial sends blocks of this size there and back. Many round trips show loss as well as a low rate.
@@ -87,6 +90,8 @@ pub(super) enum Diagnosis {
     Shared,
     /// The chore has not met the error, or no other host has answered.
     Unclear,
+    /// It does not matter, since the job has gone on without this host. It may even be complete.
+    LeftBehind,
 }
 
 /// How a host has failed its own chore.
@@ -239,6 +244,23 @@ impl Witness {
             trouble = own_trouble().await;
         }
         trouble.map_or(Diagnosis::Unclear, |it| Diagnosis::Own(format!("{it}, unlike other hosts")))
+    }
+
+    /// Whether the log shows in time that an epoch after this one has opened without this host.
+    pub async fn is_left_behind(&self, epoch: Epoch) -> bool {
+        let (state, me) = (self.state.clone(), self.me);
+        let look = move || {
+            refresh(&state.home().join("log"));
+            let log = CommitLog::anchored(&state, "witness");
+            let mut records = log.backwards(log.count().ok()?).map_while(Result::ok);
+            records.find_map(|record| match record {
+                Record::Epoch(EpochRecord { view, .. }) => {
+                    Some(view.epoch > epoch && view.hosts.iter().all(|host| host.id != me))
+                }
+                _ => None,
+            })
+        };
+        matches!(timeout(OVERDUE, detached(look)).await, Ok(Ok(Some(true))))
     }
 
     /// How long a chore takes, or why it fails. Gives nothing if storage does not answer in time.

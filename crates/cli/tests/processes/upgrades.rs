@@ -174,3 +174,26 @@ fn a_lane_that_has_changed_since_evidence_of_format_1_is_aligned_again() {
     let said = project.sh(&format!("{CALL} --mix-callers --reuse earlier --output new 2>&1"));
     assert!(said.contains("of P0002, P0003 is from caller version 1"), "{said}");
 }
+
+/// Each link or rename is a moment at which something becomes part of the state folder.
+#[test]
+fn a_kill_at_any_step_of_an_old_campaigns_first_launch_costs_no_finished_sample() {
+    let Some(project) = Project::restore("call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers --output half");
+    let preload = project.job.preload("file_faults");
+    project.sh("cp -a half.state released");
+    for step in 1.. {
+        let was_killed = project.sh(&format!(
+            "rm -rf half half.state calls && cp -a released half.state
+             env {preload} FAULT_LOG=calls FAULT_CALL='@(linkat|rename)' FAULT_PATH='*' FAULT=kill \
+                 FAULT_FIRST={step} FAULT_LAST={step} setsid --wait {call} || echo killed"
+        ));
+        project.sh(&format!("{call} && logstep verify half"));
+        assert_eq!(project.genotypes("half"), project.genotypes("done"), "step {step}");
+        project.sh("cmp half/samples/P0001.cram done/samples/P0001.cram");
+        project.sh("cmp half/samples/P0002.cram done/samples/P0002.cram");
+        if was_killed.is_empty() {
+            return assert!(step > 10);
+        }
+    }
+}

@@ -16,7 +16,11 @@ variable that only becomes a package's setting, and a variable that changes a la
 `job.py 1` and `job.py 2` look the same whether the number is set in a library in C, and must be refused, or is the
 number of processes for the script's own plots, and must resume. Pass such a value in `shared`, where it is compared.
 
-**Closed.** The script runs under [the watcher](../python-scripts.md) too, so what its programs and libraries read counts. So do its arguments, and the variables that it names. A file that it makes counts by its checksum.
+**Mended in part.** The script runs under [the watcher](../python-scripts.md) too, so what its programs and libraries read counts. So do its arguments, and the variables that it names. A file that it makes counts by its checksum.
+
+**Open.** A resume mixes two versions, with status 0, if a value reaches functions only as a package's setting (`json.V = ...`), and the script has it from a folder's
+listing, a test for a file, its standard input, a variable that its code does not name, or a file that it read before `import logstep`. The watcher sees the first two, but
+scripts also test for their own markers and list folders for later steps, so comparing them would refuse many sound resumes. Pass such a value in `shared`.
 
 **Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it, in `python/tests/test_resumes.py`.
 

@@ -1,6 +1,6 @@
 //! `logstep python-script`, which watches one Python script for as long as that runs.
 //!
-//! It holds back the changes of a script that does not [lead](lead), and keeps a [ledger] of those of
+//! It holds back the changes of a script that does not [lead], and keeps a [ledger] of those of
 //! one that does. It also starts the script's [engine]s, which must not inherit the watch.
 //! `python/logstep/_watcher.py` is the other side. See `journal/python-scripts.md` for the reasons.
 

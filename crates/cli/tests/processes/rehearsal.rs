@@ -19,7 +19,7 @@ const NODES: usize = 2;
 struct Counts {
     largest_message: usize,
     largest_record: usize,
-    /// The most that the state folder held, apart from the log and the output.
+    /// The most that the state folder held, apart from the log, the output and its bookmarks.
     files: usize,
     phases: usize,
     requests: usize,
@@ -60,8 +60,10 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
         job.start(&format!("--cram --gvcf --task-size 1KiB --nodes {NODES} --threads 4"));
     let mut files = 0;
     while !host.has_exited() {
-        let folders = ["listings", "manifests", "runs", "scratch"];
-        files = files.max(folders.iter().map(|it| sizes_in(&job.state().join(it)).len()).sum());
+        let count = |folder: &str| sizes_in(&job.state().join(folder)).len();
+        files = files.max(["listings", "manifests", "runs", "scratch"].map(count).iter().sum());
+        // An output file of over 1 MiB has one. The receipts of so many lanes make evidence that large.
+        assert!(count("scratch/bookmarks") <= PATIENTS);
         thread::sleep(ms(50));
     }
     host.wait().assert_success();
@@ -74,10 +76,13 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
     Counts { largest_message, largest_record, files, phases, requests }
 }
 
-/// The size of each file below a path, which may be changing.
+/// The size of each file below a path, which may be changing. Bookmarks count only if it is their folder.
 fn sizes_in(path: &Path) -> Vec<usize> {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().flat_map(|entry| sizes_in(&entry.path())).collect(),
+        Ok(entries) => {
+            let entries = entries.flatten().filter(|entry| entry.file_name() != "bookmarks");
+            entries.flat_map(|entry| sizes_in(&entry.path())).collect()
+        }
         Err(_) => fs::metadata(path).iter().map(|file| file.len() as usize).collect(),
     }
 }
@@ -91,8 +96,7 @@ fn compare(apart: Duration) {
     assert!(many.largest_message < few.largest_message + PATIENTS * (8400 + 290) / 8);
     assert!(many.largest_record < few.largest_record + 1024);
     assert!(many.files < 10 + 4 * NODES + 3 * many.phases);
-    // A page of a listing serves dozens of lanes, and each lane takes two requests for its stamp and
-    // two for its excerpts.
+    // A page of a listing serves dozens of lanes, and each lane takes a few requests for its stamp.
     // A slice's cursor takes a few.
     assert!(many.requests < few.requests + PATIENTS * (84 * 425 + 290 * 3 * 5));
 }

@@ -47,7 +47,8 @@ class Frozen:
             else:
                 warn(
                     f"the environment differs in {names}, but functions keep the one that the job "
-                    "began with. The script itself sees the new one. Name in host_var= what may differ"
+                    "began with. The script itself sees the new one. "
+                    "Name in host_var= what may differ"
                 )
         return {ENVIRONMENT: str(renewals)} if renewals else {}
 

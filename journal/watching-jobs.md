@@ -46,6 +46,9 @@ snapshot, and answers a node only a tick later. What was built keeps the contrac
 3. The leader compares all those files before it stages the output. It holds 8 bytes for each entry, and more only for paths that come twice.
 4. A resume looks at each entry again, and writes the next launch's table. That launch takes only the work that was saved when it looked.
 
+At first nothing tied saved work to those files. With one deleted or cut short, as in a copy of the state folder made while the job ran, a resume mixed two versions
+with status 0. So the leader now lists their sizes before each commit, and the record names that list. A total in the record would not do, since one file's later growth hides another's loss.
+
 What that gives up: two versions of a path that the first attempt did not use, and that no node has seen both of, are found only at the end.
 And the table has the entries of finished tasks that a kill has left unsaved, so an edit of a file that only those had read is refused needlessly.
 If the odd host finishes the first attempt, its version is the job's, and the others are the ones that fail and name the path.

@@ -6,6 +6,7 @@
 //! - A node holds each attempt against the job's first, and against its own earlier ones (`table`).
 //!   That finds an edit or an odd host at once, if the path is one that most tasks use.
 //! - It makes new entries durable before it claims their tasks, so no work is saved without them.
+//!   Each phase says how much of the table there was, so that none can be lost unnoticed (`census`).
 //! - The leader compares all nodes' entries before it stages the output (`check_agreement`).
 //! - The next launch holds them all against storage, and takes them over (`review`).
 //!
@@ -23,6 +24,7 @@
 //! The folder `work-ID` is named after the launch that began the saved work. No entry passes through the
 //! leader or the log, and no node reads another's unless it meets a second version.
 
+mod census;
 mod changes;
 pub mod finished;
 mod guesses;
@@ -54,6 +56,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use self::changes::Changes;
 pub(crate) use self::{
+    census::Census,
     review::{Review, changes_since_finished},
     table::Table,
 };
@@ -163,6 +166,8 @@ pub(crate) fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64) -> R
     }
     let (folder, head) = (launch_folder(&spec.state, launch), read_head(&spec.state, launch)?);
     let key_of = |used: &Use| digest_of((&used.path, used.version.aspect()));
+    census::check(&spec.state, launch)
+        .context("cannot make the output (give --overwrite to do the work again)")?;
     // Ten million entries would take gigabytes, so only those whose paths come twice are held.
     let mut keys = Vec::new();
     each_entry(&folder, |entries| {

@@ -145,6 +145,7 @@ impl Shift {
                 snapshot: None,
                 launch: 0,
                 receipts: <_>::default(),
+                use_census: None,
                 usage,
                 progress,
                 unix_ms,

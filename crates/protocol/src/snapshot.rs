@@ -86,6 +86,7 @@ impl PhaseWriter {
                 launch: self.ledger.launch(),
                 snapshot,
                 receipts,
+                use_census: None,
                 usage,
                 progress,
                 unix_ms,

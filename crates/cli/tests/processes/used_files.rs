@@ -1,6 +1,6 @@
 //! All tasks of a `stream` job see one version of each file, folder or absence that they really use.
 
-use std::{fs, thread};
+use std::thread;
 
 use crate::harness::{Exit, Host, Job, machine, wait_until};
 
@@ -314,14 +314,33 @@ fn overwrite_does_not_delete_an_output_that_the_commands_read() {
 
 #[test]
 fn damage_to_the_table_is_never_taken_for_no_change() {
-    let job = partly_saved("cat word -", ": >word", &[]);
-    let table = job.sh("ls out.state/used/launch-*/first-map.uses");
-    let mut bytes = fs::read(job.path(table.trim())).unwrap();
-    bytes[40] ^= 1;
-    job.write(table.trim(), bytes);
-    job.run("").assert_refused(&["first-map.uses", "damaged"]);
+    let damages = [
+        "printf damage | dd conv=notrunc bs=1 seek=40 of=first-map.uses",
+        "rm first-map.uses",
+        "rm [0-9a-f]???????????????.uses",
+        "truncate -s -1 [0-9a-f]???????????????.uses",
+        "truncate -s 0 *.uses",
+        "rm *.census",
+    ];
+    side_by_side(&damages, |damage| {
+        let job = partly_saved("cat word -", ": >word", &[]);
+        job.sh(&format!("cd out.state/used/launch-* && {damage}"));
+        job.run("").assert_refused(&["out.state/used/launch-", "damaged or missing"]);
+        job.finish([job.start("--overwrite")]);
+        assert_eq!(job.tasks_since(0), 4);
+    });
+}
+
+#[test]
+fn entries_that_are_lost_as_the_job_runs_keep_it_from_making_an_output() {
+    let map =
+        "{ [ $LOGSTEP_TASK -lt 3 ] || until [ -e go ]; do sleep 0.1; done; } && sleep 0.1 && cat";
+    let job = four_tasks(map, ":");
+    let host = job.start("--threads 1 --save-every 1ms");
+    job.await_saved_over(0);
+    job.sh("rm out.state/used/launch-*/first-map.uses; touch go");
+    host.wait().assert_refused(&["first-map.uses", "--overwrite"]);
     job.finish([job.start("--overwrite")]);
-    assert_eq!(job.tasks_since(0), 4);
 }
 
 /// Starts one of two hosts. Each has a folder of its own, such as `0`, mounted as `site`.

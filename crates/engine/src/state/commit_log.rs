@@ -257,6 +257,7 @@ mod tests {
                     snapshot: None,
                     launch: 0,
                     receipts: <_>::default(),
+                    use_census: None,
                     usage,
                     progress,
                     unix_ms,

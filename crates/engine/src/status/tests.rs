@@ -61,6 +61,7 @@ fn phase(saved_phases: u64, saved_tasks: u64) -> Record {
     Record::Phase(SavedPhase {
         launch: 0,
         receipts: <_>::default(),
+        use_census: None,
         entry: Entry::Discarded(Default::default()),
         snapshot: None,
         usage: Usage::default(),

@@ -160,5 +160,5 @@ pub fn read_all<T: Stored>(
 
 /// What the saved work has used is then no longer known.
 #[derive(Debug, thiserror::Error)]
-#[error("{}, which says what the job's tasks have used, is damaged", .0.display())]
-pub struct Damaged(PathBuf);
+#[error("{}, which says what the job's tasks have used, is damaged or missing", .0.display())]
+pub struct Damaged(pub PathBuf);

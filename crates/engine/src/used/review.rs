@@ -14,7 +14,7 @@ use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::patiently};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Comparer, ENVIRONMENT, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, USES, digest_of,
+    Comparer, ENVIRONMENT, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, USES, census, digest_of,
     each_entry, find_head, first_path, guesses,
     journal::{self, Damaged},
     launch_folder, read_head, work_folder, working_folder,
@@ -214,7 +214,8 @@ impl Review {
             Ok(())
         };
         let folder = launch_folder(&spec.state, launch);
-        match comparer.changes.refresh().and_then(|()| each_entry(&folder, compare)) {
+        let is_whole = census::check(&spec.state, launch).and_then(|()| comparer.changes.refresh());
+        match is_whole.and_then(|()| each_entry(&folder, compare)) {
             Err(error) if error.is::<Damaged>() => self.differences.push(error.to_string()),
             compared => compared?,
         }

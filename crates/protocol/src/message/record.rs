@@ -185,6 +185,9 @@ pub struct SavedPhase {
     /// What the tasks have read whose work it is the first to save.
     #[serde(default)]
     pub receipts: Intake,
+    /// For a job that is watching: names a list of the files that say which paths its work has used.
+    #[serde(default)]
+    pub use_census: Option<u64>,
     /// What the nodes have used since the last record.
     pub usage: Usage,
     /// Where the job stands with this phase, so that one record tells its status.

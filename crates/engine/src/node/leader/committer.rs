@@ -65,6 +65,7 @@ pub struct Committer {
     shared_readings: Option<Vec<Reading>>,
     /// What the audit of the inputs has to tell the user.
     warning: Option<String>,
+    census: used::Census,
 }
 
 /// How far the output has come.
@@ -96,6 +97,7 @@ impl Committer {
         let has_failed_to_read_a_seal = false;
         Some((
             Self {
+                census: used::Census::default(),
                 writer,
                 runtime,
                 phases,
@@ -163,8 +165,11 @@ impl Committer {
             damage.map(|error| damage_in(error.into(), host)).collect::<Result<Vec<_>>>()?;
         let manifest = entry.manifest().map(Manifest::file);
         let receipts = self.save_receipts(change.intake())?;
-        let (record, mut released) =
+        let (mut record, mut released) =
             self.phases.record(entry, receipts, progress, mem::take(&mut self.usage), unix_ms());
+        if let (Record::Phase(phase), Some(_)) = (&mut record, &self.runtime.use_table) {
+            phase.use_census = Some(self.census.take(&self.writer.log(), phase.launch)?);
+        }
         self.writer.append(&record).inspect_err(|why| {
             // If the job is complete by now, nobody else will sweep.
             if let (Stop::Fenced, Some(manifest)) = (why, manifest) {

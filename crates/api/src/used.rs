@@ -76,7 +76,8 @@ pub enum Version {
         /// That size.
         bytes: u64,
     },
-    /// A file that was open for reading and writing, and has changed by no write that was seen.
+    /// A file that has changed while it was in use, by no write that was seen. It is taken for the job's
+    /// own only if no other version of it has been used.
     Updated,
 }
 
@@ -100,6 +101,8 @@ pub enum Change {
     Update,
     /// It appends to a file, or makes a folder or a link.
     Append,
+    /// It opens a file for writing without emptying it, and may well write nothing, as `touch` does.
+    WriteInPlace,
     /// It writes or replaces a file.
     Write,
     /// It removes it, or renames it away.
@@ -112,6 +115,13 @@ pub trait UseTable: Send + Sync {
     fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()>;
     fn note_change(&self, path: &Path, change: Change) -> Result<()>;
     fn environment(&self) -> Result<Option<Arc<Environment>>>;
+}
+
+impl Change {
+    /// Without this, only a look afterwards tells whether the path has changed.
+    pub fn is_sure(self) -> bool {
+        !matches!(self, Self::Update | Self::WriteInPlace)
+    }
 }
 
 impl Use {

@@ -41,7 +41,9 @@ pub enum Access {
     List,
     /// It opens it, and does these things if it is there and if it is not. `None` only reads.
     Open { present: Option<Change>, absent: Option<Change> },
-    /// It makes, replaces or removes the name itself, and follows no link there.
+    /// It removes a file, or a folder if that is empty.
+    Unlink,
+    /// It makes, replaces or renames the name itself, and follows no link there.
     Name { present: Option<Change>, absent: Option<Change> },
 }
 
@@ -72,7 +74,7 @@ pub struct Paths {
     changed: HashMap<PathBuf, Change>,
     /// The real path of each file that has been opened and may still be, with its name.
     open: HashMap<PathBuf, PathBuf>,
-    /// The real paths of those that are open for reading and writing.
+    /// The real paths of those that are open for writing, and may not have been written.
     updatable: HashSet<PathBuf>,
 }
 
@@ -101,7 +103,9 @@ impl Paths {
             ((Kind::Shared, path), _) => path,
             (
                 (Kind::Sealed, _),
-                Access::Open { present: Some(_), .. } | Access::Name { present: Some(_), .. },
+                Access::Unlink
+                | Access::Open { present: Some(_), .. }
+                | Access::Name { present: Some(_), .. },
             ) => return Err(Trouble::Refused(Errno::ROFS.into())),
             _ => return Ok(()),
         };
@@ -110,6 +114,15 @@ impl Paths {
             Access::LookAtLink => self.note_link(&path).and_then(|()| self.look(&path, false)),
             Access::Read => self.look(&path, true),
             Access::List => self.list(path),
+            Access::Unlink => {
+                // A call that is bound to fail must not make all below a folder the job's own.
+                let (real, kind) = self.real_target(&path, false);
+                let holds_names = || fs::read_dir(&real).is_ok_and(|mut it| it.next().is_some());
+                if kind.is_some_and(|kind| !(kind.is_dir() && holds_names())) {
+                    return self.change(real, Change::Remove).map(drop);
+                }
+                self.look(&path, false)
+            }
             Access::Open { present, absent } | Access::Name { present, absent } => {
                 let follows = matches!(access, Access::Open { .. });
                 match self.real_target(&path, follows) {
@@ -154,12 +167,8 @@ impl Paths {
             if self.is_changed(&path) {
                 continue;
             }
-            if now != first && self.updatable.contains(&self.real_target(&path, true).0) {
-                uses.push(Use { path, version: Version::Updated });
-                continue;
-            }
-            uses.extend((now != first).then(|| Use { path: path.clone(), version: first }));
-            uses.push(Use { path, version: now });
+            let versions = self.versions_seen(&path, first, now);
+            uses.extend(versions.into_iter().map(|version| Use { path: path.clone(), version }));
         }
         uses.retain(|it| !self.is_changed(&it.path));
         for (real, _) in mem::take(&mut self.changed) {
@@ -172,6 +181,25 @@ impl Paths {
         self.links.clear();
         self.carry_over_open_files(threads, &uses);
         Ok(uses)
+    }
+
+    /// What the processes may have seen of a path that was at `first` and is `now`.
+    fn versions_seen(&self, path: &Path, first: Version, now: Version) -> Vec<Version> {
+        if first == now {
+            return vec![now];
+        }
+        let (has_same_content, is_rewritten) = match (&first, &now) {
+            (Version::File { receipt: old, is_read }, Version::File { receipt: new, .. }) => {
+                (old.sum.is_some() && old.sum == new.sum, *is_read && !old.stamp.is_like(new.stamp))
+            }
+            _ => (false, false),
+        };
+        match (self.updatable.contains(&self.real_target(path, true).0), has_same_content) {
+            (true, false) => vec![Version::Updated],
+            // An edit may have been read, and then undone.
+            (false, true) if is_rewritten => vec![first, Version::Updated],
+            _ => vec![first, now],
+        }
     }
 
     /// A worker may read on from such a file in its next call, and name it no more.
@@ -203,7 +231,8 @@ impl Paths {
             matches!(access, Access::Look | Access::Read) && self.folders.skips(absolute);
         match if is_skipped { Kind::Ignored } else { self.folders.kind_of(absolute) } {
             Kind::Scratch => {
-                let (real, _) = self.real_target(absolute, !matches!(access, Access::Name { .. }));
+                let (real, _) = self
+                    .real_target(absolute, !matches!(access, Access::Name { .. } | Access::Unlink));
                 (self.folders.kind_of(&real), real)
             }
             Kind::Shared => {
@@ -226,11 +255,11 @@ impl Paths {
 
     /// Says whether the path is now the processes' own.
     fn change(&mut self, real: PathBuf, change: Change) -> Result<bool, Trouble> {
-        if self.changed.get(&real).is_some_and(|&earlier| earlier >= change) {
+        if self.changed.get(&real).is_some_and(|&earlier| earlier >= change || !change.is_sure()) {
             return Ok(true);
         }
         self.gate.as_mut().map_or(Ok(()), |gate| gate(&real, change)).map_err(Trouble::Refused)?;
-        if change == Change::Update {
+        if !change.is_sure() {
             self.updatable.insert(real);
             return Ok(false);
         }

@@ -77,7 +77,8 @@ const CHANGES: &[[&str; 4]] = &[
     ["echo K=1 >start", ":", "echo K=22 >start", "start was"],
     ["echo K=1 >start", ":", "rm start", "start was"],
     [":", ":", "echo K=1 >start", "start was absent"],
-    ["touch -d yesterday word", "touch -c -r word word; cat word", "echo new >word", "word was"],
+    ["touch -d yesterday word", "touch word; cat word", "echo new >word", "word was"],
+    ["mkdir d; : >d/t", "rmdir d; cat d/t", "echo new >d/t", "d/t was"],
     ["echo old >\"$(printf 'a \\351')\"", "cat a\\ *", "echo newer >\"$(printf 'a \\351')\"", " was 4 bytes"],
 ];
 
@@ -115,6 +116,7 @@ const HARMLESS: &[[&str; 3]] = &[
     [":", "t=$(mktemp -p .); cat in >$t; rm $t", ":"],
     [":", "python3 -c 'import sqlite3; sqlite3.connect(\"db\").execute(\"create table t'$LOGSTEP_TASK'(x)\")'", ":"],
     ["truncate -s 20M table", "head -c 1 table", "cp table new; mv new table"],
+    ["truncate -s 4 out.bin", "echo | dd status=none of=out.bin bs=1 seek=$LOGSTEP_TASK conv=notrunc", ":"],
     ["echo : >m.sh", "chmod +x m.sh; ./m.sh", "touch m.sh"],
 ];
 
@@ -153,6 +155,19 @@ fn an_attempt_does_not_count_if_a_file_changes_under_it() {
     let host = job.start("--threads 1");
     wait_until("the first task waits", || job.path("waiting").exists());
     job.sh("echo new >word; touch go");
+    job.finish([host]);
+}
+
+#[test]
+fn nor_does_it_if_that_change_is_undone_before_it_ends() {
+    let wait = |file| format!("touch at-{file}; until [ -e go/{file} ]; do sleep 0.1; done");
+    let map = format!("cat word; {}; cat word; {}", wait(1), wait(2));
+    let job = four_tasks(&map, "mkdir go; echo old >word; yes old | head -n 8 >expected");
+    let host = job.start("--threads 1");
+    for (step, word) in [(1, "new"), (2, "old")] {
+        wait_until("the first task waits", || job.path(&format!("at-{step}")).exists());
+        job.sh(&format!("echo {word} >word; touch go/{step}"));
+    }
     job.finish([host]);
 }
 

@@ -134,7 +134,7 @@ impl Mark {
         match self.change {
             Change::Append => 0,
             Change::Write => 1,
-            Change::Update | Change::Remove => UNSETTLED,
+            Change::Update | Change::WriteInPlace | Change::Remove => UNSETTLED,
         }
     }
 

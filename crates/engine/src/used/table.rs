@@ -164,7 +164,7 @@ impl UseTable for Table {
     }
 
     fn note_change(&self, path: &Path, change: Change) -> Result<()> {
-        if change == Change::Update {
+        if !change.is_sure() {
             return Ok(());
         }
         self.open()

@@ -129,7 +129,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             one(path_at(0, opening(i32::from_le_bytes(flags))))
         }
         SYS_creat => one(path(0, opening(O_CREAT | O_WRONLY | O_TRUNC))),
-        SYS_truncate => one(path(0, opening(O_WRONLY))),
+        SYS_truncate => one(path(0, opening(O_WRONLY | O_TRUNC))),
         SYS_execve => run(path(0, Access::Read)),
         SYS_execveat => run(path_at(0, Access::Read)),
         SYS_stat | SYS_access | SYS_chdir => one(path(0, Access::Look)),
@@ -147,8 +147,8 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_linkat => Call::Paths([path_at(0, Access::Read), path_at(2, CREATE)]),
         SYS_rename => Call::Paths([path(0, REMOVE), path(1, REPLACE)]),
         SYS_renameat | SYS_renameat2 => Call::Paths([path_at(0, REMOVE), path_at(2, REPLACE)]),
-        SYS_unlink | SYS_rmdir => one(path(0, REMOVE)),
-        SYS_unlinkat => one(path_at(0, REMOVE)),
+        SYS_unlink | SYS_rmdir => one(path(0, Access::Unlink)),
+        SYS_unlinkat => one(path_at(0, Access::Unlink)),
         SYS_pwrite64 | SYS_ftruncate => Call::Write { descriptor: int(0) },
         SYS_dup2 => Call::Duplicate { from: int(0), to: int(1) },
         SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo => {
@@ -183,7 +183,7 @@ fn opening(flags: i32) -> Access {
         O_RDONLY => None,
         _ if has(O_APPEND) => Some(Change::Append),
         O_RDWR => Some(Change::Update),
-        _ => Some(Change::Write),
+        _ => Some(Change::WriteInPlace),
     };
     let only_adds = has(O_APPEND) || flags & O_ACCMODE == O_RDONLY;
     let absent = has(O_CREAT).then_some(if only_adds { Change::Append } else { Change::Write });

@@ -34,6 +34,7 @@ One thread traces each command, in the node. It needs no helper process, and a c
   Now there is no such state: whatever hides from the tracer fails its attempt, and names `--unwatched`.
 - **A file that is opened for reading and writing** was read, unless a `pwrite` is seen. Taking any change for the task's own would hide an edit of
   a SQLite table that every task has open. Stopping at every `write` would cost too much, so an unseen write counts as the task's own only if no attempt has left that file alone.
+- **Opening for writing is not writing.** At first any such call made the path the job's own. Then `touch table; cat table` hid every later edit, and so did an `rmdir` that failed on a full folder.
 
 ## The table
 
@@ -72,3 +73,21 @@ storage at scale, but left a window in which an edit that kept the date was take
 
 `pipefail` was the plan for `--unwatched`. It overlooks `a | b; c`, and silently turns `if yes | grep -q y` false. Traps on DEBUG, RETURN, ERR and EXIT look at `PIPESTATUS` instead. They never change
 what a command does, and caught 20 of the 39 failing commands of the tests. The rest are in `eval`, in the background, in `<(...)`, in subshells that hold nothing but a pipeline of subshells, or before `&&`.
+
+## Measured
+
+Release builds against 74314151, alternating, on three cores of a machine whose load was about 200. So only large differences mean anything.
+
+| Seconds | 74314151 | Watched | `--unwatched` |
+| --- | --- | --- | --- |
+| 300 tasks of a pipeline of three | 4.12, 4.95, 5.10 | 2.70, 3.33, 3.24 | 4.10, 4.89, 4.37 |
+| 10 tasks that start Python | 0.44, 0.47, 0.44 | 0.50, 0.48, 0.47 | 0.45, 0.46, 0.41 |
+| One task that makes 100,000 `stat`s | 0.29, 0.30, 0.29 | 2.53, 2.30, 2.26 | 0.31, 0.36, 0.34 |
+
+`bench/tiny-files --small` took 3.59 and 3.42 times as long as `cat | sort`, against 3.69 and 3.61. `bench/grouping --small` runs no command, and took 0.83 times as long (0.75 to 1.48).
+Tiny tasks gain because a watched one need not wait 10 ms for a signal that its node may be about to get. 1,500 tasks that each read a file of their own left a table of 101 KB, in 7 files.
+
+All 13 changes that matter are now refused, or in the case of a variable have no effect. Of the seven harmless ones, one is refused: a new file beside a Python script outside the working folder, whose folder
+Python lists. Of 48 chosen commands, 45 are judged as a user would wish, where 36 were. The others are `a | false && b; c`, `crash || true`, and `yes | head` under the user's own `pipefail`.
+
+Lustre, RHEL's kernels and setuid Apptainer have not been tried.

@@ -90,4 +90,4 @@ Tiny tasks gain because a watched one need not wait 10 ms for a signal that its 
 All 13 changes that matter are now refused, or in the case of a variable have no effect. Of the seven harmless ones, one is refused: a new file beside a Python script outside the working folder, whose folder
 Python lists. Of 48 chosen commands, 45 are judged as a user would wish, where 36 were. The others are `a | false && b; c`, `crash || true`, and `yes | head` under the user's own `pipefail`.
 
-Lustre, RHEL's kernels and setuid Apptainer have not been tried.
+[Python's page](python-scripts.md) has the trials under Slurm, Yama and Apptainer. Lustre, RHEL's kernels and setuid Apptainer have not been tried.

@@ -15,7 +15,7 @@ must also have `inputs/` and `runs/id`, its oldest file, which a purge by age ta
 **What stayed open in 0.1.0.** A copy that was made as the job ran may have older notes and witnesses than its saved work, and nothing shows that. Only the engine's own record of a phase could.
 That was not built: the leader would list up to ten million notes at each commit, since they do not pass through the engine. Copy a state folder only while the job is stopped.
 
-**Closed.** The notes are gone. The engine keeps the table of paths, syncs it before the work that needs it, and refuses saved work whose table is missing.
+**Closed.** The notes are gone. The engine keeps the table of paths, syncs it before the work that needs it, and refuses saved work whose table is missing, or shorter than its last phase says.
 
 **Test.** `test_a_resume_is_refused_if_notes_have_been_deleted`, in `python/tests/test_resumes.py`, and `test_a_damaged_table_of_what_functions_have_read_is_not_passed_over` in `test_faults.py`.
 

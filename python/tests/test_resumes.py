@@ -668,10 +668,7 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run):
 @pytest.mark.parametrize(
     "loss",
     [
-        pytest.param(
-            "find out.state -name '*.uses' -delete",
-            marks=pytest.mark.xfail(strict=True, raises=Mixed, reason="no trace of them is left"),
-        ),
+        "find out.state -name '*.uses' -delete",
         "rm -r out.state/inputs",
         # As a purge by age does.
         "rm -r out.state/runs/* out.state/inputs/*",
@@ -689,7 +686,7 @@ def test_a_resume_is_refused_if_notes_have_been_deleted(start, run, loss):
     pairs, said = start(script).communicate(timeout=120)
     if "[(0, 'old'), (1, 'new')]" in pairs:
         raise Mixed
-    assert not pairs and re.search("is missing|cannot read .*/used/", said), said
+    assert not pairs and re.search("(is|or) missing|cannot read .*/used/", said), said
 
 
 def test_a_resume_does_not_mix_answers_to_whether_a_file_exists(run):

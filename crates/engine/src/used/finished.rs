@@ -12,8 +12,8 @@ use logstep_api::{Aspect, Trust, parallel};
 use logstep_protocol::message::record::Record;
 
 use super::{
-    Comparer, FOLDER, Head, changes, changes::Changes, each_entry, find_head, launch_folder,
-    launch_of, review, work_folder,
+    Comparer, FOLDER, Head, census, changes, changes::Changes, each_entry, find_head,
+    launch_folder, launch_of, review, work_folder,
 };
 use crate::state::{commit_log::CommitLog, files};
 
@@ -29,6 +29,7 @@ pub fn changed_since(
 ) -> Result<Option<Vec<PathBuf>>> {
     let Some(launch) = sealed_launch(state)? else { return Ok(None) };
     let Some(head) = review::head_of(state, launch)? else { return Ok(Some(Vec::new())) };
+    census::check(state, launch)?;
     let changes = Changes::new(Some(work_folder(state, head.work)), working);
     changes.refresh()?;
     let (trust, output) = (trust.clone(), state.to_owned());

@@ -124,7 +124,8 @@ impl Comparer {
     /// How `now` differs from a version that was `used`, in a clause, unless the job itself is the cause.
     fn difference(&self, used: &Use, now: &Version) -> Result<Option<String>> {
         let find = || {
-            let mut of_note = |path: &Path| !self.may_differ(path) && !self.changes.hold(path);
+            let mut of_note =
+                |path: &Path| !self.may_differ(path) && !self.changes.explain(path, used, now);
             let how = used.difference(now, &self.trust, &mut of_note)?;
             of_note(&used.path).then(|| format!("{} {how}", used.name()))
         };

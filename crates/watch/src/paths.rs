@@ -276,8 +276,14 @@ impl Paths {
     }
 
     fn look(&mut self, path: &Path, is_read: bool) -> Result<()> {
-        let earlier = self.seen.get(path);
-        if earlier.is_some_and(|&(_, was_read)| was_read || !is_read) || self.is_changed(path) {
+        if self.is_changed(path) {
+            // A link of the processes' own may lead to something that is not.
+            let (real, kind) = self.real_target(path, true);
+            let is_anothers =
+                kind.is_some() && self.folders.shares(&real) && !self.is_changed(&real);
+            return if is_anothers { self.look(&real, is_read) } else { Ok(()) };
+        }
+        if self.seen.get(path).is_some_and(|&(_, was_read)| was_read || !is_read) {
             return Ok(());
         }
         let version = self.version_of(path, is_read, None)?;

@@ -247,6 +247,7 @@ impl Tracer<'_> {
 
     /// Where a name leads from an open folder, or from the working folder.
     fn locate(&self, tracee: Tracee, folder: i32, name: &Path) -> Option<Named> {
+        let (folder, name) = through_descriptor(name).unwrap_or((folder, name));
         let (absolute, was_relative) = match name.is_absolute() {
             true => (name.to_owned(), false),
             false => (tracee.file(folder)?.join(name), true),
@@ -360,6 +361,16 @@ impl Tracer<'_> {
         let program = &self.threads[&tracee.0].program;
         self.tree.note_fault(Fault::Unwatchable(format!("`{program}` {how}")));
     }
+}
+
+/// For a name such as `/dev/fd/7/table`, the descriptor of the folder that it starts from, and the rest.
+fn through_descriptor(name: &Path) -> Option<(i32, &Path)> {
+    let below = |folder| name.strip_prefix(folder).ok();
+    let found = below("/proc/self/cwd").map(|rest| (libc::AT_FDCWD, rest)).or_else(|| {
+        let mut rest = below("/dev/fd").or_else(|| below("/proc/self/fd"))?.iter();
+        Some((rest.next()?.to_str()?.parse().ok()?, rest.as_path()))
+    });
+    found.filter(|(_, rest)| !rest.as_os_str().is_empty())
 }
 
 /// Whether running a program would make a process another user, which no traced process may become.

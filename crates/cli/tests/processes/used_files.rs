@@ -64,6 +64,10 @@ const CHANGES: &[[&str; 4]] = &[
     ["mkdir steps; echo : >steps/1.sh", "for s in steps/*.sh; do sh $s; done", ": >steps/2.sh", "2.sh"],
     ["mkdir v1 v2; echo 1 >v1/t; echo 2 >v2/t; ln -s v1 now", "(cd now; cat t)", "ln -sfn v2 now", "now was a link"],
     ["echo old >word", "t=$(mktemp -d); ln -s $PWD/word $t; cat $t/word; rm -r $t", "echo new >word", "word was"],
+    ["mkdir w; echo old >word", "mkdir w/$$; ln -s ../../word w/$$/l; cat w/$$/l; rm -r w/$$", "echo new >word", "word was"],
+    ["echo old >word", "[ -e l ] && cat l || ln -s word l", "echo new >word", " was 4 bytes"],
+    ["mkdir d; echo old >d/t", "cat /dev/fd/7/t 7<d", "echo new >d/t", "d/t was"],
+    ["echo old >word", "cat /proc/self/cwd/word", "echo new >word", "word was"],
     ["cp $(which true) tool", "env -i ./tool", "cp $(which echo) tool", "tool was"],
     ["mkdir bin; cp /bin/sh bin/own; echo \"#!$PWD/bin/own\" >m; chmod +x m", "./m", "echo >>bin/own", "bin/own was"],
     ["mkdir bin; echo '. \"${0%/*}/h\"' >bin/m; : >bin/h", "sh bin/m", "echo : >bin/h", "bin/h was"],
@@ -314,6 +318,16 @@ fn a_moved_project_resumes_and_a_copy_is_compared_by_its_own_files() {
         run >/dev/null; rm fail-3; cd ..; cp -a a copy; echo 1 >copy/own.py
         (cd copy; ! run) && mv a b && cd b && run >/dev/null && cmp in log"#);
     assert!(said.contains("copy/own.py was"), "{said}");
+}
+
+#[test]
+fn a_copy_of_a_project_in_tmp_is_held_to_the_originals_files_that_its_command_names() {
+    let said = Job::new().sh(r#"top=$(mktemp -d -p /tmp); trap 'rm -r $top' EXIT; cd $top
+        mkdir a; cd a; seq 4 >in; touch fail-3 word
+        run() { logstep stream --input in --output out --task-lines 1 --threads 1 --keep-going \
+            --map "[ ! -e fail-\$LOGSTEP_TASK ] && cat $top/a/word -" 2>&1; }
+        run >/dev/null; rm fail-3; cp -a . ../copy; echo new >word; cd ../copy; ! run"#);
+    assert!(said.contains("a/word was"), "{said}");
 }
 
 #[test]

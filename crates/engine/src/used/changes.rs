@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::Change;
+use logstep_api::{Change, Use, Version};
 use logstep_io::{fs, sync::Mutex};
 use logstep_store::storage::refresh;
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,14 @@ impl Changes {
     /// Whether the job has changed a path, what it leads to, or a folder that holds either.
     pub fn hold(&self, path: &Path) -> bool {
         self.greatest_weight(path).is_some()
+    }
+
+    /// Whether they explain that a `path` is `now` other than it was `used`. It may be a name in a listing.
+    pub fn explain(&self, path: &Path, used: &Use, now: &Version) -> bool {
+        // The job may have made a link, and not the file that it leads to.
+        let is_file = used.version.stamp().and(now.stamp()).is_some();
+        let real = is_file.then(|| fs::resolve(self.working.join(path)).ok()).flatten();
+        self.hold(real.as_deref().unwrap_or(path))
     }
 
     /// Whether a file that the job has written may rightly be gone, or shorter.

@@ -312,8 +312,19 @@ fn examine(
         let is_made = used.version.aspect() == Aspect::Made;
         let now = used.now(trust)?;
         let mut of_note = |path: &Path| {
-            let is_own = if is_made { changes.may_have_undone(path) } else { changes.hold(path) };
-            !is_own && !comparer.may_differ(path) && !is_excused(path)
+            let is_own = if is_made {
+                changes.may_have_undone(path)
+            } else {
+                changes.explain(path, &used, &now)
+            };
+            // A folder in `/tmp` is shared only while the job runs in it, but saved work depends on it still.
+            let is_left_behind = path == used.path
+                && path.starts_with(old_working)
+                && !path.starts_with(&comparer.working)
+                && used.version.stamp().is_some();
+            let may_differ =
+                if is_left_behind { trust.assumes(path) } else { comparer.may_differ(path) };
+            !is_own && !may_differ && !is_excused(path)
         };
         match used.difference(&now, trust, &mut of_note) {
             Some(how) if of_note(&used.path) => {

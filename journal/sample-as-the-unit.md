@@ -87,8 +87,8 @@ The pairs of half-finished samples are dropped whenever the digest differs, even
 Its pairs for the last stage already held each finished sample's chunks, counts and inventory under one key. So nothing is rewritten: the ledger gains a stage, and those pairs feed stage 2, which passes
 over the old keys of blocks. They have no group prefix, so in such a job stage 2 is a single group, and runs once all samples are weighed.
 
-23 campaigns that 74314151 ran were stopped at random, some were edited, and all resumed to `--serial`'s output. At first 9 that had `--reuse` were refused, for the stamps of their evidence. No
-checked-in folder of format 9 has `--reuse`.
+23 campaigns that 74314151 ran were stopped at random, some were edited, and all resumed to `--serial`'s output. At first 9 that had `--reuse` were refused, for the stamps of their evidence.
+The recorded release had no such job, so `0.1.0-reusing.tar.zst` adds one to it, made by the lines that `record-release.sh` now has for that.
 
 ## What is left for later
 One reducer takes a whole sample through stage 2, with its node's idle threads helping on the gVCF. The chunks are independent and ordered by

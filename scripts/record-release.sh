@@ -43,6 +43,11 @@ mv $bad sound && head -c -100 sound >$bad
 fails "${call[@]}" --output half --keep-going
 mv sound $bad
 run "${call[@]}" --output done
+# `reusing.state` has reloaded the patients of `done`, and failed on a fourth.
+head -c -100 reads/P0001/00000_R2.fq.gz >fourth_R2.fq.gz
+cp reads/P0001/00000_R1.fq.gz fourth_R1.fq.gz
+(cat samples.csv && echo P0004,P0004,0,fourth_R1.fq.gz,fourth_R2.fq.gz) >four.csv
+fails "${call[@]/samples.csv/four.csv}" --reuse done --output reusing --keep-going
 
 cd ../stream
 seq 1000 | awk '{ print $1 % 7 "\t" $1 }' >input

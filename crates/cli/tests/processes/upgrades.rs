@@ -20,12 +20,13 @@ struct Project {
 impl Project {
     fn restore(folder: &'static str) -> Option<Self> {
         machine::have_root().then(|| {
-            let (job, releases) = (Job::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases"));
+            let (job, releases) =
+                (Job::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases"));
             fs::create_dir(job.path("project")).unwrap();
             job.sh(&format!(
-                "tar --extract --file {releases}/0.1.0.tar.zst --directory project &&
-                 tar --extract --file {releases}/0.1.0-python-files.tar.zst --directory project &&
-                 tar --extract --file {releases}/bc4a6a6.tar.zst --directory project && mount --bind . /mnt"
+                "for it in 0.1.0 0.1.0-python-files 0.1.0-reusing bc4a6a6; do
+                     tar --extract --file {releases}/$it.tar.zst --directory project || exit
+                 done && mount --bind . /mnt"
             ));
             Self { job, folder }
         })
@@ -128,6 +129,19 @@ fn an_unfinished_campaign_keeps_its_finished_samples_even_across_an_edit() {
     project.sh(&format!("{CALL} --output fresh && logstep verify half && {call}"));
     assert_eq!(project.genotypes("half"), project.genotypes("fresh"));
     project.sh("for file in P0001.cram P0002.cram P0002.cram.crai; do cmp half/samples/$file done/samples/$file; done");
+}
+
+#[test]
+fn an_unfinished_campaign_keeps_the_samples_that_it_has_reused() {
+    let Some(project) = Project::restore("call") else { return };
+    let call =
+        format!("{} --cram --gvcf --reuse done --mix-callers", CALL.replace("samples.", "four."));
+    project
+        .sh(&format!("cp reads/P0001/00000_R2.fq.gz fourth_R2.fq.gz && {call} --output reusing"));
+    assert_eq!(project.tasks_run("reusing.state"), 1);
+    project.sh(&format!(
+        "{call} --output fresh && diff -r -x evidence -x checksums.tsv fresh reusing"
+    ));
 }
 
 #[test]

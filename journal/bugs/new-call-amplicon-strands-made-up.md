@@ -20,7 +20,8 @@ An indel so near an amplicon's end that the read's start is clipped still moves 
 
 **A second fix.** Where only one allele's mates stayed apart, as in a repeat, its whole overlap counted as forward. Turning all such mates' strands is in the table, and was taken out again, since it
 [let one strand's misreadings pass](new-call-mates-merged-wrongly.md). Now they turn only if no two good bases of theirs differ, and a poor base that the other mate contradicts is doubted (`corroborate` in `read/mates.rs`).
-Of 300 SNPs in repeats in amplicons, none is lost, where 22 were. Of 150 beside an indel, one fails `LowQD`, as one did before.
+Of 300 SNPs in repeats in amplicons, none is lost, where 22 were.
+Of 150 beside an indel, one failed `LowQD`: 249 reads were of one strand, and a single read of the reference on the other made the SNP seem an artefact. Under five reads no longer do that to a deep pile.
 
 **Test.** `amplicons::an_indel_does_not_put_the_alleles_on_different_strands`, and `mates_that_stay_apart_do_not_put_the_alleles_on_different_strands`.
 

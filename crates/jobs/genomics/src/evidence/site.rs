@@ -155,7 +155,10 @@ impl Site {
             // A sequencer mostly knows when it is in trouble, so good bases are seldom an artefact.
             let against_artefact = 20 + worth * 3 / 2;
             let excess = evidence - (against_artefact + forward.min(reverse)).max(0);
-            if forward.min(reverse) < 0 && excess > 0 {
+            // Where an amplicon is read in one direction, a few odd reads must not speak for the other.
+            let reads = [0, 1].map(|strand| with[strand] + reference[strand]);
+            let is_one_way = reads[0].min(reads[1]) < 5 && reads[0].max(reads[1]) >= 45;
+            if forward.min(reverse) < 0 && excess > 0 && !is_one_way {
                 let all = genotypes(self.alleles.len() + 1).zip(&mut self.likelihoods);
                 for (_, likelihood) in all.filter(|(pair, _)| pair.contains(&index)) {
                     *likelihood = likelihood.saturating_add(excess as u16);
@@ -245,5 +248,11 @@ mod tests {
         assert!(evidence([10, 11], [4, 4], 18) > 70);
         assert!(evidence([7, 7], [8, 0], 38) > 50);
         assert!(evidence([14, 0], [8, 0], 18) > 70);
+    }
+
+    #[test]
+    fn a_few_odd_reads_do_not_overrule_a_deep_pile_of_one_strand() {
+        assert_eq!(evidence([2, 125], [0, 125], 35), evidence([0, 127], [0, 125], 35));
+        assert!(evidence([20, 125], [0, 125], 35) < 30);
     }
 }

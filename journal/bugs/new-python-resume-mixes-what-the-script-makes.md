@@ -20,7 +20,8 @@ number of processes for the script's own plots, and must resume. Pass such a val
 
 **Open.** A resume mixes two versions, with status 0, if a value reaches functions only as a package's setting (`json.V = ...`), and the script has it from a folder's
 listing, a test for a file, its standard input, a variable that its code does not name, or a file that it read before `import logstep`. The watcher sees the first two, but
-scripts also test for their own markers and list folders for later steps, so comparing them would refuse many sound resumes. Pass such a value in `shared`.
+scripts also test for their own markers and list folders for later steps, so comparing them would refuse many sound resumes. An argument is also missed if its old and new
+values each equal that of one of the job's options. Pass such a value in `shared`.
 
 **Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it, in `python/tests/test_resumes.py`.
 

@@ -21,6 +21,7 @@ from ._watcher import is_a_session
 # The user may name this in `assume_unchanged`.
 ARGUMENTS = "sys.argv"
 _READERS_OF_ARGUMENTS = {"argv", "parse_args", "parse_known_args"}
+_SWITCHES = {"yes", "no", "true", "false", "on", "off"}
 _FILES_NAMED = 5
 _OPTIONS_FILE_BYTES = 1 << 20
 
@@ -44,7 +45,7 @@ class ScriptInputs:
         """As a setting. Every host compares its own."""
         if os.path.abspath(ARGUMENTS) in self._assumed:
             return {}
-        now = sys.argv[1:]
+        now = [it for flag, it in zip(sys.argv, sys.argv[1:]) if not self._is_switch(flag, it)]
         first, its_options = keep(record, [now, [it for it in now if self._is_option(it)]])
         options = {*its_options, *filter(self._is_option, now)}
         first, now = ([it for it in each if it not in options] for each in (first, now))
@@ -77,9 +78,13 @@ class ScriptInputs:
 
     def _is_option(self, argument: str) -> bool:
         """Whether it is the name or the value of one of the job's options."""
-        name = argument.partition("=")[0].lstrip("-").replace("-", "_")
-        values = self._options.values()
+        name, values = _name_in(argument), self._options.values()
         return name in self._options or argument in values or os.path.abspath(argument) in values
+
+    def _is_switch(self, flag: str, word: str) -> bool:
+        """Whether the `word` turns one of the job's options on or off, as in `--overwrite yes`."""
+        is_boolean = self._options.get(_name_in(flag)) in ("True", "False")
+        return is_boolean and word.lower() in _SWITCHES
 
     def _version(self, path: str, version: str) -> str:
         """A small file counts without the likes of `nodes: 4`, and the lines of a list of hosts."""
@@ -95,6 +100,10 @@ class ScriptInputs:
                 rest, found = re.subn(pattern, b"", Path(path).read_bytes())
                 return digest(rest) if found else version
         return version
+
+
+def _name_in(argument: str) -> str:
+    return argument.partition("=")[0].lstrip("-").replace("-", "_")
 
 
 def _spelling(value: Any) -> str:

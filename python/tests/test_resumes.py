@@ -959,6 +959,14 @@ f = lambda n: 0""" + HALF.replace("threads=1", "threads=given.threads")
     assert "is reused" in run(script, "--threads=3", "1")
 
 
+def test_so_may_a_word_that_turns_one_on(run):
+    script = "print(sys.argv)\noverwrites = '--overwrite' in sys.argv\nf = lambda n: 0"
+    script += HALF.replace("threads=1", "threads=1, overwrite=overwrites")
+    write("go", ""), run(script, "1", "--overwrite", "yes")
+    assert "is reused" in run(script, "1")
+    assert "(sys.argv)" in run(script, "1", "yes", status=1)
+
+
 @pytest.mark.parametrize("read", ["os.popen('cat k').read()", "h5py.File('k.h5')['v'][0]"])
 def test_nor_of_what_its_programs_or_libraries_have_read(run, read):
     def make(value):

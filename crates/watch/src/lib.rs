@@ -238,6 +238,11 @@ impl Watcher {
 
 /// Fails if processes cannot be watched on this host.
 pub fn check() -> Result<()> {
+    // A trial's process may be killed like any other, whereas a ban refuses every one.
+    try_watching().or_else(|_| try_watching())
+}
+
+fn try_watching() -> Result<()> {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", ":"]).env_clear();
     let rules = Rules { folders: Folders::new(&[])?, gate: None };

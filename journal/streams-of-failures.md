@@ -67,13 +67,21 @@ and a paused one wakes after 15 s. Each figure is one run, on four crowded cores
 | A pause every 10 s | nothing saved at 300 s | 165 s | 1.13x | 1.25x | 2,625 and 172 |
 | A kill every 5 s | 39% saved at 300 s | 214 s | 1.47x | 2x | 1,850 and 320 |
 | A pause every 5 s | 60% saved at 300 s | 291 s | 1.99x | 2x | 188 and 386 |
+| One patient on 16 hosts, calm | 281 s | 298 s | | | 720 and 672 |
+| A kill every 20 s | nothing saved at 400 s | 517 s | **1.73x** | 1.5x | 3,254 and 802 |
 
 ![Throughput under a stream of failures](streams-of-failures.svg)
 
 A pause every 5 s is at the edge of its goal, and a build with only a slightly weaker hold on maps did not finish. An earlier review, with quieter cores, saw 74314151 end under a kill every 10 s, in 1.2x.
 
+One patient misses its goal. A slightly earlier build took 423 s, when it had the cores more to itself. Its short waves and its output read six times as much as in calm.
+
+**On a real MooseFS server the goals are missed.** With 16 hosts and a link of 50 Mbit/s, the calm job took 153 s. Under a kill or a pause every 10 s, saved work kept growing and all tasks were saved by about 200 s.
+But both were still writing the output when they were cut off at 300 s. The server had received three to four times as much as in calm.
+
 ## What is left
 
+- Find out where those writes go on MooseFS. We suspect that waves fall behind, so that tasks are saved first. There a killed host also often showed as silent, which takes longer to confirm.
 - Reading the output back suffers most: 60 s in place of 20 under a pause every 5 s. It read the output three times over. We have not found out why.
 - Each wave still leaves a pack on every host.
 - Stalls are still found by many detectors, and hosts blamed in many ways. Only the retrying of storage has become one thing (`store::retry`).

@@ -36,6 +36,9 @@ The other, 20106342, is mended: a retry that had to run alone was given back at 
 So did two of 20,000 at 4324aa40. Seed 20109310 is the first case below: a node's listing still showed only the earlier of two withdrawn folders, so a sound group was done again.
 Seed 20115048 is the case of the outsider, by a rule that b45064b1 has too. It found a stray file in the sealed folder, and the only member had lost its storage for good.
 
+In the work on 0.2.0, 7 of 20,000 fresh seeds failed, on three builds, and none of 300 with [streams of faults](../streams-of-failures.md). One was a wrong mount that passed for another file system, which is mended.
+One each was of the third and the fourth case below. In four, the inputs were restored between two hosts' listings of one source, which ended the launch with "the hosts see different files".
+
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
@@ -46,4 +49,4 @@ Seed 20115048 is the case of the outsider, by a rule that b45064b1 has too. It f
 **Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, that page's,
 `health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, and `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`.
 
-**Cost.** About one fresh seed in 11,000 fails. `make test` runs 800, so about one in fourteen of the commits that change their course meets a failure.
+**Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

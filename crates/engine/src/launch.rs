@@ -142,7 +142,8 @@ pub fn prepare(
     };
     if let Some(review) = review {
         review.write(spec, anchor, id, outset.records)?;
-        crate::shared::copies::make(anchor, id, &mut shared)?;
+        crate::shared::copies::make(anchor, id, &mut shared)
+            .with_context(|| format!("on host {}", logstep_launcher::host_name(&spec.options)))?;
     }
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);

@@ -305,6 +305,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
 - new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md).
 - new: [An edit of one sample in the sheet cost the saved work of all](new-call-one-sample-costs-the-campaign.md).
+- new: [`--overwrite` stops at a damaged file of the old output](new-call-overwrite-stops-at-a-damaged-file.md). **Open.**
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
 - new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).
 - new: [Under `--reuse`, a new row hides that a pattern has lost files](new-call-reuse-added-row-hides-lost-files.md).

@@ -274,3 +274,20 @@ fn a_reused_sample_is_known_by_its_evidence_wherever_the_old_output_goes() {
     job.sh("diff -r -x evidence -x checksums.tsv fresh out && cp -r moved copy");
     job.run("--nodes 1 --reuse copy").assert_success();
 }
+
+#[test]
+#[should_panic(expected = "the damage had to be removed by hand")]
+fn overwrite_aligns_a_sample_again_whose_old_cram_file_is_damaged() {
+    let campaign = Campaign::finished("--cram");
+    let job = &campaign.job;
+    job.sh("printf damage | dd of=out/samples/P0002.cram bs=1 seek=9000 conv=notrunc
+            cp samples.csv sheet.csv");
+    let exit = job.run("--nodes 2 --threads 1 --overwrite");
+    if !exit.status.success() {
+        exit.assert_refused(&["P0002.cram"]);
+        job.sh("rm out/samples/P0002.cram");
+        campaign.finish("--overwrite");
+        panic!("the damage had to be removed by hand");
+    }
+    campaign.finish("");
+}

@@ -1297,10 +1297,12 @@ def test_an_edit_to_a_file_that_a_variable_names_is_refused_though_only_c_opens_
 
 def test_a_large_file_that_each_launch_writes_is_refused_only_with_other_data(run):
     script = "open('table', 'w').write(sys.argv[1] * 2**21)\nf = lambda n: open('table').read(1)"
-    run(script + HALF, "a", status=1)
+    # Otherwise the argument would be refused before the file.
+    script += HALF.replace("threads=1", "threads=1, assume_unchanged='sys.argv'")
+    run(script, "a", status=1)
     Path("go").touch()
-    assert "the job has changed" in run(script + HALF, "b", status=1)
-    assert run(script + HALF, "a").startswith("[(0, 'a'), (1, 'a')]")
+    assert refuses(run(script, "b", status=1), "table")
+    assert run(script, "a").startswith("[(0, 'a'), (1, 'a')]")
 
 
 def test_logs_that_a_variable_names_do_not_stop_a_resume(run):

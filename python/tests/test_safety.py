@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+FLAKY_STAT = Path(__file__).parents[2] / "crates/cli/tests/processes/harness/flaky_stat.c"
 STRANGER = 65534
 SUBNET = random.randrange(255)
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it acts as another user")
@@ -120,6 +121,23 @@ def test_a_damaged_step_is_not_published(run, monkeypatch):
     assert sorted(os.listdir()) == ["job.py", "state"]
     os.system("rm -r state/step-1 state/step-1.state")
     run(SCRIPT, "out", "state")
+
+
+def test_an_error_of_storage_is_not_taken_for_a_missing_input(run, monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "flaky.so", FLAKY_STAT], check=True)
+    script = """
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            job.run(["in/flaky"], map=lambda path: [(0, open(path).read())])
+            sys.exit(3)
+    """
+    os.mkdir("in")
+    Path("in/flaky").touch()
+    run(script, status=3)
+    monkeypatch.setenv("LD_PRELOAD", os.path.abspath("flaky.so"))
+    said = run(script, status=1)
+    assert "Input/output error" in said and "discards" not in said
+    monkeypatch.delenv("LD_PRELOAD")
+    assert "step 1 is reused" in run(script, status=3)
 
 
 def test_a_script_does_not_go_on_in_a_state_folder_that_has_been_replaced(run):

@@ -105,6 +105,7 @@ a MooseFS file server on one machine.
 - [The independent check](independent-check.md): the promises, checked without sight of the code.
 - [Histories of a campaign](campaign-histories.md): faults, edits and chores, judged from outside.
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.
+- [Tests that were replaced](replaced-tests.md): the scenarios of 0.1.0 that have no successor, or a weaker one.
 
 ## Old names
 

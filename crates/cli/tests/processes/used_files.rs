@@ -176,6 +176,21 @@ fn nor_does_it_if_that_change_is_undone_before_it_ends() {
 }
 
 #[test]
+fn a_task_that_rewrites_what_others_read_gets_a_warning() {
+    let job = four_tasks("cat word >&2; [ $LOGSTEP_TASK != 1 ] || echo new >word; cat", ": >word");
+    job.finish([job.start("--threads 1")]);
+    assert!(job.sh("cat host-0.log").contains("warning: a task has changed word"));
+}
+
+#[test]
+fn so_does_a_new_name_in_the_working_folder_if_tasks_have_listed_that() {
+    let job = partly_saved("for x in *.sh; do sh $x; done", "echo cat >m.sh", &[]);
+    job.sh("echo : >plot.sh; touch ran");
+    assert_resumes(&job, &[], "");
+    assert!(job.sh("cat host-1.log").contains("Tasks have listed that folder"));
+}
+
+#[test]
 fn a_file_that_only_failed_attempts_have_used_can_be_mended() {
     let map = "{ [ $LOGSTEP_TASK != 3 ] || grep -q good own; } && cat";
     let job = four_tasks(map, "echo bad >own");

@@ -48,6 +48,25 @@ fn another_value_of_a_variable_or_a_function_that_the_command_names_is_refused()
 }
 
 #[test]
+fn a_finished_job_says_that_it_has_not_compared_other_variables() {
+    let job = four_tasks("sh m.sh", "echo cat >m.sh; echo exit >start");
+    job.finish([job.start("")]);
+    job.finish([job.start_under(&["env", "BASH_ENV=start"], "")]);
+    let said = job.sh("cat host-1.log");
+    assert!(said.contains("is the earlier output") && said.contains("the variables"), "{said}");
+}
+
+#[test]
+fn a_job_resumes_with_other_copies_of_its_modules_once_it_is_told_that_they_are_the_hosts_own() {
+    let set_up = "mkdir -p env/1 env/2; echo 'print(input())' | tee env/1/own.py >env/2/own.py";
+    let job = partly_saved("python3 -B -c 'import own'", set_up, &["env", "PYTHONPATH=env/1"]);
+    job.sh("rm -r env/1");
+    let later = ["env", "PYTHONPATH=env/2"];
+    job.start_under(&later, "").wait().assert_refused(&["env/1"]);
+    assert_resumes(&job, &later, "--host-var PYTHONPATH --host-path env");
+}
+
+#[test]
 fn overwrite_takes_the_new_variables_and_does_the_work_again() {
     let job = partly_saved("sh m.sh", "echo 'sed s/^/$WORD/' >m.sh", &["env", "WORD=old"]);
     job.sh("sed -i s/^/new/ expected");

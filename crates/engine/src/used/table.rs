@@ -4,7 +4,10 @@ use std::{
     collections::HashMap,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Context, Error, Result, bail, ensure};
@@ -21,7 +24,7 @@ use super::{
     journal::{self, Journal},
     launch_folder, read_head, work_folder,
 };
-use crate::{JobSpec, errors::is_not_found};
+use crate::{JobSpec, errors::is_not_found, report};
 
 type Key = (PathBuf, Aspect);
 
@@ -39,6 +42,7 @@ struct Opened {
     entries: Mutex<Entries>,
     /// It has a lock of its own, since a process waits while its change is written down.
     changes: Mutex<Option<Journal>>,
+    has_warned: AtomicBool,
 }
 
 #[derive(Default)]
@@ -91,8 +95,13 @@ impl Table {
         let own = spec.job.watching().and_then(|it| it.environment);
         let Some((anchor, launch)) = &self.launch else {
             let (comparer, environment) = (Comparer::new(spec, trust, None)?, own.map(Arc::new));
-            let opened =
-                Opened { comparer, environment, entries: <_>::default(), changes: <_>::default() };
+            let opened = Opened {
+                comparer,
+                environment,
+                entries: <_>::default(),
+                changes: <_>::default(),
+                has_warned: false.into(),
+            };
             return Ok(slot.insert(Arc::new(opened)).clone());
         };
         let work = read_head(&spec.state, *launch)?.work;
@@ -109,6 +118,7 @@ impl Table {
             environment: own.map(load).transpose()?,
             entries: Mutex::new(Entries { journal: entries, ..Entries::default() }),
             changes: Mutex::new(journal(work_folder(&spec.state, work), changes::EXTENSION)),
+            has_warned: false.into(),
         };
         Ok(slot.insert(Arc::new(opened)).clone())
     }
@@ -202,6 +212,7 @@ impl Opened {
                      answer does not depend on it, give --host-path"
                 );
             }
+            self.warn_if_rewritten(&earlier.used, &used);
             let was_of_reducer = earlier.is_of_reducer;
             let says_more =
                 is_closer_look(&used, &earlier.used) || was_of_reducer && !is_of_reducer;
@@ -210,6 +221,22 @@ impl Opened {
             }
         }
         Ok(new.into_values().collect())
+    }
+
+    /// For two uses that do not contradict each other. Caches are too common to refuse.
+    fn warn_if_rewritten(&self, earlier: &Use, used: &Use) {
+        let is_read = |it: &Use| matches!(it.version, Version::File { is_read: true, .. });
+        if is_read(earlier)
+            && is_read(used)
+            && earlier.difference(&used.version, &self.comparer.trust, &mut |_| true).is_some()
+            && !self.has_warned.swap(true, Relaxed)
+        {
+            report::warn(&[format!(
+                "a task has changed {}, and other tasks have read it before and after. Unless it is a \
+                 cache or a log, the output depends on the order of the tasks",
+                used.name()
+            )]);
+        }
     }
 
     /// For a use that is not yet in the table.

@@ -289,6 +289,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - large-inputs 8: [`logstep index` passed an edited reference, and a truncated one](large-inputs-08-reference-edit-unnoticed.md).
 - new: [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md). **Open.**
 - new: [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md).
+- new: [A CRAM file forgets the libraries of the BAM file that it was made from](new-call-cram-forgets-libraries.md). **Open.**
 - new: [A sheet was not read as meant: a link that leads nowhere, and a row behind `#`](new-call-dead-link-and-comment-in-a-sheet.md).
 - new: [A deep haploid genotype with mixed reads was decided by the prior](new-call-deep-haploid-genotype-by-prior.md).
 - new: [At 300x, true homozygotes were filtered as `StrandBias`](new-call-deep-homozygotes-fail-strand-bias.md).
@@ -301,12 +302,15 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A hot spot with stray reads has its true homozygotes masked](new-call-hot-spot-with-strays-masked.md). **Open.**
 - new: [An indel at the mitochondrion's origin is missed, or spelt as SNPs](new-call-indel-at-the-origin.md). **Open.**
 - new: [Joined CRAM files that store no read names are refused](new-call-joined-cram-without-names.md).
+- new: [A long deletion's share of `AD` is too low, and a heteroplasmic one may be lost](new-call-long-deletion-share-too-low.md). **Open.**
 - new: [Repeats of long units that had grown were lost, or got a wrong length](new-call-long-units-miscounted.md). **Open.**
 - new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
 - new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md).
+- new: [A mitochondrial SNP under the commoner molecule's deletion has no record](new-call-minor-allele-under-a-deletion.md). **Open.**
 - new: [An edit of one sample in the sheet cost the saved work of all](new-call-one-sample-costs-the-campaign.md).
 - new: [`--overwrite` stops at a damaged file of the old output](new-call-overwrite-stops-at-a-damaged-file.md). **Open.**
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
+- new: [With an unmasked Y, a variant near the pseudo-autosomal boundary is called on Y too](new-call-par-edge-called-twice.md). **Open.**
 - new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).
 - new: [Under `--reuse`, a new row hides that a pattern has lost files](new-call-reuse-added-row-hides-lost-files.md).
 - new: [Evidence that was reused under another spelling forgets its first one](new-call-reuse-forgets-a-spelling.md).

@@ -67,6 +67,18 @@ Each trial stopped a job half way, edited a file that only `cat` finds, resumed,
 
 **Not tried:** setuid Apptainer itself, Lustre, RHEL's kernels, Slurm's `proctrack/cgroup`, and any real cluster.
 
+## What it costs
+`bench/python`'s jobs ran in turns on 0.1.0's release build and a dev build of this one, on three cores of a machine whose load was 100 to 400. So these times are rough.
+
+| Job | Pairs of runs | 0.1.0, median | Now |
+| --- | --- | --- | --- |
+| Twenty empty rounds | 9 | 3.21 s | 3.23 s |
+| PageRank | 3 | 10.8 s | 10.3 s |
+| Group-by | 3 | 23.5 s (19.2 to 25.1) | 28.2 s (22.8 to 34.3) |
+| Binning | 8, 7 and 15 | 1.33, 1.39 and 1.30 s | 1.60, 1.69 and 1.43 s |
+
+Binning does little but read 1.4 GB in files of 22 MB, each of which now gets [a checksum](watching-jobs.md). With its folder in `host_path`, the last series took 1.28 s.
+
 ## An engine that cannot exit
 After a stall, MooseFS may keep a file locked for two minutes, and a process cannot exit while one of its threads waits for that. A script waited for the exit, so a job of 12 s stood still for 130.
 The engine now reports its status on its last line, and the script goes on 2 s later at most.

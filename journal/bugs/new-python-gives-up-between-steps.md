@@ -10,7 +10,7 @@ again at once. No answer is wrong.
 the runs from which a part could be made again.
 
 **Open.** The script now repeats its own calls to storage for four seconds, as the engine does, before, between and
-after steps. A host that only cannot write follows the others, if they have begun the step by then. One that cannot read
+after steps, and for two minutes as one of several hosts enters its job. A host that only cannot write follows the others, if they have begun the step by then. One that cannot read
 for longer still fails: `run` has to return pairs that it cannot get. Whoever finds a step damaged now leaves a sign. In the
 next launch each host reads that place again, and if two confirm it, the engine does the step again. The launch that
 finds the damage still fails: its script has gone on, and the workers that it forked now would see other variables. A

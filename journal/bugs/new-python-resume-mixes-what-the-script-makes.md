@@ -23,6 +23,6 @@ listing, a test for a file, its standard input, a variable that its code does no
 scripts also test for their own markers and list folders for later steps, so comparing them would refuse many sound resumes. An argument is also missed if its old and new
 values each equal that of one of the job's options. Pass such a value in `shared`.
 
-**Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it, in `python/tests/test_resumes.py`.
+**Test.** `test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_a_file` and the tests after it, in `python/tests/test_resumes.py`. The one for listings is expected to fail.
 
 **Cost.** A harmless argument, or a time in such a file, takes `assume_unchanged`.

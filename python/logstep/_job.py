@@ -24,7 +24,7 @@ from ._result import LIST, REPAIR, Result
 from ._runs import Runs
 from ._saved import CACHE_SECONDS, SavedStep, Verdict
 from ._script_inputs import ScriptInputs
-from ._storage import digest, exists, patiently, wait_for
+from ._storage import digest, exists, outlasting, patiently, wait_for
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -90,11 +90,12 @@ class Job:
             ):
                 _watcher.watch()
             self._lead = _lead.Lead(self._place)
-            patiently(self._begin)
+            insist = outlasting if self._place.launch else patiently
+            insist(self._begin)
             self._series = _engine.Series(self._options, self._lead.earlier_series)
             ignored = [self._state, *map(os.path.abspath, self._listed("host_path"))]
             paths = {"state": self._state, "output": self._output, "ignored": ignored}
-            patiently(lambda: self._lead.enter(self._run, self._series, **paths))
+            insist(lambda: self._lead.enter(self._run, self._series, **paths))
         assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
         self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
         salt, host_vars = self._runs.id, self._listed("host_var")

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, TypeVar
 
-from ._errors import JobFailed
+from ._errors import JobFailed, warn
 
 _ABSENT = errno.ENOENT, errno.ENOTDIR
 # What a string that is no path gives, or one that leads where this user may not look.
@@ -32,6 +32,7 @@ _CUT_OFF = (
 _TROUBLE = errno.EIO, errno.ESTALE, errno.EROFS, *_CUT_OFF
 # Four seconds in all, as in the engine.
 _PAUSES = 0.01, 0.1, 0.4, 0.5, 1, 2
+_OUTAGE_SECONDS = 120
 _T = TypeVar("_T")
 
 
@@ -75,6 +76,28 @@ def patiently(call: Callable[[], _T]) -> _T:
                 raise
         time.sleep(pause)
     return call()
+
+
+def outlasting(call: Callable[[], _T]) -> _T:
+    """As `patiently`, but for minutes. It is for a host that the others can do without meanwhile."""
+    deadline, has_warned = time.monotonic() + _OUTAGE_SECONDS, False
+    while True:
+        try:
+            return patiently(call)
+        except (OSError, JobFailed) as error:
+            if not _is_trouble(error) or time.monotonic() > deadline:
+                raise
+            if not has_warned:
+                warn(f"this host waits for its storage: {error}")
+            has_warned = True
+        time.sleep(_PAUSES[-1])
+
+
+def _is_trouble(error: OSError | JobFailed) -> bool:
+    """The `logstep` command gives the number in its message."""
+    if isinstance(error, OSError):
+        return error.errno in _TROUBLE
+    return any(f"(os error {number})" in str(error) for number in _TROUBLE)
 
 
 def digest(plain: Any) -> str:

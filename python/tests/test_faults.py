@@ -381,6 +381,19 @@ def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start, c
     assert statuses == [0, 0], said
 
 
+def test_a_host_whose_storage_fails_from_the_start_waits_for_it(start):
+    script = """
+        real, began = os.listdir, time.monotonic()
+        def listdir(path="."):
+            if time.monotonic() < began + 8 and "out.state" in str(path): raise OSError(116, "Stale")
+            return real(path)
+        if sys.argv[2] == "1": os.listdir = listdir
+        with job: job.run([(0, 0)])
+    """
+    statuses, said = on_two_hosts(start, script)
+    assert statuses == [0, 0], said
+
+
 @pytest.mark.xfail(strict=True, raises=GaveUp, reason="it waits four seconds for the others")
 def test_a_host_that_cannot_write_may_be_the_first_to_reach_a_step(start):
     script = """

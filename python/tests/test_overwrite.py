@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 from itertools import count
+import time
 from pathlib import Path
 from textwrap import dedent
 
@@ -177,6 +178,17 @@ def test_the_earlier_steps_of_a_script_that_is_running_are_left_alone(start, run
     assert first.wait(120) == 0 and list(logstep.read("out")) == [(0, "a"), (1, "a")]
 
 
+def has_no_beat():
+    """A script's last beat comes just after it has been paused."""
+
+    def beats():
+        return [it.read_bytes() for it in sorted(Path("out.state/lead").glob("*/beat"))]
+
+    before = beats()
+    time.sleep(2)
+    return beats() == before
+
+
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_nor_does_a_new_run_spoil_a_script_that_adds_a_step_to_a_finished_job(
     start, run, monkeypatch, is_paused
@@ -189,6 +201,8 @@ def test_nor_does_a_new_run_spoil_a_script_that_adds_a_step_to_a_finished_job(
     first = start(script, "a")
     await_true(ran)
     first.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
+    if is_paused:
+        await_true(has_no_beat)
     run(script, "b", status=3 if is_paused else 1)
     first.send_signal(signal.SIGCONT), Path("go").touch()
     assert (first.wait(120), output()) == ((1, None) if is_paused else (0, "a"))
@@ -196,13 +210,13 @@ def test_nor_does_a_new_run_spoil_a_script_that_adds_a_step_to_a_finished_job(
 
 def test_hosts_overwrite_together_and_never_alone(start):
     hosts = "hosts=" + ",".join(f"127.2.{os.getpid() % 255}.{n}" for n in (1, 2))
-    options = hosts, f"port={random.randrange(22000, 24000)}", "start_wait=3s"
+    options = hosts, f"port={random.randrange(22000, 24000)}"
     for script, answer in [(SCRIPT, 23), (EDITED, 43)] * 3:
-        both = [start(script, *options, f"host_index={index}") for index in (0, 1)]
+        both = [start(script, *options, "start_wait=60s", f"host_index={it}") for it in (0, 1)]
         assert [it.communicate(timeout=120)[0] for it in both] == ["True\n", "False\n"]
         assert output() == answer
     ran_since()
-    late = start(SCRIPT, *options, "host_index=1")
+    late = start(SCRIPT, *options, "start_wait=3s", "host_index=1")
     assert "would discard" in late.communicate(timeout=120)[1]
     assert (ran(), output()) == ([], 43)
 

@@ -946,6 +946,20 @@ def test_a_resume_does_not_mix_versions_of_what_the_script_makes_of_an_argument(
     assert run(vouched, "1", "unused").startswith("[(0, 1), (1, 1)]")
 
 
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="of the script's own uses, only reads count")
+@pytest.mark.parametrize("more", ["os.path.exists('d/x')", "len(os.listdir('d'))"])
+def test_nor_of_a_setting_that_it_makes_of_a_listing_or_a_test_for_a_file(start, run, more):
+    _, use = MADE_BY_THE_SCRIPT[0]
+    script = f"import numpy\nnumpy.set_printoptions(precision=1 + {more})\nf = lambda n: {use}{HALF}"
+    os.mkdir("d")
+    run(script, status=1)
+    write("d/x", ""), write("go", "")
+    printed, said = start(script).communicate(timeout=120)
+    if "[(0, 1), (1, 2)]" in printed:
+        raise Mixed
+    assert "the job has changed" in said
+
+
 def test_the_jobs_own_options_may_change_among_the_arguments(run):
     script = """
 import argparse

@@ -669,10 +669,10 @@ fn excluded_by_hosts_on_a_copy(polled: [usize; 3], sound: &[usize]) {
     };
     let _polled = polled.map(|index| start(index, "mount --bind copy results"));
     let sound = Vec::from_iter(sound.iter().map(|&index| start(index, "true")));
-    wait_until("every host is at work", || job.attempts().len() >= count);
-    job.write("go", "");
+    // The sound hosts are members too, until their first task takes them to the state folder.
     let is_excluded = |host: &Host| host.stderr().contains("this host is excluded");
     wait_until("they are excluded", || sound.iter().all(is_excluded));
+    job.write("go", "");
     job.write("end", "");
     for host in sound {
         host.wait().assert_refused(&["finds no new output"]);

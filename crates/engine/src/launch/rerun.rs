@@ -412,7 +412,8 @@ fn is_storage_failure(error: &anyhow::Error) -> bool {
 
 /// Tells apart commands that may have other inputs. It leaves out what differs from host to host.
 fn command_digest() -> u64 {
-    const OWN_OPTIONS: [&str; 4] = ["--host-index", "--nodes", "--threads", "--memory"];
+    const OWN_OPTIONS: [&str; 5] =
+        ["--host-index", "--host-var", "--nodes", "--threads", "--memory"];
     let (mut words, mut digest) = (process::command_line().into_iter(), 0);
     while let Some(word) = words.next() {
         let text = word.to_string_lossy();

@@ -110,6 +110,8 @@ fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller()
     // The output is complete, whichever build looks at it.
     job.run(SMALL).assert_success();
     assert_serial_records_with(&job, &joint.digests[1]);
+    job.run(&format!("{SMALL} --overwrite")).assert_success();
+    assert_serial_records_with(&job, &joint.digests[0]);
 }
 
 #[test]

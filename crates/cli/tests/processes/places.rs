@@ -108,6 +108,21 @@ fn a_project_that_has_lost_an_input_on_its_way_is_refused() {
 }
 
 #[test]
+fn an_overwrite_that_was_killed_between_its_renames_finishes_wherever_it_is_taken() {
+    let job = Job::new();
+    let call = "logstep call --reference ref.fa --samples samples.csv --output out --overwrite";
+    let preload = job.preload("file_faults");
+    job.sh(&format!(
+        "set -e; logstep simulate --output old --patients 2 --genome-size 20k; cd old; logstep index ref.fa
+         {call}; sed -i /P0002/d samples.csv
+         env {preload} FAULT_LOG=../calls FAULT_CALL=rename FAULT_PATH='*.staging' FAULT=kill \
+             FAULT_FIRST=1 FAULT_LAST=1 setsid --wait {call} || [ ! -e out ]
+         cd ..; mv old new; cd new; {call}; logstep verify out"
+    ));
+    assert_eq!(job.sh("bcftools query -l new/out/cohort.vcf.gz"), "P0001\n");
+}
+
+#[test]
 fn a_copy_of_a_running_project_neither_joins_it_nor_waits_for_it() {
     if !machine::have_root() {
         return;

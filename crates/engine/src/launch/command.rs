@@ -21,7 +21,7 @@ pub fn check_input_options(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let ours = spec.job.input_options();
     let changed = resume::changed_settings(&launch.input_options, &ours, |_| true);
     ensure!(
-        changed.is_empty(),
+        changed.is_empty() || relocation::names_inputs_alike(launch, &spec.state, &ours),
         "the job in {} is running with other inputs:\n  {}\nGive every host the same command. To \
          change it, first stop all of them.",
         spec.state.display(),
@@ -32,11 +32,11 @@ pub fn check_input_options(spec: &JobSpec, launch: &Launch) -> Result<()> {
 
 /// Refuses to join a launch that was started with another command.
 pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
-    check_build(spec, &launch.settings, |_| true)?;
-    refuse(&spec.state, resume::changed_settings(&launch.settings, &settings(spec), |_| true))
+    check_build(spec, &launch.settings, |it| it.is_maker)?;
+    check_is_same_job(spec, launch)
 }
 
-/// The same for a launch that has finished. Any build of logstep will do, and the project may have moved.
+/// The same for a launch that has finished, where any build of logstep will do. The project may have moved.
 pub(super) fn check_is_same_job(spec: &JobSpec, launch: &Launch) -> Result<()> {
     check_build(spec, &launch.settings, |it| !it.is_maker)?;
     let ours = settings(spec);

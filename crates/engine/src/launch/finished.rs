@@ -245,6 +245,9 @@ pub fn finish(
         Ok(())
     };
     check_is_same_job(spec, launch)?;
+    if spec.options.overwrite {
+        refuse(state, super::makers::reasons_to_reduce_again(&*spec.job, &launch.settings))?;
+    }
     // Hosts take turns even if they only publish, since the last check may read the whole output.
     let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
     share_check(spec, launch, errand, check_and_publish)?;

@@ -10,6 +10,7 @@ use logstep_api::{Job, Setting, Stage};
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
+use super::resume::changed_settings_or_makers;
 use crate::state::plans::Dependencies;
 
 /// The [makers](Setting::maker) of earlier launches that differ from a launch's own, each with the
@@ -44,6 +45,15 @@ pub fn check(
     makers.retain(|(maker, groups)| *maker != ours && !groups.is_empty());
     makers.iter().try_for_each(|(maker, _)| job.check_maker(maker))?;
     Ok(makers)
+}
+
+/// Why `--overwrite` makes a finished job's output again: this build has other code for the last stage than
+/// the one with the `old` settings. That is no reason if the job would not go on from that build's earlier
+/// stages, since an upgrade must not cost a campaign.
+pub fn reasons_to_reduce_again(job: &dyn Job, old: &[Setting]) -> Vec<String> {
+    let is_of_last_stage = |it: &Setting| it.is_maker && it.last_reduce_only;
+    let reasons = changed_settings_or_makers(old, &job.settings(), is_of_last_stage);
+    if job.check_maker(old).is_ok() { reasons } else { Vec::new() }
 }
 
 fn of_first_stage(launch: &Dependencies) -> Vec<Setting> {

@@ -121,6 +121,10 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
         });
     let mut reasons = differences_in(checked)?;
     if reasons.is_empty() {
+        let old = relocation::dependencies_of(*launch, &spec.state, &planned.dependencies)?;
+        reasons = super::makers::reasons_to_reduce_again(&*spec.job, &old.settings);
+    }
+    if reasons.is_empty() {
         reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
     }
     if reasons.is_empty() {

@@ -48,10 +48,16 @@ A file that all its tasks found alike is never in doubt within a launch, even if
 - A node that handed in the receipts of a task which had been saved a moment before had none left, and that empty entry hid the real ones. A record now speaks only for tasks whose receipts the node still had.
 - The audit first needed the launch's plan, to follow a project that had been moved. A job whose plan's file was lost as it ran had always finished, and now failed. It does without.
 - 0.1.0's lanes have no receipts, so a restored project of that release was refused. Its listings have the excerpts, which for a plain gzip file hold the CRC of all its text. `receipts/format_9` still goes by those.
+- A lane that was touched while it was half saved had two records in its evidence, each with half the receipts, and neither matched it. They are now joined under the version that its first slice saw.
+- A launch that went on from 0.1.0's work took no checksums of it, so a later restore was refused. It now takes them as it plans, within the same 4 GiB.
 
 ## Measured
 
 On the rig, MooseFS sent two hosts 1.01 times what the report counts for 144 lanes of 0.4 MB, and 1.02 with no client cache. 0.1.0 had 2.77 with one.
+For one pair of 28 MB files in slices of 4 MiB, tasks asked for 1.01 times the lane, and the server sent 1.05 times the report's count, or 1.06 with no cache. That is a little over the aim of 1.05 times the input.
+The excess over the count was not traced. The client's read-ahead past a slice's end is the likely cause, which would matter less with slices of the usual size.
+
+Receipts take 80 bytes of evidence for each file.
 
 ## What it costs
 

@@ -8,6 +8,6 @@
 
 **Fix.** It first looks for a gap, which is refused by name on all hosts.
 
-**Test.** `state_folder::so_it_is_if_the_job_is_finished_and_its_listings_are_needed`.
+**Test.** `state_folder::a_finished_job_does_without_an_earlier_jobs_records_and_still_notices_an_edit`. Since inputs have had [receipts](../receipts.md), that rerun needs none of the purged records, and passes.
 
 **Cost.** Two listings of the log's folders for each such check.

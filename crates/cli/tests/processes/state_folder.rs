@@ -526,16 +526,24 @@ fn so_it_is_on_several_hosts_whose_first_look_reads_back_into_it() {
 }
 
 #[test]
-fn so_it_is_if_the_job_is_finished_and_its_listings_are_needed() {
+fn a_finished_job_does_without_an_earlier_jobs_records_and_still_notices_an_edit() {
     let home = Job::new();
     let job = Job::call(&home.path("cohort"), "--patients 2 --genome-size 30k --depth 10");
     job.finish([job.start(ONE)]);
     job.run("--gvcf --overwrite").assert_success();
     job.sh("rm out.state/log/000000000[01]");
-    job.run("--gvcf").assert_refused(&["log/0000000000", "missing"]);
+    job.sh("cp -a out before; ls out.state/log >records");
+    job.run("--gvcf").assert_success();
     for host in job.start_hosts(&[1, 1, 1], "--gvcf") {
-        host.wait().assert_refused(&["log/0000000000", "missing"]);
+        host.wait().assert_success();
     }
+    home.sh("lane=$(ls cohort/reads/P0001/*_R1.fq.gz | sed -n 1p); touch -r $lane date
+             printf edit | dd of=$lane bs=1 seek=5000 conv=notrunc; touch -r date $lane");
+    job.run("--gvcf").assert_refused(&["sample P0001 has changed"]);
+    for host in job.start_hosts(&[1, 1, 1], "--gvcf") {
+        host.wait().assert_refused(&["sample P0001 has changed"]);
+    }
+    job.sh("diff -r before out; ls out.state/log | cmp - records");
 }
 
 /// A host's search for the log's end begins where the heartbeat says, and so meets other records than a

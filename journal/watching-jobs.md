@@ -43,7 +43,8 @@ snapshot, and answers a node only a tick later. What was built keeps the contrac
 
 1. The first attempt to succeed writes its entries to a file that is created only if absent. Every node compares with that, and with its own
    earlier attempts. So 8,000 hosts that run the same script write one file, and read it once each.
-2. Other entries go into the node's own file, which is synced once for each batch of tasks, before they are claimed.
+2. Other entries go into the node's own file, which is synced before the node answers a save or a wave. Syncing after each batch of tasks was simpler,
+   but a host whose writes hung then looked like a slow task, and was never excluded.
 3. The leader compares all those files before it stages the output. It holds 8 bytes for each entry, and more only for paths that come twice.
 4. A resume looks at each entry again, and writes the next launch's table. That launch takes only the work that was saved when it looked.
 
@@ -51,7 +52,7 @@ At first nothing tied saved work to those files. With one deleted or cut short, 
 with status 0. So the leader now lists their sizes before each commit, and the record names that list. A total in the record would not do, since one file's later growth hides another's loss.
 
 What that gives up: two versions of a path that the first attempt did not use, and that no node has seen both of, are found only at the end.
-And the table has the entries of finished tasks that a kill has left unsaved, so an edit of a file that only those had read is refused needlessly.
+And the table may have the entries of a few finished tasks that a kill has left unsaved, so an edit of a file that only those had read is refused needlessly.
 If the odd host finishes the first attempt, its version is the job's, and the others are the ones that fail and name the path.
 
 **A task's changes are written down before they are made.** Otherwise a cache that a killed attempt had made would look like an edit. A node reads others' changes

@@ -5,7 +5,7 @@
 //!
 //! - A node holds each attempt against the job's first, and against its own earlier ones (`table`).
 //!   That finds an edit or an odd host at once, if the path is one that most tasks use.
-//! - It makes new entries durable before it claims their tasks, so no work is saved without them.
+//! - It makes new entries durable before it answers a save or a wave, so no work is saved without them.
 //!   Each phase says how much of the table there was, so that none can be lost unnoticed (`census`).
 //! - The leader compares all nodes' entries before it stages the output (`check_agreement`).
 //! - The next launch holds them all against storage, and takes them over (`review`).

@@ -169,7 +169,6 @@ impl<'a> Worker<'a> {
                 break;
             }
         }
-        runtime.use_table.iter().try_for_each(|table| cx.await_storage(|| table.sync()))?;
         let done = tasks.clone().take(count);
         Ok(Output { local_runs: out.finish(&done)?, done, counters, receipts })
     }

@@ -66,8 +66,17 @@ impl JobRuntime {
 
     /// Describes some of the unsaved tasks that this node holds. If they have many receipts, it stores those.
     pub fn used(&self, tasks: RangeSet) -> Result<UsedTasks> {
+        self.sync_uses()?;
         let (intake, state) = (self.receipt_book.intake_of(&tasks), &self.node_state.files.anchor);
         Ok(UsedTasks::new(tasks, store::save(intake, store::IN_AN_ANSWER, state)?))
+    }
+
+    /// Makes durable which paths this node's calls have used. Their work may be saved only after that.
+    pub fn sync_uses(&self) -> Result<()> {
+        match self.use_table.as_ref().filter(|table| table.has_news()) {
+            Some(table) => self.node_state.meter.time_write(0, || table.sync()),
+            None => Ok(()),
+        }
     }
 
     /// Opens this host's pack for a phase.

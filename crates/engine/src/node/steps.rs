@@ -170,6 +170,7 @@ impl Steps {
                 let reduce = move || {
                     Reduction { runtime: &runtime, cx: &cx, launch, epoch, write_id, even_if_empty }
                         .run(delivery)
+                        .and_then(|reduced| runtime.sync_uses().map(|()| reduced))
                 };
                 let (answer, fragments) = blocking(reduce).await?;
                 (answer, WaveState::Reduced(fragments))

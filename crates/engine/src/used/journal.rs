@@ -5,6 +5,7 @@
 
 use std::{
     io::{self, ErrorKind},
+    mem,
     path::{Path, PathBuf},
 };
 
@@ -57,6 +58,19 @@ impl Journal {
             self.sync().with_context(|| format!("cannot write in {}", self.folder.display()))?;
         }
         Ok(())
+    }
+
+    pub fn has_unsynced(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// Gives another journal the task of syncing what has been written, so that this one can go on.
+    pub fn take_unsynced(&mut self) -> Self {
+        Self {
+            unsynced: mem::take(&mut self.unsynced),
+            has_unsynced_name: mem::take(&mut self.has_unsynced_name),
+            ..Self::new(self.anchor.clone(), self.folder.clone(), self.extension)
+        }
     }
 
     /// After a failure nothing is known of the file's end, so the next write starts another.

@@ -17,6 +17,7 @@ use logstep_protocol::stored;
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     storage::until_seen,
+    stuck::Patience,
 };
 
 use super::{
@@ -49,6 +50,9 @@ struct Opened {
 struct Entries {
     known: HashMap<Key, Entry>,
     unsynced: Vec<Entry>,
+    /// How many have left that list.
+    synced: usize,
+    /// A sync takes it away. If that never returns, the next starts another.
     journal: Option<Journal>,
     /// Whether those of the first mapper are known, and those of the first reducer.
     has_first: [bool; 2],
@@ -61,19 +65,40 @@ impl Table {
         Some(Arc::new(Self { spec: spec.clone(), launch, opened: Mutex::default() }))
     }
 
-    /// Makes all that has been noted durable. No work may be saved before that.
+    /// Whether there is anything to [sync](Self::sync).
+    pub fn has_news(&self) -> bool {
+        self.opened.lock().clone().is_some_and(|opened| {
+            !opened.entries.lock().unsynced.is_empty()
+                || opened.changes.lock().as_ref().is_some_and(Journal::has_unsynced)
+        })
+    }
+
+    /// Makes all that has been noted durable. No work may be saved before that. Attempts go on meanwhile.
     pub fn sync(&self) -> Result<()> {
         self.try_sync().map_err(|error| self.blame_mount(error))
     }
 
     fn try_sync(&self) -> Result<()> {
-        let Some(opened) = self.opened.lock().clone() else { return Ok(()) };
-        if let Some(journal) = &mut *opened.changes.lock() {
-            journal.append(&[(); 0], true)?;
-        }
-        let Entries { unsynced, journal, .. } = &mut *opened.entries.lock();
-        journal.as_mut().map_or(Ok(()), |journal| journal.append(unsynced, true))?;
-        unsynced.clear();
+        let Some((opened, (anchor, launch))) = self.opened.lock().clone().zip(self.launch.clone())
+        else {
+            return Ok(());
+        };
+        let changes = opened.changes.lock().as_mut().map(Journal::take_unsynced);
+        changes.map_or(Ok(()), |mut changes| changes.append(&[(); 0], true))?;
+
+        let mut entries = opened.entries.lock();
+        let (new, journal) = (entries.unsynced.clone(), entries.journal.take());
+        let end = entries.synced + new.len();
+        drop(entries);
+        let folder = launch_folder(&self.spec.state, launch);
+        let mut journal = journal.unwrap_or_else(|| Journal::new(anchor, folder, USES));
+        new.chunks(MOST_COMMON_ENTRIES).try_for_each(|some| journal.append(some, true))?;
+
+        let mut entries = opened.entries.lock();
+        let done = end.saturating_sub(entries.synced);
+        entries.unsynced.drain(..done);
+        entries.synced += done;
+        entries.journal = Some(journal);
         Ok(())
     }
 
@@ -111,13 +136,13 @@ impl Table {
             let found = found.ok_or(io::Error::from(io::ErrorKind::NotFound));
             found.with_context(|| format!("cannot read {}", path.display()))
         };
-        let journal = |folder, extension| Some(Journal::new(anchor.clone(), folder, extension));
-        let entries = journal(launch_folder(&spec.state, *launch), USES);
+        let changes =
+            Journal::new(anchor.clone(), work_folder(&spec.state, work), changes::EXTENSION);
         let opened = Opened {
             comparer: Comparer::new(spec, trust, Some(work))?,
             environment: own.map(load).transpose()?,
-            entries: Mutex::new(Entries { journal: entries, ..Entries::default() }),
-            changes: Mutex::new(journal(work_folder(&spec.state, work), changes::EXTENSION)),
+            entries: Mutex::default(),
+            changes: Mutex::new(Some(changes)),
             has_warned: false.into(),
         };
         Ok(slot.insert(Arc::new(opened)).clone())
@@ -130,11 +155,14 @@ impl Table {
         let frames = match journal::read(&path)? {
             Some(frames) => frames,
             None => {
-                journal::create(
-                    anchor,
-                    &path,
-                    &journal::frame(&own[..own.len().min(MOST_COMMON_ENTRIES)])?,
-                )?;
+                let bytes = journal::frame(&own[..own.len().min(MOST_COMMON_ENTRIES)])?;
+                let (anchor, own_path) = (anchor.clone(), path.clone());
+                let create = move || Ok(journal::create(&anchor, &own_path, &bytes));
+                // If this host's writes hang, that is for its next save to show, and is no fault of the task.
+                let Some(created) = Patience::default().wait_for(create)? else {
+                    return Ok(Vec::new());
+                };
+                created?;
                 let found = until_seen(|| journal::read(&path))?;
                 found.with_context(|| format!("{} has vanished", path.display()))?
             }
@@ -155,16 +183,14 @@ impl Table {
             new = opened.select_new(&entries.known, uses, is_of_reducer)?;
         }
         // What is forgotten is on storage, where the leader will compare it.
-        if entries.known.len() > 2 * MOST_COMMON_ENTRIES && entries.journal.is_some() {
+        if entries.known.len() > 2 * MOST_COMMON_ENTRIES && self.launch.is_some() {
             (entries.known, entries.has_first) = <_>::default();
         }
         entries.known.extend(new.iter().map(|entry| (key_of(&entry.used), entry.clone())));
-        if entries.journal.is_some() {
+        if self.launch.is_some() {
             entries.unsynced.extend(new);
         }
-        drop(entries);
-        // Mappers sync once for a batch of tasks.
-        if is_of_reducer { self.try_sync() } else { Ok(()) }
+        Ok(())
     }
 }
 

@@ -158,6 +158,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [`--overwrite` gave the earlier output, if a launcher's hosts had one name and one had been lost](new-launcher-hosts-of-one-name-seem-absent.md).
 - new: [A late host's call wiped out the list of the hosts that had met](new-launcher-late-host-replaces-list.md).
 - new: [A task that waited for its host's first could not be stopped](new-launcher-waiting-task-ignores-stop.md).
+- new: [A `touch` between two hosts' listings stops the launch](new-launch-touch-between-two-listings.md). **Open.**
 
 ## The control plane
 

@@ -1517,7 +1517,7 @@ fn files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_
 }
 
 /// Two samples, `A` and `C`, with many lanes, no two of a sample with one date.
-fn large_patterns() -> (Job, TempDir) {
+pub fn large_patterns() -> (Job, TempDir) {
     let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
     job.sh("echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv

@@ -1,0 +1,12 @@
+# A `touch` between two hosts' listings stops the launch
+
+**Showed.** A host starts alone, and lists a large pattern. Its lanes are touched, or restored from `tar`, and then a second host joins. Both exit 1 with "the hosts see different files for set number 2 of the inputs".
+A `chmod` or a copy that keeps the dates does no harm.
+
+**Found by** fresh seeds of the simulator, with `Fault::Chore`: 4 of 6,000.
+
+**Cause.** A listing's digest has the files' dates, which is how a host with an old copy of the inputs is noticed. The second host's review is held against the first one's committed listing, and that cannot be made again within a launch.
+
+**Open.** Run the same command again, which lists afresh. A fix could have the first host list again too, and accept the committed listing if the two then agree and its names and sizes are unchanged. Receipts would settle the rest.
+
+**Test.** `known_issues::inputs::a_touch_of_lanes_that_one_host_has_listed_alone_does_not_stop_the_job_as_another_joins`.

@@ -68,7 +68,8 @@ fn a_touch_of_lanes_that_one_host_has_listed_alone_does_not_stop_the_job_as_anot
     let has_joined = || job.sh("cat host-*.log").contains("2 hosts");
     wait_until("it has joined or ended", || second.has_exited() || has_joined());
     job.sh("rm hold");
-    wait_until("it ends", || first.has_exited());
+    wait_until("they end", || first.has_exited() && second.has_exited());
+    job.run("").assert_success();
     assert!(!first.stderr().contains("see different files"), "a touch has stopped the job");
     first.wait().assert_success();
 }

@@ -38,6 +38,7 @@ Seed 20115048 is the case of the outsider, by a rule that b45064b1 has too. It f
 
 In the work on 0.2.0, 7 of 20,000 fresh seeds failed, on three builds, and none of 300 with [streams of faults](../streams-of-failures.md). One was a wrong mount that passed for another file system, which is mended.
 One each was of the third and the fourth case below. In four, the inputs were restored between two hosts' listings of one source, which ended the launch with "the hosts see different files".
+Such a source is now listed again, for up to four seconds. The last case below is what is left of that.
 
 - A client that keeps its cached listing does not find a withdrawn folder, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for ten times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
@@ -45,8 +46,10 @@ One each was of the third and the fourth case below. In four, the inputs were re
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 - A task that crashes the leader's node three times during one commit gets that host excluded, as a commit that crashes would. In a busy job some task runs beside every commit, so that cannot acquit it.
 - An outsider that cannot publish a sealed folder waits for a member that is paused or has no storage, and says why. It publishes as soon as its own error has passed. If it gave up, it would exit 1 from a job that the member may yet finish.
+- If inputs are restored or touched after a lone host has listed them, and before a newcomer has checked that listing, the launch ends with "the hosts see different files".
 
 **Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, that page's,
-`health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, and `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`.
+`health::tests::a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_excluded`, `known_issues::seeds::a_host_that_cannot_publish_does_not_wait_for_ever_for_a_paused_member`,
+and `planner::tests::a_source_may_be_touched_between_a_lone_hosts_listing_and_its_review`.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

@@ -165,7 +165,12 @@ impl Planner {
     ) -> Result<Vec<(HostId, Fault)>, String> {
         results.into_iter().for_each(|result| self.handle_result(result, now));
         self.note_the_overdue(members, now);
-        self.errands.values_mut().for_each(|errand| errand.outlast_failures(members, now));
+        for (&key, errand) in &mut self.errands {
+            if errand.outlast_failures(members, now) {
+                // One that gives only totals must not become the listing that is committed.
+                self.attempts.retain(|_, attempt| attempt.errand != key);
+            }
+        }
         let mut faults = Vec::new();
         let is_over = |_: &_, errand: &mut Errand| errand.wanted(members) == 0;
         for (key, errand) in Vec::from_iter(self.errands.extract_if(.., is_over)) {

@@ -58,18 +58,23 @@ impl Errand {
     }
 
     /// Starts afresh after a pause, for the first few seconds in which most hosts fail. Their mount may be
-    /// about to come, as when thousands of hosts wait for an automounter.
-    pub fn outlast_failures(&mut self, members: &Members, now: Duration) {
+    /// about to come, as when thousands of hosts wait for an automounter. The same goes if listings differ only in
+    /// their stamps, as when the files were touched between them. Says whether it has dropped such listings.
+    pub fn outlast_failures(&mut self, members: &Members, now: Duration) -> bool {
+        let is_split = !self.is_review && self.found.len() > 1 && self.have_same_sizes();
         if self.wanted(members) == 0
             && self.seconded().is_none()
-            && self.failed_hosts() > self.found.len()
+            && (is_split || self.failed_hosts() > self.found.len())
         {
             let since = self.pause.map_or(now, |(since, _)| since);
             if now < since + UNSEEN.limit {
                 self.pause = Some((since, now + POLL.limit));
                 self.failures.clear();
+                self.found.retain(|_| !is_split);
+                return is_split;
             }
         }
+        false
     }
 
     pub fn is_paused(&self, now: Duration) -> bool {
@@ -142,6 +147,11 @@ impl Errand {
         let support =
             |it: &[Listing]| self.found.iter().filter(|(_, other)| are_alike(it, other)).count();
         self.found.iter().take(may_count).map(|(_, it)| &it[..]).find(|it| support(it) > 1)
+    }
+
+    fn have_same_sizes(&self) -> bool {
+        let size = |it: &Listing| (it.totals.tasks, it.totals.bytes);
+        self.found.windows(2).all(|it| it[0].1.iter().map(size).eq(it[1].1.iter().map(size)))
     }
 
     fn describe_dispute(&self) -> String {

@@ -152,6 +152,46 @@ fn a_source_that_all_hosts_lack_for_a_moment_is_listed_again() {
 }
 
 #[test]
+fn a_source_that_is_touched_between_two_listings_is_listed_again() {
+    let differ_for = |seconds| {
+        let mut bench = Bench::on(2, Bench::new().ledger);
+        while bench.now < Duration::from_secs(seconds) {
+            bench.now += Duration::from_millis(50);
+            for (rank, batch) in bench.batches() {
+                let mut result = bench.result(&batch, 5);
+                result
+                    .listings
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|it| it.totals.digest = rank.0.into());
+                bench.planner.handle_results(vec![result], &bench.members, bench.now)?;
+            }
+        }
+        bench.list_all(&[])
+    };
+    differ_for(1).unwrap();
+    assert!(differ_for(10).unwrap_err().contains("different files"));
+}
+
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "different files")]
+fn a_source_may_be_touched_between_a_lone_hosts_listing_and_its_review() {
+    let mut bench = Bench::on(1, Bench::new().ledger);
+    bench.list_all(&[]).unwrap();
+    let mut bench = Bench::on(2, bench.ledger);
+    while bench.planner.sources_left() > 0 && bench.now < Duration::from_secs(60) {
+        bench.now += LISTING_COMMITS;
+        for (_, batch) in bench.batches() {
+            let mut result = bench.result(&batch, 5);
+            result.listings.iter_mut().flatten().for_each(|it| it.totals.digest = 1);
+            bench.planner.handle_results(vec![result], &bench.members, bench.now).unwrap();
+            bench.commit();
+        }
+    }
+}
+
+#[test]
 fn a_batch_that_stalls_is_listed_elsewhere_and_counts_once() {
     let mut bench = Bench::new();
     let mut batches = bench.batches();

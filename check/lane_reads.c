@@ -17,6 +17,15 @@
 
 enum { PATH_BYTES = 4096, EXCERPT_BYTES = 4096 };
 
+// The lane that this thread read last. The descriptor is -1 once it has closed that.
+static __thread int last_file = -1;
+static __thread char last_name[NAME_MAX + 1];
+
+int close(int file) {
+    if (file == last_file) last_file = -1;
+    return syscall(SYS_close, file);
+}
+
 // The file's name, if it is a lane's.
 static const char *lane_name(int file, char *path) {
     char link[32];
@@ -28,15 +37,12 @@ static const char *lane_name(int file, char *path) {
 }
 
 static void note(int file, off64_t offset) {
-    static __thread int last_file = -1;
-    static __thread char last_name[NAME_MAX + 1];
-    char path[PATH_BYTES], other_path[PATH_BYTES];
+    char path[PATH_BYTES];
     const char *name = lane_name(file, path);
     if (!name) return;
     int stem = strcspn(name, "_");
     int is_mate = !strncmp(name, last_name, stem + 1) && strcmp(name, last_name);
-    const char *still_open = is_mate ? lane_name(last_file, other_path) : NULL;
-    if (still_open && !strcmp(still_open, last_name)) {
+    if (is_mate && last_file >= 0) {
         int log = open(getenv("CHECK_READS"), O_WRONLY | O_APPEND | O_CLOEXEC);
         dprintf(log, "%.*s\n", stem, name);
         close(log);

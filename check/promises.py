@@ -14,7 +14,7 @@ DROPS_UNNAMED = 3
 START_LAG_SECONDS = 1
 KEPT_FILES = re.compile(
     r"heartbeat|waiting|secret|report\.(html|json)|provenance\.json|logstep_mqc\.json"
-    r"|(log|plans)/.+|listings/.+\.listing|(listings|out)/\.logstep/\d+"
+    r"|(log|plans|receipts|used)/.+|listings/.+\.listing|(listings|out)/\.logstep/\d+"
     r"|logs/\w+\.jsonl|reruns/(\w+/\d+/)+(host-\d+|envoy-\d|verdict.*)|reruns/overwrite-\w+/\w+"
     r"|reruns/again-\w+/(host-\d+|new-run|resumed)|reruns/(\w+/)*(progress|placed)"
 )

@@ -222,7 +222,8 @@ class Call(Workload):
     @staticmethod
     def read(output):
         """Every file but the evidence, whose bytes may depend on the cluster."""
-        files = sorted(p for p in output.rglob("*") if p.is_file() and p.parent.name != "evidence")
+        files = sorted(p for p in output.rglob("*") if p.is_file())
+        files = [p for p in files if p.relative_to(output).parts[0] != "evidence"]
 
         def content(path):
             if path != output / "checksums.tsv":

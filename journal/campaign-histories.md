@@ -33,3 +33,49 @@ The library also makes reads and `fsync` slow, so that a job of one second's CPU
 
 Which tasks are saved cannot be seen, only how many. So the judge counts: after a launch that left N tasks unsaved, at most N lanes of unedited samples are ever aligned again.
 That is exact for a finished job and for whole lanes, and lenient for sliced ones.
+
+## The tally
+
+Seeds are from 5,400,000, each used once, on three cores of a crowded machine. No history gave a wrong answer. A history has about 9 launches, 30 commands, 9 faults, 6 edits and 5 chores.
+
+| Commit | Histories | Held | The others |
+| --- | --- | --- | --- |
+| 7e1d3588 | 44 | 44 | No chores or hidden edits yet |
+| 2a55fb5a | 93 | 81 | 3 of find 5, and 1 of find 7. In 7 the library missed 0.1.0's reading, and in 1 it probably took a checksum for an alignment |
+| bbe81d6a | 71 | 69 | In 2 the library missed a lane that was replaced as it was read |
+| 9150399a | 61 | 60 | Find 9 |
+| 904dca4a | 44 | 44 | |
+
+Five earlier batches, which served to mend the driver, are not counted. They showed finds 1, 2, 5 and 6.
+
+`check.py` ran 29 schedules at bbe81d6a and 33 at 904dca4a, on MooseFS and ext4, with cuts, power cuts, damage and wrong mounts. One failed, for find 10.
+Before that, all of 13 had failed for two stale assumptions of its own: that `evidence/` has no subfolders, and that a finished job keeps no receipts.
+
+**Real reads.** 24 people of the 1000 Genomes Project, on chromosome 20, with `--cram --gvcf`, on four hosts. The job was killed with 10 tasks saved. A finished sample's row was dropped,
+another was added at the top, and the project was moved. On three hosts it then aligned just the 15 other samples, and its 101 files equalled those of `--serial`.
+
+## What was found
+
+| No. | Find | Kind | Found | Now |
+| --- | --- | --- | --- | --- |
+| 1 | A finished project that had moved was refused on all hosts but one | False failure | Histories | Mended |
+| 2 | SIGTERM to the only member also ended a host that was rejoining | Lost host | Histories | Mended |
+| 3 | `--overwrite` deleted the only CRAM of reads whose files were gone, or partly gone | Lost data | By hand | Mended |
+| 4 | Two hosts that lacked a mount outvoted one that saw an edit. A late host was not asked if the mount lay below `/dev` or `/run` | Wrong answer | By hand | Mended |
+| 5 | A moved project with an absolute `--reuse` was refused. So was one whose finished samples' lanes were gone | Lost work | Both | Mended |
+| 6 | 0.1.0's saved work was refused after an upgrade and then a restore | Lost work | Histories | Mended |
+| 7 | A sample that was touched while half saved could never be reused | Lost work | Histories | Mended |
+| 8 | `stream` missed a file that a task read through its own link or `/proc`, touched, or named absolutely in a copied project | Wrong answer | By hand | Mended |
+| 9 | An `--overwrite` that is killed between its two renames, and then moved, publishes and exits 1 | False failure | Histories | Open |
+| 10 | A host exited if its trial of tracing was killed | False failure | `check.py` | Mended, and not tried again |
+| 11 | `stream` does not compare a file's mode, date or attributes, nor one that a task opens to append | Wrong answer | By hand | Outside the contract |
+| 12 | A Python script turns a listing, a variable or stdin into a package's setting | Wrong answer | By hand | [Open](bugs/new-python-resume-mixes-what-the-script-makes.md) |
+| 13 | `--overwrite` stops at a damaged file of the old output | False failure | By hand | [Open](bugs/new-call-overwrite-stops-at-a-damaged-file.md) |
+
+Every wrong answer was found by hand, and most lost work by the histories. These attempts by hand found nothing:
+
+- About 60 edits that keep size and date, in plain, gzip, BGZF and BAM files, whole and sliced, also with a file of the state folder lost or damaged.
+- 591 clusters of neighbouring variants, whose haplotypes were rebuilt from the VCF and compared with the truth, with the gVCF, targets and chrM. 0.1.0 fails that widely.
+- 22 oddly saved or truncated FASTQ files and sheets, 39 commands that fail or only seem to, 10 uses of `undo`, and 10 Python jobs that rewrite a file on three hosts.
+
+**Not exercised:** `call` with gigabytes or on over ten hosts, NFS, Slurm, Lustre, an ordinary user, CRAM as an input, and `cases.py`. In histories, storage never fails, and lanes that 0.1.0 has read meet no chore but a move.

@@ -74,7 +74,7 @@ Each trial stopped a job half way, edited a file that only `cat` finds, resumed,
 | --- | --- | --- | --- |
 | Twenty empty rounds | 9 | 3.21 s | 3.23 s |
 | PageRank | 3 | 10.8 s | 10.3 s |
-| Group-by | 3 | 23.5 s (19.2 to 25.1) | 28.2 s (22.8 to 34.3) |
+| Group-by, which varied from 18 to 36 s | 3 and 5 | 23.5 and 26.3 s | 28.2 and 26.4 s |
 | Binning | 8, 7 and 15 | 1.33, 1.39 and 1.30 s | 1.60, 1.69 and 1.43 s |
 
 Binning does little but read 1.4 GB in files of 22 MB, each of which now gets [a checksum](watching-jobs.md). With its folder in `host_path`, the last series took 1.28 s.

@@ -7,12 +7,18 @@ itself has changed since, in a later step or in the script.
 from __future__ import annotations
 
 import os
-from typing import NamedTuple
+from pathlib import PurePath
+from typing import Any, Iterable, Iterator, NamedTuple
 
+from ._errors import warn
 from ._watcher import ask_of
 
 # A setting that has the engine do a step again whose files have changed.
 FILES = "its files"
+# Those of each host's own folders in which people also keep data.
+_LOCAL = "/tmp", "/var/tmp", "/dev/shm", "/var", "/run"
+_PLACES = 1000
+_MEMBERS = 100
 
 
 class Findings(NamedTuple):
@@ -30,11 +36,12 @@ class Files:
 
     def __init__(self, job: int, trusts_dates: bool, assumed: list[str]) -> None:
         self._job, self._trust = job, {"trusts_dates": trusts_dates, "assumed": assumed}
+        # The `input_places` of the step that the script is at.
+        self.places: list[str] = []
 
     def compare(self, step: int) -> Findings:
-        return Findings(
-            **ask_of(self._job, "compare", step=step, working=os.getcwd(), **self._trust)
-        )
+        fields = {"step": step, "working": os.getcwd(), "places": self.places, **self._trust}
+        return Findings(**ask_of(self._job, "compare", **fields))
 
     def without_own_changes(self, step: int, paths: list[str]) -> list[str]:
         """Those that are not as the job itself has left them since this step began."""
@@ -52,3 +59,36 @@ class Files:
     def settle(self, step: int) -> None:
         """In the lead, once the engine has left a step."""
         ask_of(self._job, "settle_step", step=step)
+
+
+def input_places(tasks: Iterable[Any], ignored: list[str]) -> list[str]:
+    """Where tasks name paths in the likes of `/tmp`, which would otherwise not be compared.
+
+    Each is such a path's folder, or the path itself if it lies right in one of those.
+    """
+    roots = {*_LOCAL, os.path.abspath(os.environ.get("TMPDIR") or "/tmp")}
+    local = tuple(os.path.join(it, "") for it in roots)
+    settled = tuple(os.path.join(os.path.abspath(it), "") for it in [".", *ignored])
+    places: set[str] = set()
+    for name in _names_in(tasks):
+        if not name.startswith((*local, "../")) or not name.isprintable():
+            continue
+        path = os.path.abspath(name)
+        place = path if os.path.dirname(path) in roots else os.path.dirname(path)
+        is_new = place not in places and path.startswith(local)
+        if is_new and not f"{path}/".startswith(settled) and os.path.exists(path):
+            if len(places) == _PLACES:
+                warn(f"{path} and further inputs are not compared: put them in one folder")
+                break
+            places.add(place)
+    return sorted(places)
+
+
+def _names_in(tasks: Iterable[Any]) -> Iterator[str]:
+    """Tasks that may be paths, and such members of small tuples, lists and dicts."""
+    for task in tasks:
+        members = task.values() if type(task) is dict else task
+        is_record = isinstance(task, (tuple, list)) or type(task) is dict
+        for it in members if is_record and len(task) <= _MEMBERS else (task,):
+            if isinstance(it, (str, PurePath)):
+                yield str(it)

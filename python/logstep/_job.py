@@ -13,7 +13,7 @@ from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
-from ._files import Files
+from ._files import Files, input_places
 from ._identity import EARLIER, RUN, Identity
 from ._inherited import refuse_lost_pools
 from ._keys import Key
@@ -227,6 +227,8 @@ class Job:
                 parts, number, context, code, self._state, self._frozen, self._script_inputs
             )
         )
+        ignored = [self._state, self._output, *identity.outputs, *self._listed("host_path")]
+        self._files.places = [] if isinstance(items, Result) else input_places(items, ignored)
         reads = _watcher.WATCHER.reads[self._reads_counted :]
         self._spare_old_output(identity, reads)
         saved = SavedStep(folder, number, identity, self._files, self._runs.state, self._overwrites)
@@ -333,6 +335,7 @@ class Job:
         arguments += [f"--setting={REPAIR}={verdict.repair}"] if verdict.repair else []
         # Another job's output counts by its pairs, and not by how those lie in files.
         arguments += [f"--host-path={it}" for it in (self._state, *identity.outputs)]
+        arguments += [f"--input-place={it}" for it in self._files.places]
         arguments += [f"--published={self._output}"]
         arguments += ["--replaces"] * bool(patiently(self._destination.spare_from_step))
         causes = Causes(folder)

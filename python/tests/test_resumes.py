@@ -960,6 +960,25 @@ def test_nor_of_a_setting_that_it_makes_of_a_listing_or_a_test_for_a_file(start,
     assert "the job has changed" in said
 
 
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_inputs_that_tasks_name_in_a_folder_for_temporary_files_are_compared(run, is_finished):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        paths = [f"{folder}/a", f"{folder}/b"]
+        script = f"""
+def mapper(path):
+    assert {is_finished} or path.endswith("a") or os.path.exists("go")
+    yield path[-1], open(path).read()
+with logstep.Job("out", threads=1, keep_going=True) as job:
+    print(list(job.run({paths}, map=mapper)))
+"""
+        write(paths[0], "1"), write(paths[1], "1")
+        run(script, status=0 if is_finished else 1)
+        write(paths[0], "2"), write("go", "")
+        assert refuses(run(script, status=1), paths[0])
+        write(paths[0], "1")
+        assert run(script).startswith("[('a', '1'), ('b', '1')]")
+
+
 def test_the_jobs_own_options_may_change_among_the_arguments(run):
     script = """
 import argparse

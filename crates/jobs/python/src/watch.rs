@@ -26,6 +26,9 @@ pub struct Options {
     /// A JSON file with the versions of the files that the script has written for this step
     #[arg(long)]
     written: Option<PathBuf>,
+    /// A file or folder of the tasks' inputs, which is compared even if it lies in the likes of /tmp
+    #[arg(long)]
+    input_place: Vec<PathBuf>,
 }
 
 pub struct Watch {
@@ -53,6 +56,7 @@ impl Watch {
             return Ok(folders);
         }
         let folders = Folders::new(&self.options.user.host_path)?;
+        let folders = self.options.input_place.iter().fold(folders, |all, it| all.sharing(it));
         let ignored = self.options.published.iter().filter(|_| !self.options.replaces);
         Ok(self.folders.get_or_init(|| ignored.fold(folders, |folders, it| folders.ignoring(it))))
     }

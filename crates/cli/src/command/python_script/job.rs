@@ -121,14 +121,16 @@ impl Job {
         self.ledger().settle_script(term);
     }
 
-    /// `scripts_own` are the paths that the script has changed in this launch.
+    /// The tasks' inputs lie in `places`. `scripts_own` are the paths that the script has changed in this launch.
     pub fn compare(
         &self,
         step: u64,
         working: &Path,
         trust: &Trust,
+        places: &[PathBuf],
         scripts_own: &HashMap<PathBuf, Changed>,
     ) -> Result<Findings> {
+        let folders = places.iter().fold(self.folders.clone(), |all, it| all.sharing(it));
         let (ledger, rewritten) = (self.loaded_ledger()?, Mutex::new(BTreeSet::new()));
         let is_own = |path: &Path| {
             let is_own = ledger.explains(&real(path), Moment { step, is_after: true });
@@ -136,7 +138,7 @@ impl Job {
             if is_own && rewritten.len() < PATHS_NAMED {
                 rewritten.insert(path.to_owned());
             }
-            is_own || !self.folders.shares(path) || self.is_output(path)
+            is_own || !folders.shares(path) || self.is_output(path)
         };
         let state = self.state_of(step);
         let changed = finished::changed_since(&state, working, trust, &is_own)?;

@@ -63,14 +63,39 @@ enum Request {
 enum Action {
     Role,
     AwaitNote,
-    LeaveNote { reached: Reached },
-    LeaveBlock { reached: Option<Reached> },
-    End { waits: bool, reached: Option<Reached> },
-    BeginStep { step: u64, is_new: bool },
-    SettleStep { step: u64 },
-    Compare { step: u64, working: PathBuf, trusts_dates: bool, assumed: Vec<PathBuf> },
-    Undone { step: u64, assumed: Vec<PathBuf> },
-    Unexplained { step: u64, working: PathBuf, paths: Vec<PathBuf> },
+    LeaveNote {
+        reached: Reached,
+    },
+    LeaveBlock {
+        reached: Option<Reached>,
+    },
+    End {
+        waits: bool,
+        reached: Option<Reached>,
+    },
+    BeginStep {
+        step: u64,
+        is_new: bool,
+    },
+    SettleStep {
+        step: u64,
+    },
+    Compare {
+        step: u64,
+        working: PathBuf,
+        trusts_dates: bool,
+        assumed: Vec<PathBuf>,
+        places: Vec<PathBuf>,
+    },
+    Undone {
+        step: u64,
+        assumed: Vec<PathBuf>,
+    },
+    Unexplained {
+        step: u64,
+        working: PathBuf,
+        paths: Vec<PathBuf>,
+    },
 }
 
 pub fn answer(mut connection: &UnixStream, script: &Arc<Script>) {
@@ -155,9 +180,9 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         Action::SettleStep { step } => {
             json!(script.term_in(job).map(|term| job.settle_step(term, step)).transpose()?)
         }
-        Action::Compare { step, working, trusts_dates, assumed } => {
+        Action::Compare { step, working, trusts_dates, assumed, places } => {
             let trust = Trust { dates: trusts_dates, assumed };
-            json!(job.compare(step, &working, &trust, &script.changed())?)
+            json!(job.compare(step, &working, &trust, &places, &script.changed())?)
         }
         Action::Undone { step, assumed } => {
             let undone = job.undone(step, &Trust { dates: false, assumed }, &script.changed())?;

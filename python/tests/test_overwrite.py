@@ -142,6 +142,7 @@ def test_a_script_that_was_paused_does_not_undo_a_later_one(start, run, monkeypa
     monkeypatch.setenv("PAUSE", "1")
     paused = start(SCRIPT.replace("n + 3", "n + 4").replace("n * 10", "n * 5"))
     await_true(lambda: os.path.exists("paused"))
+    await_true(has_no_beat)
     monkeypatch.delenv("PAUSE")
     run(EDITED)
     paused.send_signal(signal.SIGCONT)

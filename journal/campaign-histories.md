@@ -45,13 +45,14 @@ Seeds are from 5,400,000, each used once, on three cores of a crowded machine. N
 | bbe81d6a | 71 | 69 | In 2 the library missed a lane that was replaced as it was read |
 | 9150399a | 61 | 60 | Find 9 |
 | 904dca4a | 44 | 44 | |
+| a3c0f3be | 113 | 112 | Find 14 |
 
 Five earlier batches, which served to mend the driver, are not counted. They showed finds 1, 2, 5 and 6.
 
 `check.py` ran 29 schedules at bbe81d6a and 33 at 904dca4a, on MooseFS and ext4, with cuts, power cuts, damage and wrong mounts. One failed, for find 10.
 Before that, all of 13 had failed for two stale assumptions of its own: that `evidence/` has no subfolders, and that a finished job keeps no receipts.
 
-**Real reads.** 24 people of the 1000 Genomes Project, on chromosome 20, with `--cram --gvcf`, on four hosts. The job was killed with 10 tasks saved. A finished sample's row was dropped,
+**Real reads,** at a3c0f3be. 24 people of the 1000 Genomes Project, on chromosome 20, with `--cram --gvcf`, on four hosts. The job was killed with 10 tasks saved. A finished sample's row was dropped,
 another was added at the top, and the project was moved. On three hosts it then aligned just the 15 other samples, and its 101 files equalled those of `--serial`.
 
 ## What was found
@@ -71,6 +72,7 @@ another was added at the top, and the project was moved. On three hosts it then 
 | 11 | `stream` does not compare a file's mode, date or attributes, nor one that a task opens to append | Wrong answer | By hand | Outside the contract |
 | 12 | A Python script turns a listing, a variable or stdin into a package's setting | Wrong answer | By hand | [Open](bugs/new-python-resume-mixes-what-the-script-makes.md) |
 | 13 | `--overwrite` stops at a damaged file of the old output | False failure | By hand | [Open](bugs/new-call-overwrite-stops-at-a-damaged-file.md) |
+| 14 | A sample that `--reuse` took under a new name is not recognised once the project has moved | False failure | Histories | Open |
 
 Every wrong answer was found by hand, and most lost work by the histories. These attempts by hand found nothing:
 

@@ -526,6 +526,18 @@ fn so_it_is_on_several_hosts_whose_first_look_reads_back_into_it() {
 }
 
 #[test]
+fn so_it_is_if_the_job_is_finished_and_its_own_records_are_needed() {
+    let home = Job::new();
+    let job = Job::call(&home.path("cohort"), "--patients 2 --genome-size 30k --depth 10");
+    job.finish([job.start(ONE)]);
+    job.sh("cd out.state/log; rm $(ls | sed '1d;$d')");
+    job.run(ONE).assert_refused(&["log/000000000", "missing"]);
+    for host in job.start_hosts(&[1, 1, 1], "") {
+        host.wait().assert_refused(&["log/000000000", "missing"]);
+    }
+}
+
+#[test]
 fn a_finished_job_does_without_an_earlier_jobs_records_and_still_notices_an_edit() {
     let home = Job::new();
     let job = Job::call(&home.path("cohort"), "--patients 2 --genome-size 30k --depth 10");

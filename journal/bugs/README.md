@@ -309,6 +309,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md).
 - new: [A mitochondrial SNP under the commoner molecule's deletion has no record](new-call-minor-allele-under-a-deletion.md). **Open.**
 - new: [An edit of one sample in the sheet cost the saved work of all](new-call-one-sample-costs-the-campaign.md).
+- new: [A sample that was reused under a new name is not recognised after a move](new-call-renamed-reuse-after-a-move.md). **Open.**
 - new: [`--overwrite` stops at a damaged file of the old output](new-call-overwrite-stops-at-a-damaged-file.md). **Open.**
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
 - new: [With an unmasked Y, a variant near the pseudo-autosomal boundary is called on Y too](new-call-par-edge-called-twice.md). **Open.**
@@ -457,3 +458,4 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A `--whole-files` task timed out while logstep read what its mapper had left](new-stream-unread-rest-times-out.md).
 - new: [A script that is never run kept a job from resuming](new-stream-unrelated-script-blocks-resume.md).
 - new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md).
+- new: [A program that should have died of a broken socket was once let pass](new-stream-broken-socket-once-excused.md). **Open.**

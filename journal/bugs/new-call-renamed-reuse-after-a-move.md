@@ -1,0 +1,13 @@
+# A sample that was reused under a new name is not recognised after a move
+
+**Showed.** `--reuse` took a sample under a new name, and the job finished. The project was then moved whole. The same command exited 1, and said that a lane is now in the place of the old evidence. The output was untouched. 0.1.0 refuses any move.
+
+**Found by** the independent check, in three runs of three.
+
+**To make the input.** Call a cohort to `old`. Change one sample's name in the sheet, and call it to `out` with `--reuse old`. Rename the project's folder, and run the second command again there.
+
+**Cause.** After a move, a reused sample is found by its name.
+
+**Open.**
+
+**Test.** None yet.

@@ -19,8 +19,12 @@ impl OtherBuild {
         let ours = digest(job, code);
         let theirs: String = ours.chars().rev().collect();
         let mut program = fs::read(env!("CARGO_BIN_EXE_logstep")).unwrap();
-        for at in 0..program.len() {
-            if program[at..].starts_with(ours.as_bytes()) {
+        // The table of caller versions stays as it is, so the copy's digest is not listed.
+        let in_table = format!("\t{ours}\t");
+        for at in 1..program.len() {
+            if program[at..].starts_with(ours.as_bytes())
+                && !program[at - 1..].starts_with(in_table.as_bytes())
+            {
                 program[at..at + ours.len()].copy_from_slice(theirs.as_bytes());
             }
         }

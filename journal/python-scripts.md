@@ -60,7 +60,8 @@ Both guesses [mixed two versions](bugs/new-python-resume-mixes-what-the-script-m
 A variable that the code names is refused instead, or `REPORT=new` would write over the old report. One that is named only within `Job(...)` keeps its new value.
 
 We meant to count all of `sys.argv`. But by-hand launches get their `host_index` from there, and with `overwrite=True` a new `--nodes 8` would have discarded all work. So an argument is left out if it has both an
-option's name and its value. One bare argument may also follow each of the output, the state folder, `hosts` and `host_index`.
+option's name and its value. One bare argument may also follow each of the output, the state folder, `hosts`, `host_index` and `port`.
+At first it had to be there in both launches, which refused `job.py` as the resume of `job.py 0 PORT`. Now the last arguments may come and go with their options.
 
 For standard input, a relay would take the lines of a `while read` loop around the script, and a stop at each `read(0)` would miss `/dev/stdin`, `splice` and `dup`. So `tee(2)` copies a finished pipe without emptying it, and inotify tells whether it was read.
 

@@ -13,7 +13,7 @@ import sys
 from collections import Counter, defaultdict
 from contextlib import suppress
 from enum import Enum, auto
-from itertools import count
+from itertools import count, zip_longest
 from pathlib import Path
 from typing import Any, Callable, Dict, Iterable, Tuple
 
@@ -27,7 +27,7 @@ from ._watcher import WATCHER, Seen, ask, is_a_session
 ARGUMENTS = "sys.argv"
 EARLY_READS = "reads before import logstep"
 # The options that say where a job is and runs. A bare argument may spell one of these.
-_PLACES = "output", "state", "hosts", "host_index"
+_PLACES = "output", "state", "hosts", "host_index", "port"
 _SWITCHES = {"True": ("yes", "true", "on"), "False": ("no", "false", "off")}
 # Starts the last part of the version of a file that is too large for a checksum.
 _CHANGE_TIME = ", changed"
@@ -199,11 +199,18 @@ class ScriptInputs:
 
 
 def _are_alike(first: list[Any], now: list[Any]) -> bool:
-    """Of two lists of arguments, each with its `_PLACES`. One argument may follow each of those."""
-    pairs = [(old.rpartition("="), new.rpartition("=")) for old, new in zip(first[0], now[0])]
-    if len(first[0]) != len(now[0]) or any(old[0] != new[0] for old, new in pairs):
+    """Of two lists of arguments, each with its `_PLACES`.
+
+    One argument may follow each of those. At the end of the list, it may also come or go with it.
+    """
+
+    def split(argument: str | None) -> tuple[str, str | None]:
+        return ("", None) if argument is None else argument.rpartition("=")[::2]
+
+    pairs = [(split(old), split(new)) for old, new in zip_longest(first[0], now[0]) if old != new]
+    if any(old_name != new_name for (old_name, _), (new_name, _) in pairs):
         return False
-    changes = Counter((old[2], new[2]) for old, new in pairs if old != new)
+    changes = Counter((old, new) for (_, old), (_, new) in pairs)
     return not changes - Counter(zip(first[1], now[1]))
 
 

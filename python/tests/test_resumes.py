@@ -1005,6 +1005,17 @@ f = lambda n: 0""" + HALF.replace("threads=1", "threads=given.threads")
     assert "is reused" in run(script, "--threads=3", "1")
 
 
+def test_arguments_that_name_the_hosts_may_go_with_them(run):
+    script = """
+f = lambda n: 0
+hosts = dict(hosts="127.0.0.1", host_index=sys.argv[2], port=sys.argv[3]) if sys.argv[3:] else {}"""
+    script += HALF.replace("threads=1", "threads=1, **hosts")
+    run(script, "7", "0", "21873", status=1), write("go", "")
+    for others in [[], ["0"], ["7", "1"]]:
+        assert "sys.argv has changed" in run(script, *others, status=1)
+    assert run(script, "7").startswith("[(0, 0), (1, 0)]")
+
+
 def test_so_may_a_word_that_turns_one_on(run):
     script = "print(sys.argv)\noverwrites = '--overwrite' in sys.argv\nf = lambda n: 0"
     script += HALF.replace("threads=1", "threads=1, overwrite=overwrites")

@@ -28,8 +28,8 @@ use self::{
 use crate::{
     evidence::{Findings, Thinning},
     grid::Regions,
+    pile::Kept,
     read::plain::Body,
-    sieve::Kept,
 };
 
 /// What a study's provenance calls the version of bcftools.

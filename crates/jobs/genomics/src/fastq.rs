@@ -19,8 +19,9 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_align::Simd;
 use logstep_api::{Context, Damage, FileStamp, Receipt, print_line};
+pub use logstep_reads::Read;
 
-pub use self::batch::{Batch, Read};
+pub use self::batch::Batch;
 pub(crate) use self::lane_reads::LaneReads;
 use self::source::Source;
 use crate::{sheet::ReadOrigin, slice::Slice};

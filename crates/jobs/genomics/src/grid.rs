@@ -4,24 +4,8 @@
 //! Reads are shuffled by sample and region. Evidence is shuffled by window, which is smaller:
 //! a reducer holds one window of every sample at once. A block of windows shares a key.
 
-use std::ops::{Range, RangeInclusive};
-
 use anyhow::{Result, bail};
-
-/// The positions in a window.
-pub const WINDOW: usize = 1024;
-
-/// No alignment covers more positions.
-pub const LONGEST_SPAN: u64 = logstep_align::Hit::LONGEST_SPAN;
-
-/// Cuts the genome into regions.
-#[derive(Clone, Copy, Debug)]
-pub struct Regions {
-    /// A whole number of windows.
-    pub size: u64,
-    /// A region is also sent the reads that come this near it.
-    pub padding: u64,
-}
+pub use logstep_caller::grid::{LONGEST_SPAN, Regions, WINDOW, window_start};
 
 /// A key of the first shuffle. It names its sample by its [slot](logstep_api::Plan::group_names).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,35 +67,6 @@ pub enum EvidenceKey {
     Tract(u32),
     /// The fingerprints of two groups of samples, which are to be [compared](crate::qc::Kinships).
     Tile { beside: u32, tile: u32 },
-}
-
-impl Regions {
-    /// The positions of `region`. The last may reach past the genome's end.
-    pub fn span(self, region: u32) -> Range<u64> {
-        u64::from(region) * self.size..(u64::from(region) + 1) * self.size
-    }
-
-    /// The region that `position` is in.
-    pub fn of(self, position: u64) -> u32 {
-        (position / self.size) as u32
-    }
-
-    /// The regions that need a read which covers `span`.
-    pub fn needing(self, span: &Range<u64>) -> RangeInclusive<u32> {
-        let (first, last) = (span.start.saturating_sub(self.padding), span.end - 1 + self.padding);
-        (first / self.size) as u32..=(last / self.size) as u32
-    }
-
-    /// Sorts a region's reads by their start, and those of one start best first.
-    pub fn order(self, region: u32, start: u64, mean_quality: u8) -> u64 {
-        let offset = start + LONGEST_SPAN + self.padding - self.span(region).start;
-        offset << 4 | u64::from(15 - (mean_quality / 3).min(15))
-    }
-
-    /// The start of the read with this [`order`](Self::order).
-    pub fn start(self, region: u32, order: u64) -> u64 {
-        ((order >> 4) + self.span(region).start).saturating_sub(LONGEST_SPAN + self.padding)
-    }
 }
 
 impl Blocks {
@@ -226,11 +181,6 @@ impl EvidenceKey {
             }),
         }
     }
-}
-
-/// The first position of `window`.
-pub fn window_start(window: u32) -> u64 {
-    u64::from(window) * WINDOW as u64
 }
 
 pub const WINDOWS_A_TRACT: u32 = 256;

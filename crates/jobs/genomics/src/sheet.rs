@@ -27,12 +27,14 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use self::{file_columns::FileColumns, headings::Headings, pattern::Glob, phenotype::Phenotypes};
+pub use logstep_reads::Library;
+
 pub use self::{
     lane::{Format, Lane},
     origin::{Digest, Inventory, LaneFile, Paths, Version},
     pattern::Folders,
     phenotype::Sex,
-    read_group::{Library, ReadGroup, ReadOrigin},
+    read_group::{ReadGroup, ReadOrigin},
     row_set::RowSet,
 };
 

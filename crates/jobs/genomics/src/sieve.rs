@@ -2,19 +2,17 @@
 //!
 //! What it keeps depends only on the order of a region's reads, which depends only on the input.
 
-mod downsampler;
-mod duplicates;
-
 use std::ops::Range;
 
 use anyhow::Result;
 use logstep_api::Values;
+use logstep_caller::{downsampler::Downsampler, duplicates::Duplicates};
 
-use self::{downsampler::Downsampler, duplicates::Duplicates};
 use crate::{
     Caller,
     evidence::Thinning,
     grid::{LONGEST_SPAN, Regions, WINDOW},
+    pile::Kept,
     qc::Tally,
     read::{Envelope, packed, plain},
     study::{Intervals, Study},
@@ -31,21 +29,6 @@ pub struct Sieve<'a> {
     pub arrivals: Vec<u32>,
     /// The counts of all regions so far.
     pub tally: Tally,
-}
-
-/// A read that was let through, or a part of one.
-pub struct Kept<'a> {
-    /// From the region's start.
-    pub span: Range<i32>,
-    /// That of the whole read.
-    pub envelope: Envelope,
-    /// The reads that there were for each like it that was kept.
-    pub stands_for: f32,
-    /// The most that `stands_for` could have been without its being dropped.
-    pub could_stand_for: f32,
-    /// Whether it is only a part.
-    pub is_cut: bool,
-    pub body: &'a [u8],
 }
 
 /// The reads of one region, by ascending order.

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 
-use super::LONGEST_READ;
+use super::{LONGEST_READ, Read};
 use crate::{
     lanes::{self, LANES, mask},
     sheet::{Library, ReadOrigin},
@@ -23,21 +23,6 @@ pub struct Batch {
     weight: usize,
     /// How many of their bases were `=`.
     pub(super) equal_signs: usize,
-}
-
-/// One read.
-#[derive(Clone, Copy, Debug)]
-pub struct Read<'a> {
-    /// Without its comment. Mates have the same one.
-    pub name: &'a [u8],
-    /// In upper case.
-    pub bases: &'a [u8],
-    /// Phred scores plus 33.
-    pub qualities: &'a [u8],
-    /// The library that its molecule is from.
-    pub library: Library,
-    /// See [`ReadOrigin::extra_group`].
-    pub extra_group: u32,
 }
 
 /// Where a read lies in the text.

@@ -4,9 +4,9 @@ use std::fmt;
 
 use anyhow::{Result, ensure};
 use logstep_cram::StoredGroup;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Format, Row, Sheet};
+use super::{Format, Library, Row, Sheet};
 
 /// A row's `lane`, `library` and `platform`, any of which may be empty.
 ///
@@ -31,23 +31,6 @@ pub struct ReadOrigin {
     /// Its number among the read groups that BAM and CRAM files add to the sheet's, or 0 for its row's.
     pub extra_group: u32,
 }
-
-/// A hash of a library's name. Only reads of one library can be duplicates of each other.
-///
-/// The default is the one library of all a sample's reads that name none.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct Library(pub(crate) u32);
 
 /// Those of the SAM specification.
 const PLATFORMS: [&str; 12] = [
@@ -106,23 +89,6 @@ impl fmt::Display for ReadGroup<'_> {
         let fields = [("LB", self.library), ("PL", self.platform), ("PU", self.unit)];
         let mut given = fields.into_iter().filter(|(_, value)| !value.is_empty());
         given.try_for_each(|(tag, value)| write!(f, "\t{tag}:{value}"))
-    }
-}
-
-impl Library {
-    /// Every read of a named library carries so many through the shuffle. Two libraries of a sample
-    /// are taken for one with a chance of one in four million.
-    pub(crate) const BITS: u32 = 22;
-
-    /// The library of this name, which may be empty.
-    pub fn named(name: &[u8]) -> Self {
-        let hash = (xxh3_64(name) >> (u64::BITS - Self::BITS)) as u32;
-        Self(if name.is_empty() { 0 } else { hash.max(1) })
-    }
-
-    /// Whether it is other than the default.
-    pub fn is_named(self) -> bool {
-        self.0 != 0
     }
 }
 

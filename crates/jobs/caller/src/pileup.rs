@@ -36,8 +36,7 @@ use crate::{
     evidence::{Findings, Sighting, Site, Stray, StrayGap, Thinning},
     grid::Regions,
     haplotype::{Event, Verdict},
-    pile::Pile,
-    sieve::Kept,
+    pile::{Kept, Pile},
 };
 
 /// Large enough to learn error rates from, and small enough that many reducers share a sample. The

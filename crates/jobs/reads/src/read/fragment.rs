@@ -1,7 +1,9 @@
 //! Turns the one or two reads of a molecule into the one or two segments that stand for it.
 
+use logstep_align::Hit;
+
 use super::{Aligned, Envelope, Mate, adapter, mates, segment::Segment};
-use crate::{grid::LONGEST_SPAN, lanes::LANES};
+use crate::lanes::LANES;
 
 /// Holds the segments of one molecule after another.
 #[derive(Default)]
@@ -50,7 +52,8 @@ impl Fragment {
 
         let (a, b) = (&left.hit, &right.hit);
         if overlap(reads) {
-            if b.end - a.start <= LONGEST_SPAN && mates::merge([forward, reverse], &mut self.merged)
+            if b.end - a.start <= Hit::LONGEST_SPAN
+                && mates::merge([forward, reverse], &mut self.merged)
             {
                 // Where both mates have bases, the strand of the first counts.
                 self.merged.turn = reach(reads[0]);

@@ -1,7 +1,7 @@
 //! A read as its differences from the reference, for the built-in caller.
 //!
 //! Most bases match and are about as good as the rest of their read, so they take no room. The body
-//! is a [`Head`], the bases that face no position, the mismatches, then the matches of poor quality.
+//! is a `Head`, the bases that face no position, the mismatches, then the matches of poor quality.
 //! Every base can be had back from that, so the caller is free to align the read anew.
 
 mod head;

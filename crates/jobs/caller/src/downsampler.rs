@@ -14,8 +14,7 @@ use std::{collections::VecDeque, ops::Range};
 use anyhow::Result;
 use logstep_align::Simd;
 
-use super::Kept;
-use crate::{evidence::Thinning, read::Envelope};
+use crate::{evidence::Thinning, pile::Kept, read::Envelope};
 
 /// The depth that is let through. More says nothing new about two chromosomes.
 const DEPTH_LIMIT: u32 = 250;

@@ -9,13 +9,25 @@ use anyhow::{Result, ensure};
 use logstep_align::Genome;
 
 pub use self::{reference::Reference, spelling::Spelling};
-use crate::{
-    read::{
-        Mate,
-        packed::{Body, Call, Gap, Gaps, Marks, PoorMatches},
-    },
-    sieve::Kept,
+use crate::read::{
+    Envelope, Mate,
+    packed::{Body, Call, Gap, Gaps, Marks, PoorMatches},
 };
+
+/// A read that was let through, or a part of one.
+pub struct Kept<'a> {
+    /// From the region's start.
+    pub span: Range<i32>,
+    /// That of the whole read.
+    pub envelope: Envelope,
+    /// The reads that there were for each like it that was kept.
+    pub stands_for: f32,
+    /// The most that `stands_for` could have been without its being dropped.
+    pub could_stand_for: f32,
+    /// Whether it is only a part.
+    pub is_cut: bool,
+    pub body: &'a [u8],
+}
 
 /// Reads by ascending start.
 #[derive(Default)]

@@ -8,7 +8,7 @@ use logstep_align::Hit;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Aligned, CUT_SHORT, append, take};
-use crate::sheet::Library;
+use crate::Library;
 
 /// All that duplicate marking and thinning need to know of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

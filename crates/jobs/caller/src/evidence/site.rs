@@ -22,7 +22,7 @@ pub struct Site {
     /// allele, which stands for any that the reads don't show. A haploid genotype's likelihood is
     /// that of the homozygote.
     pub likelihoods: Vec<u16>,
-    /// Whether the reads would make a heterozygote, but for [one allele's small share](imbalance).
+    /// Whether the reads would make a heterozygote, but for one allele's small share.
     pub is_lopsided: bool,
     /// That of its likeliest genotype, if reads link it to another heterozygote.
     pub phase: Option<Phase>,
@@ -126,7 +126,7 @@ impl Site {
         all.min_by_key(|&(_, likelihood)| likelihood).map(|(pair, _)| pair)
     }
 
-    /// Lets the homozygote of one allele stand in for a heterozygote whose other has [too few reads](imbalance).
+    /// Lets the homozygote of one allele stand in for a heterozygote whose other has too few reads.
     pub fn allow_for_imbalance(&mut self) {
         // Then the site is a long repeat, and fewer reads cross its longer allele.
         if self.reads() < self.depth / 2 {

@@ -23,12 +23,12 @@ pub use self::{
     envelope::{Envelope, Mate, Molecule},
     fragment::Fragment,
 };
-use crate::fastq;
+use crate::Read;
 
 /// A read as the aligner left it.
 #[derive(Clone, Copy)]
 pub struct Aligned<'a> {
-    pub read: fastq::Read<'a>,
+    pub read: Read<'a>,
     pub hit: Hit<'a>,
     pub mate: Option<Hit<'a>>,
     /// Which of its lane's two files it came from, if there are two.

@@ -37,3 +37,15 @@ Their bodies, and those of the tests that had changed, were compared by reading.
 - **A late `stream` host with another value of a variable that the command names** is still refused (*tried*), but only a resume's refusal is tested.
 - **A resume from the middle of a lane** now waits until the cursors are stored before it kills. So it leaves out a kill between a save and its cursor.
 - **Older tests of insertions** accept `Imprecise` in place of `PASS`. New tests pin the border between the two.
+
+## The reviews' scripts
+
+Six of the 148 scripts that reproduce [the old bugs](bugs/README.md) rely on something that has gone. An adapted copy of each passes at 091957ff.
+
+| Script | What the copy changes | At bc4a6a6 |
+| --- | --- | --- |
+| `drained-for-ever`, `stop-without-saving` | They steer their mappers by a variable and by files, which are now given as `--host-var` and `--host-path` | Both still fail |
+| `duplication-genotype-at-300x` | It counts records that are filtered as `Imprecise` too | Still fails |
+| `alt-list-missed` | Only the planner is struck, since nodes no longer open that file | Still fails |
+| `slow-host-held-against-itself` | `--save-every 200ms` brings about the save that it waits for | Passed in one run. The original passes one in four there |
+| `python-stranger-takes-worker-socket` | It looks for the engine among the watcher's children too | Not run |

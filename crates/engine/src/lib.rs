@@ -30,6 +30,7 @@ pub mod serial;
 mod shared;
 mod state;
 pub mod status;
+mod timeline;
 pub mod used;
 
 /// The parts that the model checker and the simulators drive directly. They are not for jobs.

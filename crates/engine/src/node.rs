@@ -60,6 +60,7 @@ use crate::{
         Bootstrap,
         messages::{Loaded, ToHost, ToNode},
     },
+    timeline,
 };
 
 /// Obeys the host's messages until the channel from it closes.
@@ -100,6 +101,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                 ));
             }
             Some(ToNode::Loaded(loaded)) => {
+                timeline::mark(&"Map");
                 node_state.meter.note_loading(loaded.took);
                 let (node_state, runtime) = (node_state.clone(), runtime.clone());
                 starting = Some(blocking(move || {

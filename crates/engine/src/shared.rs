@@ -38,6 +38,7 @@ use self::{memory::Links, originals::Originals};
 use crate::{
     host::messages::Loaded,
     state::{commit_log::CommitLog, files},
+    timeline,
 };
 
 /// Loads the shared files, and then supplies other hosts for as long as it lives.
@@ -136,6 +137,7 @@ async fn load_and_serve(
     slot: ReplicaSlot,
     report: oneshot::Sender<Result<Loaded>>,
 ) {
+    timeline::mark(&"Load");
     let began = Instant::now();
     match load(files.clone(), state, links, peers, slot).await {
         Ok((mut allgather, replica, tally, dir)) => {

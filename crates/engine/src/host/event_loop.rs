@@ -145,6 +145,7 @@ impl EventLoop {
     /// host.
     pub async fn run(mut self, mut signals: StopSignals) -> Result<Ending> {
         let mut ending = self.turn(&mut signals).await;
+        crate::timeline::mark(&"Exit");
         self.peers.close().await;
         self.supervisor.kill_all().await;
         if let Ok(Ending::Complete) = ending {

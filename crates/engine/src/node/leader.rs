@@ -26,7 +26,7 @@ use logstep_protocol::{
 use logstep_timing::{LONGEST_TICK, ROUND, SILENCE};
 
 use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
-use crate::host::messages::ToHost;
+use crate::{host::messages::ToHost, timeline};
 
 /// Leads one epoch.
 pub struct Leader {
@@ -241,6 +241,7 @@ impl Leading {
 
     fn start_effect(&mut self, usage: &mut Usage, node_state: &Arc<NodeState>) {
         let Some(effect) = self.coordinator.poll_effect() else { return };
+        timeline::mark(&effect);
         let (node_state, usage, (done, back)) =
             (node_state.clone(), mem::take(usage), mpsc::channel());
         let Whereabouts::Here(mut committer) =

@@ -45,7 +45,7 @@ use crate::{
         read_back::{Bookmarks, Reading},
         writer::{Checksums, Writer},
     },
-    panics,
+    panics, timeline,
 };
 
 /// A call that chains the first stage may need megabytes however small its scratch space, such as for one
@@ -168,6 +168,7 @@ impl Reduction<'_> {
             self.on_each_range(&input, chain, pass_on)?
                 .into_iter()
                 .for_each(|it| chained.append(it));
+            timeline::mark(&"Save");
             drop(input);
             Ok(local_runs::save(chained, stage.next(), self.epoch, self.write_id, self.runtime)?)
         })
@@ -184,6 +185,7 @@ impl Reduction<'_> {
     ) -> Result<Vec<U>> {
         let runtime = self.runtime;
         let (prefixed, limits) = (runtime.plan.shape.has_prefix(delivery.stage), *limits);
+        timeline::mark(&"Calls");
         let reduce = |keys: &KeyRange| {
             let (cx, started) = (self.cx.fork(), Instant::now());
             let named = Work::Reduce(abridged(keys));

@@ -41,6 +41,7 @@ use crate::{
     },
     receipts,
     state::{cleanup, commit_log::CommitLog, files},
+    timeline,
 };
 use logstep_protocol::saved::intake::Reading;
 
@@ -109,6 +110,7 @@ impl Steps {
                 broken = peers.watch() => return Err(broken),
             };
             let Some(order) = order else { return Ok(()) };
+            timeline::mark(&order.step);
             node_state.meter.end_shuffle();
             let work = work_of(&order.step);
             let watched = node_state.monitor.watch(work.clone());

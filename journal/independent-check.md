@@ -656,7 +656,7 @@ BAM files with whole records hidden in tags, and 0.1.0's half-finished samples. 
 ### What it found
 
 1. **Lost reads, mended in 061c027a.** samtools could not decode a CRAM container whose reads all had no bases, though the job ended with 0. Trimmers leave such reads. 0.1.0 was right.
-2. **`--cram` passes `--memory` plus 48 MiB with many threads.** A node of 64 MiB and 8 threads held 123 MiB, and one of 128 MiB and 32 threads held 253. 0.1.0 held 135 in the first case. [It is only partly mended](bugs/new-call-cram-memory-of-each-thread.md): at af13eccb the first case held 116.
+2. **`--cram` passes `--memory` plus 48 MiB with many threads.** A node of 64 MiB and 8 threads held 123 MiB, and one of 128 MiB and 32 threads held 253. 0.1.0 held 135 in the first case. At af13eccb the first case still held 116, for [a second cause](bugs/new-call-cram-memory-of-each-thread.md), which has since been mended.
 3. **A false refusal, mended in 7e7a0f8d.** A script that imported joblib before logstep could not resume.
 4. [A `chmod` of a large file that a mapper reads](bugs/new-stream-large-file-in-doubt.md) takes `--trust-dates`. It is open.
 5. Some duplicates' supplementary records are not flagged, as in 0.1.0. The guide now says so, and `odd_reads.py` leaves that flag out. The first 30 seeds, in which 8 showed it, are not in the table.

@@ -313,3 +313,13 @@ fn the_headers_and_indexes_of_a_reference_of_very_many_contigs() {
     assert_fits(&job, "--nodes 1 --threads 2");
     job.sh("tabix out/samples/s.g.vcf.gz scaffold149999:5-6 | grep END=20");
 }
+
+#[test]
+fn a_cram_of_one_deep_region_with_which_every_idle_thread_would_help() {
+    let call = "logstep call --reference ref.fa --samples samples.csv --cram";
+    let job = Job::new().args(call.split(' ')).answered_by("cat samples/*.cram | md5sum");
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 3000");
+    job.sh(&format!("logstep index --no-minibwa ref.fa && {call} --serial --output serial"));
+    job.sh("cat serial/samples/*.cram | md5sum >expected");
+    assert_fits(&job, "--nodes 1 --threads 8");
+}

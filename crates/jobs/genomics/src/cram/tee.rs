@@ -22,6 +22,9 @@ use crate::{
     sieve::RegionReads,
 };
 
+/// About what a batch takes while it is encoded. Threads help only if the node's scratch space has that.
+const BYTES_A_BATCH: usize = 8 << 20;
+
 /// Gives the caller its values of a bin, and meanwhile appends the bin's records to the file.
 pub struct Tee<'t, 's, 'p, 'a> {
     cram: &'t Cram<'t>,
@@ -32,15 +35,15 @@ pub struct Tee<'t, 's, 'p, 'a> {
     region: Option<u32>,
     section: &'t mut Section<'s>,
     space: &'t mut Workspace,
-    /// One for each batch that waits to be encoded.
-    helpers: Vec<Place<'t>>,
+    /// The batches that idle threads will encode. Their memory goes when their places do.
+    waiting: Vec<((Batch, Writer), Place<'t>)>,
 }
 
 /// Memory that serves bin after bin.
 #[derive(Default)]
 pub struct Workspace {
     backlog: Backlog,
-    batches: Vec<(Batch, Writer)>,
+    own: Option<(Batch, Writer)>,
     for_caller: Vec<u8>,
 }
 
@@ -55,7 +58,7 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
     ) -> Self {
         let regions = cram.options.caller.regions();
         space.backlog.begin(region.map_or(0, |region| regions.span(region).start));
-        Self { cram, crew, values, regions, region, section, space, helpers: Vec::new() }
+        Self { cram, crew, values, regions, region, section, space, waiting: Vec::new() }
     }
 
     /// Encodes the last reads.
@@ -66,30 +69,31 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
 
     /// Cuts a batch. If a thread is idle, it waits for that. Otherwise it is encoded, with all that wait.
     fn cut(&mut self, is_last: bool) -> Result<()> {
-        let Workspace { backlog, batches, .. } = self.space;
-        let waiting = self.helpers.len();
-        if batches.len() == waiting {
-            batches.push((Batch::default(), Writer::new(self.cram.options.cram_version)));
-        }
-        backlog.cut(is_last, &mut batches[waiting].0);
-        if !is_last && let Some(place) = self.crew.recruit(self.cram.cx.threads()) {
-            self.helpers.push(place);
+        let (Cram { header, options, cx, .. }, is_placed) = (self.cram, self.region.is_some());
+        let new = || (Batch::default(), Writer::new(options.cram_version));
+        let affordable = cx.threads() * cx.scratch_bytes().min(BYTES_A_BATCH) / BYTES_A_BATCH;
+        if !is_last && let Some(place) = self.crew.recruit(affordable) {
+            let mut work = new();
+            self.space.backlog.cut(false, &mut work.0);
+            self.waiting.push((work, place));
             return Ok(());
         }
 
-        let (header, is_placed) = (&self.cram.header, self.region.is_some());
+        let own = self.space.own.get_or_insert_with(new);
+        self.space.backlog.cut(is_last, &mut own.0);
         let encode =
             |(batch, writer): &mut (Batch, Writer)| writer.encode(batch, is_placed, header);
-        let (others, own) = batches.split_at_mut(waiting);
         thread::scope(|scope| {
-            let helpers = Vec::from_iter(others.iter_mut().map(|it| scope.spawn(|| encode(it))));
-            encode(&mut own[0])?;
+            let helpers = self.waiting.iter_mut().map(|(work, _)| scope.spawn(|| encode(work)));
+            let helpers = Vec::from_iter(helpers);
+            encode(own)?;
             let mut outcomes = helpers.into_iter().map(|helper| helper.join());
             outcomes.try_for_each(|it| it.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
         })?;
-        self.helpers.clear();
-        let mut writers = batches[..=waiting].iter().map(|(_, writer)| writer);
-        writers.try_for_each(|it| self.section.push_containers(&it.bytes, &it.containers))
+        for ((_, writer), _) in self.waiting.drain(..) {
+            self.section.push_containers(&writer.bytes, &writer.containers)?;
+        }
+        self.section.push_containers(&own.1.bytes, &own.1.containers)
     }
 }
 

@@ -38,8 +38,8 @@ So catching up on a long log costs one sync.
 | As above | 10,000 of 10,000 seeds pass. |
 
 ## How it is tested
-The protocol is `async` over a small `Storage` trait. The real folder blocks, so its futures are
-polled once. [The first simulator](first-simulator.md), whose seeds the table counts, yielded at every call, and there injected errors before and after the
+The protocol was at first `async` over a small `Storage` trait, and is now plain blocking code.
+[The first simulator](first-simulator.md), whose seeds the table counts, yielded at every call, and there injected errors before and after the
 effect, echoed links, stale "not found", stalls, and crashes that lose unsynced names.
 `scripts/old-bugs.py record-not-synced no-fence` shows that a missing sync or fence is caught.
 [The production simulator](simulator.md) and [a model checker](model-checking.md) have since taken over that work.

@@ -89,3 +89,13 @@ git grep -e '' COMMIT -- crates/{engine,protocol,store,collective,net,io,api,lau
 
 The wrong guess was that so much growth must hold many copies. A detector of duplicated code found almost none, and each larger mechanism
 that we weighed serves something that the guides promise. Thousands of lines would mean giving up some of those promises.
+
+## A third pass
+
+`membership-sim` had a file server of its own, and checked the log's durability and fence on it, as `sim` and the model checker both do.
+For its sake alone the log was `async` code over a trait, with a blocking wrapper round it.
+
+| Option | |
+| --- | --- |
+| Run its scenarios in `sim`, and delete it | Not built. It runs 8,000 hosts, and 785 hours of faults in minutes. In `sim` each host has dozens of stacks, and ticks a hundred times a second. |
+| **Give it a model of the log: a list** | Chosen. It now depends on `collective` alone. The log is one blocking type, where it was three and a trait. |

@@ -83,6 +83,8 @@ Real processes found two more. The sweep for orphans killed the `tee` of a shell
 And a host that met two unrelated faults in a row stayed out for 20 to 30 s; the back-off is now half that.
 
 ## Measured in the simulator
+These figures are from when it ran the production log too, so its requests to storage were file calls. It [now has a model](control-plane.md#a-third-pass).
+
 `logstep-membership-sim seeds 10000`: 152,216 faults and 55,524 epochs in 785 simulated hours; all pass.
 
 `logstep-membership-sim scale HOSTS`, one seed, 8 nodes a host, `--suspect-after 10s`, first packets up to 3 s

@@ -52,7 +52,6 @@ pub mod internals {
             cleanup,
             commit_log::CommitLog,
             files::{Folders, pack_name, staging_name},
-            heartbeat::Heartbeat,
             manifests,
         },
     };

@@ -17,11 +17,7 @@ use logstep_protocol::{
     message::record::{EpochRecord, ExcludedHost, Halt, Sealed},
     saved::progress::{LongestRunning, Progress},
 };
-use logstep_store::{
-    anchor::Anchor,
-    log::Protocol,
-    storage::{Folder, Purpose, block_on},
-};
+use logstep_store::{anchor::Anchor, log::Log};
 use serde::Serialize;
 
 use self::liveness::Life;
@@ -189,9 +185,8 @@ impl LogTail {
         let unreadable = || format!("cannot read the state folder {}", state.display());
         fs::read_dir(state).with_context(unreadable)?;
         let heartbeat = HeartbeatReader::default().read(state).with_context(unreadable)?;
-        let folder = Folder::new(state.join("log"), Purpose::Report);
-        let mut epoch_log = EpochLog::new(Protocol::new(folder, "status", 0));
-        block_on(epoch_log.look(heartbeat.as_ref()))?;
+        let mut epoch_log = EpochLog::new(Log::open(state, "status"));
+        epoch_log.look(heartbeat.as_ref())?;
         let state = &path::absolute(state)?.components().collect::<PathBuf>();
         let mut sealed = epoch_log.sealed().map(|sealed| relocation::seal_of(sealed, state, None));
         if let Some(own) = &sealed

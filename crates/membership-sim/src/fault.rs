@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Command, Machine, NodeSide, World, host::Life};
+use crate::{Command, Machine, World, host::Life};
 
 /// One thing that happens to a world. Where it finds nothing to happen to, it does nothing.
 #[derive(Clone, Debug)]
@@ -35,11 +35,11 @@ pub enum Fault {
     CutFromStorage(Machine, bool),
     /// All file calls hang, or go on.
     StallStorage(bool),
-    /// The file server forgets what was not synced.
+    /// The file server forgets the heartbeat file, which is never synced.
     CrashStorage,
 }
 
-impl<N: NodeSide> World<N> {
+impl World {
     /// Makes it happen now.
     pub fn inject(&mut self, fault: Fault) {
         if !matches!(fault, Fault::Start(..)) {
@@ -87,14 +87,10 @@ impl<N: NodeSide> World<N> {
             Fault::CutNodes(one, other) => self.network.cut_nodes(one, other),
             Fault::Starve(most) => self.starvation = most,
             Fault::Heal => self.network.heal(),
-            Fault::CutFromStorage(machine, true) => {
-                _ = self.server.borrow_mut().cut_off.insert(machine)
-            }
-            Fault::CutFromStorage(machine, false) => {
-                _ = self.server.borrow_mut().cut_off.remove(&machine)
-            }
-            Fault::StallStorage(stalled) => self.server.borrow_mut().stalled = stalled,
-            Fault::CrashStorage => self.server.borrow_mut().crash(),
+            Fault::CutFromStorage(machine, true) => _ = self.server.cut_off.insert(machine),
+            Fault::CutFromStorage(machine, false) => _ = self.server.cut_off.remove(&machine),
+            Fault::StallStorage(stalled) => self.server.stalled = stalled,
+            Fault::CrashStorage => self.server.heartbeat = 0,
         }
     }
 

@@ -1,42 +1,39 @@
-//! A simulated host: the production membership and epoch log, driven as the real host drives them.
+//! A simulated host: the production membership, driven as the real host drives it.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use anyhow::Result;
 use logstep_collective::{
-    membership::{Action, Config, Local, LogStatus, Membership, Message, Reply, Roster, Seat},
-    view::{Host, HostId, Node, View},
+    membership::{self, Action, Config, Local, Membership, Message, Reply, Roster, Seat},
+    view::{Epoch, Host, HostId, Node, View},
 };
-use logstep_engine::internals::{
-    EpochLog, Heartbeat, LoggedEpoch, Next,
-    messages::{Ending, ToHost, ToNode},
-};
-use logstep_protocol::message::record::{EpochRecord, Halt, Launch};
-use logstep_store::{log::Protocol, storage::Storage};
 use logstep_timing::HEARTBEAT;
+use serde::Serialize;
 
 use crate::{
-    Machine, Network, Setup, World,
+    Machine, Network, World,
     links::{Link, Traffic},
-    storage::Mount,
     world::Deed,
 };
 
 const NODE_START: Duration = Duration::from_millis(200);
-const PLANNING: Duration = Duration::from_millis(500);
 const LOADING: Duration = Duration::from_millis(500);
 
 /// Numbers the hosts in the order that they were started.
 pub type Pid = usize;
 
-/// What a world's nodes do. They answer through [`World::tell_host`], and get their time, their
-/// storage and their view of the network from the world. Nodes die and pause with their host.
-pub trait NodeSide: Sized + 'static {
-    /// Plans a launch, on the host that proposes its first view.
-    fn prepare(world: &mut World<Self>, pid: Pid) -> Launch;
+/// How a launch ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Ending {
+    /// With its output.
+    Complete,
+    /// On request.
+    Stopped,
+}
 
-    /// A host tells those of its nodes that are in its latest epoch.
-    fn handle(world: &mut World<Self>, pid: Pid, message: ToNode);
+impl membership::Ending for Ending {
+    fn is_failure(&self) -> bool {
+        false
+    }
 }
 
 /// A command line, which the user runs on each of a range of machines.
@@ -48,7 +45,7 @@ pub struct Command {
 }
 
 /// One run of a command on one machine.
-pub struct HostProcess<N> {
+pub struct HostProcess {
     /// Its name.
     pub id: HostId,
     /// Where it runs.
@@ -56,26 +53,25 @@ pub struct HostProcess<N> {
     /// Its live nodes.
     pub nodes: Vec<Node>,
     /// The epoch that it is a member of, as far as it knows.
-    pub entered: Option<LoggedEpoch>,
+    pub entered: Option<Epoch>,
     /// What it has sent.
     pub traffic: Traffic,
-    pub(crate) life: Life<N>,
+    pub(crate) life: Life,
     pub(crate) roster: Arc<Roster>,
     pub(crate) links: BTreeMap<Seat, Link>,
     /// Set once it has had its first look at storage.
-    membership: Option<Membership<LoggedEpoch, Ending>>,
-    /// Taken while it runs an errand.
-    epoch_log: Option<EpochLog<Mount>>,
+    membership: Option<Membership<Arc<View>, Ending>>,
     timer: Option<Duration>,
     next_serial: u32,
     starting_nodes: u32,
-    stopping: bool,
-    log_len: u64,
+    pub(crate) stopping: bool,
+    /// How many records of the log it has seen.
+    pub(crate) log_len: usize,
 }
 
-pub(crate) enum Life<N> {
+pub(crate) enum Life {
     Running,
-    Paused(Vec<Deed<N>>),
+    Paused(Vec<Deed>),
     Killed,
     Exited(Ending),
 }
@@ -89,7 +85,7 @@ impl Command {
     }
 }
 
-impl<N> HostProcess<N> {
+impl HostProcess {
     /// Whether it exists, paused or not.
     pub fn is_alive(&self) -> bool {
         matches!(self.life, Life::Running | Life::Paused(_))
@@ -101,12 +97,12 @@ impl<N> HostProcess<N> {
     }
 
     /// How it ended, if it did so by itself.
-    pub fn ending(&self) -> Option<&Ending> {
-        if let Life::Exited(ending) = &self.life { Some(ending) } else { None }
+    pub fn ending(&self) -> Option<Ending> {
+        if let Life::Exited(ending) = self.life { Some(ending) } else { None }
     }
 }
 
-impl<N: NodeSide> World<N> {
+impl World {
     /// Runs a command on a machine, unless one is running there.
     pub fn start(&mut self, command: &Command, machine: Machine) {
         if self.process_on(machine).is_some() {
@@ -125,40 +121,27 @@ impl<N: NodeSide> World<N> {
             roster: Arc::clone(&command.roster),
             links: BTreeMap::new(),
             membership: None,
-            epoch_log: None,
             timer: None,
             next_serial: 0,
             starting_nodes: 0,
             stopping: false,
             log_len: 0,
         });
-        self.witness.pids.insert(id, pid);
-        self.witness.latest_on.insert(machine, pid);
-        let epoch_log = EpochLog::new(Protocol::new(self.mount(pid), &id.to_string(), 0));
-        self.hosts[pid].epoch_log = Some(epoch_log);
+        self.pids.insert(id, pid);
+        self.latest_on.insert(machine, pid);
         self.first_look(pid);
     }
 
     /// The live host on a machine.
     pub fn process_on(&self, machine: Machine) -> Option<Pid> {
-        self.witness.latest_on.get(&machine).copied().filter(|&pid| self.hosts[pid].is_alive())
+        self.latest_on.get(&machine).copied().filter(|&pid| self.hosts[pid].is_alive())
     }
 
-    /// A message from one of a host's nodes.
-    pub fn tell_host(&mut self, pid: Pid, message: ToHost) {
-        let local = match message {
-            ToHost::LinkBroken { epoch, peer, timed_out } => {
-                Local::LinkBroken { epoch, peer, timed_out }
-            }
-            ToHost::Fenced => Local::Fenced,
-            ToHost::Progress { log_len, admission, .. } => {
-                self.hosts[pid].log_len = log_len;
-                Local::Admission(admission)
-            }
-            ToHost::Ended(ending) => Local::Ended(ending),
-            _ => return,
-        };
-        self.tell(pid, local);
+    /// How many records a host knows the log to have, by its own looks or by its peers' word.
+    pub(crate) fn known_len(&self, pid: Pid) -> usize {
+        let host = &self.hosts[pid];
+        let heard = host.membership.as_ref().and_then(Membership::opening);
+        host.log_len.max(heard.map_or(0, |view| self.server.len_at(view.epoch)))
     }
 
     /// The host that listens on a machine.
@@ -166,23 +149,23 @@ impl<N: NodeSide> World<N> {
         self.process_on(machine).filter(|&pid| self.hosts[pid].membership.is_some())
     }
 
-    pub(crate) fn receive(&mut self, pid: Pid, message: Message<LoggedEpoch, Ending>) {
+    pub(crate) fn receive(&mut self, pid: Pid, message: Message<Arc<View>, Ending>) {
         self.drive(pid, |membership, now| membership.handle_message(now, message));
     }
 
-    pub(crate) fn reply(&mut self, pid: Pid, reply: Reply<LoggedEpoch, Ending>) {
+    pub(crate) fn reply(&mut self, pid: Pid, reply: Reply<Arc<View>, Ending>) {
         self.drive(pid, |membership, now| membership.handle_reply(now, reply));
     }
 
     pub(crate) fn signal(&mut self, pid: Pid) {
         if self.hosts[pid].entered.is_none() {
-            return self.end(pid, Life::Exited(Ending::Halted(Halt::Stopped)));
+            return self.end(pid, Life::Exited(Ending::Stopped));
         }
         self.hosts[pid].stopping = true;
         self.tell(pid, Local::Stop);
     }
 
-    pub(crate) fn end(&mut self, pid: Pid, life: Life<N>) {
+    pub(crate) fn end(&mut self, pid: Pid, life: Life) {
         let host = &mut self.hosts[pid];
         (host.life, host.membership, host.entered) = (life, None, None);
         host.nodes.clear();
@@ -211,7 +194,7 @@ impl<N: NodeSide> World<N> {
     pub(crate) fn drive(
         &mut self,
         pid: Pid,
-        input: impl FnOnce(&mut Membership<LoggedEpoch, Ending>, Duration),
+        input: impl FnOnce(&mut Membership<Arc<View>, Ending>, Duration),
     ) {
         let now = self.now();
         let Some(membership) = &mut self.hosts[pid].membership else { return };
@@ -231,30 +214,27 @@ impl<N: NodeSide> World<N> {
         }
     }
 
-    fn act(&mut self, pid: Pid, action: Action<LoggedEpoch, Ending>) {
+    fn act(&mut self, pid: Pid, action: Action<Arc<View>, Ending>) {
         let machine = self.hosts[pid].machine;
         match action {
             Action::Dial(seat, address) => self.dial(pid, seat, address),
             Action::HangUp(seat) => drop(self.hosts[pid].links.remove(&seat)),
             Action::Send(seat, message) => self.send(pid, seat, message),
             Action::Knock(hosts) => self.knock(pid, &hosts),
-            Action::Probe => {
-                let mount = self.mount(pid);
-                let probe = async move { mount.read_heartbeat().await.is_ok() };
-                self.spawn(pid, probe, move |world, answered| {
-                    world.reply(pid, Reply::Probed { answered });
-                });
-            }
+            Action::Probe => self.request(pid, Self::succeeds, move |world, answered| {
+                world.reply(pid, Reply::Probed { answered });
+            }),
             Action::Look => {
-                self.visit_log(pid, None, move |w, seen| w.reply(pid, Reply::Looked(seen)))
+                let reply = move |world: &mut Self, seen| world.reply(pid, Reply::Looked(seen));
+                self.request(pid, move |world| world.look(pid), reply);
             }
             Action::Propose(view) => {
                 self.trace(format_args!("machine {machine} proposes {}", describe(&view)));
-                self.visit_log(pid, Some(view), move |w, seen| w.reply(pid, Reply::Looked(seen)));
+                self.propose(pid, view);
             }
             Action::Enter(opened) => self.enter(pid, opened),
             Action::Leave if self.hosts[pid].stopping => {
-                self.end(pid, Life::Exited(Ending::Halted(Halt::Stopped)));
+                self.end(pid, Life::Exited(Ending::Stopped));
             }
             Action::Leave => {
                 self.trace(format_args!("machine {machine} learns that it is out"));
@@ -265,10 +245,7 @@ impl<N: NodeSide> World<N> {
                 let delay = self.up_to(LOADING);
                 self.after_on(pid, delay, move |world| world.tell(pid, Local::Loaded));
             }
-            Action::Stop => {
-                self.hosts[pid].stopping = true;
-                N::handle(self, pid, ToNode::Stop);
-            }
+            Action::Stop => self.hosts[pid].stopping = true,
             Action::End(ending) => {
                 self.trace(format_args!("machine {machine} exits: {ending:?}"));
                 self.end(pid, Life::Exited(ending));
@@ -276,61 +253,40 @@ impl<N: NodeSide> World<N> {
         }
     }
 
-    fn enter(&mut self, pid: Pid, opened: LoggedEpoch) {
-        let LoggedEpoch { opening, position } = opened.clone();
-        self.see_opened(&opened);
-        let host = &mut self.hosts[pid];
-        (host.entered, host.log_len) = (Some(opened), position + 1);
-        if opening.view.hosts[0].id == host.id {
-            self.trace(format_args!("the leader enters {}", describe(&opening.view)));
-            self.write_heartbeats(pid, position, 0);
+    fn enter(&mut self, pid: Pid, view: Arc<View>) {
+        self.hosts[pid].entered = Some(view.epoch);
+        if view.hosts[0].id == self.hosts[pid].id {
+            self.trace(format_args!("the leader enters {}", describe(&view)));
+            self.write_heartbeats(pid, view.epoch);
         }
-        N::handle(self, pid, ToNode::Epoch { opening, position });
-        if self.hosts[pid].stopping {
-            N::handle(self, pid, ToNode::Stop);
-        }
+        self.start_work(pid, view);
     }
 
-    fn write_heartbeats(&mut self, pid: Pid, position: u64, beat: u64) {
-        let host = &self.hosts[pid];
-        let Some(opened) = host.entered.as_ref().filter(|opened| opened.position == position)
-        else {
-            return;
-        };
-        let heartbeat = Heartbeat {
-            beat,
-            launch: opened.opening.launch.id,
-            epoch: opened.opening.view.epoch,
-            opening_position: position,
-            log_len: host.log_len,
-            progress: None,
-            waiting_for: None,
-            suspect_after: self.setup.suspect_after,
-            unix_ms: 0,
-        };
-        let mount = self.mount(pid);
-        self.spawn(pid, async move { mount.write_heartbeat(heartbeat).await }, move |world, _| {
-            let next = move |world: &mut Self| world.write_heartbeats(pid, position, beat + 1);
-            world.after_on(pid, HEARTBEAT, next);
-        });
+    fn write_heartbeats(&mut self, pid: Pid, epoch: Epoch) {
+        if self.hosts[pid].entered == Some(epoch) {
+            let write = |world: &mut Self| world.server.heartbeat += u64::from(world.succeeds());
+            self.request(pid, write, move |world, ()| {
+                world.after_on(pid, HEARTBEAT, move |world| world.write_heartbeats(pid, epoch));
+            });
+        }
     }
 
     fn first_look(&mut self, pid: Pid) {
-        self.visit_log(pid, None, move |world, seen| {
+        let look = move |world: &mut Self| world.look(pid);
+        self.request(pid, look, move |world, seen| {
             let Some(seen) = seen else { return world.first_look(pid) };
             if seen.ending == Some(Ending::Complete) {
                 return world.end(pid, Life::Exited(Ending::Complete));
             }
             let (now, setup, process) = (world.now(), world.setup, &mut world.hosts[pid]);
             let address = Network::address(process.machine);
-            let Setup { threads, memory_bytes, .. } = setup;
             let host = Host {
                 id: process.id,
                 address,
                 build: Default::default(),
                 mounts: Default::default(),
-                threads,
-                memory_bytes,
+                threads: 1,
+                memory_bytes: 1 << 30,
                 nodes: vec![],
             };
             let config = Config {
@@ -350,71 +306,16 @@ impl<N: NodeSide> World<N> {
         });
     }
 
-    fn visit_log(
-        &mut self,
-        pid: Pid,
-        proposal: Option<View>,
-        then: impl FnOnce(&mut Self, Option<LogStatus<LoggedEpoch, Ending>>) + 'static,
-    ) {
-        let proposal = proposal.map(|view| (view, N::prepare(self, pid), self.up_to(PLANNING)));
-        let (mount, host) = (self.mount(pid), &mut self.hosts[pid]);
-        let mut epoch_log = host.epoch_log.take().expect("errands come one at a time");
-        if let Some(opened) = host.membership.as_ref().and_then(Membership::opening) {
-            epoch_log.learn(opened.clone());
-        }
-        let errand =
-            async move { (errand(&mut epoch_log, &mount, proposal).await.ok(), epoch_log) };
-        self.spawn(pid, errand, move |world, (seen, epoch_log)| {
-            world.hosts[pid].epoch_log = Some(epoch_log);
-            then(world, seen);
-        });
-    }
-
     fn report_nodes(&mut self, pid: Pid) {
         let host = &self.hosts[pid];
         let nodes = Local::Nodes { nodes: host.nodes.clone(), settling: host.starting_nodes > 0 };
         self.tell(pid, nodes);
     }
 
-    fn tell(&mut self, pid: Pid, local: Local<Ending>) {
+    /// News from a host's own nodes, or from its user.
+    pub fn tell(&mut self, pid: Pid, local: Local<Ending>) {
         self.drive(pid, |membership, now| membership.handle_local(now, local));
     }
-}
-
-/// A proposal comes with the launch that it would start, and the time that planning it takes.
-async fn errand(
-    epoch_log: &mut EpochLog<Mount>,
-    mount: &Mount,
-    proposal: Option<(View, Launch, Duration)>,
-) -> Result<LogStatus<LoggedEpoch, Ending>> {
-    let heartbeat = mount.read_heartbeat().await?;
-    match proposal {
-        None => epoch_log.look(heartbeat.as_ref()).await?,
-        Some((view, planned, planning)) => {
-            let next = epoch_log.consider(&view, heartbeat.as_ref()).await?;
-            let launch = match &next {
-                Next::Yield => return Ok(epoch_log.log_status(heartbeat.as_ref())),
-                Next::Continue(launch) => Launch::clone(launch),
-                Next::Launch => {
-                    mount.pause(planning).await;
-                    planned
-                }
-            };
-            epoch_log
-                .open(
-                    EpochRecord {
-                        view,
-                        launch,
-                        missing: <_>::default(),
-                        excluded: Vec::new(),
-                        unix_ms: 0,
-                    },
-                    &next,
-                )
-                .await?;
-        }
-    }
-    Ok(epoch_log.log_status(heartbeat.as_ref()))
 }
 
 fn describe(view: &View) -> String {

@@ -1,14 +1,13 @@
 //! Membership's links, as TCP carries them: in order, held back by a cut, given up after a while.
 
-use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
-    view::Host,
+    view::{Host, View},
 };
-use logstep_engine::internals::{LoggedEpoch, messages::Ending};
 
-use crate::{Machine, Network, NodeSide, Pid, World};
+use crate::{Ending, Machine, Network, Pid, World};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 const FIRST_SYN_RETRY: Duration = Duration::from_secs(1);
@@ -16,7 +15,7 @@ const KNOCK_LIMIT: Duration = Duration::from_secs(2);
 /// Sizing every message of every host would take most of a large run's time.
 const SIZED_HOSTS: usize = 64;
 
-type Letter = Message<LoggedEpoch, Ending>;
+type Letter = Message<Arc<View>, Ending>;
 
 /// One host's link to one seat.
 pub(crate) struct Link {
@@ -48,7 +47,7 @@ pub struct Traffic {
     pub bytes: Option<u64>,
 }
 
-impl<N: NodeSide> World<N> {
+impl World {
     pub(crate) fn dial(&mut self, pid: Pid, seat: Seat, address: SocketAddr) {
         let dial = self.events();
         let host = &mut self.hosts[pid];

@@ -8,6 +8,7 @@ use logstep_membership_sim::{
     scale::{self, Stretch},
     trial::{self, Summary},
 };
+use rayon::prelude::*;
 
 /// Simulates the membership of hosts that have no nodes.
 #[derive(Parser)]
@@ -38,7 +39,7 @@ enum Cli {
 fn main() -> ExitCode {
     let outcome = match Cli::parse() {
         Cli::Seeds { count, first } => seeds(first, count),
-        Cli::Replay { seed } => trial::run(seed, None, true).map(|summary| println!("{summary:?}")),
+        Cli::Replay { seed } => trial::run(seed, true).map(|summary| println!("{summary:?}")),
         Cli::Scale { hosts, seed, trace } => scale::run(hosts, seed, trace).map(|stretches| {
             println!("{}", Stretch::HEADING);
             stretches.iter().for_each(|stretch| println!("{stretch}"));
@@ -54,19 +55,15 @@ fn main() -> ExitCode {
 }
 
 fn seeds(first: u64, count: u64) -> Result<()> {
-    let passed = logstep_membership_sim::on_all_cores(first..first + count, |seed| {
-        trial::run(seed, None, false).inspect_err(|error| println!("seed {seed}: {error:#}")).ok()
-    });
+    let passed = Vec::from_par_iter((first..first + count).into_par_iter().filter_map(|seed| {
+        trial::run(seed, false).inspect_err(|error| println!("seed {seed}: {error:#}")).ok()
+    }));
     let sum = |part: fn(&Summary) -> u64| passed.iter().map(part).sum::<u64>();
     let (faults, epochs, hours) =
         (sum(|s| s.faults), sum(|s| s.epochs), sum(|s| s.time.as_secs()) / 3600);
     println!("{faults} faults and {epochs} epochs in {hours} simulated hours");
-    conclude(passed.len(), count, "replay")
-}
-
-fn conclude(passed: usize, count: u64, replay: &str) -> Result<()> {
-    let failed = count - passed as u64;
+    let (passed, failed) = (passed.len(), count - passed.len() as u64);
     println!("{passed} passed, {failed} failed");
-    ensure!(failed == 0, "see what happened with `{replay} SEED`");
+    ensure!(failed == 0, "see what happened with `replay SEED`");
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{Clockwork, Command, Fault, Machine, Setup, World};
+use crate::{Command, Fault, Machine, Setup, World};
 
 const LIMIT: Duration = Duration::from_secs(300);
 const AFTERMATH: Duration = Duration::from_secs(5);
@@ -24,7 +24,7 @@ pub struct Stretch {
     pub most_messages: u64,
     /// The most bytes that any of a sample of 64 hosts sent.
     pub most_bytes: u64,
-    /// Requests to storage, from all hosts together.
+    /// Probes, looks at the log and writes, by all hosts together.
     pub storage_requests: u64,
 }
 
@@ -32,7 +32,7 @@ pub struct Stretch {
 pub fn run(hosts: u32, seed: u64, trace: bool) -> Result<Vec<Stretch>> {
     ensure!(hosts >= 200, "the faults need at least 200 hosts");
     let setup = Setup { seed, first_contact: Duration::from_secs(3), trace, ..Setup::default() };
-    let mut world = World::new(setup, Clockwork::default());
+    let mut world = World::new(setup);
     let (command, all) = (Command::new(0..hosts), hosts as usize);
 
     let first_cut = world.rng.u32(..hosts - 50);
@@ -67,19 +67,19 @@ pub fn run(hosts: u32, seed: u64, trace: bool) -> Result<Vec<Stretch>> {
             world.time_until_working(all, LIMIT)
         })?,
     ];
-    let smallest = world.witness.openings().map(|opening| opening.view.hosts.len()).min();
+    let smallest = world.views().map(|view| view.hosts.len()).min();
     ensure!(smallest == Some(all - 70), "a healthy host was dropped");
     world.check_safety()?;
     Ok(stretches)
 }
 
 fn measure(
-    world: &mut World<Clockwork>,
+    world: &mut World,
     name: &'static str,
-    happen: impl FnOnce(&mut World<Clockwork>) -> Option<Duration>,
+    happen: impl FnOnce(&mut World) -> Option<Duration>,
 ) -> Result<Stretch> {
     world.hosts.iter_mut().for_each(|host| host.traffic = <_>::default());
-    let (epochs, requests) = (world.witness.openings().count(), world.server.borrow().requests);
+    let (epochs, requests) = (world.views().count(), world.server.requests);
     let time = happen(world).with_context(|| format!("{name}: work did not go on"))?;
     // Gossip that is still on its way belongs to this stretch.
     world.run_for(AFTERMATH);
@@ -88,11 +88,11 @@ fn measure(
     Ok(Stretch {
         name,
         time,
-        epochs: world.witness.openings().count() - epochs,
+        epochs: world.views().count() - epochs,
         most_links: links.max().unwrap_or(0),
         most_messages: traffic().map(|traffic| traffic.messages).max().unwrap_or(0),
         most_bytes: traffic().filter_map(|traffic| traffic.bytes).max().unwrap_or(0),
-        storage_requests: world.server.borrow().requests - requests,
+        storage_requests: world.server.requests - requests,
     })
 }
 

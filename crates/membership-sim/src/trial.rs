@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use logstep_engine::internals::messages::Ending;
 
-use crate::{Clockwork, Command, Fault, Machine, Setup, World, storage::Sabotage};
+use crate::{Command, Ending, Fault, Machine, Setup, World};
 
 /// What a trial went through.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,22 +23,21 @@ pub struct Summary {
 }
 
 struct Trial {
-    world: World<Clockwork>,
+    world: World,
     /// The job may have been started twice, on different machines.
     commands: Vec<Command>,
     faults: u64,
 }
 
 /// Runs the trial of a seed. An error says which promise was broken.
-pub fn run(seed: u64, sabotage: Option<Sabotage>, trace: bool) -> Result<Summary> {
+pub fn run(seed: u64, trace: bool) -> Result<Summary> {
     let mut trial = Trial::new(seed, trace);
-    trial.world.server.borrow_mut().sabotage = sabotage;
     trial.storm();
     let liveness = trial.stand().and_then(|()| trial.calm()).and_then(|()| trial.finish());
     let Trial { world, faults, .. } = trial;
     world.check_safety().context("safety")?;
     liveness.context("liveness")?;
-    let epochs = world.witness.openings().count() as u64;
+    let epochs = world.views().count() as u64;
     Ok(Summary { faults, epochs, events: world.events(), time: world.now() })
 }
 
@@ -51,7 +49,7 @@ impl Trial {
         let start_wait = suspect_after * rng.u32(1..4);
         let setup =
             Setup { seed, nodes_per_host, suspect_after, start_wait, trace, ..<_>::default() };
-        let mut world = World::new(setup, Clockwork::default());
+        let mut world = World::new(setup);
         world.network.rejects = rng.u8(..8) == 0;
         world.trace(format_args!("{setup:?}, rejecting: {}", world.network.rejects));
 
@@ -65,11 +63,9 @@ impl Trial {
 
     fn storm(&mut self) {
         let suspect_after = self.world.setup.suspect_after;
-        {
-            let (rng, server) = (&mut self.world.rng, &mut *self.world.server.borrow_mut());
-            server.error_rate = [0.0, 0.01, 0.1][rng.usize(..3)];
-            server.staleness = Duration::from_secs([0, 3, 30][rng.usize(..3)]);
-        }
+        let World { rng, server, .. } = &mut self.world;
+        server.error_rate = [0.0, 0.01, 0.1][rng.usize(..3)];
+        server.staleness = Duration::from_secs([0, 3, 30][rng.usize(..3)]);
         for command in &self.commands {
             let spread = self.world.up_to(4 * suspect_after);
             self.world.launch(command, spread);
@@ -126,12 +122,12 @@ impl Trial {
     fn stand(&mut self) -> Result<()> {
         self.world.run_for(4 * self.world.setup.suspect_after);
         self.world.inject(Fault::StallStorage(false));
-        self.world.server.borrow_mut().error_rate = 0.0;
+        self.world.server.error_rate = 0.0;
         self.world.run_for(self.settling_time());
         let can_work = |&machine: &Machine| {
             let is_running = |pid: usize| self.world.hosts[pid].is_running();
             self.world.process_on(machine).is_some_and(is_running)
-                && self.world.server.borrow().answers(machine)
+                && self.world.server.answers(machine)
         };
         if self.machines().iter().any(can_work) {
             self.expect_steady_work().context("while faults stand")?;
@@ -150,11 +146,11 @@ impl Trial {
             self.commands.iter().for_each(|command| self.world.launch(command, Duration::ZERO));
             self.world.run_for(Duration::from_secs(1));
             let limit = self.settling_time() + 64 * self.world.setup.suspect_after;
-            let all_run = |world: &World<Clockwork>, machines: &[Machine]| {
+            let all_run = |world: &World, machines: &[Machine]| {
                 machines.iter().all(|&machine| world.process_on(machine).is_some())
             };
             let (commands, machines) = (self.commands.clone(), self.machines());
-            self.world.nodes.last_work = None;
+            self.world.last_work = None;
             let settled = |world: &_| !all_run(world, &machines) || is_whole(world, &commands);
             self.world.run_until(limit, settled).context("not every host is back at work")?;
             if all_run(&self.world, &machines) {
@@ -166,23 +162,23 @@ impl Trial {
     }
 
     fn finish(&mut self) -> Result<()> {
-        self.world.nodes.finish = true;
+        self.world.is_work_done = true;
         let pids: Vec<_> =
             self.machines().iter().filter_map(|&m| self.world.process_on(m)).collect();
         let limit = self.settling_time();
-        let complete = |world: &World<Clockwork>| {
-            pids.iter().all(|&pid| world.hosts[pid].ending() == Some(&Ending::Complete))
+        let complete = |world: &World| {
+            pids.iter().all(|&pid| world.hosts[pid].ending() == Some(Ending::Complete))
         };
         self.world.run_until(limit, complete).map(drop).context("not every host exited 0")
     }
 
     fn expect_steady_work(&mut self) -> Result<()> {
-        let epochs = self.world.witness.openings().count();
+        let epochs = self.world.views().count();
         self.world.run_for(Duration::from_secs(15) + 3 * self.world.setup.suspect_after);
-        let new_epochs = self.world.witness.openings().count() - epochs;
+        let new_epochs = self.world.views().count() - epochs;
         ensure!(new_epochs == 0, "{new_epochs} needless epochs");
         let is_recent = |(at, _)| at + Duration::from_secs(2) > self.world.now();
-        ensure!(self.world.nodes.last_work.is_some_and(is_recent), "no work is done");
+        ensure!(self.world.last_work.is_some_and(is_recent), "no work is done");
         Ok(())
     }
 
@@ -197,13 +193,13 @@ impl Trial {
 }
 
 /// Whether an epoch works that has all the nodes of all commands.
-fn is_whole(world: &World<Clockwork>, commands: &[Command]) -> bool {
-    let Some(view) = world.witness.openings().next_back().map(|opening| &opening.view) else {
+fn is_whole(world: &World, commands: &[Command]) -> bool {
+    let Some(view) = world.views().next_back() else {
         return false;
     };
     let hosts: usize = commands.iter().map(|command| command.machines.len()).sum();
-    let is_here = |id| world.hosts[world.witness.pids[&id]].entered.is_some();
+    let is_here = |id| world.hosts[world.pids[&id]].entered.is_some();
     view.node_count() == hosts * world.setup.nodes_per_host as usize
         && view.hosts.iter().all(|host| is_here(host.id))
-        && world.nodes.last_work.is_some_and(|(_, size)| size == hosts)
+        && world.last_work.is_some_and(|(_, size)| size == hosts)
 }

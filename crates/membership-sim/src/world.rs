@@ -1,21 +1,14 @@
 //! The clock, the queue of things to come, and all that they happen to.
 
 use std::{
-    cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     fmt,
-    pin::Pin,
-    rc::Rc,
-    task::{Context, Poll, Waker},
     time::Duration,
 };
 
-use crate::{
-    HostProcess, Network, NodeSide, Pid,
-    check::Witness,
-    host::Life,
-    storage::{Mount, Server},
-};
+use logstep_collective::view::HostId;
+
+use crate::{HostProcess, Machine, Network, Pid, host::Life, storage::Server};
 
 /// What stays the same throughout a simulation.
 #[derive(Clone, Copy, Debug)]
@@ -24,10 +17,6 @@ pub struct Setup {
     pub seed: u64,
     /// The nodes that each host starts.
     pub nodes_per_host: u32,
-    /// The worker threads of each.
-    pub threads: u16,
-    /// The memory budget of each.
-    pub memory_bytes: u64,
     /// As on the command line.
     pub suspect_after: Duration,
     /// As on the command line.
@@ -38,37 +27,36 @@ pub struct Setup {
     pub trace: bool,
 }
 
-/// A simulated cluster, whose nodes are `N`.
-pub struct World<N> {
+/// A simulated cluster.
+pub struct World {
     /// What stays the same.
     pub setup: Setup,
-    /// The only source of chance, but for the file server's.
+    /// The only source of chance.
     pub rng: fastrand::Rng,
     /// Who can reach whom.
     pub network: Network,
-    /// The shared file system.
-    pub server: Rc<RefCell<Server>>,
     /// Every command that was ever started, by [`Pid`].
-    pub hosts: Vec<HostProcess<N>>,
-    /// The state of the nodes.
-    pub nodes: N,
-    /// What the checkers have seen.
-    pub witness: Witness,
+    pub hosts: Vec<HostProcess>,
+    /// Once set, the leader seals the output.
+    pub is_work_done: bool,
+    /// When an epoch last worked, and how many hosts it had.
+    pub(crate) last_work: Option<(Duration, usize)>,
+    pub(crate) server: Server,
+    pub(crate) pids: HashMap<HostId, Pid>,
+    pub(crate) latest_on: HashMap<Machine, Pid>,
     pub(crate) starvation: Duration,
     now: Duration,
-    queue: BTreeMap<(Duration, u64), Deed<N>>,
+    queue: BTreeMap<(Duration, u64), Deed>,
     scheduled: u64,
 }
 
-pub(crate) type Deed<N> = Box<dyn FnOnce(&mut World<N>)>;
+pub(crate) type Deed = Box<dyn FnOnce(&mut World)>;
 
 impl Default for Setup {
     fn default() -> Self {
         Self {
             seed: 0,
             nodes_per_host: 8,
-            threads: 1,
-            memory_bytes: 1 << 30,
             suspect_after: Duration::from_secs(10),
             start_wait: Duration::from_secs(30),
             first_contact: Duration::ZERO,
@@ -77,18 +65,19 @@ impl Default for Setup {
     }
 }
 
-impl<N: NodeSide> World<N> {
+impl World {
     /// An empty state folder, and nothing running.
-    pub fn new(setup: Setup, nodes: N) -> Self {
-        let mut rng = fastrand::Rng::with_seed(setup.seed);
+    pub fn new(setup: Setup) -> Self {
         Self {
             setup,
             network: Network::default(),
-            server: Rc::new(RefCell::new(Server::new(rng.fork()))),
-            rng,
+            server: Server::default(),
+            rng: fastrand::Rng::with_seed(setup.seed),
             hosts: Vec::new(),
-            nodes,
-            witness: Witness::default(),
+            is_work_done: false,
+            last_work: None,
+            pids: HashMap::new(),
+            latest_on: HashMap::new(),
             starvation: Duration::ZERO,
             now: Duration::ZERO,
             queue: BTreeMap::new(),
@@ -146,21 +135,6 @@ impl<N: NodeSide> World<N> {
         });
     }
 
-    /// The file system, as a host and its nodes see it.
-    pub fn mount(&self, pid: Pid) -> Mount {
-        Mount::new(Rc::clone(&self.server), self.hosts[pid].machine)
-    }
-
-    /// Runs a thread that makes calls on a [`Mount`]. Anything may happen between two calls.
-    pub fn spawn<T: 'static>(
-        &mut self,
-        pid: Pid,
-        thread: impl Future<Output = T> + 'static,
-        then: impl FnOnce(&mut Self, T) + 'static,
-    ) {
-        self.resume(pid, Duration::ZERO, Box::pin(thread), Box::new(then));
-    }
-
     /// A time of up to `most`.
     pub fn up_to(&mut self, most: Duration) -> Duration {
         most.mul_f64(self.rng.f64())
@@ -183,24 +157,5 @@ impl<N: NodeSide> World<N> {
         let time = at.as_nanos() as u64 + id % period;
         let frozen = fastrand::Rng::with_seed(id ^ (time / period)).u64(..period / 2);
         Duration::from_nanos(frozen.saturating_sub(time % period))
-    }
-
-    fn resume<T: 'static>(
-        &mut self,
-        pid: Pid,
-        delay: Duration,
-        mut thread: Pin<Box<dyn Future<Output = T>>>,
-        then: Box<impl FnOnce(&mut Self, T) + 'static>,
-    ) {
-        self.after_on(pid, delay, move |world| {
-            world.server.borrow_mut().now = world.now;
-            match thread.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-                Poll::Ready(result) => then(world, result),
-                Poll::Pending => {
-                    let delay = world.server.borrow_mut().take_sleep();
-                    world.resume(pid, delay, thread, then);
-                }
-            }
-        });
     }
 }

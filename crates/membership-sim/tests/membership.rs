@@ -1,10 +1,9 @@
 //! Scripted faults: what follows each, and how soon in simulated time.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use logstep_engine::internals::messages::{Ending, ToHost};
-use logstep_membership_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
-use logstep_protocol::message::record::Halt;
+use logstep_collective::membership::Local;
+use logstep_membership_sim::{Command, Ending, Fault, Machine, Network, Setup, World, scale};
 
 const SUSPECT_AFTER: Duration = Duration::from_secs(10);
 const SOON: Duration = Duration::from_secs(3);
@@ -64,7 +63,7 @@ fn a_host_that_keeps_being_dropped_is_excluded_the_third_time() {
         for excluded in [0, 0, 1] {
             world.inject(Fault::Pause(victim));
             expect_work(world, 3, SUSPECT_AFTER + SOON);
-            let view = &world.witness.openings().next_back().expect("an epoch").view;
+            let view = world.views().next_back().expect("an epoch");
             assert_eq!(view.excluded.len(), excluded);
             world.inject(Fault::Wake(victim));
             world.run_for(LONG);
@@ -84,7 +83,7 @@ fn so_it_is_if_it_takes_turns_with_another_beside_one_steady_host() {
         world.inject(Fault::Wake(waker));
         expect_work(&mut world, 2, LONG);
     }
-    assert_eq!(world.witness.openings().next_back().expect("an epoch").view.excluded.len(), 1);
+    assert_eq!(world.views().next_back().expect("an epoch").excluded.len(), 1);
 }
 
 #[test]
@@ -93,7 +92,7 @@ fn but_of_two_hosts_that_keep_losing_each_other_neither_is_blamed() {
         for _ in 0..3 {
             world.inject(Fault::Cut(vec![victim], vec![0, 1]));
             expect_work(world, 1, SUSPECT_AFTER + SOON);
-            let view = &world.witness.openings().next_back().expect("an epoch").view;
+            let view = world.views().next_back().expect("an epoch");
             assert_eq!(view.excluded.len(), 0);
             world.inject(Fault::Heal);
             world.run_for(LONG);
@@ -113,7 +112,7 @@ fn nor_is_one_for_a_third_that_came_and_went_before() {
     for _ in 0..3 {
         world.inject(Fault::Cut(vec![0], vec![0, 1]));
         expect_work(&mut world, 1, LONG);
-        assert_eq!(world.witness.openings().next_back().expect("an epoch").view.excluded, []);
+        assert_eq!(world.views().next_back().expect("an epoch").excluded, []);
         world.inject(Fault::Heal);
         world.run_for(LONG);
     }
@@ -125,7 +124,7 @@ fn though_one_of_two_that_keeps_being_paused_is() {
         for excluded in [0, 0, 1] {
             world.inject(Fault::Pause(victim));
             expect_work(world, 1, SUSPECT_AFTER + SOON);
-            let view = &world.witness.openings().next_back().expect("an epoch").view;
+            let view = world.views().next_back().expect("an epoch");
             assert_eq!(view.excluded.len(), excluded);
             world.inject(Fault::Wake(victim));
             world.run_for(LONG);
@@ -175,7 +174,7 @@ fn a_stall_of_the_whole_file_system_is_only_a_delay() {
 fn so_it_is_with_little_patience() {
     for seed in 0..40 {
         let setup = Setup { seed, suspect_after: Duration::from_secs(1), ..Setup::default() };
-        let mut world = World::new(setup, Clockwork::default());
+        let mut world = World::new(setup);
         world.launch(&Command::new(0..4), Duration::from_secs(1));
         expect_work(&mut world, 4, SOON);
         for is_stalled in [true, false] {
@@ -197,7 +196,7 @@ fn a_host_that_is_cut_off_from_a_busy_file_server_is_left_out() {
             }
         }
         assert_eq!(members(world), Vec::from_iter((0..4).filter(|&host| host != victim)));
-        let excluded = &world.witness.openings().next_back().expect("an epoch").view.excluded;
+        let excluded = &world.views().next_back().expect("an epoch").excluded;
         assert_eq!(
             Vec::from_iter(excluded.iter().map(|it| Network::machine(it.address))),
             [victim]
@@ -249,13 +248,13 @@ fn a_host_cut_from_several_is_the_one_to_go_even_if_it_leads() {
 fn of_two_hosts_that_fall_out_the_one_with_more_timeouts_goes_even_if_it_is_senior() {
     each_victim(8, |world, sick| {
         let [sound, second, third] = [4, 2, 5].map(|gap| (sick + gap) % 8);
-        let view = world.witness.openings().next_back().expect("an epoch").view.clone();
+        let view = world.views().next_back().expect("an epoch").clone();
         world.inject(Fault::Cut(vec![sick], vec![sound]));
         for (from, to) in [(sound, sick), (sick, second), (sick, third)] {
             let to = world.hosts[world.process_on(to).expect("a host")].id;
             let peer = view.node_ids().find(|node| node.host == to).expect("a node");
-            let broken = ToHost::LinkBroken { epoch: view.epoch, peer, timed_out: true };
-            world.tell_host(world.process_on(from).expect("a host"), broken);
+            let broken = Local::LinkBroken { epoch: view.epoch, peer, timed_out: true };
+            world.tell(world.process_on(from).expect("a host"), broken);
         }
         expect_work(world, 7, SUSPECT_AFTER + SOON);
         assert!(!members(world).contains(&sick));
@@ -271,7 +270,7 @@ fn a_cut_that_only_nodes_meet_costs_one_host_and_ever_less_time() {
         let settled = epochs(world);
         world.run_for(LONG);
         assert!(epochs(world) <= settled + 3, "at most one more try to come back");
-        assert!(world.witness.openings().all(|opening| opening.view.hosts.len() >= 7));
+        assert!(world.views().all(|view| view.hosts.len() >= 7));
     });
 }
 
@@ -284,7 +283,7 @@ fn hosts_that_are_short_of_a_core_are_not_dropped_when_another_dies() {
             world.inject(Fault::Kill(victim));
             world.inject(Fault::Pause((victim + 2) % hosts));
             expect_work(world, hosts - 2, 3 * SUSPECT_AFTER);
-            assert!(world.witness.openings().all(|it| it.view.hosts.len() >= hosts as usize - 2));
+            assert!(world.views().all(|view| view.hosts.len() >= hosts as usize - 2));
         });
     }
 }
@@ -316,7 +315,7 @@ fn short_pauses_are_waited_out_again_once_the_long_ones_have_ended() {
         world.inject(Fault::Pause(victim));
         expect_work(&mut world, left, SUSPECT_AFTER + SOON);
     }
-    let pause_in_turn = |world: &mut World<Clockwork>| {
+    let pause_in_turn = |world: &mut World| {
         for victim in 10..30 {
             world.inject(Fault::Pause(victim));
             world.run_for(SUSPECT_AFTER / 2);
@@ -342,8 +341,7 @@ fn a_dead_host_is_dropped_without_waiting_for_a_silent_one() {
 
 #[test]
 fn the_first_of_a_long_series_of_hosts_does_not_wait_for_the_last() {
-    let (mut world, command) =
-        (World::new(Setup::default(), Clockwork::default()), Command::new(0..128));
+    let (mut world, command) = (World::new(Setup::default()), Command::new(0..128));
     (0..8).for_each(|machine| world.start(&command, machine));
     expect_work(&mut world, 8, LONG);
     for machine in 8..128 {
@@ -370,9 +368,9 @@ fn a_second_allocation_joins_the_job_and_both_commands_exit_as_it_does() {
     expect_work(&mut world, 10, 2 * SOON);
     world.run_for(LONG);
     assert_eq!(epochs(&world), 2);
-    world.nodes.finish = true;
+    world.is_work_done = true;
     world.run_for(SOON);
-    assert!(world.hosts.iter().all(|host| host.ending() == Some(&Ending::Complete)));
+    assert!(world.hosts.iter().all(|host| host.ending() == Some(Ending::Complete)));
 }
 
 #[test]
@@ -394,15 +392,15 @@ fn hosts_of_many_rosters_watch_each_other_and_outlive_those_that_launched_the_jo
     world.inject(Fault::Wake(210));
     world.start(&Command::new(0..40), 7);
     expect_work(&mut world, 59, SUSPECT_AFTER);
-    let launches = world.witness.openings().map(|opening| opening.launch.id);
-    assert_eq!(launches.collect::<BTreeSet<_>>().len(), 1);
+    let views: Vec<_> = world.views().collect();
+    let goes_on = |at: usize| views[at - 1].hosts.iter().any(|it| it.id == views[at].hosts[0].id);
+    assert!((1..views.len()).all(goes_on), "the job was launched anew");
     world.check_safety().expect("safety");
 }
 
 #[test]
 fn a_host_that_never_starts_is_left_out_after_the_wait_and_joins_when_it_does() {
-    let (mut world, command) =
-        (World::new(Setup::default(), Clockwork::default()), Command::new(0..8));
+    let (mut world, command) = (World::new(Setup::default()), Command::new(0..8));
     (1..8).for_each(|machine| world.start(&command, machine));
     let start_wait = world.setup.start_wait;
     assert!(expect_work(&mut world, 7, start_wait + SOON) >= start_wait);
@@ -415,9 +413,7 @@ fn a_signal_to_any_host_stops_them_all_and_does_not_stop_the_next_launch() {
     each_victim(8, |world, victim| {
         world.inject(Fault::Signal(victim));
         world.run_for(SOON);
-        assert!(
-            world.hosts.iter().all(|host| host.ending() == Some(&Ending::Halted(Halt::Stopped)))
-        );
+        assert!(world.hosts.iter().all(|host| host.ending() == Some(Ending::Stopped)));
         world.launch(&Command::new(0..8), Duration::ZERO);
         expect_work(world, 8, SOON);
     });
@@ -431,7 +427,7 @@ fn a_large_cluster_loses_seventy_hosts_at_once_and_no_healthy_one() {
 }
 
 /// Runs a script on a fresh cluster, once for each of up to eight hosts.
-fn each_victim(hosts: u32, script: impl Fn(&mut World<Clockwork>, Machine)) {
+fn each_victim(hosts: u32, script: impl Fn(&mut World, Machine)) {
     for victim in 0..hosts.min(8) {
         let mut world = working(hosts, victim.into());
         script(&mut world, victim);
@@ -439,9 +435,9 @@ fn each_victim(hosts: u32, script: impl Fn(&mut World<Clockwork>, Machine)) {
     }
 }
 
-fn working(hosts: u32, seed: u64) -> World<Clockwork> {
+fn working(hosts: u32, seed: u64) -> World {
     let setup = Setup { seed, suspect_after: SUSPECT_AFTER, trace: true, ..Setup::default() };
-    let mut world = World::new(setup, Clockwork::default());
+    let mut world = World::new(setup);
     world.launch(&Command::new(0..hosts), Duration::from_secs(1));
     expect_work(&mut world, hosts, SOON);
     let phase_of_the_heartbeats = world.up_to(SUSPECT_AFTER);
@@ -450,17 +446,17 @@ fn working(hosts: u32, seed: u64) -> World<Clockwork> {
 }
 
 #[track_caller]
-fn expect_work(world: &mut World<Clockwork>, hosts: u32, limit: Duration) -> Duration {
+fn expect_work(world: &mut World, hosts: u32, limit: Duration) -> Duration {
     let time = world.time_until_working(hosts as usize, LONG).expect("work goes on");
     assert!(time <= limit, "work went on after {time:?}, not within {limit:?}");
     time
 }
 
-fn epochs(world: &World<Clockwork>) -> usize {
-    world.witness.openings().count()
+fn epochs(world: &World) -> usize {
+    world.views().count()
 }
 
-fn members(world: &World<Clockwork>) -> Vec<Machine> {
-    let hosts = world.witness.openings().next_back().into_iter().flat_map(|last| &last.view.hosts);
+fn members(world: &World) -> Vec<Machine> {
+    let hosts = world.views().next_back().into_iter().flat_map(|last| &last.hosts);
     hosts.map(|host| Network::machine(host.address)).collect()
 }

@@ -8,6 +8,7 @@
 //! log it is of, and a process that knows one log neither reads nor writes another.
 
 mod envelope;
+mod folder;
 mod protocol;
 #[cfg(test)]
 mod tests;
@@ -15,22 +16,17 @@ mod tests;
 use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 pub use envelope::FORMAT;
 use logstep_io::fs;
-pub use protocol::Protocol;
+pub use protocol::Log;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    anchor::{Anchor, WrongMount},
-    storage::{Folder, Purpose, block_on, patiently, until_seen},
+    anchor::WrongMount,
+    storage::{patiently, until_seen},
 };
-
-/// The log of one state folder. Every call blocks for as long as storage does.
-#[derive(Clone, Debug)]
-pub struct Log(Arc<Protocol<Folder>>, Anchor);
 
 /// Tells a log from any other that has been, or will be, at its path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,33 +98,10 @@ pub enum LogError {
 }
 
 impl Log {
-    /// For a process that only [reports](Purpose::Report). Touches nothing until it is used.
-    pub fn open(state_dir: &Path, writer: &str) -> Self {
-        let folder = Folder::new(state_dir.join("log"), Purpose::Report);
-        Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..))), Anchor::new(state_dir))
-    }
-
-    /// For a process that takes part in the job. No two processes may give the same `writer`.
-    pub fn anchored(state: &Anchor, writer: &str) -> Self {
-        let folder = Folder::anchored(state.clone(), state.home().join("log"));
-        Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..))), state.clone())
-    }
-
-    /// See [`Protocol::expect`].
-    pub fn expect(&self, id: LogId) {
-        self.0.expect(id);
-    }
-
-    /// See [`Protocol::check_id`].
-    pub fn check_id(&self, len: u64) -> Result<(), LogError> {
-        self.check_mount()?;
-        block_on(self.0.check_id(len))
-    }
-
     /// Fails if a wrong mount hides the log's folder. Its records would otherwise seem to be missing.
     pub fn check_mount(&self) -> Result<(), LogError> {
-        let path = self.1.home().join("log");
-        match self.1.find(&path) {
+        let path = self.anchor().home().join("log");
+        match self.anchor().find(&path) {
             Err(cause) if WrongMount::of(&cause).is_some() => Err(LogError::Io { path, cause }),
             _ => Ok(()),
         }
@@ -150,31 +123,6 @@ impl Log {
             }
         }
         Ok(())
-    }
-
-    /// The state folder that it lies in.
-    pub fn anchor(&self) -> &Anchor {
-        &self.1
-    }
-
-    /// See [`Protocol::read`].
-    pub fn read(&self, position: u64) -> Result<Option<Vec<u8>>, LogError> {
-        block_on(self.0.read(position))
-    }
-
-    /// See [`Protocol::append`].
-    pub fn append(&self, position: u64, record: &[u8]) -> Result<Appended, LogError> {
-        block_on(self.0.append(position, record))
-    }
-
-    /// See [`Protocol::len`].
-    pub fn len(&self, at_least: u64) -> Result<u64, LogError> {
-        block_on(self.0.len(at_least))
-    }
-
-    /// The file of a record, for error messages.
-    pub fn path(&self, position: u64) -> PathBuf {
-        self.0.path(position)
     }
 }
 

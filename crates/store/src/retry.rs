@@ -1,4 +1,4 @@
-//! The one loop that repeats a call on storage. Only the log has its own, which a model checker drives.
+//! The one loop that repeats a call on storage. Only the log has its own.
 
 use std::time::Duration;
 

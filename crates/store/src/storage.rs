@@ -1,69 +1,13 @@
-//! The few file system calls that the commit log rests on.
+//! Making files durable on shared storage, and getting past its caches and passing errors.
 
 use std::{
     io::{self, ErrorKind, Write},
-    path::{Path, PathBuf},
-    pin::pin,
-    task::{Context, Poll, Waker},
-    time::Duration,
+    path::Path,
 };
 
-use logstep_io::{
-    fs::{self, File},
-    thread,
-};
+use logstep_io::fs::{self, File};
 
-use crate::{
-    anchor::Anchor,
-    retry::Outlast,
-    stuck::{Patience, write_until_it_returns},
-};
-
-/// One folder of a shared file system.
-///
-/// Any call may fail though it took effect, and "not found" may be stale. The calls are `async`
-/// only so that a simulator can interleave processes between them. [`Folder`] simply blocks.
-#[allow(async_fn_in_trait, reason = "these futures never change threads")]
-pub trait Storage {
-    /// Makes the folder durably, unless it exists.
-    async fn make(&self) -> io::Result<()> {
-        Ok(())
-    }
-    /// Creates a file that must not exist yet. Its content is durable on return, its name is not.
-    async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
-    /// Gives a file a second name, unless that name is taken. It may lie in a new subfolder.
-    async fn link(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Makes a name durable, whoever created it.
-    async fn sync_name(&self, name: &str) -> io::Result<()>;
-    /// Whether a name is taken.
-    async fn exists(&self, name: &str) -> io::Result<bool>;
-    /// Reads a whole file, if it is found.
-    async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
-    /// Removes a name.
-    async fn remove(&self, name: &str) -> io::Result<()>;
-    /// Lets time pass before another try.
-    async fn pause(&self, time: Duration);
-    /// Where a file lies, for error messages.
-    fn path(&self, name: &str) -> PathBuf;
-}
-
-/// A real folder. Nothing in it is read, written or made durable unless it lies on the shared storage.
-#[derive(Debug)]
-pub struct Folder {
-    path: PathBuf,
-    anchor: Anchor,
-    purpose: Purpose,
-    patience: Patience,
-}
-
-/// What a process does with the files that it reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// It acts on them, so they must be durable.
-    Act,
-    /// It only tells the user, and does so even from a file system that has turned read-only.
-    Report,
-}
+use crate::{anchor::Anchor, retry::Outlast, stuck::write_until_it_returns};
 
 /// Whether a path is on a local file system, whose cache and modification times are never stale. An
 /// unknown kind of file system counts as remote.
@@ -150,92 +94,6 @@ fn replace_by(
             _ => Err(error),
         }
     })
-}
-
-impl Folder {
-    /// Touches nothing. The folder above it counts as shared.
-    pub fn new(path: PathBuf, purpose: Purpose) -> Self {
-        Self { purpose, ..Self::anchored(Anchor::new(path.parent().unwrap_or(&path)), path) }
-    }
-
-    /// Touches nothing.
-    pub fn anchored(anchor: Anchor, path: PathBuf) -> Self {
-        Self { path, anchor, purpose: Purpose::Act, patience: Patience::default() }
-    }
-
-    fn sync_up_from(&self, name: &str) -> io::Result<()> {
-        sync_metadata(&self.anchor.open(&self.path(name))?)?;
-        if let Some((subfolder, _)) = name.split_once('/') {
-            self.anchor.sync_dir(&self.path(subfolder))?;
-        }
-        self.anchor.sync_dir(&self.path)
-    }
-}
-
-impl Storage for Folder {
-    async fn make(&self) -> io::Result<()> {
-        create_dir_durably(&self.path)
-    }
-
-    async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let (path, bytes, anchor) = (self.path(name), bytes.to_vec(), self.anchor.clone());
-        let written = self.patience.wait_for(move || {
-            let mut file = anchor.create_new(&path)?;
-            file.write_all(&bytes)?;
-            file.sync_all()
-        });
-        let written = written.inspect_err(|error| self.anchor.note(error));
-        written?.ok_or_else(|| io::Error::new(ErrorKind::TimedOut, "a write did not return"))
-    }
-
-    async fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        if let Some((subfolder, _)) = to.split_once('/') {
-            // Not its parents too. If those have been removed, they must stay so.
-            match fs::create_dir(self.path(subfolder)) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                created => created?,
-            }
-        }
-        fs::hard_link(self.path(from), self.path(to)).inspect_err(|error| self.anchor.note(error))
-    }
-
-    async fn sync_name(&self, name: &str) -> io::Result<()> {
-        self.sync_up_from(name).or_else(|error| match (error.kind(), self.purpose) {
-            (ErrorKind::ReadOnlyFilesystem, Purpose::Report) => Ok(()),
-            _ => Err(error).inspect_err(|error| self.anchor.note(error)),
-        })
-    }
-
-    async fn exists(&self, name: &str) -> io::Result<bool> {
-        fs::try_exists(self.path(name)).inspect_err(|error| self.anchor.note(error))
-    }
-
-    async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match self.anchor.open(&self.path(name)).and_then(File::read_all) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(Some).inspect_err(|error| self.anchor.note(error)),
-        }
-    }
-
-    async fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path(name))
-    }
-
-    async fn pause(&self, time: Duration) {
-        thread::sleep(time);
-    }
-
-    fn path(&self, name: &str) -> PathBuf {
-        self.path.join(name)
-    }
-}
-
-/// Runs calls on a [`Folder`], which never yield.
-pub fn block_on<T>(calls: impl Future<Output = T>) -> T {
-    match pin!(calls).poll(&mut Context::from_waker(Waker::noop())) {
-        Poll::Ready(value) => value,
-        Poll::Pending => unreachable!("a real folder blocks instead of yielding"),
-    }
 }
 
 /// Some mounts have nothing to sync, and say so with an error. "Read-only" is no such error: a file

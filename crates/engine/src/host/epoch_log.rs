@@ -9,10 +9,7 @@ use logstep_collective::{
 };
 use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record, Sealed};
 use logstep_protocol::stored;
-use logstep_store::{
-    log::{Appended, LogId, Protocol},
-    storage::Storage,
-};
+use logstep_store::log::{Appended, Log, LogId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,8 +27,8 @@ pub struct LoggedEpoch {
 
 /// What one host knows of the log's end. It reads only the records that it must.
 #[derive(Debug)]
-pub struct EpochLog<S> {
-    log: Protocol<S>,
+pub struct EpochLog {
+    log: Log,
     /// The number of records known to be durable. `opened` is the last of them that opens an epoch.
     len: u64,
     opened: Option<LoggedEpoch>,
@@ -57,9 +54,9 @@ enum Last {
     Sealed(Box<Sealed>),
 }
 
-impl<S: Storage> EpochLog<S> {
+impl EpochLog {
     /// Knows nothing yet.
-    pub fn new(log: Protocol<S>) -> Self {
+    pub fn new(log: Log) -> Self {
         Self { log, len: 0, opened: None, last: Last::Open }
     }
 
@@ -73,18 +70,18 @@ impl<S: Storage> EpochLog<S> {
     }
 
     /// Catches up with the log. With a recent heartbeat, that takes a constant number of requests.
-    pub async fn look(&mut self, heartbeat: Option<&Heartbeat>) -> Result<()> {
+    pub fn look(&mut self, heartbeat: Option<&Heartbeat>) -> Result<()> {
         let mut from = self.len;
         if let Some(heartbeat) = heartbeat.filter(|heartbeat| heartbeat.log_len > self.len)
-            && self.confirm(heartbeat).await?
+            && self.confirm(heartbeat)?
         {
             from = self.len.max(heartbeat.log_len - 1);
         }
         let mut last = None;
-        for position in (from..self.log.len(from).await?).rev() {
+        for position in (from..self.log.len(from)?).rev() {
             // A stale cache may hide a record. Stop then: being behind is harmless, but skipping a
             // record is not.
-            let Some(record) = self.read(position).await? else { return Ok(()) };
+            let Some(record) = self.read(position)? else { return Ok(()) };
             let Record::Epoch(opening) = record else {
                 last.get_or_insert((position, record));
                 continue;
@@ -99,9 +96,9 @@ impl<S: Storage> EpochLog<S> {
     }
 
     /// Catches up with the log, and says whether and how `view` may be proposed.
-    pub async fn consider(&mut self, view: &View, heartbeat: Option<&Heartbeat>) -> Result<Next> {
+    pub fn consider(&mut self, view: &View, heartbeat: Option<&Heartbeat>) -> Result<Next> {
         let len_when_judged = self.len;
-        self.look(heartbeat).await?;
+        self.look(heartbeat)?;
         let latest = self.opened.as_ref().map(|opened| &*opened.opening);
         if latest.map_or(Epoch(0), |latest| latest.view.epoch).next() != view.epoch {
             return Ok(Next::Yield);
@@ -124,24 +121,24 @@ impl<S: Storage> EpochLog<S> {
     }
 
     /// Appends the record that opens an epoch, unless another record stands in its way.
-    pub async fn open(&mut self, mut opening: EpochRecord, next: &Next) -> Result<()> {
+    pub fn open(&mut self, mut opening: EpochRecord, next: &Next) -> Result<()> {
         let known = self.opened.as_ref().map(|opened| opened.opening.launch.log);
         opening.launch.log = known.unwrap_or(LogId(opening.launch.id));
         let record = Record::Epoch(opening);
         // The old leader may take this position with a phase. If the launch goes on, try the next
         // position until the record is in, which fences that leader.
-        while let Some(Record::Phase(_)) = self.append(&record).await?
+        while let Some(Record::Phase(_)) = self.append(&record)?
             && matches!(next, Next::Continue(_))
         {}
         Ok(())
     }
 
     /// Records the end of a launch whose last host has no node left to do so.
-    pub async fn halt(&mut self, epoch: Epoch, halt: Halt) -> Result<()> {
-        self.look(None).await?;
+    pub fn halt(&mut self, epoch: Epoch, halt: Halt) -> Result<()> {
+        self.look(None)?;
         let is_ours = self.opened.as_ref().is_some_and(|opened| opened.as_ref().epoch == epoch);
         if is_ours && matches!(self.last, Last::Open) {
-            self.append(&Record::Halt(halt)).await?;
+            self.append(&Record::Halt(halt))?;
         }
         Ok(())
     }
@@ -196,10 +193,10 @@ impl<S: Storage> EpochLog<S> {
 
     /// Whether the log holds the epoch that a heartbeat names. The heartbeat may be left over from
     /// a log that was deleted.
-    async fn confirm(&mut self, heartbeat: &Heartbeat) -> Result<bool> {
+    fn confirm(&mut self, heartbeat: &Heartbeat) -> Result<bool> {
         let position = heartbeat.opening_position;
         if position >= self.len
-            && let Some(Record::Epoch(opening)) = self.read(position).await?
+            && let Some(Record::Epoch(opening)) = self.read(position)?
         {
             self.learn(LoggedEpoch { opening: Arc::new(opening), position });
         }
@@ -209,12 +206,12 @@ impl<S: Storage> EpochLog<S> {
     }
 
     /// Tries to append a record. If another took its position, returns that one.
-    async fn append(&mut self, record: &Record) -> Result<Option<Record>> {
+    fn append(&mut self, record: &Record) -> Result<Option<Record>> {
         let position = self.len;
         let bytes = stored::encode(record)?;
         let appended = match record {
-            Record::Epoch(it) => self.log.append_or_begin(position, &bytes, it.launch.log).await?,
-            _ => self.log.append(position, &bytes).await?,
+            Record::Epoch(it) => self.log.append_or_begin(position, &bytes, it.launch.log)?,
+            _ => self.log.append(position, &bytes)?,
         };
         let rival = match appended {
             Appended::Won => None,
@@ -236,8 +233,8 @@ impl<S: Storage> EpochLog<S> {
         self.len = position + 1;
     }
 
-    async fn read(&self, position: u64) -> Result<Option<Record>> {
-        self.log.read(position).await?.map(|bytes| self.decode(position, &bytes)).transpose()
+    fn read(&self, position: u64) -> Result<Option<Record>> {
+        self.log.read(position)?.map(|bytes| self.decode(position, &bytes)).transpose()
     }
 
     fn decode(&self, position: u64, bytes: &[u8]) -> Result<Record> {

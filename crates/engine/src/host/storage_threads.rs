@@ -24,8 +24,8 @@ use logstep_net::Endpoint;
 use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
-    log::{LogError, Protocol},
-    storage::{Folder, block_on, is_listed, knock, patiently, refresh, until_seen},
+    log::{Log, LogError},
+    storage::{is_listed, knock, patiently, refresh, until_seen},
     stuck::Patience,
 };
 use logstep_timing::{GRACE, OVERDUE};
@@ -94,7 +94,7 @@ pub(super) struct LogClient {
     /// The state folder, as this host first found it.
     pub anchor: Anchor,
     me: HostId,
-    epoch_log: EpochLog<Folder>,
+    epoch_log: EpochLog,
     heartbeats: HeartbeatReader,
     patience: Patience,
     pub reap_lock: ReapLock,
@@ -216,9 +216,7 @@ impl StorageThreads {
 impl LogClient {
     pub fn new(workload: Arc<dyn Workload>, me: HostId) -> Self {
         let anchor = Anchor::new(workload.state());
-        let folder = Folder::anchored(anchor.clone(), workload.state().join("log"));
-        let log = Protocol::new(folder, &me.to_string(), 0);
-        let epoch_log = EpochLog::new(log);
+        let epoch_log = EpochLog::new(Log::anchored(&anchor, &me.to_string()));
         Self {
             workload,
             anchor,
@@ -282,7 +280,7 @@ impl LogClient {
     fn catch_up(&mut self) -> Result<Option<Heartbeat>> {
         self.anchor.settle();
         let heartbeat = self.heartbeat()?;
-        block_on(self.epoch_log.look(heartbeat.as_ref()))?;
+        self.epoch_log.look(heartbeat.as_ref())?;
         Ok(heartbeat)
     }
 
@@ -330,7 +328,7 @@ impl LogClient {
             LogRequest::Look => return Ok(Some(Event::Reply(Reply::Looked(Some(self.look()?))))),
             LogRequest::Propose(view) => return Ok(Some(Event::Reply(self.propose(view)?))),
             LogRequest::Halt { epoch, halt, done } => {
-                block_on(self.epoch_log.halt(epoch, halt))?;
+                self.epoch_log.halt(epoch, halt)?;
                 let _ = done.send(());
             }
             LogRequest::FailIfLatest { epoch, fault } => {
@@ -347,7 +345,7 @@ impl LogClient {
             return Ok(Reply::Looked(Some(self.look()?)));
         }
         let heartbeat = self.heartbeat()?;
-        let next = block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))?;
+        let next = self.epoch_log.consider(&view, heartbeat.as_ref())?;
         if let Next::Launch = next {
             let last =
                 self.epoch_log.opened().map(|it| builds::named_in(&it.opening.launch.settings));
@@ -375,7 +373,7 @@ impl LogClient {
                 Err(refusal) => {
                     // Another launch may have finished the job meanwhile, and made its output.
                     let heartbeat = self.heartbeat()?;
-                    match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
+                    match self.epoch_log.consider(&view, heartbeat.as_ref())? {
                         Next::Yield => None,
                         _ if self.is_log_hidden() => None,
                         _ => return Ok(self.weigh_refusal(refusal)),
@@ -395,7 +393,7 @@ impl LogClient {
         let excluded = view.excluded.iter().filter_map(named).collect();
         if let Some(launch) = launch {
             let opening = EpochRecord { view, launch, missing, excluded, unix_ms: unix_ms() };
-            block_on(self.epoch_log.open(opening, &next))?;
+            self.epoch_log.open(opening, &next)?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
     }

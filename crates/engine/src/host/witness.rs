@@ -28,8 +28,8 @@ use logstep_protocol::{
 };
 use logstep_store::{
     anchor::Anchor,
-    log::Protocol,
-    storage::{Folder, Purpose, refresh, sync_dir},
+    log::Log,
+    storage::{refresh, sync_dir},
 };
 use logstep_timing::{OVERDUE, SECOND_OPINION};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -477,7 +477,7 @@ fn read_the_log(state: &Path) -> Result<(), String> {
     let log = state.join("log");
     let listed = fs::read_dir(&log).map(drop);
     listed.map_err(|error| format!("it cannot list {}: {error}", log.display()))?;
-    read_a_byte(&Protocol::new(Folder::new(log, Purpose::Report), "witness", 0).path(0))
+    read_a_byte(&Log::open(state, "witness").path(0))
 }
 
 /// Makes each kind of call that a commit does, in a new subfolder of that `name`. It is no error if

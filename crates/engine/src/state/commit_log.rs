@@ -4,6 +4,7 @@ use std::{
     iter,
     ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail};
@@ -22,7 +23,7 @@ use logstep_store::{
 
 /// The commit log of one job.
 #[derive(Clone)]
-pub struct CommitLog(Log);
+pub struct CommitLog(Arc<Log>);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -34,12 +35,12 @@ struct Missing(PathBuf);
 impl CommitLog {
     /// For a process that only reports. Touches nothing until it is used.
     pub fn open(state: &Path, writer: &str) -> Self {
-        Self(Log::open(state, writer))
+        Self(Log::open(state, writer).into())
     }
 
     /// For a process that takes part in the job. No two that append may give the same `writer`.
     pub fn anchored(state: &Anchor, writer: &str) -> Self {
-        Self(Log::anchored(state, writer))
+        Self(Log::anchored(state, writer).into())
     }
 
     /// Has it refuse the records of any other log.
@@ -51,6 +52,7 @@ impl CommitLog {
 
     /// Fails if the log, which had so many `records`, has been removed, or replaced by another job's.
     pub fn check_id(&self, records: u64) -> Result<()> {
+        self.0.check_mount()?;
         Ok(self.0.check_id(records)?)
     }
 

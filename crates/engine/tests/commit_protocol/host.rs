@@ -19,18 +19,14 @@ use logstep_protocol::message::{
     orders::Command,
     record::{EpochRecord, Launch},
 };
-use logstep_store::{
-    anchor::Anchor,
-    log::Protocol,
-    storage::{Folder, Purpose, block_on},
-};
+use logstep_store::{anchor::Anchor, log::Log};
 
 use crate::{
     Scenario, Trouble,
     invariants::Claim,
     job, machine,
     members::Members,
-    storage::{LOG, PLANS},
+    storage::{PLANS, STATE},
 };
 
 const MEMORY_BYTES: u64 = 256 << 20;
@@ -73,7 +69,7 @@ impl Setting {
             launches.push(launch);
         }
         let mut epochs = epoch_log(0);
-        block_on(epochs.open(opening(view(Epoch(1), 0), &launches[0]), &Next::Launch))?;
+        epochs.open(opening(view(Epoch(1), 0), &launches[0]), &Next::Launch)?;
         Ok(Self { scenario, specs, launches, first_epoch: epochs.opened().unwrap().clone() })
     }
 
@@ -94,13 +90,13 @@ impl Setting {
 
     fn overwrite(&self, me: u64) -> Result<()> {
         let (spec, mut epochs) = (&self.specs[me as usize], epoch_log(me));
-        block_on(epochs.look(None))?;
+        epochs.look(None)?;
         machine::checkpoint(format!("{me} has looked: {epochs:?}"));
         if epochs.sealed().is_some() {
             epochs.outdate_seal();
         }
         let view = view(epochs.opened().unwrap().opening.view.epoch.next(), me);
-        let Next::Launch = block_on(epochs.consider(&view, None))? else { return Ok(()) };
+        let Next::Launch = epochs.consider(&view, None)? else { return Ok(()) };
         // It may clear up for the old job, and goes on from there. No leader's clock shows this date.
         machine::set_date(Duration::from_secs(epochs.records()));
         let mut launch = self.launches[me as usize].clone();
@@ -117,7 +113,7 @@ impl Setting {
 
     fn take_over(&self, me: u64) -> Result<()> {
         let mut epochs = epoch_log(me);
-        block_on(epochs.look(None))?;
+        epochs.look(None)?;
         machine::checkpoint(format!("{me} has looked: {epochs:?}"));
         let last = epochs.opened().unwrap().opening.clone();
         if let Some(sealed) = epochs.sealed() {
@@ -131,7 +127,7 @@ impl Setting {
         }
 
         let view = view(last.view.epoch.next(), me);
-        let next = block_on(epochs.consider(&view, None))?;
+        let next = epochs.consider(&view, None)?;
         let launch = match &next {
             Next::Yield => return Ok(()),
             Next::Launch => &self.launches[me as usize],
@@ -143,14 +139,14 @@ impl Setting {
     fn propose(
         &self,
         me: u64,
-        mut epochs: EpochLog<Folder>,
+        mut epochs: EpochLog,
         (view, launch): (View, &Launch),
         next: &Next,
     ) -> Result<()> {
         machine::checkpoint(format!(
             "{me} proposes {view:?} of {launch:?} as {next:?}: {epochs:?}"
         ));
-        block_on(epochs.open(opening(view.clone(), launch), next))?;
+        epochs.open(opening(view.clone(), launch), next)?;
         match epochs.opened() {
             Some(opened) if opened.opening.view == view => self.lead(me, opened.clone()),
             _ => Ok(()),
@@ -218,8 +214,8 @@ impl Setting {
     }
 }
 
-fn epoch_log(host: u64) -> EpochLog<Folder> {
-    EpochLog::new(Protocol::new(Folder::new(LOG.into(), Purpose::Act), &format!("host-{host}"), 0))
+fn epoch_log(host: u64) -> EpochLog {
+    EpochLog::new(Log::anchored(&Anchor::new(STATE.as_ref()), &format!("host-{host}")))
 }
 
 /// Stands for the copy of a launch's shared files that each host has in memory.

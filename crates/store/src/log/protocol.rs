@@ -1,42 +1,57 @@
-//! The log's protocol, over real or simulated storage.
+//! The log's protocol: how records are read, appended and made durable.
 
 use std::{
     io::{self, ErrorKind},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
 
+use logstep_io::thread;
 use logstep_timing::LOG_RETRY;
 
 use super::{
     Appended, LogError, LogId,
     envelope::{Envelope, Unreadable},
+    folder::{Folder, Purpose},
 };
-use crate::{
-    anchor::{Replaced, WrongMount},
-    storage::Storage,
-};
+use crate::anchor::{Anchor, Replaced, WrongMount};
 
 pub(super) const RECORDS_A_FOLDER: u64 = 4096;
 
-/// One writer's access to the log.
+/// One writer's access to the log of a state folder. Every call blocks for as long as storage does.
 #[derive(Debug)]
-pub struct Protocol<S> {
-    storage: S,
+pub struct Log {
+    folder: Folder,
     /// The log that this process knows: the one it was told of, or that of the first record it met.
     id: OnceLock<LogId>,
     writer: String,
     next_attempt: AtomicU64,
 }
 
-impl<S: Storage> Protocol<S> {
-    /// `salt` keeps this writer's drafts apart from those of an earlier one with its name.
-    pub fn new(storage: S, writer: &str, salt: u64) -> Self {
-        let (id, writer) = (OnceLock::new(), writer.to_owned());
-        Self { storage, id, writer, next_attempt: AtomicU64::new(salt) }
+impl Log {
+    /// For a process that only reports, and does so even from a read-only file system. Touches nothing
+    /// until it is used.
+    pub fn open(state: &Path, writer: &str) -> Self {
+        Self::new(Folder::new(Anchor::new(state), Purpose::Report), writer)
+    }
+
+    /// For a process that takes part in the job. No two processes may give the same `writer`.
+    pub fn anchored(state: &Anchor, writer: &str) -> Self {
+        Self::new(Folder::new(state.clone(), Purpose::Act), writer)
+    }
+
+    fn new(folder: Folder, writer: &str) -> Self {
+        // A random start keeps its drafts apart from those of an earlier writer with its name.
+        let next_attempt = AtomicU64::new(fastrand::u64(..));
+        Self { folder, id: OnceLock::new(), writer: writer.to_owned(), next_attempt }
+    }
+
+    /// The state folder that it lies in.
+    pub fn anchor(&self) -> &Anchor {
+        &self.folder.anchor
     }
 
     /// Says which log this is. Only the first call counts, and only before any record has been met.
@@ -45,42 +60,41 @@ impl<S: Storage> Protocol<S> {
     }
 
     /// Fails unless storage still holds the log that this process knows to have `len` records.
-    pub async fn check_id(&self, len: u64) -> Result<(), LogError> {
-        self.persevere(async || self.id_on_storage(len).await.map(drop)).await
+    pub fn check_id(&self, len: u64) -> Result<(), LogError> {
+        self.persevere(|| self.id_on_storage(len).map(drop))
     }
 
     /// The durable record at a position, counted from 0.
     ///
     /// `None` may be stale. Only [`Self::append`] can prove that a position was free.
-    pub async fn read(&self, position: u64) -> Result<Option<Vec<u8>>, LogError> {
-        self.persevere(async || {
+    pub fn read(&self, position: u64) -> Result<Option<Vec<u8>>, LogError> {
+        self.persevere(|| {
             // If the next record exists, its writer saw this one durable, so this one needs no
             // sync.
-            let followed = self.exists(position.saturating_add(1)).await?;
-            let envelope = match self.fetch(position).await? {
-                Some(seen) if !followed => Some(self.settle(seen).await?),
+            let followed = self.exists(position.saturating_add(1))?;
+            let envelope = match self.fetch(position)? {
+                Some(seen) if !followed => Some(self.settle(seen)?),
                 None if followed => return Err(self.missing(position)),
                 found => found,
             };
             envelope.map(|envelope| self.admit(&envelope).map(|_| envelope.record)).transpose()
         })
-        .await
     }
 
     /// Writes a record, unless its position is taken. The record before it must be known to be
     /// durable: this process, or a peer that told it, must have read or appended that one.
-    pub async fn append(&self, position: u64, record: &[u8]) -> Result<Appended, LogError> {
-        self.append_or_begin(position, record, LogId::default()).await
+    pub fn append(&self, position: u64, record: &[u8]) -> Result<Appended, LogError> {
+        self.append_or_begin(position, record, LogId::default())
     }
 
     /// As [`Self::append`]. If the record becomes the first, it gives the log the id `new`.
-    pub async fn append_or_begin(
+    pub fn append_or_begin(
         &self,
         position: u64,
         record: &[u8],
         new: LogId,
     ) -> Result<Appended, LogError> {
-        let winner = self.persevere(async || self.claim(position, record, new).await).await?;
+        let winner = self.persevere(|| self.claim(position, record, new))?;
         self.admit(&winner)?;
         let ours = winner.writer == self.writer && winner.record == record;
         Ok(if ours { Appended::Won } else { Appended::Lost(winner.record) })
@@ -88,77 +102,76 @@ impl<S: Storage> Protocol<S> {
 
     /// The number of records, found by a galloping search from `at_least`. It may be too low, since
     /// "not found" may be stale.
-    pub async fn len(&self, at_least: u64) -> Result<u64, LogError> {
-        self.persevere(async || {
+    pub fn len(&self, at_least: u64) -> Result<u64, LogError> {
+        self.persevere(|| {
             let (mut low, mut stride) = (at_least, 1);
-            while self.exists(low.saturating_add(stride - 1)).await? {
+            while self.exists(low.saturating_add(stride - 1))? {
                 low = low.saturating_add(stride);
                 stride = stride.saturating_mul(2);
             }
             let mut high = low.saturating_add(stride - 1);
             while low < high {
                 let middle = low + (high - low) / 2;
-                if self.exists(middle).await? { low = middle + 1 } else { high = middle }
+                if self.exists(middle)? { low = middle + 1 } else { high = middle }
             }
             Ok(low)
         })
-        .await
     }
 
     /// The file of a record, for error messages.
     pub fn path(&self, position: u64) -> PathBuf {
-        self.storage.path(&name(position))
+        self.folder.path(&name(position))
     }
 
     /// Tries once to take a position, and returns whatever holds it. Each try writes a new draft,
     /// because a file whose fsync failed can never be trusted again.
-    async fn claim(&self, position: u64, record: &[u8], new: LogId) -> Result<Envelope, LogError> {
+    fn claim(&self, position: u64, record: &[u8], new: LogId) -> Result<Envelope, LogError> {
         let log = match (position, self.id.get()) {
-            (0, _) => self.storage.make().await.map(|()| new).map_err(|cause| self.io(0, cause))?,
+            (0, _) => self.folder.make().map(|()| new).map_err(|cause| self.io(0, cause))?,
             (_, Some(&known)) => known,
-            (_, None) => self.id_on_storage(position).await?,
+            (_, None) => self.id_on_storage(position)?,
         };
         let attempt = self.next_attempt.fetch_add(1, Ordering::Relaxed);
         let writer = self.writer.clone();
         let draft = format!(".{}-{attempt:016x}", writer.replace('/', "_"));
         let ours = Envelope { log, position, writer, attempt, record: record.to_vec() };
 
-        let created = self.storage.create(&draft, &ours.encode()).await;
+        let created = self.folder.create(&draft, &ours.encode());
         // If the log is replaced before this check, the check fails. If it is replaced after it, the
         // draft goes with it, and the link fails.
         let is_checked = created.is_ok() && position > 0;
-        let checked = if is_checked { self.id_on_storage(position).await } else { Ok(log) };
+        let checked = if is_checked { self.id_on_storage(position) } else { Ok(log) };
         let linked = match created {
-            Ok(()) if checked.is_ok() => self.storage.link(&draft, &name(position)).await,
+            Ok(()) if checked.is_ok() => self.folder.link(&draft, &name(position)),
             created => created,
         };
         // If this fails, the leftover draft is harmless.
-        let _ = self.storage.remove(&draft).await;
+        let _ = self.folder.remove(&draft);
         checked?;
         let seen = match linked {
             Ok(()) => ours,
             // Over NFS, "already exists" may answer a retransmission of this very link, which
             // succeeded. Only the file's content tells who won.
-            Err(cause) => self.fetch(position).await?.ok_or_else(|| self.io(position, cause))?,
+            Err(cause) => self.fetch(position)?.ok_or_else(|| self.io(position, cause))?,
         };
-        self.settle(seen).await
+        self.settle(seen)
     }
 
     /// Makes a record durable. It is read again afterwards, since the server may have crashed and
     /// forgotten it before the sync.
-    async fn settle(&self, seen: Envelope) -> Result<Envelope, LogError> {
+    fn settle(&self, seen: Envelope) -> Result<Envelope, LogError> {
         let position = seen.position;
-        self.storage.sync_name(&name(position)).await.map_err(|cause| self.io(position, cause))?;
-        let kept = self.fetch(position).await?;
+        self.folder.sync_name(&name(position)).map_err(|cause| self.io(position, cause))?;
+        let kept = self.fetch(position)?;
         kept.filter(|kept| *kept == seen).ok_or_else(|| self.missing(position))
     }
 
     /// The id in the last of `len` records. A cache may be hiding that one, and the first does as well.
-    async fn id_on_storage(&self, len: u64) -> Result<LogId, LogError> {
+    fn id_on_storage(&self, len: u64) -> Result<LogId, LogError> {
         let last = len.saturating_sub(1);
-        let envelope = match self.fetch(last).await? {
+        let envelope = match self.fetch(last)? {
             Some(envelope) => envelope,
-            None => self.fetch(0).await?.ok_or_else(|| self.missing(last))?,
+            None => self.fetch(0)?.ok_or_else(|| self.missing(last))?,
         };
         self.admit(&envelope)
     }
@@ -171,8 +184,8 @@ impl<S: Storage> Protocol<S> {
         }
     }
 
-    async fn fetch(&self, position: u64) -> Result<Option<Envelope>, LogError> {
-        let read = self.storage.read(&name(position)).await;
+    fn fetch(&self, position: u64) -> Result<Option<Envelope>, LogError> {
+        let read = self.folder.read(&name(position));
         let Some(bytes) = read.map_err(|cause| self.io(position, cause))? else { return Ok(None) };
         match Envelope::decode(&bytes) {
             Ok(envelope) if envelope.position == position => Ok(Some(envelope)),
@@ -183,21 +196,18 @@ impl<S: Storage> Protocol<S> {
         }
     }
 
-    async fn exists(&self, position: u64) -> Result<bool, LogError> {
-        self.storage.exists(&name(position)).await.map_err(|cause| self.io(position, cause))
+    fn exists(&self, position: u64) -> Result<bool, LogError> {
+        self.folder.exists(&name(position)).map_err(|cause| self.io(position, cause))
     }
 
-    async fn persevere<T>(
-        &self,
-        attempt: impl AsyncFn() -> Result<T, LogError>,
-    ) -> Result<T, LogError> {
+    fn persevere<T>(&self, attempt: impl Fn() -> Result<T, LogError>) -> Result<T, LogError> {
         for pause in LOG_RETRY.pauses() {
-            match attempt().await {
-                Err(error) if error.may_pass() => self.storage.pause(pause).await,
+            match attempt() {
+                Err(error) if error.may_pass() => thread::sleep(pause),
                 result => return result,
             }
         }
-        attempt().await
+        attempt()
     }
 
     fn missing(&self, position: u64) -> LogError {

@@ -119,7 +119,7 @@ fn a_process_that_knows_one_log_neither_writes_nor_reads_the_next_in_its_place()
     let dir = tempfile::tempdir().unwrap();
     let begin = |id| {
         let log = log(&dir, "writer");
-        block_on(log.0.append_or_begin(0, b"opening", LogId(id))).unwrap();
+        log.append_or_begin(0, b"opening", LogId(id)).unwrap();
         log
     };
     let old = begin(1);

@@ -29,17 +29,10 @@ use crate::{
 pub struct Context {
     node: Arc<NodeContext>,
     call: Arc<Call>,
-    outputs: Outputs,
-}
-
-/// How a call may add files to the output.
-#[derive(Clone)]
-enum Outputs {
-    None,
-    /// It reduces the last stage.
-    Creates(Arc<NamedOutputs>),
-    /// It reduces a stage whose pairs are kept until the output is made.
-    Appends(Arc<dyn AppendSink>),
+    /// Present if it may create files of the output.
+    outputs: Option<Arc<NamedOutputs>>,
+    /// Present if it may append to them.
+    sink: Option<Arc<dyn AppendSink>>,
 }
 
 /// Sums that a job keeps, by name.
@@ -93,42 +86,36 @@ struct Gate {
 impl Context {
     /// The context of a new call, which can be cancelled apart from all others.
     pub fn new(node: Arc<NodeContext>) -> Self {
-        Self { node, call: Arc::default(), outputs: Outputs::None }
+        Self { node, call: Arc::default(), outputs: None, sink: None }
     }
 
     /// The same call, allowed to make named outputs.
     #[must_use]
     pub fn with_outputs(&self, outputs: Arc<NamedOutputs>) -> Self {
-        Self { outputs: Outputs::Creates(outputs), ..self.clone() }
+        Self { outputs: Some(outputs), ..self.clone() }
     }
 
     /// The same call, allowed to append to files of the output.
     #[must_use]
     pub fn with_append_sink(&self, sink: Arc<dyn AppendSink>) -> Self {
-        Self { outputs: Outputs::Appends(sink), ..self.clone() }
+        Self { sink: Some(sink), ..self.clone() }
     }
 
     /// Starts a file of the output folder, such as `samples/a.cram`. It appears with the rest of the
     /// output, and only if this attempt counts.
     ///
-    /// Only [`Job::reduce`](crate::Job::reduce) may call this, and a name only once in the job. For
-    /// a file that is the work of many nodes, see [`append_output`](Self::append_output).
+    /// [`Job::reduce`](crate::Job::reduce) may call this, and so may any call that can
+    /// [`append_output`](Self::append_output). A name may be used only once in the job.
     pub fn create_output(&self, name: &str) -> anyhow::Result<OutputFile> {
-        match &self.outputs {
-            Outputs::Creates(outputs) => outputs.create(name),
-            _ => anyhow::bail!("only the last stage's reducer can create the output {name}"),
-        }
+        self.named_outputs(name)?.create(name)
     }
 
     /// In the place of [`create_output`](Self::create_output), takes the file of this name from an `earlier`
-    /// output by a hard link. It gives false, and the job must copy the file, unless a copy would have
-    /// the same permissions, and the file matches that output's list of checksums. Under `--trust-dates`
-    /// its size and its date are enough for that.
+    /// output, or from the top of that, by a hard link. It gives false, and the job must copy the file,
+    /// unless a copy would have the same permissions, and the file matches that output's list of checksums.
+    /// Under `--trust-dates` its size and its date are enough for that.
     pub fn link_output(&self, name: &str, earlier: &Path) -> anyhow::Result<bool> {
-        match &self.outputs {
-            Outputs::Creates(outputs) => outputs.link(name, earlier, self),
-            _ => anyhow::bail!("only the last stage's reducer can create the output {name}"),
-        }
+        self.named_outputs(name)?.link(name, earlier, self)
     }
 
     /// Adds bytes to a file of the output folder that many reducers write together. The file holds
@@ -138,18 +125,31 @@ impl Context {
     /// groups have names, in the first. Only one group may use a name, and in one stage. If the group's
     /// pairs fit the cluster's memory, each byte is written to storage once, where it will stay.
     pub fn append_output(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
-        match &self.outputs {
-            Outputs::Appends(sink) => check_name(name).and_then(|()| sink.append(name, bytes)),
-            _ => anyhow::bail!("only the stage before the last can append to the output {name}"),
-        }
+        check_name(name)?;
+        self.append_sink(name)?.append(name, bytes)
     }
 
     /// A writer that gives all it gets to [`append_output`](Self::append_output).
     pub fn appender(&self, name: &str) -> anyhow::Result<OutputFile> {
-        match &self.outputs {
-            Outputs::Appends(sink) => NamedOutputs::appending_to(sink.clone()).create(name),
-            _ => anyhow::bail!("only the stage before the last can append to the output {name}"),
-        }
+        NamedOutputs::appending_to(self.append_sink(name)?.clone()).create(name)
+    }
+
+    /// Adds a few bytes to the note of a file that this call appends to. The note is saved with the file,
+    /// for [`Delivery::more_files`](crate::Delivery::more_files).
+    pub fn note_output(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
+        self.append_sink(name).map(|sink| sink.note(name, bytes))
+    }
+
+    fn named_outputs(&self, name: &str) -> anyhow::Result<&Arc<NamedOutputs>> {
+        let refusal =
+            || anyhow::anyhow!("only the last stage's reducer can create the output {name}");
+        self.outputs.as_ref().ok_or_else(refusal)
+    }
+
+    fn append_sink(&self, name: &str) -> anyhow::Result<&Arc<dyn AppendSink>> {
+        let refusal =
+            || anyhow::anyhow!("only the stage before the last can append to the output {name}");
+        self.sink.as_ref().ok_or_else(refusal)
     }
 
     /// [`Plan::data`](super::Plan::data).
@@ -250,7 +250,8 @@ impl Context {
     /// It fails, and notes nothing, if other work has used another version of some path.
     pub fn note_uses(&self, uses: Vec<Use>) -> anyhow::Result<()> {
         let Some(table) = self.node.uses.get().filter(|_| !uses.is_empty()) else { return Ok(()) };
-        self.await_storage(|| table.note_uses(uses, matches!(self.outputs, Outputs::Creates(_))))
+        let is_last_stage = self.outputs.is_some() && self.sink.is_none();
+        self.await_storage(|| table.note_uses(uses, is_last_stage))
     }
 
     /// Says that a process of such a job is about to change a shared path. Any version of it is then
@@ -358,7 +359,7 @@ impl Context {
     #[doc(hidden)]
     pub fn fork(&self) -> Self {
         let call = Call { cancelled: self.call.cancelled.clone(), ..Call::default() };
-        Self { node: self.node.clone(), call: Arc::new(call), outputs: Outputs::None }
+        Self { node: self.node.clone(), call: Arc::new(call), outputs: None, sink: None }
     }
 
     /// Waits until no other reducer or combiner on this node has a large pair loaded.

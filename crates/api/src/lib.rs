@@ -18,6 +18,7 @@ mod checksum;
 mod computing;
 mod context;
 mod damage;
+mod delivery;
 mod environment;
 mod full_disk;
 mod handover;
@@ -46,6 +47,7 @@ pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
 pub use damage::Damage;
+pub use delivery::{Delivered, Delivery};
 pub use environment::{Environment, is_host_variable};
 pub use full_disk::FullDisk;
 #[doc(hidden)]
@@ -230,6 +232,11 @@ pub trait Job: Send + Sync + 'static {
     /// Completes the output, given all its parts merged into one. Its offset is the header's size.
     fn finish(&self, _whole: &WrittenPart, _cx: &Context) -> Result<Finish> {
         Ok(Finish::default())
+    }
+
+    /// For a job whose named groups each get an output of their own.
+    fn delivery(&self) -> Option<&dyn Delivery> {
+        None
     }
 
     /// Says which input a task reads, for error messages.

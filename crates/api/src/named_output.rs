@@ -42,6 +42,9 @@ pub trait FileSink: Write + Send {
 pub trait AppendSink: Send + Sync {
     /// Adds `bytes` to the file `name`.
     fn append(&self, name: &str, bytes: &[u8]) -> Result<()>;
+
+    /// Adds `bytes` to its [note](crate::Context::note_output).
+    fn note(&self, _name: &str, _bytes: &[u8]) {}
 }
 
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;

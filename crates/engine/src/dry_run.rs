@@ -54,6 +54,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     if secret::find(state)?.is_none() {
         ownership::check_is_free(state)?;
     }
+    launch::deliveries::note_own(spec)?;
     let plan = panics::catch("plan", || spec.job.plan())?;
     let (frozen, looked) = Frozen::look(&*spec.job);
     looked?;
@@ -156,7 +157,14 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
     };
     overwrite::check_output(spec, history.old_output)?;
     safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
-    planned.resume(spec, &history, &discards)
+    let saved = planned.resume(spec, &history, &discards)?;
+    report::warn(&launch::deliveries::admit(
+        spec,
+        planned,
+        saved.as_ref(),
+        spec.options.overwrite,
+    )?);
+    Ok(saved)
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {

@@ -4,6 +4,7 @@ pub(crate) mod again;
 pub(crate) mod agreement;
 mod command;
 mod copies;
+pub(crate) mod deliveries;
 mod edits;
 mod finished;
 mod freeze;
@@ -83,6 +84,7 @@ pub fn prepare(
     let ((started, named), unix_ms) = (outset.hosts, unix_ms());
     let Settled { id, frozen, survey, witnesses, heard, stranger } =
         freeze::settle(spec, anchor, outset, peers)?;
+    report::warn(&survey.warnings);
     let Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, .. } =
         survey;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
@@ -130,6 +132,7 @@ pub fn prepare(
     };
     let witness = folders.leave_witness(sealed, id)?;
     witness.iter().for_each(|witness| copies::note(&out, witness));
+    let copies = deliveries::make_destination(spec, &out)?;
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
         combine: plan.combine,
@@ -140,6 +143,7 @@ pub fn prepare(
         data_bytes: plan.data.len(),
         places: dependencies.slots.places(),
         launch: id,
+        copies,
     };
     if let Some(review) = review {
         review.write(spec, anchor, id, outset.records)?;

@@ -61,7 +61,7 @@ pub use job_spec::JobSpec;
 pub use launch::undo::undo;
 pub use logstep_api::{self as job, Job};
 pub use logstep_launcher::options::{self, ClusterOptions};
-pub use output::{Verification, check_sizes, verify};
+pub use output::{Verification, check_sizes, outputs_in, verify};
 pub use run::run;
 #[doc(hidden)]
 pub use state::ownership;

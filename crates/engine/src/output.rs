@@ -9,6 +9,7 @@
 pub mod assembly;
 mod begun;
 pub mod checksums;
+pub mod delivery;
 mod inspection;
 mod joining;
 pub mod linked;
@@ -23,12 +24,12 @@ mod tests;
 mod whereabouts;
 pub mod writer;
 
-use std::{mem, path::PathBuf};
+use std::mem;
 
 use anyhow::{Context as _, Result};
 use assembly::Making;
 use checksums::{LIST, List};
-pub use inspection::{Dates, Verification, check_sizes, verify};
+pub use inspection::{Dates, Verification, check_sizes, outputs_in, verify};
 use joining::{Joins, Recipe, Workshop};
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
@@ -61,7 +62,6 @@ pub struct Staged {
     pub warnings: Vec<String>,
     pub dates: Dates,
     folder: Folder,
-    subfolders: Vec<PathBuf>,
     /// The job's own files.
     files: Vec<Content>,
     joins: Joins,
@@ -101,6 +101,28 @@ pub struct Staging<'a> {
 }
 
 impl Staged {
+    fn new(shop: Workshop, dates: Dates, makings: Vec<Making>) -> Result<Self> {
+        let (mut links, mut recipes) = (Vec::new(), Vec::new());
+        for making in makings {
+            match making {
+                Making::Link(name, part) => {
+                    links.push(AssemblyOp::Link { part, name, date: dates.linked })
+                }
+                Making::Join(recipe) => recipes.push(recipe),
+            }
+        }
+        let (folder, (tables, warnings, files)) = (shop.staging.clone(), Default::default());
+        Ok(Self {
+            tables,
+            warnings,
+            dates,
+            folder,
+            files,
+            joins: Joins::new(shop, recipes)?,
+            links,
+        })
+    }
+
     /// Takes the nodes' answers to the last round, if there was one, and gives the next.
     pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Round> {
         Ok(match self.joins.advance(stretches)? {
@@ -124,11 +146,7 @@ impl Staged {
                 self.joins.unchecked_bytes + self.files.iter().map(|it| it.sum.bytes).sum::<u64>()
             }
         };
-        let list = write_file(&self.folder, LIST.to_owned(), &list.encode())?.sum;
-        for folder in self.subfolders.iter().map(PathBuf::as_path).chain([self.folder.path()]) {
-            sync_dir(folder).with_context(|| format!("cannot sync {}", folder.display()))?;
-        }
-        Ok(Filled { list, bytes, bytes_to_read })
+        Ok(Filled { list: write_list(&self.folder, &list)?, bytes, bytes_to_read })
     }
 }
 
@@ -154,20 +172,9 @@ pub fn stage(
     }
 
     let folder = folders.out.child(name);
-    let dates = fs::create_dir(folder.path())
-        .and_then(|()| Dates::before(folder.path()))
-        .with_context(|| format!("cannot create {}", folder.path().display()))?;
     let names = named.iter().map(|(name, _)| &**name).chain(appended.iter().map(|it| &*it.name));
     let names = names.chain(finish.shards.iter().map(|(name, _)| &**name));
-    let subfolders = named::subfolders(names.chain(finish.files.iter().map(|(name, _)| &**name)));
-    let subfolders: Vec<_> = subfolders.into_iter().map(|it| folder.path().join(it)).collect();
-    // One level at a time, so that a leader that wakes after the clean-up makes no removed folder again.
-    for path in &subfolders {
-        // NFS may fail a call that it has carried out.
-        fs::create_dir(path)
-            .or_else(|error| if fs::exists(path) { Ok(()) } else { Err(error) })
-            .with_context(|| format!("cannot create {}", path.display()))?;
-    }
+    let dates = make_folder(&folder, names.chain(finish.files.iter().map(|(name, _)| &**name)))?;
     let files = finish.files.into_iter().map(|(name, bytes)| write_file(&folder, name, &bytes));
     let files: Vec<_> = files.collect::<Result<_>>()?;
 
@@ -205,19 +212,43 @@ pub fn stage(
     named::check_distinct(sizes.iter().map(|it| it.0).chain([LIST]))?;
     let is_output_small = inspection::is_small(sizes.len(), sizes.iter().map(|it| it.1).sum());
 
-    let (mut links, mut recipes) = (Vec::new(), Vec::new());
-    for making in makings {
-        match making {
-            Making::Link(name, part) => {
-                links.push(AssemblyOp::Link { part, name, date: dates.linked })
-            }
-            Making::Join(recipe) => recipes.push(recipe),
-        }
+    let bookmarks = Bookmarks::new(folders.runs.anchor().home());
+    let (staging, date) = (folder, dates.joined);
+    let shop =
+        Workshop { staging, bookmarks, launch, date, nodes, is_output_small, is_partial: false };
+    Ok(Staged {
+        tables: finish.tables,
+        warnings: finish.warnings,
+        files,
+        ..Staged::new(shop, dates, makings)?
+    })
+}
+
+/// Makes a new folder, with the subfolders for files of these `names`. Gives the dates for those files.
+fn make_folder<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) -> Result<Dates> {
+    let dates = fs::create_dir(folder.path())
+        .and_then(|()| Dates::before(folder.path()))
+        .with_context(|| format!("cannot create {}", folder.path().display()))?;
+    // One level at a time, so that a process that wakes after the clean-up makes no removed folder again.
+    for path in named::subfolders(names).into_iter().map(|it| folder.path().join(it)) {
+        // NFS may fail a call that it has carried out.
+        fs::create_dir(&path)
+            .or_else(|error| if fs::exists(&path) { Ok(()) } else { Err(error) })
+            .with_context(|| format!("cannot create {}", path.display()))?;
     }
-    let (staging, bookmarks) = (folder.clone(), Bookmarks::new(folders.runs.anchor().home()));
-    let shop = Workshop { staging, bookmarks, launch, date: dates.joined, nodes, is_output_small };
-    let (joins, tables, warnings) = (Joins::new(shop, recipes)?, finish.tables, finish.warnings);
-    Ok(Staged { tables, warnings, dates, folder, subfolders, files, joins, links })
+    Ok(dates)
+}
+
+/// Adds the `list` of a folder's files, and makes all their names durable. Gives the list's own sum.
+fn write_list(folder: &Folder, list: &List) -> Result<Sum> {
+    let sum = write_file(folder, LIST.to_owned(), &list.encode())?.sum;
+    let subfolders = named::subfolders(list.0.keys().map(String::as_str));
+    for path in
+        subfolders.into_iter().map(|it| folder.path().join(it)).chain([folder.path().to_owned()])
+    {
+        sync_dir(&path).with_context(|| format!("cannot sync {}", path.display()))?;
+    }
+    Ok(sum)
 }
 
 fn write_file(folder: &Folder, name: String, bytes: &[u8]) -> Result<Content> {

@@ -347,6 +347,7 @@ impl Reader {
                 self.report.listings.extend(listings.into_iter().map(|it| (it.source, it)));
                 return;
             }
+            Entry::Delivered(_) => return,
             Entry::Discarded(loss) => EventKind::Repair { files: loss.files },
             Entry::Reduced(wave) => {
                 let measures = wave.measures;

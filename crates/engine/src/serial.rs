@@ -6,15 +6,17 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is never simulated")]
 
+mod deliveries;
 mod heap;
 mod named_outputs;
 mod sources;
 
 use std::{
+    collections::BTreeMap,
     fs,
     io::{self, Read, Seek, SeekFrom, Write},
     os::unix::fs::symlink,
-    path::{self, Path},
+    path::{self, Path, PathBuf},
     sync::Arc,
 };
 
@@ -26,17 +28,20 @@ use logstep_api::{
 };
 use logstep_io::{fs::FileKind, sync::Mutex};
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
-use logstep_protocol::shape::Shape;
-use logstep_store::{ranges::RangeSet, storage::sync_dir};
+use logstep_protocol::{message::orders::Parcel, shape::Shape};
+use logstep_store::{ranges::RangeSet, storage::sync_dir, sum::Sum};
 use named_outputs::Appended;
 
 use crate::{
     JobSpec, allocator, attempt,
-    launch::{self, safeguards},
+    launch::{self, safeguards, slots::Slots},
     names::{Frozen, file::Reader},
     output::{self, checksums::LIST},
     panics, receipts, report,
-    state::{files, ownership},
+    state::{
+        files::{self, rename},
+        ownership,
+    },
     used,
 };
 use logstep_protocol::saved::intake::Reading;
@@ -46,7 +51,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { job, output, options, .. } = spec;
     let replaces = has_old_output(spec)?;
     let (frozen, looked) = Frozen::look(&**job);
-    let plan = panics::catch("plan", || job.plan())?;
+    let mut plan = panics::catch("plan", || job.plan())?;
     looked?;
     if plan.sources.is_empty() {
         frozen.check_are_among(&plan.inputs)?;
@@ -59,20 +64,24 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         safeguards::check_none_lies_in(output, &**job, &inputs, &plan)?;
         report::warn(&[format!("--overwrite replaces {}", output.display())]);
     }
+    let slots = Slots::assign(&mut plan, &Slots::default())?;
+    report::warn(&launch::deliveries::admit_serial(spec, &slots, &plan.sources)?);
     let name = output.file_name().unwrap_or_default().display();
     let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));
     ownership::claim(&scratch)?;
 
     let (staging, grave) = (scratch.join("output"), scratch.join("replaced"));
-    let done = Serial::new(job.as_ref(), plan, &scratch, options).and_then(|serial| {
+    let done = Serial::new(job.as_ref(), plan, &slots, &scratch, options).and_then(|serial| {
         used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
         let warnings = serial.write(&staging)?;
+        let cx = Context::new(serial.node.clone());
+        deliveries::deliver(spec, serial.parcels.lock().values(), (&scratch, &staging), &cx)?;
         commit(spec, &staging, &grave)?;
         report::warn(&warnings);
         output::empty_grave(&grave);
         Ok(())
     });
-    for own in [staging, scratch.join("shared")] {
+    for own in [staging, scratch.join("shared"), scratch.join("created")] {
         let _ = fs::remove_dir_all(own);
     }
     // These stay if the old output, or anything of the user's, is still in the grave.
@@ -116,15 +125,6 @@ fn commit(spec: &JobSpec, staging: &Path, grave: &Path) -> Result<()> {
     })
 }
 
-/// NFS may fail a rename that it has carried out.
-fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    let has_moved = || Ok(files::describe(from)?.is_none() && files::describe(to)?.is_some());
-    fs::rename(from, to).or_else(|error| match has_moved() {
-        io::Result::Ok(true) => Ok(()),
-        _ => Err(error),
-    })
-}
-
 struct Serial<'a> {
     job: &'a dyn Job,
     plan: Plan,
@@ -134,6 +134,12 @@ struct Serial<'a> {
     threads: usize,
     /// What the groups have appended to files of the output, by name.
     appended: Mutex<Vec<(String, Vec<u8>)>>,
+    /// The files that they have made whole, each with its name, its sum and where it lies.
+    created: Mutex<Vec<(String, Sum, PathBuf)>>,
+    /// Has a subfolder for each call that makes such files.
+    workshop: PathBuf,
+    /// The files of each group that has a name.
+    parcels: Mutex<BTreeMap<u64, Parcel>>,
     /// What the tasks have read.
     readings: Mutex<Vec<Reading>>,
 }
@@ -142,6 +148,7 @@ impl<'a> Serial<'a> {
     fn new(
         job: &'a dyn Job,
         mut plan: Plan,
+        slots: &Slots,
         scratch: &Path,
         options: &ClusterOptions,
     ) -> Result<Self> {
@@ -164,6 +171,10 @@ impl<'a> Serial<'a> {
         let data = std::mem::take(&mut plan.data);
         let node = NodeContext::new(data, shared, threads, memory);
         node.set_trust(options.trust());
+        node.set_places(slots.places());
+        let parcel = |(slot, name): (u64, &str)| {
+            (slot, Parcel { slot: slot as u32, name: name.to_owned(), ..Parcel::default() })
+        };
         let tasks = sources::list_all(job, &mut plan, &node)?;
         Ok(Self {
             job,
@@ -173,6 +184,9 @@ impl<'a> Serial<'a> {
             node,
             threads,
             appended: Mutex::default(),
+            created: Mutex::default(),
+            workshop: scratch.join("created"),
+            parcels: Mutex::new(slots.names().into_iter().map(parcel).collect()),
             readings: Mutex::default(),
         })
     }
@@ -216,6 +230,15 @@ impl<'a> Serial<'a> {
             file.finish()
         };
         self.appended.lock().iter().try_for_each(|(name, bytes)| write(name, bytes))?;
+        for (name, sum, path) in self.created.lock().iter() {
+            // An empty file makes sure of the name and of its folders, and is then replaced.
+            write(name, &[])?;
+            let place = staging.join(name);
+            rename(path, &place)
+                .and_then(|()| sync_dir(place.parent().unwrap_or(staging)))
+                .with_context(|| format!("cannot create {}", place.display()))?;
+            list.lock().0.insert(name.clone(), *sum);
+        }
         finish.files.iter().try_for_each(|(name, bytes)| write(name, bytes))?;
         for (shard, stretches) in &finish.shards {
             let mut joined = fs::File::open(staging.join(name))?;
@@ -301,14 +324,32 @@ impl<'a> Serial<'a> {
         let cx = Context::new(self.node.clone());
         attempt::retry(&cx, || {
             let (mut chained, files) = (Heap::for_group(group), Arc::<Appended>::default());
-            let may_append = self.shape.may_append(stage);
-            let cx = if may_append { cx.with_append_sink(files.clone()) } else { cx.clone() };
+            let folder = self.workshop.join(format!("{:016x}", fastrand::u64(..)));
+            let (outputs, created) = named_outputs::below(&folder);
+            let cx = match self.shape.may_append(stage) {
+                true => cx.with_append_sink(files.clone()).with_outputs(outputs.clone()),
+                false => cx.clone(),
+            };
             if !pairs.is_empty() {
                 panics::catch("chain", || {
                     self.job.chain(stage, &mut Pairs::new(&mut pairs.reader()), &mut chained, &cx)
                 })?;
             }
-            self.appended.lock().extend(files.take());
+            outputs.check_finished()?;
+            let ((appended, notes), created) =
+                (files.take(), std::mem::take(&mut created.lock().0));
+            if let Some(parcel) =
+                self.parcels.lock().get_mut(&group).filter(|_| self.job.delivery().is_some())
+            {
+                parcel
+                    .files
+                    .extend(appended.iter().map(|(name, bytes)| (name.clone(), Sum::of(bytes))));
+                parcel.files.extend(created.clone());
+                parcel.notes.extend(notes.into_values());
+            }
+            let located = |(name, sum): (String, _)| (name.clone(), sum, folder.join(name));
+            self.created.lock().extend(created.into_iter().map(located));
+            self.appended.lock().extend(appended);
             Ok(chained)
         })
         .with_context(|| format!("the reducer of group {group} failed"))

@@ -32,6 +32,8 @@ pub struct Fragment {
     pub sum: Sum,
     /// The name that the file is saved under, if the node knew that it had the start, and has written that.
     pub written_to: Option<String>,
+    /// Its share of the file's [note](AppendedFile::note).
+    pub note: Vec<u8>,
 }
 
 /// The group that appends to a file, and the file's path within the output folder.
@@ -114,6 +116,7 @@ impl Layout {
                 group,
                 name,
                 content: Content { file, offset: 0, sum },
+                note: fragments.iter().flat_map(|it| &it.note).copied().collect(),
             });
         }
         Some(layout)
@@ -136,6 +139,7 @@ mod tests {
             place: index,
             sum: Sum::of(&text[span]),
             written_to: None,
+            note: Vec::new(),
         };
         let spans = [0..3, 3..8, 8..25, 25..30, 30..36].into_iter().zip(0..5).rev();
         let writing = Writing { epoch: Epoch(1), write_id: WriteId(1), is_whole: true, stripe: 10 };

@@ -18,6 +18,7 @@
 mod activity;
 mod commits;
 mod damage;
+mod deliveries;
 mod effect;
 mod health;
 mod host_status;
@@ -41,6 +42,7 @@ use std::{mem, time::Duration};
 use activity::Activity;
 use commits::Commits;
 use damage::Repairs;
+use deliveries::Deliveries;
 pub use effect::{Effect, Outcome, OutputOutcome};
 use health::Health;
 pub use health::Renewal;
@@ -87,6 +89,7 @@ pub struct Coordinator {
     pacing: Pacing,
     saves: Saves,
     repairs: Repairs,
+    deliveries: Deliveries,
     commits: Commits,
     health: Health,
     course: Course,
@@ -160,6 +163,7 @@ impl Coordinator {
             pacing: Pacing::new(settings.save_every, losses, timings),
             saves: Saves::new(settings.save_every.groups),
             repairs: Repairs::default(),
+            deliveries: Deliveries::default(),
             commits: Commits::default(),
             health,
             course: Course::ToTheOutput,
@@ -255,6 +259,7 @@ impl Coordinator {
             .or(unlisted.err())
             .or_else(|| self.health.host_status.objection.clone())
             .or_else(|| failure().map(Halt::Failed))
+            .or_else(|| self.urgent_refusal())
         {
             self.stop(halt, now);
         }
@@ -353,6 +358,9 @@ impl Coordinator {
             _ if silent > 0 => format!("going on while {silent} nodes do not answer"),
             _ if loading == 1 => "1 node waits for the shared files".to_owned(),
             _ if loading > 0 => format!("{loading} nodes wait for the shared files"),
+            Some(_) if self.deliveries.is_under_way() && self.activity.is_for_an_output() => {
+                "delivering".to_owned()
+            }
             Some(activity) => activity,
             None if self.saves.is_under_way() || !self.commits.is_settled() => "saving".to_owned(),
             None if self.is_output_held() => "waiting for a host to check the plan".to_owned(),
@@ -530,6 +538,11 @@ impl Coordinator {
         let halt = match (halt, self.health.bad_tasks()) {
             (Halt::Failed(cause), bad) if !bad.is_empty() => {
                 let tasks = BadTasks { all: bad.clone(), damaged: self.health.damaged_tasks() };
+                Halt::BadTasks { cause, tasks }
+            }
+            (Halt::BadTasks { cause, tasks }, bad) => {
+                let tasks =
+                    BadTasks { all: tasks.all.plus(bad), damaged: self.health.damaged_tasks() };
                 Halt::BadTasks { cause, tasks }
             }
             (halt, _) => halt,

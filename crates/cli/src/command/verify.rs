@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write as _},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
 };
 
@@ -17,20 +17,34 @@ use logstep_engine::job::print_line;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  logstep verify calls")]
 pub struct Args {
-    /// The output folder
+    /// The output folder, a folder that --deliver has made, or the one that holds those
     #[arg(value_name = "OUT")]
     output: PathBuf,
 }
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let Verification { files, bytes, problems } = logstep_engine::verify(&self.output)?;
-        problems.iter().for_each(|problem| print_line(&format!("logstep: {problem}")));
-        let output = self.output.display();
-        ensure!(problems.is_empty(), "{output} is not as it was committed");
-        // The status is the verdict, even if this cannot be written.
-        let _ =
-            writeln!(io::stdout(), "{output} is as it was committed: {files} files, {bytes} bytes");
+        let delivered = logstep_engine::outputs_in(&self.output)?;
+        if delivered.is_empty() {
+            return verify(&self.output).map(|()| ExitCode::SUCCESS);
+        }
+        let failures = delivered.iter().filter_map(|folder| verify(folder).err());
+        let failed = failures.inspect(|error| print_line(&format!("logstep: {error:#}"))).count();
+        let (all, destination) = (delivered.len(), self.output.display());
+        ensure!(
+            failed == 0,
+            "{failed} of the {all} folders in {destination} are not as they were committed"
+        );
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn verify(output: &Path) -> Result<()> {
+    let Verification { files, bytes, problems } = logstep_engine::verify(output)?;
+    problems.iter().for_each(|problem| print_line(&format!("logstep: {problem}")));
+    let output = output.display();
+    ensure!(problems.is_empty(), "{output} is not as it was committed");
+    // The status is the verdict, even if this cannot be written.
+    let _ = writeln!(io::stdout(), "{output} is as it was committed: {files} files, {bytes} bytes");
+    Ok(())
 }

@@ -10,6 +10,7 @@ use std::{
 use rustix::io::Errno;
 
 use crate::{
+    delivery,
     harness::{
         Job,
         file_faults::{Calls, Fault},
@@ -72,28 +73,63 @@ fn spoil_and_resume(job: &mut Job, call: usize, old: Option<&str>) -> bool {
     job.matching_calls() >= call
 }
 
-fn sweep(old: Option<&str>) {
+/// The same for the calls by which a job delivers a sample, in the place of an `old` folder.
+fn spoil_a_delivery(job: &mut Job, call: usize) -> bool {
+    job.reset();
+    job.sh("rm -rf dir; cp -a old-dir dir");
+    let (fault, count) = fault_for(call);
+    let path = "@(dir|dir/*|*/dir|*/dir/*|*.outbox*|*.closed*)";
+    let calls = Calls {
+        name: "@(mkdir|rmdir|rename|pwrite64|fsync)",
+        path,
+        numbers: call..=call + count - 1,
+    };
+    let exit = job.start_faulty(calls, fault, "--threads 1 --overwrite").wait();
+    println!("{fault:?} at call {call}: {}", exit.stderr);
+    assert_ne!(exit.status.code(), Some(101));
+    job.sh("test ! -e dir/P0001 || logstep verify dir/P0001");
+    if !exit.status.success() {
+        job.run("--threads 1 --overwrite").assert_success();
+    }
+    delivery::assert_as_fresh(job);
+    job.matching_calls() >= call
+}
+
+/// Gives the number of calls that it has spoilt.
+fn sweep(make: impl Fn() -> Job + Sync, spoil: impl Fn(&mut Job, usize) -> bool + Sync) -> usize {
     let _turn = machine::take_turn(THREADS);
     let (next, name) = (AtomicUsize::new(1), thread::current().name().unwrap().to_owned());
     thread::scope(|scope| {
         for _ in 0..THREADS {
             let work = || {
-                let mut job = job("new");
-                while spoil_and_resume(&mut job, next.fetch_add(1, Relaxed), old) {}
+                let mut job = make();
+                while spoil(&mut job, next.fetch_add(1, Relaxed)) {}
             };
             thread::Builder::new().name(name.clone()).spawn_scoped(scope, work).unwrap();
         }
     });
     println!("{next:?} calls");
-    assert!(next.into_inner() > 100);
+    next.into_inner()
 }
 
 #[test]
 fn a_new_job_is_finished_after_a_fault_at_any_file_call() {
-    sweep(None);
+    assert!(sweep(|| job("new"), |job, call| spoil_and_resume(job, call, None)) > 100);
 }
 
 #[test]
 fn an_overwritten_job_is_finished_after_a_fault_at_any_file_call() {
-    sweep(Some("old"));
+    assert!(sweep(|| job("new"), |job, call| spoil_and_resume(job, call, Some("old"))) > 100);
+}
+
+#[test]
+fn a_sample_is_delivered_whole_after_a_fault_at_any_change_to_its_folder() {
+    let make = || {
+        let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
+        delivery::run_afresh(&job);
+        job.sh(&format!("mv fresh-dir old-dir; {}", delivery::MAKE_P0001_A_MAN));
+        delivery::run_afresh(&job);
+        job
+    };
+    assert!(sweep(make, spoil_a_delivery) > 30);
 }

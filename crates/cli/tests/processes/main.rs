@@ -20,6 +20,7 @@ mod caller_version;
 mod cram;
 mod cram_round_trip;
 mod crashes;
+mod delivery;
 mod edits;
 mod examples;
 mod faults;

@@ -369,6 +369,7 @@ impl EventLoop {
         HostStatus {
             is_epoch_due: self.conduct.membership.is_epoch_due(),
             is_storage_stalled: self.conduct.membership.is_storage_stalled(),
+            doubts_the_inputs: late_looks.as_ref().is_some_and(|it| it.holds_deliveries()),
             awaits_a_look: late_looks.as_ref().is_some_and(|it| it.is_incomplete()),
             objection: late_looks.and_then(|it| it.objection()),
             has_storage_errors: self.conduct.membership.has_storage_errors(),

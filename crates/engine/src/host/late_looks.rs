@@ -78,6 +78,8 @@ pub(super) struct LateLooks {
     patience: Duration,
     /// When the leader last spoke, if it said that the output waits.
     held_at: Option<Duration>,
+    /// Since when some host has been wanted for a look, and whether that is no longer than deliveries wait.
+    wanted_since: Option<(Duration, bool)>,
     objection: Option<String>,
 }
 
@@ -119,6 +121,7 @@ impl LateLooks {
             seconders: launch.lone_planner.map(|_| Vec::new()),
             patience: means.suspect_after.max(SECOND_OPINION),
             held_at: None,
+            wanted_since: None,
             objection: None,
         };
         let mut looks = last.filter(|it| it.launch().id == launch.id).unwrap_or_else(fresh);
@@ -132,6 +135,10 @@ impl LateLooks {
     /// Takes the hosts that are applying to join, and asks any host that is due.
     pub fn poll<'a>(&mut self, applicants: impl Iterator<Item = &'a Host>, now: Duration) {
         applicants.for_each(|host| self.meet(host.address, host.mounts));
+        let since = self.wanted_since.map_or(now, |(since, _)| since);
+        let is_recent = now < since + self.means.suspect_after.max(SECOND_OPINION);
+        let is_any_wanted = self.wanted().next().is_some();
+        self.wanted_since = is_any_wanted.then_some((since, is_recent));
         // A host that hangs is not given up, but another with its mounts is asked as well.
         let is_prompt = |(_, since): &(&SocketAddr, &Duration)| now < **since + SECOND_OPINION;
         let prompt = self.looking.iter().filter(is_prompt).filter_map(|(it, _)| self.hosts.get(it));
@@ -225,6 +232,15 @@ impl LateLooks {
             Some(Exclusion::for_plan(host, reason.clone()))
         };
         members.filter_map(exclusion).collect()
+    }
+
+    /// Whether deliveries are to wait, since the output would if it were due now.
+    pub fn holds_deliveries(&self) -> bool {
+        let is_unconfirmed = self.seconders.as_ref().is_some_and(Vec::is_empty)
+            || !self.announced.is_subset(&self.heard);
+        let is_patient = self.wanted_since.is_none_or(|(_, is_recent)| is_recent);
+        self.barren_folder().is_some() && is_unconfirmed
+            || is_patient && self.wanted().next().is_some()
     }
 
     /// Whether the output is to wait.

@@ -232,6 +232,7 @@ pub fn finish(
         if !has_taken_part {
             check_is_unchanged(spec, launch, &commit_log)?;
             check_can_pass_alone(spec, launch)?;
+            report::warn(&super::deliveries::check_finished(spec, launch.id)?);
         }
         output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.

@@ -99,7 +99,7 @@ pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
 /// Tries it with an empty folder. One mount may refuse too, as between project quotas or filesets.
 ///
 /// Every host uses the same name `to`, so that the next try removes whatever a killed one has left.
-fn can_rename(from: &Path, to: &Path) -> Result<bool> {
+pub(super) fn can_rename(from: &Path, to: &Path) -> Result<bool> {
     // After an error it may have been renamed all the same, and a cache may still show it.
     let may_pass = |it: &io::Error| is_trouble(it) || it.kind() == io::ErrorKind::NotFound;
     let rename = || fs::create_dir_all(from).and_then(|()| fs::rename(from, to));

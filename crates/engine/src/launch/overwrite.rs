@@ -128,6 +128,9 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
         reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
     }
     if reasons.is_empty() {
+        reasons = differences_in(super::deliveries::check_finished(spec, *launch))?;
+    }
+    if reasons.is_empty() {
         reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
     }
     // A finished job has no saved work left but its output. It is for the job to take in what it can of that.

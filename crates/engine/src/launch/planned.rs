@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     command::settings,
-    edits, makers,
+    deliveries, edits, makers,
     overwrite::{Discard, History},
     resume,
     slots::Slots,
@@ -135,12 +135,13 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 
 /// The job's plan, with what saved work would depend on, and its shared files.
 pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
+    deliveries::note_own(spec)?;
     complete(spec, panics::catch("plan", || spec.job.plan())?)
 }
 
 /// The launch that numbers the saved work. Every host that plans the next finds the same slots by it,
 /// before that launch has saved anything and after.
-fn saved_by(state: &Path) -> Result<Option<Dependencies>> {
+pub(super) fn saved_by(state: &Path) -> Result<Option<Dependencies>> {
     let log = CommitLog::open(state, "planner");
     log.ledger(log.count()?)?.map(|it| plans::read_dependencies(state, it.launch())).transpose()
 }
@@ -182,6 +183,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         earlier_makers,
         watched_tasks: None,
         guesses: Vec::new(),
+        deliveries: None,
     };
     Ok(Planned {
         plan,

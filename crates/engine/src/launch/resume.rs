@@ -30,6 +30,7 @@ pub fn check(state: &Path, mut ledger: Ledger, new: &Dependencies) -> Result<Led
     }
     let old = relocation::dependencies_of(ledger.launch(), state, new)?;
     ledger.redo(&new.repaired);
+    new.deliveries.iter().for_each(|it| ledger.keep_deliveries(&it.standing));
     if let Some(watched) = &new.watched_tasks {
         ledger.overwrite(&RangeSet::from(0..u64::MAX).minus(watched));
     }

@@ -74,6 +74,14 @@ impl Slots {
         self.0.iter().map(|slot| Some(slot.group.as_ref()?.1)).collect()
     }
 
+    /// The slot and the name of each group, in the plan's order.
+    pub fn names(&self) -> Vec<(u64, &str)> {
+        let named = (0..).zip(&self.0).filter_map(|(slot, it)| Some((slot, it.group.as_ref()?)));
+        let mut named = Vec::from_iter(named);
+        named.sort_by_key(|(_, (_, place))| *place);
+        named.into_iter().map(|(slot, (name, _))| (slot, name.as_str())).collect()
+    }
+
     /// Those that are not vacant.
     pub fn taken(&self) -> RangeSet {
         (0..).zip(&self.0).filter(|(_, it)| it.group.is_some()).map(|(at, _)| at..at + 1).collect()

@@ -8,6 +8,7 @@ use logstep_protocol::message::record::{FolderMark, OldOutput, Sight};
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
 use super::{
+    deliveries,
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
     overwrite::{Discard, History},
@@ -42,6 +43,8 @@ pub(super) struct Survey {
     /// See [`out_folder`].
     pub out: PathBuf,
     pub preview: Preview,
+    /// What the user should know of the folders that have been delivered.
+    pub warnings: Vec<String>,
     /// What hosts compare of all this.
     pub sight: Sight,
 }
@@ -106,10 +109,22 @@ pub(super) fn survey(
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
         sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
     };
+    let warnings = deliveries::admit(spec, &mut planned, saved.as_ref(), may_overwrite)?;
     let sight = planned.sight(&out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
     let mut superseded = history.superseded.clone();
     superseded.extend((sealed.is_none() && !discards.is_empty()).then_some(records));
     let (replaces, last_mark) = (history.old_output, history.state_mark);
-    Ok(Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, sight })
+    Ok(Survey {
+        planned,
+        discard,
+        replaces,
+        superseded,
+        last_mark,
+        sealed,
+        out,
+        preview,
+        warnings,
+        sight,
+    })
 }

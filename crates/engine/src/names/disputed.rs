@@ -62,14 +62,21 @@ pub fn objection(anchor: &Anchor, frozen: &dyn FrozenNames) -> Result<Option<Str
 /// Refuses to make the output of a `launch` that lacks some of them, and otherwise forgets them. The leader
 /// whose host has heard of one may have been lost before it could stop the job.
 pub fn settle(anchor: &Anchor, launch: &Launch) -> Result<()> {
-    if launch.roots.is_empty() {
-        return Ok(());
+    check(anchor, launch)?;
+    if !launch.roots.is_empty() {
+        // If they stay, they can do no more than refuse a later launch.
+        let _ = fs::remove_file(path_of(anchor));
     }
-    if let Some(why) = objection(anchor, &OnDemand::new(anchor.clone(), launch.id))? {
+    Ok(())
+}
+
+/// The same for a delivery, after which they still count.
+pub fn check(anchor: &Anchor, launch: &Launch) -> Result<()> {
+    if !launch.roots.is_empty()
+        && let Some(why) = objection(anchor, &OnDemand::new(anchor.clone(), launch.id))?
+    {
         bail!(why);
     }
-    // If they stay, they can do no more than refuse a later launch.
-    let _ = fs::remove_file(path_of(anchor));
     Ok(())
 }
 

@@ -14,6 +14,7 @@ use logstep_io::sync::Mutex;
 use logstep_protocol::{
     appended::{Fragment, OutputName},
     file_names::Own,
+    saved::files::Content,
 };
 use logstep_store::{
     run::{Appender, Error, Extent, OwnedFile, Reservation},
@@ -36,6 +37,7 @@ struct Chunks {
     sum: Sum,
     /// The file that has them instead of the list, if they are its [head](heads).
     written_to: Option<String>,
+    note: Vec<u8>,
 }
 
 enum Chunk {
@@ -73,6 +75,7 @@ impl Fragments {
             place,
             sum: chunks.sum,
             written_to: chunks.written_to.clone(),
+            note: chunks.note.clone(),
         };
         self.0.iter().map(describe).collect()
     }
@@ -104,6 +107,17 @@ impl Gatherer {
     /// Appends from now on are this group's.
     pub fn begin_group(&self, group: u64) {
         self.state.lock().group = group;
+    }
+
+    /// Takes files of the group's that a call has made whole, and durable.
+    pub fn adopt(&self, files: Vec<(String, Content)>) {
+        let Gathered { fragments, group, .. } = &mut *self.state.lock();
+        for (name, Content { file, sum, .. }) in files {
+            fragments.0.insert(
+                (*group, name),
+                Chunks { sum, written_to: Some(file), ..Chunks::default() },
+            );
+        }
     }
 
     pub fn finish(&self) -> Result<Fragments> {
@@ -157,5 +171,10 @@ impl AppendSink for Gatherer {
     fn append(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let state = &mut *self.state.lock();
         Ok(self.gather(name, bytes, state).inspect_err(|_| state.has_failed = true)?)
+    }
+
+    fn note(&self, name: &str, bytes: &[u8]) {
+        let Gathered { fragments, group, .. } = &mut *self.state.lock();
+        fragments.0.entry((*group, name.to_owned())).or_default().note.extend_from_slice(bytes);
     }
 }

@@ -194,12 +194,11 @@ impl Leader {
         let (save_every, keep_going) =
             (SaveLimits { groups, tasks, since_crash }, spec.options.keep_going);
         self.started = Instant::now();
+        let settings = Settings { save_every, keep_going, task_bytes };
+        let mut coordinator = Coordinator::new(vigil, ledger, settings);
+        coordinator.deliver(committer.groups_to_deliver(), keep_going);
         State::Leading(Box::new(Leading {
-            coordinator: Coordinator::new(
-                vigil,
-                ledger,
-                Settings { save_every, keep_going, task_bytes },
-            ),
+            coordinator,
             log_len: committer.log_len(),
             committer: Whereabouts::Here(Box::new(committer)),
             latency_probe: (task_bytes > 0).then(|| LatencyProbe::start(spec.state.join("log"))),

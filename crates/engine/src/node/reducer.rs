@@ -240,10 +240,12 @@ impl Reduction<'_> {
         while let Some(group) = pair_reader.next_group()? {
             out.begin_unit(group, shape.has_prefix(stage.next()).then(|| prefix(group)));
             gatherer.begin_group(group);
-            let job = self.runtime.job();
+            let (job, named) = (self.runtime.job(), self.named_outputs());
+            let cx = &if may_append { cx.with_outputs(named.outputs.clone()) } else { cx.clone() };
             panics::catch("chain", || {
                 job.chain(stage, &mut Pairs::new(pair_reader), &mut out, cx)
             })?;
+            gatherer.adopt(named.keep()?);
             groups.push(group..group + 1);
         }
         out.check()?;
@@ -313,21 +315,28 @@ impl Reduction<'_> {
         pair_reader: &mut PairReader,
         cx: &Context,
     ) -> Result<Written> {
-        let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
-        let buffer_bytes = node_state.budget.sorter.clamp(1 << 16, 1 << 20);
-        let create = move || out.create(node_state.files.new_name(Own::Part));
-        let (runtime, launch) = (self.runtime.clone(), self.launch);
-        let link = move |name: &str, earlier: &Path, cx: &Context| {
-            link(&runtime, launch, (earlier, name), cx)
-        };
-        let named = named::Attempt::new(create, link, buffer_bytes);
+        let named = self.named_outputs();
         let cx = &cx.with_outputs(named.outputs.clone());
-        let mut writer = Writer::new(file, buffer_bytes);
+        let mut writer = Writer::new(file, self.buffer_bytes());
         let mut part = Part::new(&mut writer);
         let job = self.runtime.job();
         panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
         let note = part.note;
         Ok(Written { bytes: bytes(writer.finish()?), note, named: named.keep()? })
+    }
+
+    fn named_outputs(&self) -> named::Attempt {
+        let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
+        let create = move || out.create(node_state.files.new_name(Own::Part));
+        let (runtime, launch) = (self.runtime.clone(), self.launch);
+        let link = move |name: &str, earlier: &Path, cx: &Context| {
+            link(&runtime, launch, (earlier, name), cx)
+        };
+        named::Attempt::new(create, link, self.buffer_bytes())
+    }
+
+    fn buffer_bytes(&self) -> usize {
+        self.runtime.node_state.budget.sorter.clamp(1 << 16, 1 << 20)
     }
 }
 

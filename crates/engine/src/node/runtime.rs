@@ -20,7 +20,7 @@ use super::{node_state::NodeState, pack::Pack, pair_memory::Purpose};
 use crate::{
     host::messages::{Loaded, ToHost},
     names::file::OnDemand,
-    output::linked::Linker,
+    output::{delivery::Depot, linked::Linker},
     receipts::store,
     state::{
         files::{self, Folders},
@@ -62,6 +62,10 @@ impl JobRuntime {
 
     pub fn context(&self) -> Context {
         Context::new(self.node_context.clone())
+    }
+
+    pub fn depot(&self) -> Depot {
+        Depot::new(&self.folders, self.plan.copies.as_deref())
     }
 
     /// Describes some of the unsaved tasks that this node holds. If they have many receipts, it stores those.

@@ -2,15 +2,16 @@
 
 use std::{mem, sync::Arc};
 
-use anyhow::{Error, Result, anyhow, ensure};
+use anyhow::{Context as _, Error, Result, anyhow, ensure};
 use logstep_api::{Context, Stage, parallel};
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
+use logstep_io::time::Instant;
 use logstep_net::BrokenLink;
 use logstep_protocol::{
     message::{
         answer::{Answer, Damage, Opinions, Shuffled, Survey},
         health::Work,
-        orders::{AssemblyOp, Step, WriteId},
+        orders::{AssemblyOp, Parcel, Step, WriteId},
         record::Launch,
         splitters::Splitters,
     },
@@ -37,7 +38,7 @@ use crate::errors::{is_storage_error, origin_of};
 use crate::{
     output::{
         assembly::{self, Site},
-        read_back::Bookmarks,
+        delivery::{Depot, outbox, parcel::Courier},
     },
     receipts,
     state::{cleanup, commit_log::CommitLog, files},
@@ -193,11 +194,24 @@ impl Steps {
                 let stripes = Stripes::new(fragments, placements, runtime, cx)?;
                 (write(stripes, peers, bytes_per_pair).await?, WaveState::Idle)
             }
-            (Step::Assemble { write_id, assembly }, _) => {
-                let launch = self.launch;
-                let assemble =
-                    move || assemble((launch, epoch), write_id, &assembly, &cx, &runtime);
+            (Step::Assemble { write_id, assembly, is_for_delivery }, _) => {
+                let (launch, name) =
+                    (self.launch, files::staging_name(epoch, write_id, self.launch));
+                let depot = if is_for_delivery {
+                    runtime.depot()
+                } else {
+                    Depot::new(&runtime.folders, None)
+                };
+                let assemble = move || assemble(launch, (depot, &name), &assembly, &cx, &runtime);
                 (blocking(assemble).await?, WaveState::Idle)
+            }
+            (Step::Deliver { write_id, parcels }, _) => {
+                let names = (
+                    files::staging_name(epoch, write_id, self.launch),
+                    outbox::name(self.log, epoch),
+                );
+                let deliver = move || deliver(names, write_id, &parcels, &cx, &runtime);
+                (blocking(deliver).await?, WaveState::Idle)
             }
             (Step::Audit(readings), _) => {
                 (blocking(move || audit(readings, &cx, &runtime)).await?, WaveState::Idle)
@@ -362,17 +376,16 @@ fn check_ranks(splitters: &Splitters, nodes: usize) -> Result<()> {
 }
 
 fn assemble(
-    (launch, epoch): (u64, Epoch),
-    write_id: WriteId,
+    launch: u64,
+    (depot, name): (Depot, &str),
     assembly: &[(Rank, AssemblyOp)],
     cx: &Context,
     runtime: &JobRuntime,
 ) -> Result<Answer, Trouble> {
     let JobRuntime { node_state, folders, .. } = runtime;
-    let staging = folders.out.child(&files::staging_name(epoch, write_id, launch));
+    let staging = depot.folder.child(name);
     let threads_each = node_state.budget.threads / assembly.len().max(1);
-    let bookmarks = Bookmarks::new(&node_state.spec.state)
-        .with_threads(threads_each.min(node_state.budget.merge >> 20));
+    let bookmarks = depot.bookmarks.with_threads(threads_each.min(node_state.budget.merge >> 20));
     let site = Site { folders, staging, bookmarks, launch };
     let progress = || {
         node_state.monitor.note_progress();
@@ -387,6 +400,26 @@ fn assemble(
         }
     }
     if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(errors.into()) }
+}
+
+fn deliver(
+    (staging, outbox): (String, String),
+    WriteId(batch): WriteId,
+    parcels: &[(Rank, Parcel)],
+    cx: &Context,
+    runtime: &JobRuntime,
+) -> Result<Answer> {
+    let (depot, node_state) = (&runtime.depot(), &runtime.node_state);
+    let delivery = runtime.job().delivery().context("this host was not given --deliver")?;
+    let (staging, outbox) = (depot.folder.path().join(staging), depot.folder.child(&outbox));
+    let (overwrite, quiet_since) = (node_state.spec.options.overwrite, Instant::now());
+    let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite, quiet_since };
+    let deliver = |(_, parcel): &(_, Parcel)| {
+        cx.check_wanted()?;
+        node_state.monitor.note_progress();
+        Ok((parcel.slot, courier.deliver(parcel)?))
+    };
+    parallel::map(parcels, deliver).into_iter().collect::<Result<_>>().map(Answer::Delivered)
 }
 
 fn audit(
@@ -441,6 +474,8 @@ fn work_of(step: &Step) -> Work {
         Step::Survey { .. } | Step::Sample(..) | Step::Verify(_) => Work::Plan,
         Step::Shuffle { .. } | Step::Write { .. } => Work::Shuffle,
         Step::Reduce { .. } => Work::Store,
-        Step::Audit(_) | Step::Assemble { .. } | Step::Publish(_) => Work::Assemble,
+        Step::Audit(_) | Step::Assemble { .. } | Step::Deliver { .. } | Step::Publish(_) => {
+            Work::Assemble
+        }
     }
 }

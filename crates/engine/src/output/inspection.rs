@@ -29,6 +29,7 @@ use super::{
     named,
     read_back::Bookmarks,
 };
+use crate::state::files;
 
 /// A file that has changed at each of this many passes counts as damaged.
 const LOOKS: usize = 4;
@@ -71,6 +72,22 @@ impl Dates {
             |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
         Ok(Self { joined: back(3), linked: back(2), written: back(1) })
     }
+}
+
+/// The subfolders of one that groups have been delivered to, apart from hidden ones without a list. There
+/// are none if it has a list of its own, or if none of them has.
+pub fn outputs_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let has_list = |folder: &Path| fs::symlink_metadata(folder.join(LIST)).is_ok();
+    if has_list(folder) || !fs::is_dir(folder) {
+        return Ok(Vec::new());
+    }
+    let mut found = files::list(folder, |_| true)
+        .with_context(|| format!("cannot read {}", folder.display()))?;
+    let is_hidden =
+        |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
+    found.retain(|path| has_list(path) || fs::is_dir(path) && !is_hidden(path));
+    found.sort();
+    Ok(if found.iter().any(|path| has_list(path)) { found } else { Vec::new() })
 }
 
 /// Reads every file of an output, or of a copy of one. Fails if it has no sound list of checksums.

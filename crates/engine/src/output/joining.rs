@@ -81,6 +81,8 @@ pub struct Workshop {
     pub nodes: usize,
     /// Whether the last check will read every file, so that the nodes need not.
     pub is_output_small: bool,
+    /// Whether the folder gets only some groups' files, so that those of others are to be kept.
+    pub is_partial: bool,
 }
 
 /// How far the joined files of one staging folder have come.
@@ -196,7 +198,7 @@ impl Joins {
             if recipes.is_empty() { Default::default() } else { shop.find_earlier()? };
         let found: Vec<_> =
             recipes.iter().map(|it| (it, kept.remove(&it.key), begun.remove(&it.key))).collect();
-        let useless = kept.into_values().chain(begun.into_values());
+        let useless = kept.into_values().chain(begun.into_values()).filter(|_| !shop.is_partial);
         parallel::map(&Vec::from_iter(useless), |(path, _)| fs::remove_file(path));
         let adopted = parallel::map(&found, |(recipe, kept, begun)| {
             let earlier = kept.clone().or_else(|| shop.find_withdrawn(recipe, &withdrawn));

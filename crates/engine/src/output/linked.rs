@@ -42,13 +42,14 @@ impl Linker {
         (folder, file): (&Folder, &str),
         cx: &Context,
     ) -> Option<Linked> {
+        let (list, listed) = &*self.list_of(earlier)?;
+        let name = if list.0.contains_key(name) { name } else { name.rsplit('/').next()? };
         let (original, path) = (fs::resolve(earlier.join(name)).ok()?, folder.path_of(file));
         fs::have_same_access(&original, &path).ok().filter(|&is_same| is_same)?;
         fs::remove_file(&path).and_then(|()| fs::hard_link(&original, &path)).ok()?;
         // The user may have just copied the earlier output into place.
         fs::File::open(&path).and_then(|it| it.sync_all()).ok()?;
 
-        let (list, listed) = &*self.list_of(earlier)?;
         let (&sum, file) = (list.0.get(name)?, folder.open(file).ok()?);
         let (_, date) = file.size_and_date().ok().filter(|&(bytes, _)| bytes == sum.bytes)?;
         if !(cx.trust().dates && date <= *listed) {

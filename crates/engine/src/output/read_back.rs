@@ -14,9 +14,10 @@
 //! later ones, for [a while](PATIENCE) that grows each time that it has proved too short.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use logstep_io::{fs, thread, time::Instant};
@@ -46,11 +47,14 @@ const SHARE_BYTES: u64 = 8 << 20;
 const PATIENCE: u32 = 10;
 
 /// The bookmarks of a job, by the names that their files have in the output.
+#[derive(Clone)]
 pub struct Bookmarks {
     folder: PathBuf,
     step: u64,
     /// How many threads may read one file.
     threads: u64,
+    /// See [`Self::with_aliases`].
+    aliases: BTreeMap<String, String>,
 }
 
 /// One reading of a saved file.
@@ -86,7 +90,22 @@ impl Bookmark {
 impl Bookmarks {
     /// Touches nothing.
     pub fn new(state: &Path) -> Self {
-        Self { folder: state.join(SCRATCH).join("bookmarks"), step: STEP_BYTES, threads: 1 }
+        Self {
+            folder: state.join(SCRATCH).join("bookmarks"),
+            step: STEP_BYTES,
+            threads: 1,
+            aliases: BTreeMap::new(),
+        }
+    }
+
+    /// Those of copies that are delivered. Each has the name and the sum of its original.
+    pub fn of_copies(self) -> Self {
+        Self { folder: self.folder.with_file_name("bookmarks-of-copies"), ..self }
+    }
+
+    /// The same for files that have been renamed. `aliases` has the old name for each new one.
+    pub fn with_aliases(self, aliases: BTreeMap<String, String>) -> Self {
+        Self { aliases, ..self }
     }
 
     /// The same for readings that have so many threads each.
@@ -116,7 +135,7 @@ impl Bookmarks {
     /// Where the reading of `file` goes on. If that is at its first byte, this dates the file.
     pub fn resume(
         &self,
-        &Reading { name, sum, date, launch, .. }: &Reading,
+        &Reading { folder, name, sum, date, launch, .. }: &Reading,
         file: &Reader,
     ) -> Bookmark {
         let is_unchanged =
@@ -131,10 +150,14 @@ impl Bookmarks {
             None => Duration::ZERO,
         };
         self.remove(name, sum);
-        // Date it first, so that any write after the reading shows. A linked file has an old date.
-        if is_linked(file.name()) {
-            let date = file.size_and_date().map_or(date, |(_, own)| own);
-            return Bookmark { launch, date, life, read: Sum::default() };
+        // Date it first, so that any write after the reading shows. A file that is also another output's, or
+        // has been delivered, must not change. It has an old date already.
+        let own = file.size_and_date().map_or(date, |(_, own)| own);
+        let was_dated =
+            own < date && own.duration_since(UNIX_EPOCH).is_ok_and(|it| it.subsec_nanos() == 0);
+        let is_shared = || fs::metadata(folder.path_of(file.name())).is_ok_and(|it| it.links > 1);
+        if is_linked(file.name()) || was_dated && is_shared() {
+            return Bookmark { launch, date: own, life, read: Sum::default() };
         }
         file.set_date(date);
         Bookmark { launch, date, life, read: Sum::default() }
@@ -303,6 +326,7 @@ impl Bookmarks {
     }
 
     fn path_of(&self, name: &str, sum: Sum) -> Option<PathBuf> {
+        let name = self.aliases.get(name).map_or(name, String::as_str);
         let key = || format!("{:016x}-{:016x}", xxh3_64(name.as_bytes()), sum.crc);
         self.are_kept_for(sum).then(|| self.folder.join(key()))
     }
@@ -313,7 +337,6 @@ mod tests {
     use std::{
         cell::Cell,
         sync::{Arc, atomic::Ordering::Relaxed},
-        time::UNIX_EPOCH,
     };
 
     use logstep_store::run::Traffic;

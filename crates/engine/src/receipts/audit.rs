@@ -8,25 +8,24 @@
 use std::{
     collections::{HashSet, VecDeque},
     hash::{Hash, Hasher},
+    ops::Range,
     path::PathBuf,
 };
 
 use anyhow::{Result, ensure};
-use logstep_api::{FileStamp, Job, Progress, Trust};
+use logstep_api::{FileStamp, Input, Job, Progress, Trust};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{BadTasks, Halt, Launch},
-    saved::{
-        intake::{Findings, Reading},
-        ledger::Ledger,
-    },
+    saved::intake::{Findings, Reading},
 };
+use logstep_store::ranges::RangeSet;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{differences, settle, store, trail::Trail, warning_of};
 use crate::{
     JobSpec,
-    state::{commit_log::CommitLog, files::SCRATCH, plans, refusal::listed},
+    state::{commit_log::CommitLog, files::SCRATCH, refusal::listed},
 };
 
 /// A round takes a node some seconds, so that a failure costs little.
@@ -52,16 +51,16 @@ pub struct Audit {
 }
 
 impl Audit {
+    /// Of some saved `tasks`. The log ends with the `records` of this epoch.
     pub fn new(
         spec: &JobSpec,
         launch: &Launch,
         log: &CommitLog,
-        records: u64,
-        ledger: &Ledger,
+        records: Range<u64>,
+        tasks: RangeSet,
+        inputs: &[Input],
     ) -> Result<Self> {
-        // They are needed only if the project has been moved, so the job does not fail for want of them.
-        let inputs = plans::read_dependencies(&spec.state, launch.id).map(|it| it.inputs);
-        let trail = Trail::of(log, records, ledger, &inputs.unwrap_or_default())?;
+        let trail = Trail::of_tasks(log, records, tasks, inputs)?;
         let (mut stamps, mut all, mut digest) = (Vec::new(), trail.clone(), launch.id);
         while let Some(batch) = all.next_batch()? {
             let of = |it: &Reading| (hash_of(&it.file), hash_of(&it.receipt.stamp));

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashSet, VecDeque},
+    ops::Range,
     path::PathBuf,
     sync::Arc,
 };
@@ -61,13 +62,27 @@ struct Source {
 impl Trail {
     /// That of the work in a `ledger`, by the first `records`. The `inputs` are those of the latest plan.
     pub fn of(log: &CommitLog, records: u64, ledger: &Ledger, inputs: &[Input]) -> Result<Self> {
+        let tasks = ledger.saved_tasks().within(&ledger.known_tasks());
+        Self::of_tasks(log, records..records, tasks, inputs)
+    }
+
+    /// That of some saved tasks. It reads only as far back as they go. The log ends with the `recent`
+    /// records, which are known to have been written where the project lies now.
+    pub fn of_tasks(
+        log: &CommitLog,
+        recent: Range<u64>,
+        mut unexplained: RangeSet,
+        inputs: &[Input],
+    ) -> Result<Self> {
         let (state, mut unread) = (log.anchor().clone(), VecDeque::<Source>::new());
-        let mut unexplained = ledger.saved_tasks().within(&ledger.known_tasks());
         // The last opening that has been passed, which says where the project lay, and the sources up to it.
         let (mut relocation, mut placed) = (Relocation::default(), 0);
         // The reviews that have been passed, and how many records the last launch's has settled.
         let (mut reviews, mut settled) = (Vec::<(Review, _)>::new(), None);
-        for (position, record) in log.read_back(records, RECORDS_AT_ONCE) {
+        for (position, record) in log.read_back(recent.end, RECORDS_AT_ONCE) {
+            if unexplained.is_empty() && (recent.contains(&position) || placed == unread.len()) {
+                break;
+            }
             let is_current = settled.is_none_or(|records| position < records);
             // The launch before may have saved more while a review was made, which that does not cover.
             for (review, relocation) in reviews.extract_if(.., |(it, _)| position < it.records) {

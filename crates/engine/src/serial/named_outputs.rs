@@ -18,9 +18,11 @@ use crate::output::{
     linked::{Linked, Linker},
 };
 
-/// What one reducer appends to files, by name.
+/// What one reducer appends to files, and to their notes.
 #[derive(Default)]
-pub struct Appended(Mutex<BTreeMap<String, Vec<u8>>>);
+pub struct Appended(Mutex<(ByName, ByName)>);
+
+type ByName = BTreeMap<String, Vec<u8>>;
 
 struct Sink {
     name: String,
@@ -63,7 +65,7 @@ impl Sink {
         let path = staging.join(name);
         let folders = path.ancestors().skip(1).take_while(|folder| *folder != staging);
         let folders: BTreeSet<_> = folders.map(Path::to_owned).collect();
-        let file = folders.iter().try_for_each(fs::create_dir_all);
+        let file = fs::create_dir_all(path.parent().unwrap_or(staging));
         let file = file.and_then(|()| File::create_new(&path));
         let file = file.with_context(|| format!("cannot create {}", path.display()))?;
         let (name, file, finished) = (name.to_owned(), BufWriter::new(file), finished.clone());
@@ -72,15 +74,19 @@ impl Sink {
 }
 
 impl Appended {
-    pub fn take(&self) -> BTreeMap<String, Vec<u8>> {
+    pub fn take(&self) -> (ByName, ByName) {
         std::mem::take(&mut self.0.lock())
     }
 }
 
 impl AppendSink for Appended {
     fn append(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        self.0.lock().entry(name.to_owned()).or_default().extend_from_slice(bytes);
+        self.0.lock().0.entry(name.to_owned()).or_default().extend_from_slice(bytes);
         Ok(())
+    }
+
+    fn note(&self, name: &str, bytes: &[u8]) {
+        self.0.lock().1.entry(name.to_owned()).or_default().extend_from_slice(bytes);
     }
 }
 

@@ -6,14 +6,13 @@ use anyhow::{Context as _, Result};
 use logstep_api::{Context, Item, Items, Job, NodeContext, Plan, TaskId};
 use logstep_store::ranges::RangeSet;
 
-use crate::{launch::slots::Slots, listing};
+use crate::listing;
 
 /// Every item, by its first task.
 struct AllItems(BTreeMap<u64, Item>);
 
 /// Completes the plan, lets `node` find the item of each task, and gives the tasks.
 pub fn list_all(job: &dyn Job, plan: &mut Plan, node: &NodeContext) -> Result<RangeSet> {
-    node.set_places(Slots::assign(plan, &Slots::default())?.places());
     listing::set_numbers_aside(plan)?;
     if plan.sources.is_empty() {
         return Ok((0..plan.tasks).into());

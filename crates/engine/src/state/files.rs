@@ -268,6 +268,15 @@ pub(crate) fn describe(path: &Path) -> io::Result<Option<Metadata>> {
     }
 }
 
+/// NFS may fail a rename that it has carried out.
+pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    let has_moved = || Ok(describe(from)?.is_none() && describe(to)?.is_some());
+    fs::rename(from, to).or_else(|error| match has_moved() {
+        io::Result::Ok(true) => Ok(()),
+        _ => Err(error),
+    })
+}
+
 /// What a folder holds under some names. It is nothing if there is no such folder.
 pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
     match patiently(|| select(fs::read_dir(folder)?, &wanted)) {
@@ -357,7 +366,7 @@ pub(crate) fn is_second_name(name: &str) -> bool {
 }
 
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
-pub(super) fn epoch_of(name: &str) -> Option<Epoch> {
+pub(crate) fn epoch_of(name: &str) -> Option<Epoch> {
     const EXTENSIONS: [&str; 6] = ["probe", "staging", BEGUN, JOINED, LEAVING, WITHDRAWN];
     let is_ours =
         name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));

@@ -107,12 +107,22 @@ pub fn entry_for(
 /// What the reducers have saved for the output.
 pub fn saved_output(ledger: &Ledger, folders: &Folders) -> Result<SavedOutput, Error> {
     let parts = parallel::map(ledger.parts(), |it| ManifestReader::open(it, folders)?.parts());
-    let appended = parallel::map(&Vec::from_iter(ledger.appended()), |manifest| {
+    let appended = appended_by(&(0..u64::MAX).into(), ledger, folders);
+    Ok(SavedOutput { parts: flattened(parts)?, appended: appended? })
+}
+
+/// What the reducers of some `groups` have appended to files, in the order of their waves.
+pub fn appended_by(
+    groups: &RangeSet,
+    ledger: &Ledger,
+    folders: &Folders,
+) -> Result<Vec<AppendedFile>, Error> {
+    let manifests = Vec::from_iter(ledger.appended().filter(|it| it.units.meets(groups)));
+    flattened(parallel::map(&manifests, |manifest| {
         let mut files = ManifestReader::open(manifest, folders)?.appended()?;
-        files.retain(|file| manifest.units.contains(file.group));
+        files.retain(|file| manifest.units.contains(file.group) && groups.contains(file.group));
         Ok(files)
-    });
-    Ok(SavedOutput { parts: flattened(parts)?, appended: flattened(appended)? })
+    }))
 }
 
 fn flattened<T>(lists: Vec<Result<Vec<T>, Error>>) -> Result<Vec<T>, Error> {

@@ -24,7 +24,7 @@ use logstep_timing::CACHE_LIFE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::launch::{makers::EarlierMakers, slots::Slots};
+use crate::launch::{deliveries::Deliveries, makers::EarlierMakers, slots::Slots};
 
 /// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
@@ -50,6 +50,9 @@ pub struct NodePlan {
     /// The launch that it is of.
     #[serde(default)]
     pub launch: u64,
+    /// Where deliveries are made ready, if the output's files cannot be linked into them.
+    #[serde(default)]
+    pub copies: Option<PathBuf>,
 }
 
 /// What the saved work of a launch depends on. Its first leader reads it, and so does a later launch.
@@ -73,6 +76,8 @@ pub struct Dependencies {
     /// What version 0.1.0 had in the place of that table. See `used::guesses`.
     #[serde(default)]
     pub guesses: Vec<Setting>,
+    #[serde(default)]
+    pub deliveries: Option<Deliveries>,
 }
 
 logstep_protocol::stored!(NodePlan, Dependencies);

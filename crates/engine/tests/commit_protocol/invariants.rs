@@ -205,7 +205,7 @@ impl Logged {
                         ensure!(scenario.trouble == Trouble::Damage, "sound work was given up");
                     }
                     Entry::Reduced(_) => self.is_part_sealed = false,
-                    Entry::Listed(_) => {}
+                    Entry::Listed(_) | Entry::Delivered(_) => {}
                 }
             }
             Record::Sealed(sealed) => {

@@ -231,6 +231,7 @@ impl OpenFile for Handle {
             owner: (0, 0),
             identity: (0, 0),
             is_offline: false,
+            links: 1,
         })
     }
 

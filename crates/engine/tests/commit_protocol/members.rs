@@ -145,7 +145,7 @@ impl Members {
                 fragments: Vec::new(),
                 parts: Vec::new(),
             },
-            Step::Assemble { write_id, mut assembly } => {
+            Step::Assemble { write_id, mut assembly, .. } => {
                 self.assemble(write_id, assembly.remove(0).1)?
             }
             Step::Verify(reported) => {

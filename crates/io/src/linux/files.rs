@@ -333,6 +333,7 @@ impl From<&fs::Metadata> for Metadata {
             mode: found.mode() & 0o7777,
             owner: (found.uid(), found.gid()),
             is_offline: is_offline(found.len(), found.blocks()),
+            links: found.nlink(),
         }
     }
 }
@@ -358,6 +359,7 @@ fn metadata_of(found: &Statx) -> Metadata {
         mode: u32::from(found.stx_mode) & 0o7777,
         owner: (found.stx_uid, found.stx_gid),
         is_offline: is_offline(found.stx_size, found.stx_blocks),
+        links: found.stx_nlink.into(),
     }
 }
 

@@ -248,6 +248,8 @@ pub struct Metadata {
     /// Its inode's number, and when that last changed. No user can set these, so while they are the same,
     /// so is the content. A `chmod` or a copy changes them too, and two clients may number differently.
     pub identity: (u64, i64),
+    /// How many names it has.
+    pub links: u64,
     /// Its permission bits.
     pub mode: u32,
     /// Its owner's user and group.

@@ -25,4 +25,4 @@ pub use self::{
 };
 
 /// The folder's name within the output.
-const FOLDER: &str = "evidence";
+pub const FOLDER: &str = "evidence";

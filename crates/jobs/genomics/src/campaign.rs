@@ -1,6 +1,7 @@
 //! The campaign as the engine sees it.
 
 mod artefact;
+mod delivery;
 mod finished;
 mod finisher;
 mod joint;
@@ -14,6 +15,7 @@ mod weigher;
 mod work;
 
 use std::{
+    collections::BTreeSet,
     fmt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -23,8 +25,8 @@ use std::{
 use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
-    Context, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions, Result,
-    Setting, Source, Stage, TaskId, WrittenPart, print_line,
+    Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions,
+    Result, Setting, Source, Stage, TaskId, WrittenPart, print_line,
 };
 
 use self::{
@@ -64,6 +66,8 @@ pub struct Campaign {
     study: OnceLock<Study>,
     dictionary: OnceLock<Dictionary>,
     input_reference: bam::InputReference,
+    /// See [`Delivery::note_own`].
+    own_deliveries: Mutex<BTreeSet<String>>,
     /// The threads that are aligning.
     crew: Crew,
     /// Those that are weighing or finishing a sample. They are counted apart because the map goes on
@@ -103,6 +107,7 @@ impl Campaign {
             study,
             dictionary,
             input_reference: Default::default(),
+            own_deliveries: Mutex::default(),
             crew,
             weighers,
         }
@@ -226,7 +231,7 @@ impl Job for Campaign {
     }
 
     fn input_options(&self) -> Vec<Setting> {
-        vec![
+        let options = [
             Setting::of_paths("--reference", [&self.reference]),
             Setting::of_paths("--samples", [&self.sheet]),
             Setting::of_paths("--input-reference", &self.options.input_reference),
@@ -236,12 +241,15 @@ impl Job for Campaign {
             Setting::new("--padding", self.options.padding),
             Setting::of_paths("--reuse", &self.options.reuse),
             Setting::new("--mix-callers", self.options.mix_callers),
-        ]
+        ];
+        let deliver = self.options.deliver.as_ref().map(|it| Setting::of_paths("--deliver", [it]));
+        options.into_iter().chain(deliver).collect()
     }
 
     fn plan(&self) -> Result<Plan> {
         self.folders.clear();
-        plan::make(&self.reference, &self.sheet, &self.options)
+        let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        plan::make(&self.reference, &self.sheet, &self.options, &own)
     }
 
     fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {
@@ -351,6 +359,10 @@ impl Job for Campaign {
 
     fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
         self.joint(cx)?.finish(whole)
+    }
+
+    fn delivery(&self) -> Option<&dyn Delivery> {
+        self.options.deliver.as_ref().map(|_| self as &dyn Delivery)
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {

@@ -34,7 +34,7 @@ use logstep_cram::Version;
 pub use self::{
     bin::Bin,
     emitter::Emitter,
-    files::{ArchivedCram, Checksums, check_is_whole},
+    files::{ArchivedCram, Checksums, check_is_whole, names},
     tee::Workspace,
 };
 use self::{files::SummedFile, header::Header, section::Section, tee::Tee};

@@ -95,10 +95,19 @@ pub struct Options {
     // Gains nearly all the CPU time of the old samples: 2.4 to 2.7 s against 35 to 43, for 1,001
     // patients over 100 kb. Off, because only the user can name an earlier output, and vouch for
     // it. Give it when you add patients to a cohort. See journal/reuse.md.
-    /// Take each sample that has the same files from the evidence of this earlier output, even if
-    /// the files are gone. The sheet still lists the whole cohort. May be given more than once
+    /// Take each sample that has the same files from the evidence of this earlier output, or of what
+    /// --deliver has put here, even if the files are gone. The sheet still lists the whole cohort. May be
+    /// given more than once
     #[arg(long, value_name = "OLD_OUT")]
     pub reuse: Vec<PathBuf>,
+
+    // Gains each sample's files and QC as soon as it is done, for no second copy on one file system. Off,
+    // because it makes a folder for every sample, in a place that only the user can name. Give it for any
+    // campaign of more than some hours. See journal/delivery.md.
+    /// Also put each sample's files, QC and evidence in DIR/NAME, complete and final, as soon as that
+    /// sample is done
+    #[arg(long, value_name = "DIR")]
+    pub deliver: Option<PathBuf>,
 
     // Gains a cohort that can grow after an upgrade, though its reads are gone. Off, because the VCF is
     // then not that of a run from scratch, and versions may differ as batches do. Give it if aligning
@@ -130,7 +139,11 @@ impl Options {
             Setting::new("--gvcf", self.gvcf).for_last_reduce(),
         ];
         // An option that earlier releases lacked counts only if it is given, so that their jobs are unchanged.
-        let newer = [("--diploid-gvcf", self.diploid_gvcf), ("--cnv", self.cnv)];
+        let newer = [
+            ("--diploid-gvcf", self.diploid_gvcf),
+            ("--cnv", self.cnv),
+            ("--deliver", self.deliver.is_some()),
+        ];
         let newer = newer.into_iter().filter(|(_, is_given)| *is_given);
         let newer = newer.map(|(name, _)| Setting::new(name, true).for_last_reduce());
         let shards = self.shards.map(|count| Setting::new("--shards", count).for_last_reduce());

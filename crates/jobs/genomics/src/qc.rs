@@ -25,7 +25,10 @@ use serde::{Deserialize, Serialize};
 
 use self::{genotypes::GenotypeCounts, hot_spots::HotSpots, metrics::Metrics};
 pub use self::{kinship::Kinships, profile::Profile, report::Report, tally::Tally};
-use crate::{genotype::Variant, study::Study};
+use crate::{
+    genotype::Variant,
+    study::{Sample, Study},
+};
 
 /// What some reducers of the last stage have seen.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -35,6 +38,12 @@ pub struct Summary {
     genotypes: Vec<GenotypeCounts>,
     pub hot_spots: HotSpots,
     pub kinships: Kinships,
+}
+
+/// The `qc.tsv` of one `sample` by itself. It leaves out whatever takes the cohort's genotypes.
+pub fn own_tsv(sample: &Sample, profile: &Profile, study: &Study) -> String {
+    let metrics = Metrics::new(profile, &GenotypeCounts::default(), &study.territory);
+    report::own_tsv(sample, &metrics, &warnings::of_one((sample, &metrics)))
 }
 
 impl Summary {

@@ -133,7 +133,7 @@ impl Study {
         let names = format!("{} samples ({})", names.len(), digest(&names)?);
         let mut settings = vec![
             Setting::new("--targets", self.describe_targets()?),
-            Setting::new("--par", describe(&self.karyotype.par)?).for_last_reduce(),
+            Setting::new("--par", self.describe_par()?).for_last_reduce(),
             Setting::new("the sheet's list of samples", names).for_last_reduce(),
             Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
         ];
@@ -159,6 +159,10 @@ impl Study {
         let input =
             Input::of_all_tasks("the set of unlisted ALT contigs and Y's PARs", describe(&copies)?);
         Ok((!par::is_empty(&copies)).then_some(input))
+    }
+
+    pub fn describe_par(&self) -> Result<String> {
+        describe(&self.karyotype.par)
     }
 
     pub fn describe_targets(&self) -> Result<String> {
@@ -237,6 +241,6 @@ fn describe(intervals: &Intervals) -> Result<String> {
     Ok(format!("{} bases ({})", intervals.overlap(0..u64::MAX), digest(intervals)?))
 }
 
-fn digest(value: &impl Serialize) -> Result<String> {
+pub fn digest(value: &impl Serialize) -> Result<String> {
     Ok(format!("{:016x}", xxh3_64(&postcard::to_stdvec(value)?)))
 }

@@ -160,8 +160,11 @@ impl Branch {
             Step::Verify(damage) => Step::Verify(addressed(ranks, damage)),
             Step::Audit(readings) => Step::Audit(addressed(ranks, readings)),
             Step::Publish(ops) => Step::Publish(addressed(ranks, ops)),
-            Step::Assemble { write_id, assembly } => {
-                Step::Assemble { write_id: *write_id, assembly: addressed(ranks, assembly) }
+            Step::Deliver { write_id, parcels } => {
+                Step::Deliver { write_id: *write_id, parcels: addressed(ranks, parcels) }
+            }
+            &Step::Assemble { write_id, ref assembly, is_for_delivery } => {
+                Step::Assemble { write_id, assembly: addressed(ranks, assembly), is_for_delivery }
             }
         }
     }

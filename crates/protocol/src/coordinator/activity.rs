@@ -5,7 +5,7 @@
 //!   Idle --+      \--------------------> commit <----------+--> Idle
 //!          +--> Staging --> Assembling --> Sealing --> Publishing --> Concluding
 //!                  ^ v
-//!                Joining
+//!                Joining --(the files of some groups)--> Delivering --> Idle
 //! ```
 //!
 //! A step that finds damage leads to `Verifying`, and one that fails to `AwaitingEpoch`.
@@ -25,7 +25,6 @@ use crate::{
     message::{
         answer::{Answer, Answers, Damage},
         orders::{Command, Step, WriteId},
-        record::Halt,
     },
     saved::{files::Change, progress::Progress},
 };
@@ -48,6 +47,8 @@ pub enum Activity {
     Joining(WriteId, Option<Answers>),
     /// The nodes link its other files.
     Assembling(Option<Answers>),
+    /// The nodes publish a folder for each of some groups.
+    Delivering(Option<Answers>),
     /// The committer appends the seal, and starts to publish.
     Sealing,
     /// The nodes do their share in publishing. This cannot wait for ever: a node that never answers
@@ -68,6 +69,11 @@ impl Activity {
     /// Whether the last record of the launch has been decided.
     pub fn is_final(&self) -> bool {
         self.is_sealed() || matches!(self, Self::Sealing | Self::Halted)
+    }
+
+    /// Whether it is a step that both a delivery and the job's output may take.
+    pub fn is_for_an_output(&self) -> bool {
+        matches!(self, Self::Staging(_) | Self::Joining(..) | Self::Delivering(_))
     }
 
     /// Whether it goes only as fast as the slowest host.
@@ -104,6 +110,7 @@ impl Activity {
             | Self::Auditing(_, answers)
             | Self::Joining(_, answers)
             | Self::Assembling(answers)
+            | Self::Delivering(answers)
             | Self::Publishing(answers) => Some(answers),
             _ => None,
         }
@@ -121,6 +128,7 @@ impl Coordinator {
             Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Idle if self.is_output_held() => {}
             Activity::Idle if self.health.host_status.objection.is_some() => {}
+            Activity::Idle if self.start_delivery(now) => {}
             Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => {
                 let write_id = self.next.write_id.advance();
                 self.commits.request(Effect::PrepareOutput { write_id });
@@ -168,6 +176,9 @@ impl Coordinator {
                 self.commits.request(Effect::Seal { files, progress: Progress::default() });
                 self.activity = Activity::Sealing;
             }
+            (Activity::Delivering(_), Answer::Delivered(arrivals)) => {
+                self.handle_arrivals(arrivals, now)
+            }
             _ => self.halt(audit_failed("the nodes' answers")),
         }
     }
@@ -183,18 +194,31 @@ impl Coordinator {
                 self.start_step(step, Activity::Auditing(write_id, None));
             }
             (OutputOutcome::Joining(assembly), &Activity::Staging(write_id)) => {
-                let step = Step::Assemble { write_id, assembly: self.members.assign(assembly) };
+                let (assembly, is_for_delivery) =
+                    (self.members.assign(assembly), self.deliveries.is_under_way());
+                let step = Step::Assemble { write_id, assembly, is_for_delivery };
                 self.start_step(step, Activity::Joining(write_id, None));
             }
             (OutputOutcome::Staged(assembly), &Activity::Staging(write_id)) => {
                 let assembly = self.members.assign(assembly);
-                self.start_step(Step::Assemble { write_id, assembly }, Activity::Assembling(None));
+                let step = Step::Assemble { write_id, assembly, is_for_delivery: false };
+                self.start_step(step, Activity::Assembling(None));
+            }
+            (OutputOutcome::Packed(parcels), &Activity::Staging(write_id)) => {
+                let parcels = self.members.spread(parcels);
+                self.start_step(Step::Deliver { write_id, parcels }, Activity::Delivering(None));
+            }
+            (OutputOutcome::Objection(halt), Activity::Staging(_)) => {
+                self.activity = Activity::Idle;
+                self.handle_objection(&halt);
             }
             // The launch has halted or failed meanwhile.
             (
                 OutputOutcome::Auditing(_)
                 | OutputOutcome::Joining(_)
                 | OutputOutcome::Staged(_)
+                | OutputOutcome::Packed(_)
+                | OutputOutcome::Objection(_)
                 | OutputOutcome::Damaged(_),
                 _,
             ) => {}
@@ -231,8 +255,10 @@ impl Coordinator {
             let wave = wave.sized_by(self.pacing.limit(stage, now), each);
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
-        } else if is_map_over && let Some(failure) = self.health.fatal(&self.members, true) {
-            self.stop(Halt::Failed(failure), now);
+        } else if is_map_over
+            && let Some(failure) = self.deliveries.failure(self.health.fatal(&self.members, true))
+        {
+            self.stop(failure, now);
         }
     }
 
@@ -288,13 +314,20 @@ impl Coordinator {
     /// The groups to reduce now: the rest of one that is begun, or else, if a wave `is_due`, those
     /// that are complete.
     fn ripe_groups(&self, is_due: bool) -> Option<(Stage, RangeSet)> {
-        self.ledger.shape().stages().find_map(|stage| match self.ledger.open(stage) {
+        let ripe = |stage| match self.ledger.open(stage) {
             Some((group, _)) => Some((stage, group.into())),
             // Only the first stage has anything to gain by waiting for more groups.
             None => (is_due || stage != Stage::FIRST)
                 .then(|| (stage, self.complete_groups(stage)))
                 .filter(|(_, it)| !it.is_empty()),
-        })
+        };
+        let mut stages = self.ledger.shape().stages();
+        // The first stage may always have a wave due, and must not keep a group from its delivery.
+        if self.deliveries.are_wanted() {
+            stages.rev().find_map(ripe)
+        } else {
+            stages.find_map(ripe)
+        }
     }
 
     /// Asks other hosts for a second opinion, if there are any. A host that is alone looks again

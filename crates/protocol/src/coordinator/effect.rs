@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
+use logstep_store::ranges::RangeSet;
+
 use crate::{
     message::{
         answer::Damage,
-        orders::{AssemblyOp, WriteId},
+        orders::{AssemblyOp, Parcel, WriteId},
         record::Halt,
     },
     saved::{
@@ -30,6 +32,13 @@ pub enum Effect {
     PrepareOutput {
         /// Names the folder.
         write_id: WriteId,
+    },
+    /// The same for the files of some groups, which are to be delivered.
+    PrepareDelivery {
+        /// Names the folder.
+        write_id: WriteId,
+        /// The groups.
+        groups: RangeSet,
     },
     /// Take what the nodes have found in a round of [`OutputOutcome::Auditing`], and plan the next.
     Audited(Findings),
@@ -72,6 +81,10 @@ pub enum OutputOutcome {
     Joining(Vec<AssemblyOp>),
     /// The folder lacks only these operations.
     Staged(Vec<AssemblyOp>),
+    /// All files of a delivery are assembled, and the nodes are to publish them.
+    Packed(Vec<Parcel>),
+    /// The inputs of a delivery have failed their audit, for which the launch is to end like this.
+    Objection(Halt),
     /// The output is in place, and the nodes are to delete these folders of work.
     Delegated(Vec<PathBuf>),
     /// The sealed folder was found damaged, and will not become the output. Holds its name and the

@@ -17,6 +17,8 @@ pub struct HostStatus {
     pub has_storage_errors: bool,
     /// Whether the output is to wait for some host to look for inputs that the job may have missed.
     pub awaits_a_look: bool,
+    /// The same for deliveries, which need not wait for a last look when all work is done.
+    pub doubts_the_inputs: bool,
     /// How the launch is to end, if such a host has found some.
     pub objection: Option<Halt>,
     /// Whether it is finding out if an error of storage is its own.

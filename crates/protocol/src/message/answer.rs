@@ -49,6 +49,8 @@ pub enum Answer {
     Audited(Findings),
     /// These are in the output folder.
     Assembled(Vec<Content>),
+    /// What has become of some parcels.
+    Delivered(Vec<(u32, Arrival)>),
     /// The nodes have tried their share in deleting the work.
     Published,
     /// The nodes have looked for damage.
@@ -59,6 +61,17 @@ pub enum Answer {
     Failed(String),
     /// The nodes have answered different steps, which only a bug can cause.
     Mismatched,
+}
+
+/// What has become of a [`Parcel`](super::orders::Parcel).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Arrival {
+    /// It is in place and durable, or one like it is.
+    InPlace,
+    /// Something is in its way, as this message says.
+    Refused(String),
+    /// Its last check has found this damage.
+    Damaged(String),
 }
 
 /// The pairs that some nodes bring to a wave.
@@ -212,6 +225,7 @@ impl Answer {
             }
             (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),
             (Audited(a), Audited(b)) => Audited(a.plus(b)),
+            (Delivered(a), Delivered(b)) => Delivered(joined(a, b)),
             (Published, Published) => Published,
             (Verified(a), Verified(b)) => Verified(Opinions {
                 damaged: joined(a.damaged, b.damaged),

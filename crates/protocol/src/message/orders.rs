@@ -3,6 +3,7 @@
 //! Every set and list in them holds only what concerns the nodes that they are for.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     path::PathBuf,
     time::{Duration, SystemTime},
@@ -13,6 +14,7 @@ use logstep_collective::view::Rank;
 use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, Resolution},
+    sum::Sum,
 };
 use logstep_timing::LONGEST_TICK;
 use serde::{Deserialize, Serialize};
@@ -202,6 +204,15 @@ pub enum Step {
         write_id: WriteId,
         /// The work, each with its node.
         assembly: Vec<(Rank, AssemblyOp)>,
+        /// Whether it is to hold only the files of some groups, for their parcels.
+        is_for_delivery: bool,
+    },
+    /// Pack the files that have been assembled into a folder for each group, and publish those.
+    Deliver {
+        /// Names the folder in which they were assembled.
+        write_id: WriteId,
+        /// The groups, each with its node.
+        parcels: Vec<(Rank, Parcel)>,
     },
     /// Look for damage that has been reported, each with the node that is to look.
     Verify(Vec<(Rank, Damage)>),
@@ -216,6 +227,19 @@ pub struct Scope {
     pub groups: RangeSet,
     /// The range that the keys lie in.
     pub keys: KeyRange,
+}
+
+/// What goes into one group's [own output](logstep_api::Delivery).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Parcel {
+    /// The group.
+    pub slot: u32,
+    /// Its name.
+    pub name: String,
+    /// Its files, by the names that they have in the job's output.
+    pub files: BTreeMap<String, Sum>,
+    /// Their notes.
+    pub notes: Vec<Vec<u8>>,
 }
 
 /// One node's share in assembling the output.

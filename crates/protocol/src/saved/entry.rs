@@ -29,6 +29,8 @@ pub enum Entry {
     Reduced(Box<SavedWave>),
     /// Some files are damaged, and what was in them is to be made again.
     Discarded(Loss),
+    /// The folders of these groups are in place, and durable.
+    Delivered(RangeSet),
 }
 
 /// The result of one wave.
@@ -84,6 +86,7 @@ impl Entry {
                 (Self::Reduced(Box::new(wave)), bytes)
             }
             Change::Listed(listings) => (Self::Listed(listings.clone()), Vec::new()),
+            Change::Delivered(groups) => (Self::Delivered(groups.clone()), Vec::new()),
             Change::Discarded(files) => {
                 (Self::Discarded(Loss { files: files.clone(), ..Loss::default() }), Vec::new())
             }
@@ -95,7 +98,7 @@ impl Entry {
         match self {
             Self::Mapped { manifest, .. } => manifest.as_ref(),
             Self::Reduced(wave) => wave.manifest.as_ref(),
-            Self::Listed(_) | Self::Discarded(_) => None,
+            Self::Listed(_) | Self::Discarded(_) | Self::Delivered(_) => None,
         }
     }
 }

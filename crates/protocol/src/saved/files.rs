@@ -41,6 +41,8 @@ pub enum Change {
     Reduced(Box<Reduced>),
     /// These files are damaged, and what was in them is to be made again.
     Discarded(Vec<String>),
+    /// The folders of these groups are in place, and durable.
+    Delivered(RangeSet),
 }
 
 /// The result of one wave.
@@ -104,6 +106,9 @@ pub struct AppendedFile {
     pub name: String,
     /// Where it is saved.
     pub content: Content,
+    /// See [`Context::note_output`](logstep_api::Context::note_output).
+    #[serde(default)]
+    pub note: Vec<u8>,
 }
 
 /// Where the bytes of a part lie.
@@ -170,7 +175,7 @@ impl Change {
         match self {
             Self::Mapped { intake, .. } => intake.clone(),
             Self::Reduced(wave) => wave.intake.clone(),
-            Self::Listed(_) | Self::Discarded(_) => Intake::default(),
+            Self::Listed(_) | Self::Discarded(_) | Self::Delivered(_) => Intake::default(),
         }
     }
 
@@ -179,7 +184,7 @@ impl Change {
         let (runs, wave) = match self {
             Self::Mapped { saved_runs, .. } => (Some(saved_runs), None),
             Self::Reduced(wave) => (Some(&wave.saved_runs), Some(wave)),
-            Self::Listed(_) | Self::Discarded(_) => (None, None),
+            Self::Listed(_) | Self::Discarded(_) | Self::Delivered(_) => (None, None),
         };
         let runs = runs.into_iter().flat_map(SavedRuns::files).map(|(file, _)| file);
         runs.chain(wave.into_iter().flat_map(|wave| {

@@ -40,6 +40,9 @@ pub struct Ledger {
     /// Whether the parts cover the whole last stage.
     finished: bool,
     phases: u64,
+    /// The groups that have been [delivered](logstep_api::Delivery). The user may have taken their folders away.
+    #[serde(default)]
+    delivered: RangeSet,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ impl Ledger {
             parts: Vec::new(),
             finished: false,
             phases: 0,
+            delivered: RangeSet::default(),
         }
     }
 
@@ -198,6 +202,27 @@ impl Ledger {
         self.all_manifests().map(|manifest| manifest.id).filter(|id| !kept.contains(id)).collect()
     }
 
+    /// The groups that every stage but the last has reduced, so that their files are complete.
+    pub fn finished_groups(&self) -> RangeSet {
+        let before_last = self.shape.stages().nth_back(1).unwrap_or_default();
+        match self.reduced(before_last) {
+            all if !self.shape.has_groups(before_last) && !all.is_empty() => {
+                self.shape.groups(Stage::FIRST)
+            }
+            groups => groups,
+        }
+    }
+
+    /// The groups that have been [delivered](logstep_api::Delivery).
+    pub fn delivered(&self) -> &RangeSet {
+        &self.delivered
+    }
+
+    /// Has all groups but these delivered again.
+    pub fn keep_deliveries(&mut self, groups: &RangeSet) {
+        self.delivered = self.delivered.within(groups);
+    }
+
     /// Whether only the output remains to be assembled.
     pub fn is_finished(&self) -> bool {
         self.finished
@@ -221,7 +246,9 @@ impl Ledger {
 
     /// Applies an entry, and gives the manifests whose files nothing needs once it is durable.
     pub fn apply(&mut self, entry: Entry) -> Vec<Manifest> {
-        self.phases = self.phases.saturating_add(u64::from(!matches!(entry, Entry::Listed(_))));
+        self.phases = self
+            .phases
+            .saturating_add(u64::from(!matches!(entry, Entry::Listed(_) | Entry::Delivered(_))));
         match entry {
             Entry::Listed(listings) => {
                 self.listings.extend(listings.into_iter().map(|it| (it.source, it)));
@@ -237,6 +264,10 @@ impl Ledger {
             Entry::Reduced(wave) => self.advance(*wave),
             Entry::Discarded(loss) => {
                 self.discard(&loss);
+                Vec::new()
+            }
+            Entry::Delivered(groups) => {
+                self.delivered.add(&groups);
                 Vec::new()
             }
         }
@@ -263,6 +294,7 @@ impl Ledger {
     pub fn redo(&mut self, tasks: &RangeSet) {
         if !tasks.is_empty() {
             self.undo(Stage::FIRST, tasks.clone());
+            self.delivered.remove(&self.shape.groups_fed_by(Stage::FIRST, tasks));
         }
     }
 

@@ -233,7 +233,9 @@ impl Worker {
                 Answer::Assembled(done.collect())
             }
             Step::Write { .. } => Answer::Shuffled(Shuffled::default()),
-            Step::Audit(_) | Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
+            Step::Audit(_) | Step::Deliver { .. } | Step::Publish(_) | Step::Verify(_) => {
+                Answer::Mismatched
+            }
         }
     }
 
@@ -268,6 +270,7 @@ impl Worker {
         let (place, holder) = (self.me.0, NodeId { host: host_id(self.me.0), serial: 0 });
         let (name, sum) = (format!("samples/HBG-{group:08}.cram"), Sum::of(&place.to_le_bytes()));
         Fragment {
+            note: Vec::new(),
             of: (group, name),
             holder,
             place,

@@ -20,6 +20,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
     let groups = inputs.iter().map(|input| input.tasks.start).collect();
     let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(end) }).unwrap();
     Dependencies {
+        deliveries: None,
         slots: <_>::default(),
         earlier_makers: Vec::new(),
         shape,

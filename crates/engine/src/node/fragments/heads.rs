@@ -97,6 +97,11 @@ impl<'a> Heads<'a> {
             for (name @ (group, _), more) in fragments {
                 let all = in_order.0.entry(name).or_default();
                 all.sum = all.sum.followed_by(more.sum);
+                all.note.extend(more.note);
+                if more.written_to.is_some() {
+                    all.written_to = more.written_to;
+                    continue;
+                }
                 if group < self.starting.group {
                     all.list.extend(more.list);
                     continue;

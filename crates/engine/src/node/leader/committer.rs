@@ -1,5 +1,7 @@
 //! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
 
+mod deliveries;
+
 use std::{
     collections::BTreeSet,
     io, mem,
@@ -8,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Error, Result};
+use logstep_api::{Input, Stage};
 use logstep_protocol::{
     coordinator::{Effect, Outcome, OutputOutcome},
     message::{
@@ -24,7 +27,7 @@ use logstep_protocol::{
     },
     snapshot::PhaseWriter,
 };
-use logstep_store::{anchor::WrongMount, log::LogError};
+use logstep_store::{anchor::WrongMount, log::LogError, ranges::RangeSet};
 use rustix::io::Errno;
 
 use super::epoch_writer::{EpochWriter, Stop};
@@ -37,7 +40,7 @@ use crate::{
     node::{
         blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
     },
-    output::{self, Fate, Filled, Round, Staged, Staging},
+    output::{self, Fate, Filled, Round, Staged, Staging, delivery::Batch},
     receipts::{audit::Audit, store},
     shared,
     state::{cleanup, files, manifests, plans},
@@ -63,9 +66,13 @@ pub struct Committer {
     has_failed_to_read_a_seal: bool,
     /// What every task has read of the shared files, once that has been worked out.
     shared_readings: Option<Vec<Reading>>,
+    /// The plan's, once an audit has needed them.
+    inputs: Option<Vec<Input>>,
     /// What the audit of the inputs has to tell the user.
     warning: Option<String>,
     census: used::Census,
+    /// Present if the job delivers.
+    dispatch: Option<deliveries::Dispatch>,
 }
 
 /// How far the output has come.
@@ -73,7 +80,9 @@ pub struct Committer {
 enum Output {
     #[default]
     Unstaged,
-    Auditing(WriteId, Box<Audit>),
+    /// The groups are those of a delivery, if it is for one.
+    Auditing(WriteId, Option<RangeSet>, Box<Audit>),
+    Delivering(Box<Batch>),
     Staged(String, Box<Staged>),
     Published(Box<Sealed>),
 }
@@ -86,11 +95,12 @@ impl Committer {
         runtime: Arc<JobRuntime>,
         is_wanted: impl Fn() -> bool,
     ) -> Option<(Self, Ledger)> {
-        let recovered = read_ledger(&writer, &runtime, &is_wanted);
+        let recovered = read_ledger(&writer, &runtime, &is_wanted)
+            .and_then(|read| Ok((read, deliveries::Dispatch::open(&writer, &runtime)?)));
         if !is_wanted() {
             return None;
         }
-        let (ledger, stale_links, spared) =
+        let ((ledger, stale_links, spared), dispatch) =
             recovered.map_err(|error| stop(&writer, &runtime, error.into())).ok()?;
         let (phases, output, usage) =
             (PhaseWriter::new(ledger.clone()), Output::Unstaged, Usage::default());
@@ -98,6 +108,7 @@ impl Committer {
         Some((
             Self {
                 census: used::Census::default(),
+                dispatch,
                 writer,
                 runtime,
                 phases,
@@ -108,6 +119,7 @@ impl Committer {
                 has_failed_to_read_a_seal,
                 shared_readings: None,
                 warning: None,
+                inputs: None,
             },
             ledger,
         ))
@@ -127,16 +139,33 @@ impl Committer {
             (Effect::Halt(halt), _) => Err(Stop::Halt(halt)),
             (Effect::Commit { change, progress }, output) => {
                 self.output = output;
+                if let (Change::Delivered(_), Some(dispatch)) = (&change, &mut self.dispatch) {
+                    dispatch.clear_up();
+                }
                 self.commit(&change, progress)
             }
             (
                 Effect::PrepareOutput { write_id },
-                Output::Unstaged | Output::Auditing(..) | Output::Staged(..),
-            ) => self.start_audit(write_id),
-            (Effect::Audited(findings), Output::Auditing(write_id, mut audit)) => audit
-                .handle(findings)
-                .map_err(Stop::Halt)
-                .and_then(|()| self.audit(write_id, audit)),
+                Output::Unstaged
+                | Output::Auditing(..)
+                | Output::Delivering(_)
+                | Output::Staged(..),
+            ) => self.start_audit(write_id, None),
+            (Effect::PrepareDelivery { write_id, groups }, _) => {
+                self.start_audit(write_id, Some(groups))
+            }
+            (Effect::Audited(findings), Output::Auditing(write_id, groups, mut audit)) => {
+                match audit.handle(findings) {
+                    Ok(()) => self.audit(write_id, groups, audit),
+                    Err(halt) if groups.is_some() => {
+                        Ok(Outcome::Output(OutputOutcome::Objection(halt)))
+                    }
+                    Err(halt) => Err(Stop::Halt(halt)),
+                }
+            }
+            (Effect::Joined(stretches), Output::Delivering(batch)) => {
+                self.advance_delivery(batch, stretches)
+            }
             (Effect::Joined(stretches), Output::Staged(name, staged)) => {
                 self.next_round(name, staged, stretches).map_err(Stop::from)
             }
@@ -205,27 +234,44 @@ impl Committer {
         store::save(intake, store::IN_A_RECORD, &self.runtime.node_state.files.anchor)
     }
 
-    fn start_audit(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {
+    fn start_audit(
+        &mut self,
+        write_id: WriteId,
+        groups: Option<RangeSet>,
+    ) -> Result<Outcome, Stop> {
         let (spec, launch) = (&self.runtime.node_state.spec, &self.writer.opening.launch);
         if !spec.job.takes_receipts() && launch.files_with_receipts().next().is_none() {
-            return self.stage(write_id);
+            return self.stage(write_id, groups);
         }
-        let (log, records) = (self.writer.log(), self.writer.log_len());
-        let audit = Audit::new(spec, launch, &log, records, self.phases.ledger())?;
-        self.audit(write_id, Box::new(audit))
+        let (ledger, records) = (self.phases.ledger(), self.writer.first..self.writer.log_len());
+        let of_groups = |groups| ledger.shape().units_of(Stage::FIRST, groups);
+        let tasks = groups.as_ref().map_or_else(|| ledger.saved_tasks(), of_groups);
+        let tasks = tasks.within(&ledger.known_tasks());
+        // They are needed only if the project has been moved, so the job does not fail for want of them.
+        let inputs = self.inputs.get_or_insert_with(|| {
+            plans::read_dependencies(&spec.state, launch.id).map(|it| it.inputs).unwrap_or_default()
+        });
+        let audit = Audit::new(spec, launch, &self.writer.log(), records, tasks, inputs)?;
+        self.audit(write_id, groups, Box::new(audit))
     }
 
-    fn audit(&mut self, write_id: WriteId, mut audit: Box<Audit>) -> Result<Outcome, Stop> {
+    fn audit(
+        &mut self,
+        write_id: WriteId,
+        groups: Option<RangeSet>,
+        mut audit: Box<Audit>,
+    ) -> Result<Outcome, Stop> {
         let round = audit.next_round(self.writer.opening.view.node_count())?;
         if round.is_empty() {
             self.warning = audit.warning();
-            return self.stage(write_id);
+            return self.stage(write_id, groups);
         }
-        self.output = Output::Auditing(write_id, audit);
+        self.output = Output::Auditing(write_id, groups, audit);
         Ok(Outcome::Output(OutputOutcome::Auditing(round)))
     }
 
-    fn stage(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {
+    /// Makes the folder of a delivery of some `groups`, or else that of the job's output.
+    fn stage(&mut self, write_id: WriteId, groups: Option<RangeSet>) -> Result<Outcome, Stop> {
         let (runtime, view) = (&self.runtime, &self.writer.opening.view);
         let node_state = &runtime.node_state;
         used::check_agreement(
@@ -233,8 +279,15 @@ impl Committer {
             &node_state.files.anchor,
             self.writer.opening.launch.id,
         )?;
-        disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
         let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
+        if let Some(groups) = groups {
+            disputed::check(&node_state.files.anchor, &self.writer.opening.launch)?;
+            return self.stage_delivery(&name, &groups);
+        }
+        disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
+        if let Some(dispatch) = self.dispatch.take() {
+            dispatch.close(&self.writer, runtime)?;
+        }
         let staging = Staging {
             job: runtime.job(),
             cx: &runtime.context(),
@@ -250,11 +303,14 @@ impl Committer {
             parts.and_then(|it| output::stage(staging, it, || runtime.pack(view.epoch, write_id)));
         match staged {
             Ok(staged) => Ok(self.next_round(name, Box::new(staged), Vec::new())?),
-            Err(error) => {
-                let damage = damage_in(error, runtime.node_state.uplink.id.host)?;
-                Ok(Outcome::Output(OutputOutcome::Damaged(vec![damage])))
-            }
+            Err(error) => self.report_damage(error),
         }
+    }
+
+    /// Fails unless the error is about a damaged file.
+    fn report_damage(&self, error: Error) -> Result<Outcome, Stop> {
+        let damage = damage_in(error, self.runtime.node_state.uplink.id.host)?;
+        Ok(Outcome::Output(OutputOutcome::Damaged(vec![damage])))
     }
 
     fn next_round(

@@ -18,6 +18,8 @@ pub struct EpochWriter {
     anchor: Anchor,
     uplink: Arc<Uplink>,
     pub opening: Arc<EpochRecord>,
+    /// The position of its first record.
+    pub first: u64,
     /// The position of the next record. If another writer takes it, a new epoch has fenced this one.
     next: u64,
 }
@@ -38,7 +40,7 @@ pub enum Stop {
 
 impl EpochWriter {
     pub fn new(uplink: Arc<Uplink>, anchor: Anchor, opening: Arc<EpochRecord>, next: u64) -> Self {
-        Self { uplink, anchor, opening, next }
+        Self { uplink, anchor, opening, first: next, next }
     }
 
     /// The number of records in the log.

@@ -62,6 +62,7 @@ impl Bench {
             launch,
         };
         let shop = Workshop {
+            is_partial: false,
             staging,
             bookmarks: bookmarks(),
             launch,

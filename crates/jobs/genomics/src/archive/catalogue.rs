@@ -6,9 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_api::parallel;
 use serde::{Deserialize, Serialize};
 
-use super::{FOLDER, Maker, Manifest, Receipt, manifest::Entry, pack};
+use super::{Contents, FOLDER, Maker, Manifest, Receipt, manifest::Entry, pack};
 use crate::{
     cram::{self, Checksums},
     sheet::{Inventory, Paths},
@@ -16,8 +17,8 @@ use crate::{
 };
 
 /// The samples of some earlier outputs.
-pub struct Catalogue<'a> {
-    entries: Vec<(&'a Path, Entry, Maker)>,
+pub struct Catalogue {
+    entries: Vec<(PathBuf, Entry, Maker)>,
     by_paths: HashMap<u64, Vec<usize>>,
     by_name: HashMap<String, Vec<usize>>,
 }
@@ -60,15 +61,15 @@ pub(super) enum Likeness {
     Name,
 }
 
-impl<'a> Catalogue<'a> {
+impl Catalogue {
     /// Fails if any of `outputs` was not made as `provenance` says that this campaign's evidence is.
-    pub fn open(outputs: &'a [PathBuf], provenance: &Provenance) -> Result<Self> {
+    pub fn open(outputs: &[PathBuf], provenance: &Provenance) -> Result<Self> {
         let mut entries = Vec::new();
-        for output in outputs {
-            let manifest = Manifest::read(output, provenance)
-                .with_context(|| format!("--reuse {}", output.display()))?;
+        let manifests = parallel::map(outputs, |output| Manifest::read(output, provenance));
+        for (output, manifest) in outputs.iter().zip(manifests) {
+            let manifest = manifest.with_context(|| format!("--reuse {}", output.display()))?;
             entries.extend(
-                manifest.into_samples().map(|(entry, maker)| (output.as_path(), entry, maker)),
+                manifest.into_samples().map(|(entry, maker)| (output.clone(), entry, maker)),
             );
         }
         let (mut by_paths, mut by_name) =
@@ -166,6 +167,11 @@ impl Archived {
     pub fn check_is_whole(&self, sample: &str) -> Result<()> {
         pack::read_contents(&self.path(), &self.receipt)?;
         self.cram.map_or(Ok(()), |_| cram::check_is_whole(&self.output, sample))
+    }
+
+    /// What its sample's files held.
+    pub fn contents(&self) -> Result<Contents> {
+        pack::read_contents(&self.path(), &self.receipt)
     }
 
     /// The files that it was made from.

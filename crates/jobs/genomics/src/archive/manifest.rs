@@ -1,6 +1,6 @@
 //! `evidence/manifest.json`: whose evidence an output holds, and what it was made with.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, ops::Range, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -54,14 +54,15 @@ const NAME: &str = "manifest.json";
 pub(super) const FORMAT: u32 = 4;
 
 impl Manifest {
-    /// The name and the bytes of the manifest of a campaign whose samples' files have these receipts and makers.
+    /// The name and the bytes of the manifest of the samples in some `columns`, whose files have these receipts and makers.
     pub fn write(
         study: &Study,
+        columns: Range<usize>,
         mut receipts: BTreeMap<u32, (Receipt, Maker)>,
         crams: &BTreeMap<u32, Checksums>,
     ) -> Result<(String, Vec<u8>)> {
         let mut samples = Vec::new();
-        for (number, sample) in (0..).zip(&study.samples) {
+        for (number, sample) in (columns.start as u32..).zip(&study.samples[columns]) {
             let receipt = receipts.remove(&number);
             let (receipt, maker) =
                 receipt.with_context(|| format!("{} has no evidence", sample.name))?;
@@ -81,6 +82,15 @@ impl Manifest {
         }
         let manifest = Self { format: FORMAT, made_with: study.provenance.clone(), samples };
         Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&manifest)?))
+    }
+
+    /// Whether a `folder` has one.
+    pub fn is_in(folder: &Path) -> Result<bool> {
+        let path = folder.join(FOLDER).join(NAME);
+        match path.try_exists() {
+            Err(error) if error.kind() == std::io::ErrorKind::NotADirectory => Ok(false),
+            found => found.with_context(|| format!("cannot read {}", path.display())),
+        }
     }
 
     /// Reads that of an earlier output, which must have been made with `provenance`, by whatever build.

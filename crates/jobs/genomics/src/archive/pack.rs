@@ -48,6 +48,13 @@ pub struct Section {
 
 const MAGIC: &[u8] = b"logstep evidence\n";
 
+impl Receipt {
+    /// Whether the two sections have the same windows and the same tally.
+    pub fn has_the_evidence_of(&self, other: &Self) -> bool {
+        self.xxh128 == other.xxh128
+    }
+}
+
 impl Section {
     /// Any name will do for the sample. Its hash names the file, and picks one of 256 subfolders.
     pub fn create(sample: &str, cx: &Context) -> Result<Self> {

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Catalogue, Choice},
+    archive::{Candidate, Catalogue, Choice},
     sheet::{Folders, RowSet, Sheet},
     study::{Sample, Study},
 };
@@ -37,27 +37,7 @@ pub fn check_samples(
         if found.is_empty() {
             return Ok(Some(format!("sample {} is new", sample.name)));
         }
-        // What `--reuse` has let pass, such as files that are gone, is no change.
-        let candidates = match options.reuse.is_empty() {
-            true => Candidates {
-                own: Replaced { candidates: found, unfit: None },
-                ..Candidates::default()
-            },
-            false => Candidates { named: found, ..Candidates::default() },
-        };
-        let changed =
-            format!("sample {} has changed since {} was made", sample.name, output.display());
-        let stands =
-            candidates.choose(sets, folders, &options.trust).and_then(|choice| match choice {
-                Choice::Evidence(archived) => {
-                    archived.checked_contents(sets, folders, &options.trust, None).map(|_| true)
-                }
-                Choice::Reads(_) => Ok(false),
-            });
-        anyhow::Ok(match unless_trouble(stands)? {
-            Ok(stands) => (!stands).then_some(changed),
-            Err(error) => Some(format!("{changed}: {error:#}")),
-        })
+        change_in(sample, sets, found, options, folders)
     };
     let all_sets = sheet.row_sets();
     let sets = all_sets.chunk_by(|a, b| a.sample() == b.sample());
@@ -78,4 +58,33 @@ pub fn check_samples(
         ));
     }
     Ok(())
+}
+
+/// How a `sample` that has these `sets` of rows has changed since the evidence that was `found` for it.
+pub fn change_in(
+    sample: &Sample,
+    sets: &[RowSet],
+    found: Vec<Candidate>,
+    options: &Options,
+    folders: &Folders,
+) -> Result<Option<String>> {
+    let output = found.first().map(|it| it.archived.output.clone()).unwrap_or_default();
+    // What `--reuse` has let pass, such as files that are gone, is no change.
+    let candidates = match options.reuse.is_empty() {
+        true => {
+            Candidates { own: Replaced { candidates: found, unfit: None }, ..Candidates::default() }
+        }
+        false => Candidates { named: found, ..Candidates::default() },
+    };
+    let changed = format!("sample {} has changed since {} was made", sample.name, output.display());
+    let stands = candidates.choose(sets, folders, &options.trust).and_then(|choice| match choice {
+        Choice::Evidence(archived) => {
+            archived.checked_contents(sets, folders, &options.trust, None).map(|_| true)
+        }
+        Choice::Reads(_) => Ok(false),
+    });
+    Ok(match unless_trouble(stands)? {
+        Ok(stands) => (!stands).then_some(changed),
+        Err(error) => Some(format!("{changed}: {error:#}")),
+    })
 }

@@ -20,12 +20,14 @@ use self::{
 };
 use super::{
     artefact::{Counts, Piece},
+    delivery,
     joint::SampleNote,
+    reuse,
 };
 use crate::{
     Options,
     archive::{Contents, Maker, Section},
-    cram::Checksums,
+    cram::{ArchivedCram, Checksums},
     crew::Crew,
     grid::{ArtefactKey, EvidenceKey, Kind},
     index::Dictionary,
@@ -99,8 +101,7 @@ impl Finisher<'_> {
                         counts.twins = counts.twins.take().or(twins);
                     }
                     Piece::ArchivedCram => {
-                        let note = SampleNote::ArchivedCram(postcard::from_bytes(pair.value)?);
-                        self.tell(column, &note, out)?;
+                        self.take_archived_cram(column, postcard::from_bytes(pair.value)?, out)?
                     }
                     Piece::Inventory => inventory.extend_from_slice(pair.value),
                     Piece::Contents => contents.extend_from_slice(pair.value),
@@ -120,7 +121,27 @@ impl Finisher<'_> {
         self.tell(column, &SampleNote::Evidence(Box::new((profile, receipt, maker))), out)
     }
 
+    /// Unless the file is to be delivered, that is left to the last stage, which edits of the sheet seldom repeat.
+    fn take_archived_cram(
+        &self,
+        column: u32,
+        cram: ArchivedCram,
+        out: &mut dyn Emit,
+    ) -> Result<()> {
+        if self.options.deliver.is_none() {
+            return self.tell(column, &SampleNote::ArchivedCram(cram), out);
+        }
+        reuse::take_cram(
+            cram.checksums,
+            column,
+            &self.study.samples[column as usize].name,
+            self.cx,
+        )?;
+        self.tell(column, &SampleNote::Cram(cram.checksums), out)
+    }
+
     fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {
+        delivery::keep_note(note, &self.study.samples[column as usize], self.cx)?;
         let key = EvidenceKey::of_sample(column, self.study.samples.len(), self.genome.size());
         out.emit(&key.encode(), &postcard::to_stdvec(note)?)
     }

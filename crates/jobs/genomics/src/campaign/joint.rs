@@ -10,7 +10,7 @@ use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
-use super::plan;
+use super::reuse;
 use crate::{
     Caller, Options,
     annotation::Filter,
@@ -128,7 +128,12 @@ impl Joint<'_> {
                 &samples,
             )?);
         }
-        finish.files.push(Manifest::write(self.study, all.receipts, &all.crams)?);
+        finish.files.push(Manifest::write(
+            self.study,
+            0..self.study.samples.len(),
+            all.receipts,
+            &all.crams,
+        )?);
         Ok(Finish { tables: report.tables, warnings: report.warnings, ..finish })
     }
 
@@ -161,10 +166,7 @@ impl Joint<'_> {
                 }
                 SampleNote::Cram(checksums) => _ = note.crams.insert(column, checksums),
                 SampleNote::ArchivedCram(cram) => {
-                    // The project may have moved since the sample was reused.
-                    let candidates = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
-                    let output = candidates.output_with(cram.checksums)?.to_owned();
-                    ArchivedCram { output, ..cram }.take(&sample.name, cx)?;
+                    reuse::take_cram(cram.checksums, column, &sample.name, cx)?;
                     note.crams.insert(column, cram.checksums);
                 }
             }

@@ -1,6 +1,6 @@
 //! A source for each set of the sheet's rows, a group for each sample, and what all depend on.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, Result};
 use logstep_align::{AltContigs, Genome};
@@ -16,9 +16,15 @@ use crate::{
     study::{Provenance, Study},
 };
 
-pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
-    let (mut plan, sheet, study) = without_sources(reference, sheet, options)?;
-    plan.sources = sources(&sheet, &study, options)?;
+/// The folders that the job delivers for the samples in `own` are not reused.
+pub fn make(
+    reference: &Path,
+    sheet: &Path,
+    options: &Options,
+    own: &BTreeSet<String>,
+) -> Result<Plan> {
+    let (mut plan, sheet, study) = without_sources(reference, sheet, options, warn)?;
+    plan.sources = sources(&sheet, &study, options, own)?;
     plan.group_names.clone_from(&sheet.samples);
     let (mut offsets, mut rows) = (Vec::new(), Vec::new());
     for own in plan.sources.chunk_by(|a, b| a.group == b.group).filter(|_| options.may_reuse()) {
@@ -58,24 +64,27 @@ pub fn by_output(
     if Catalogue::is_gone(output)? {
         return Ok(None);
     }
-    let (plan, sheet, study) = without_sources(reference, sheet, options)?;
+    let (plan, sheet, study) = without_sources(reference, sheet, options, warn)?;
     finished::check_samples((&sheet, &study), options, output, folders)?;
     Ok(Some(plan))
 }
 
-fn without_sources(
+fn warn(warning: &str) {
+    logstep_api::print_line(&format!("logstep: warning: {warning}"));
+}
+
+pub fn without_sources(
     reference: &Path,
     sheet: &Path,
     options: &Options,
+    warn: fn(&str),
 ) -> Result<(Plan, Sheet, Study)> {
     let manifest = index::check(reference)?;
     let named = [reference, sheet].map(Path::to_owned);
     let sheet = Sheet::read(sheet)?;
     let (genome, roles) = (Genome::open(reference)?, manifest.roles(reference)?);
     let (mut study, warnings) = Study::new(&sheet, &genome, &roles, options)?;
-    warnings
-        .iter()
-        .for_each(|warning| logstep_api::print_line(&format!("logstep: warning: {warning}")));
+    warnings.iter().for_each(|warning| warn(warning));
 
     if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
         anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
@@ -140,8 +149,13 @@ fn provenance(inputs: &[Input], study: &Study, options: &Options) -> Result<Prov
     Ok(inputs.chain(settings.map(|setting| (setting.name, setting.value))).collect())
 }
 
-fn sources(sheet: &Sheet, study: &Study, options: &Options) -> Result<Vec<Source>> {
-    let candidates = reuse::Outputs::open(study, options)?.find(&study.samples)?;
+fn sources(
+    sheet: &Sheet,
+    study: &Study,
+    options: &Options,
+    own: &BTreeSet<String>,
+) -> Result<Vec<Source>> {
+    let candidates = reuse::Outputs::open(study, options, own)?.find(&study.samples)?;
     let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());
     for ((number, sample), candidates) in (0..).zip(&study.samples).zip(candidates) {
         let sets = std::iter::from_fn(|| sets.next_if(|set| set.sample() == number)).collect();

@@ -1,17 +1,17 @@
 //! The evidence that may take the place of a sample's reads: that of `--reuse`, and that of the output
 //! which `--overwrite` is to replace.
 
-use std::{io, path::Path};
+use std::{collections::BTreeSet, io, path::Path};
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Trust, print_line};
+use logstep_api::{Context, Trust, print_line};
 use serde::{Deserialize, Serialize};
 
-use super::replaced::Replaced;
+use super::{delivery, plan, replaced::Replaced};
 use crate::{
     Options,
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
-    cram::Checksums,
+    cram::{ArchivedCram, Checksums},
     sheet::{Folders, RowSet},
     study::{Provenance, Sample, Study},
 };
@@ -19,8 +19,8 @@ use crate::{
 /// All the earlier outputs of a campaign.
 pub struct Outputs<'a> {
     options: &'a Options,
-    named: Catalogue<'a>,
-    replaced: Option<Catalogue<'a>>,
+    named: Catalogue,
+    replaced: Option<Catalogue>,
     /// How the options or the reference differ from those of that one, if they do.
     misfit: Option<String>,
 }
@@ -36,8 +36,9 @@ pub struct Candidates {
 
 impl<'a> Outputs<'a> {
     /// An output that the user has named must fit. The one that is replaced need not.
-    pub fn open(study: &Study, options: &'a Options) -> Result<Self> {
-        let named = Catalogue::open(&options.reuse, &study.provenance)?;
+    pub fn open(study: &Study, options: &'a Options, own: &BTreeSet<String>) -> Result<Self> {
+        let named =
+            Catalogue::open(&delivery::outputs_to_reuse(study, options, own)?, &study.provenance)?;
         let open =
             |provenance| unless_trouble(Catalogue::open(options.replaces.as_slice(), provenance));
         let (replaced, misfit) = match open(&study.provenance)? {
@@ -55,7 +56,7 @@ impl<'a> Outputs<'a> {
             let named = self.named.find(sample, cram);
             for candidate in named.iter().filter(|it| !it.lacks_cram) {
                 self.check_maker(sample, candidate)?;
-                unused.retain(|&output| *output != candidate.archived.output);
+                unused.retain(|&output| !candidate.archived.output.starts_with(output));
             }
             let candidates = self.replaced.as_ref().map_or(Vec::new(), |it| it.find(sample, cram));
             let other_maker = candidates.iter().find_map(|it| self.check_maker(sample, it).err());
@@ -67,7 +68,7 @@ impl<'a> Outputs<'a> {
         if let Some(why) = passed_over {
             print_line(&format!("logstep: warning: --overwrite aligns samples again, since {why}"));
         }
-        for output in unused {
+        for output in unused.into_iter().filter(|&it| Some(it) != self.options.deliver.as_ref()) {
             let (output, cram) = (output.display(), if cram { " with its CRAM file" } else { "" });
             print_line(&format!(
                 "logstep: warning: --reuse {output} adds no sample of the sheet{cram}"
@@ -115,6 +116,14 @@ impl Candidates {
         let found = self.own.candidates.iter().chain(&self.named).find(is_chosen);
         Ok(&found.context("the plan lacks the evidence that was listed")?.maker)
     }
+}
+
+/// Puts the reused CRAM file with these `checksums` in the output, for the `sample` in a `column`.
+pub fn take_cram(checksums: Checksums, column: u32, sample: &str, cx: &Context) -> Result<()> {
+    // The project may have moved since the sample was reused.
+    let candidates = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
+    let output = candidates.output_with(checksums)?.to_owned();
+    ArchivedCram { output, checksums }.take(sample, cx)
 }
 
 /// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.

@@ -34,9 +34,15 @@ pub fn names(sample: &str) -> [String; 2] {
     ["cram", "cram.crai"].map(|suffix| format!("samples/{sample}.{suffix}"))
 }
 
+/// Where an earlier `output` has the file of this `name`. A folder that was delivered has it at its top.
+fn path_in(output: &Path, name: &str) -> PathBuf {
+    let at_the_top = output.join(Path::new(name).file_name().unwrap_or_default());
+    if at_the_top.exists() { at_the_top } else { output.join(name) }
+}
+
 /// Fails if a `sample`'s CRAM file in an `output` is gone or cut short, or has lost its index.
 pub fn check_is_whole(output: &Path, sample: &str) -> Result<()> {
-    let [cram, index] = names(sample).map(|name| output.join(name));
+    let [cram, index] = names(sample).map(|name| path_in(output, &name));
     let ends_well = || {
         let (file, mut end) = (File::open(&cram)?, vec![0; END_MARKER.len()]);
         let start = file.metadata()?.len().checked_sub(end.len() as u64);
@@ -54,9 +60,9 @@ impl ArchivedCram {
     pub fn take(&self, sample: &str, cx: &Context) -> Result<()> {
         let ([cram, index], [cram_sum, index_sum]) = (names(sample), self.checksums);
         if !cx.link_output(&cram, &self.output)? {
-            copy(&self.output.join(&cram), &cram, cram_sum, cx)?;
+            copy(&path_in(&self.output, &cram), &cram, cram_sum, cx)?;
         }
-        copy(&self.output.join(&index), &index, index_sum, cx)
+        copy(&path_in(&self.output, &index), &index, index_sum, cx)
     }
 }
 

@@ -1,5 +1,7 @@
 //! The samples' figures as people and programs read them.
 
+use std::slice;
+
 use logstep_api::Table;
 
 use super::{metrics::Metrics, outliers, warnings::Warning};
@@ -118,6 +120,19 @@ impl Report {
     pub fn for_multiqc(&self) -> String {
         format!("# id: logstep_qc\n# section_name: logstep\n# plot_type: table\n{}", self.tsv)
     }
+}
+
+/// One sample's `qc.tsv`, without the columns that depend on the cohort.
+pub fn own_tsv(sample: &Sample, metrics: &Metrics, warnings: &[Warning]) -> String {
+    let labels = Vec::from_iter(warnings.iter().map(|it| it.label.as_str())).join(";");
+    let whole = tsv(slice::from_ref(sample), slice::from_ref(metrics), &[labels]);
+    let headings = whole.lines().next().unwrap_or_default().split('\t');
+    let is_own = |heading| COLUMNS[TS_TV..=CONTAMINATION].iter().all(|it| it.names[0] != heading);
+    let own_cells = |line: &str| {
+        let cells = line.split('\t').zip(headings.clone()).filter(|&(_, heading)| is_own(heading));
+        Vec::from_iter(cells.map(|(cell, _)| cell)).join("\t") + "\n"
+    };
+    whole.lines().map(own_cells).collect()
 }
 
 /// Each one's row and column.

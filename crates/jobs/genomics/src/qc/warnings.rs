@@ -82,7 +82,7 @@ pub fn of_twins((Sample { name, .. }, profile): (&Sample, &Profile)) -> Option<S
     ))
 }
 
-fn of_one((sample, metrics): (&Sample, &Metrics)) -> Vec<Warning> {
+pub fn of_one((sample, metrics): (&Sample, &Metrics)) -> Vec<Warning> {
     let &Metrics { reads, inferred_sex, contamination, .. } = metrics;
     let mut warnings = Vec::new();
     let mut warn = |label: &str, message| warnings.push(Warning { label: label.into(), message });

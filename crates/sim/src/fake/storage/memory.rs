@@ -100,6 +100,7 @@ impl OpenFile for MemoryFile {
             owner: (0, 0),
             identity: (0, 0),
             is_offline: false,
+            links: 1,
         })
     }
 

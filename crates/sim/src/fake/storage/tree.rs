@@ -235,6 +235,7 @@ impl Node {
             owner: (0, 0),
             identity: self.identity,
             is_offline: false,
+            links: 1,
         }
     }
 }

@@ -1,0 +1,265 @@
+//! `call --deliver`: each sample's folder appears whole as soon as that sample is done, and is final.
+
+use crate::harness::{
+    Job, Signal,
+    file_faults::{Calls, Fault},
+    wait_until,
+};
+
+const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv --cram --gvcf";
+
+const SPOIL: &str =
+    "cp reads/P0002/00000_R2.fq.gz whole; truncate -s -8 reads/P0002/00000_R2.fq.gz";
+const MEND: &str = "cp whole reads/P0002/00000_R2.fq.gz";
+pub const MAKE_P0001_A_MAN: &str = "sed -i '1s/$/,sex/;1!s/$/,NA/;/P0001/s/NA$/XY/' sheet.csv";
+
+/// A campaign that delivers to `dir`.
+pub fn campaign_of(simulate_options: &str) -> Job {
+    let job = Job::new().args(CALL.split(' ')).args(["--deliver", "dir"]);
+    job.sh(&format!(
+        "logstep simulate --output . {simulate_options} && sed -i s/chr3/chrX/ ref.fa &&
+         logstep index ref.fa && cp samples.csv sheet.csv"
+    ));
+    job
+}
+
+fn campaign() -> Job {
+    campaign_of("--patients 3 --genome-size 30k --depth 12 --task-pairs 700")
+}
+
+/// Has a serial run from scratch put what is expected in `fresh` and `fresh-dir`.
+pub fn run_afresh(job: &Job) {
+    job.sh(&format!("rm -rf fresh fresh-dir; {CALL} --serial --output fresh --deliver fresh-dir"));
+}
+
+/// Checks the output and every folder, and that nothing is left of the work.
+#[track_caller]
+pub fn assert_as_fresh(job: &Job) {
+    job.sh("set -e; diff -r -x evidence -x checksums.tsv fresh out; logstep verify out
+            diff -r -x evidence -x checksums.tsv fresh-dir dir/; logstep verify dir");
+}
+
+/// All that shows whether the files below a folder have been touched.
+fn facts(job: &Job, folder: &str) -> String {
+    job.sh(&format!("find {folder}/ -type f -printf '%p %i %s %T@\\n' | sort"))
+}
+
+#[test]
+fn a_bad_sample_holds_back_nobody_and_no_file_is_copied_or_touched_again() {
+    let job = campaign();
+    run_afresh(&job);
+    job.sh(SPOIL);
+    job.run("--nodes 2 --threads 1 --keep-going").assert_refused(&["truncated"]);
+    assert_eq!(job.sh("ls -A dir"), "P0001\nP0003\n");
+    let delivered = facts(&job, "dir/P0003");
+
+    job.sh(&format!("{MEND}; sleep 1"));
+    job.run("--nodes 2 --threads 1").assert_success();
+    assert_as_fresh(&job);
+    assert_eq!(facts(&job, "dir/P0003"), delivered);
+    job.sh("set -e; for file in dir/*/P*; do test $file -ef out/samples/${file##*/}; done
+            test ! -e out.state/out");
+
+    let names = job.sh("ls dir/P0001").replace('\n', " ");
+    assert_eq!(
+        names,
+        "P0001.cram P0001.cram.crai P0001.g.vcf.gz P0001.g.vcf.gz.tbi checksums.tsv evidence qc.tsv "
+    );
+    let own = job.sh("cat dir/P0001/qc.tsv");
+    assert_eq!(own, job.sh("head -2 out/qc.tsv | cut -f 1-6,9,11-"));
+    assert!(["ts_tv", "het_hom", "contamination"].iter().all(|it| !own.contains(it)), "{own}");
+}
+
+#[test]
+fn files_of_several_waves_are_joined_and_read_once_or_copied_to_another_file_system() {
+    let job = campaign_of("--patients 2 --genome-size 600k --depth 30");
+    run_afresh(&job);
+    let options = "--nodes 1 --threads 2 --memory 32MiB";
+    job.run(options).assert_success();
+    assert_as_fresh(&job);
+    assert!(job.reported("phases") > 5.0);
+    job.sh("test dir/P0001/P0001.cram -ef out/samples/P0001.cram && rm -r dir");
+
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    job.sh(&format!("ln -s {} dir", elsewhere.path().display()));
+    job.reset();
+    job.run(options).assert_success();
+    assert_as_fresh(&job);
+    job.sh("test ! dir/P0001/P0001.cram -nt dir/P0001/P0001.cram.crai && rm -r dir/* out");
+    job.run("--serial --reuse fresh").assert_success();
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn a_folder_of_other_inputs_or_settings_is_refused_at_the_start_and_replaced_on_request() {
+    let job = campaign();
+    job.run("--nodes 1").assert_success();
+    let untouched = facts(&job, "dir/P0003");
+    let edits = [
+        (MAKE_P0001_A_MAN, "dir/P0001 was made from other inputs or settings: its sex was NA"),
+        ("cp reads/P0003/00000_* reads/P0002", "dir/P0002 was made from other inputs"),
+        ("rm dir/P0001/P0001.g.vcf.gz", "P0001.g.vcf.gz is damaged"),
+    ];
+    for (edit, refusal) in edits {
+        job.reset();
+        job.sh(edit);
+        for options in ["--nodes 1", "--serial", "--dry-run"] {
+            job.run(options).assert_refused(&[refusal, "--overwrite"]);
+        }
+        assert_eq!(job.count("epoch"), 0);
+        job.run("--nodes 2 --overwrite").assert_success();
+        run_afresh(&job);
+        assert_as_fresh(&job);
+    }
+    assert_eq!(facts(&job, "dir/P0003"), untouched);
+}
+
+#[test]
+fn overwrite_deletes_nothing_of_the_users_and_no_input() {
+    let job = campaign();
+    job.sh("mkdir -p dir/P0001 dir/P0002; touch dir/P0002/mine");
+    job.run("--nodes 1 --overwrite").assert_refused(&["dir/P0002 exists", "move it"]);
+    job.sh("rm dir/P0002/mine");
+    job.run("--nodes 1").assert_success();
+
+    job.sh(&format!("{MAKE_P0001_A_MAN}; touch dir/P0001/mine"));
+    job.run("--nodes 1 --overwrite").assert_refused(&["did not write dir/P0001/mine"]);
+    job.reset();
+    job.write("sheet.csv", "patient,sample,lane,cram\nP0002,P0002,other,dir/P0002/P0002.cram\n");
+    job.run("--nodes 1 --overwrite")
+        .assert_refused(&["would delete the input dir/P0002/P0002.cram"]);
+}
+
+#[test]
+fn edits_of_the_sheet_deliver_what_has_changed_and_leave_a_dropped_sample() {
+    let job = campaign();
+    job.sh(SPOIL);
+    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+    let dropped = facts(&job, "dir/P0003");
+    job.sh(&format!("{MEND}; {MAKE_P0001_A_MAN}"));
+    job.run("--nodes 1").assert_refused(&["dir/P0001", "its sex", "--overwrite"]);
+
+    job.sh("sed -i /P0003/d sheet.csv");
+    let exit = job.run("--nodes 2 --overwrite");
+    exit.assert_success();
+    assert!(exit.stderr.contains("left as they are: P0003"), "{}", exit.stderr);
+    assert_eq!((facts(&job, "dir/P0003"), job.reported("tasks_run")), (dropped, 1.0));
+    job.sh("rm -r dir/P0003");
+    run_afresh(&job);
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn a_folder_that_is_taken_away_or_edited_spoils_no_output_and_comes_back_only_on_request() {
+    let job = campaign();
+    run_afresh(&job);
+    job.sh(SPOIL);
+    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+    job.sh(&format!(
+        "{MEND}; rm -r dir/P0001; printf edit | dd of=dir/P0003/P0003.cram bs=1 seek=900 conv=notrunc"
+    ));
+    for _ in ["unfinished", "finished"] {
+        let exit = job.run("--nodes 2");
+        exit.assert_success();
+        assert!(exit.stderr.contains("delivers them again: P0001"), "{}", exit.stderr);
+        job.sh("diff -r fresh/samples out/samples && test ! -e dir/P0001 && ! logstep verify dir");
+    }
+    job.sh("rm -r reads");
+    job.run("--nodes 2 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn deliver_may_be_added_to_an_unfinished_job_or_a_finished_one() {
+    let job = campaign();
+    run_afresh(&job);
+    job.sh(&format!("{SPOIL}; ! {CALL} --output out --threads 1 --keep-going && {MEND}"));
+    job.run("--nodes 1").assert_success();
+    assert_as_fresh(&job);
+    assert_eq!(job.reported("tasks_run"), 1.0);
+
+    job.sh(&format!("rm -r dir out out.state; {CALL} --output out --nodes 1 && rm -r reads"));
+    job.run("--nodes 1").assert_refused(&["--deliver", "--overwrite"]);
+    job.run("--nodes 1 --overwrite").assert_success();
+    assert_as_fresh(&job);
+    job.sh(&format!("{CALL} --output out --deliver other 2>&1 | grep 'other/P0001 is missing'"));
+}
+
+#[test]
+fn reuse_takes_a_folder_or_all_of_them_and_what_is_reused_is_delivered() {
+    let job = campaign();
+    run_afresh(&job);
+    job.sh("rm -r reads/P0001");
+    for options in [
+        "--nodes 2 --reuse fresh-dir/P0001",
+        "--serial --reuse fresh-dir",
+        "--nodes 1 --reuse fresh-dir",
+    ] {
+        job.run(options).assert_success();
+        assert_as_fresh(&job);
+        job.sh("test dir/P0001/P0001.cram -ef fresh/samples/P0001.cram && rm -rf dir reads");
+        job.reset();
+    }
+}
+
+#[test]
+fn a_job_that_reuses_its_own_destination_resumes() {
+    let job = campaign().args(["--reuse", "dir"]);
+    run_afresh(&job);
+    job.sh(&format!("{SPOIL}; mkdir dir; cp -a fresh-dir/P0001 dir; rm -r reads/P0001"));
+    let reused = facts(&job, "dir/P0001");
+    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+    job.sh(&format!("{MEND}; test -e dir/P0003"));
+    for _ in ["unfinished", "finished"] {
+        job.run("--nodes 1").assert_success();
+    }
+    assert_as_fresh(&job);
+    assert_eq!((facts(&job, "dir/P0001"), job.reported("tasks_run")), (reused, 1.0));
+
+    job.sh("rm -r out reads");
+    job.run("--nodes 1 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn a_run_that_wakes_before_a_rename_neither_publishes_nor_replaces_a_folder() {
+    for (is_replacing, path) in [(false, "*.outbox/*"), (true, "dir/P0001")] {
+        let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
+        if is_replacing {
+            job.sh(&format!("{CALL} --serial --output old --deliver dir --keep-duplicates"));
+        }
+        let paused =
+            job.start_faulty(Calls::first("rename", path), Fault::Stop, "--nodes 1 --overwrite");
+        wait_until("it is about to rename", || job.matching_calls() > 0);
+        job.sh(MAKE_P0001_A_MAN);
+        job.run("--nodes 1 --overwrite --suspect-after 1s").assert_success();
+        run_afresh(&job);
+        assert_as_fresh(&job);
+        if !is_replacing {
+            job.sh("rm -r dir/P0001");
+        }
+        let before = facts(&job, "dir");
+        paused.signal_all(Signal::CONT);
+        paused.wait();
+        assert_eq!(facts(&job, "dir"), before);
+    }
+}
+
+#[test]
+fn a_destination_or_a_name_that_cannot_work_is_refused() {
+    let mut job = campaign();
+    for (destination, refusal) in
+        [("out/dir", "lies in the output"), ("out.state/dir", "lies in the state")]
+    {
+        job.set("--deliver", destination);
+        job.run("--nodes 1").assert_refused(&[refusal]);
+    }
+    job.set("--deliver", ".");
+    for (name, refusal) in [("out", "where the output lies"), ("..", "cannot name a folder")] {
+        job.sh(&format!("sed s/,P0001,/,{name},/ samples.csv >sheet.csv"));
+        job.run("--nodes 1").assert_refused(&[refusal]);
+    }
+    job.sh("sed 's/,P0001,/,.a b*é,/' samples.csv >sheet.csv");
+    job.run("--nodes 1").assert_success();
+    job.sh("logstep verify '.a b*é'");
+}

@@ -1,0 +1,299 @@
+//! Holding a plan against the folders that have been [delivered](logstep_api::Delivery), by this job or
+//! another, so that whatever is in the way is refused before any work is done.
+
+use std::{
+    collections::HashSet,
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::{Delivered, Delivery, Source, parallel};
+use logstep_io::fs;
+use logstep_protocol::saved::ledger::Ledger;
+use logstep_store::{
+    ranges::RangeSet,
+    storage::{create_dir_durably, patiently, refresh},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    out_folder::can_rename,
+    planned::{Planned, saved_by},
+    safeguards,
+    slots::Slots,
+};
+use crate::{
+    JobSpec,
+    output::{
+        check_has_only_its_own,
+        checksums::LIST,
+        delivery::parcel::{Occupant, REMEDY, describe_misfit, is_edited},
+    },
+    panics,
+    state::{
+        commit_log::CommitLog,
+        files, ownership, plans,
+        refusal::{listed, refuse},
+    },
+};
+
+/// How the name of the hidden folder starts in which copies are made ready.
+const HIDDEN: &str = ".deliver.logstep-";
+
+/// A warning names so many folders.
+const MOST_NAMED: usize = 1000;
+
+/// What a launch has made of its destination.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deliveries {
+    /// As an absolute path.
+    destination: PathBuf,
+    /// The slots that had no folder there when this launch or an earlier one was planned.
+    own: RangeSet,
+    /// Those that earlier launches have delivered, and that are not to be delivered again.
+    pub standing: RangeSet,
+}
+
+/// The destination, as it is.
+#[derive(Default)]
+struct Inventory {
+    /// The slots that have no folder.
+    vacant: RangeSet,
+    /// Each folder that only `--overwrite` may replace, with its slot and what is wrong with it.
+    misfits: Vec<(u64, PathBuf, String)>,
+    /// The names of the folders that are no group's.
+    strays: Vec<String>,
+}
+
+/// See [`Delivery::note_own`].
+pub fn note_own(spec: &JobSpec) -> Result<()> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(()) };
+    let is_sealed = || CommitLog::open(&spec.state, "planner").last_seal().map(|it| it.is_some());
+    let starts_afresh = spec.options.overwrite && is_sealed()?;
+    let earlier = if starts_afresh { None } else { saved_by(&spec.state)? };
+    let names = earlier.iter().flat_map(|earlier| {
+        let is_own =
+            |(slot, _): &(u64, _)| earlier.deliveries.iter().any(|it| it.own.contains(*slot));
+        earlier.slots.names().into_iter().filter(is_own).map(|(_, name)| name.to_owned())
+    });
+    delivery.note_own(names.collect());
+    Ok(())
+}
+
+/// Refuses a plan whose groups cannot all be delivered, and otherwise notes in it which of those that the
+/// `saved` work has delivered stand. Gives warnings for the user.
+pub fn admit(
+    spec: &JobSpec,
+    Planned { plan, dependencies, .. }: &mut Planned,
+    saved: Option<&Ledger>,
+    may_overwrite: bool,
+) -> Result<Vec<String>> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
+    let (slots, destination) = (&dependencies.slots, absolute(delivery)?);
+    let delivered = &saved.map(|it| it.delivered().clone()).unwrap_or_default();
+    let found = Inventory::take(spec, delivery, slots, delivered)?;
+    found.check_can_replace(spec, &plan.sources)?;
+
+    let earlier = saved_by(&spec.state)?.and_then(|it| it.deliveries);
+    let is_as_before = earlier.as_ref().is_some_and(|it| it.destination == destination);
+    let taken_away = match is_as_before && !may_overwrite {
+        true => delivered.within(&found.vacant),
+        false => RangeSet::default(),
+    };
+    let misfits = found.misfits.iter().map(|&(slot, ..)| slot..slot + 1).collect();
+    let standing = delivered.minus(&misfits).minus(&found.vacant).plus(&taken_away);
+    let own = earlier.map(|it| it.own).unwrap_or_default().plus(&found.vacant);
+    let warnings = found.warnings(&destination, slots, &taken_away);
+    dependencies.deliveries = Some(Deliveries { destination, own, standing });
+    Ok(warnings)
+}
+
+/// The same for the reference run, which has no saved work.
+pub fn admit_serial(spec: &JobSpec, slots: &Slots, sources: &[Source]) -> Result<Vec<String>> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
+    let found = Inventory::take(spec, delivery, slots, &RangeSet::default())?;
+    found.check_can_replace(spec, sources)?;
+    Ok(found.warnings(delivery.destination(), slots, &RangeSet::default()))
+}
+
+/// Refuses to call the job that `launch` has finished this command's, unless it has delivered what this one
+/// would. Gives warnings for the user.
+pub fn check_finished(spec: &JobSpec, launch: u64) -> Result<Vec<String>> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
+    let (planned, destination) =
+        (plans::read_dependencies(&spec.state, launch)?, absolute(delivery)?);
+    let is_as_before = planned.deliveries.is_some_and(|it| it.destination == destination);
+    let delivered = if is_as_before { planned.slots.taken() } else { RangeSet::default() };
+    let found = Inventory::take(spec, delivery, &planned.slots, &delivered)?;
+
+    let mut differences = Vec::from_iter(found.misfits.iter().map(|(.., problem)| problem.clone()));
+    if spec.options.overwrite || !is_as_before {
+        let lacking =
+            planned.slots.names().into_iter().filter(|(slot, _)| found.vacant.contains(*slot));
+        differences.extend(
+            lacking.map(|(_, name)| format!("{} is missing", destination.join(name).display())),
+        );
+    }
+    refuse(&spec.state, differences)?;
+    Ok(found.warnings(&destination, &planned.slots, &found.vacant))
+}
+
+/// Makes the destination. Unless a folder can be renamed to there from `out`, this also makes and gives a
+/// hidden folder in it, where copies are made ready.
+pub fn make_destination(spec: &JobSpec, out: &Path) -> Result<Option<PathBuf>> {
+    let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(None) };
+    patiently(|| create_dir_durably(&destination))
+        .with_context(|| format!("cannot create {}", destination.display()))?;
+    let hidden = files::out_beside(&destination.join("deliver"), &spec.state);
+    // It is named as an old epoch's file, so a sweep deletes it too.
+    let probe = out.join(format!("0-{:016x}.probe", fastrand::u64(..)));
+    let is_within_reach = can_rename(&probe, &hidden.with_added_extension("probe"));
+    let _ = fs::remove_dir(probe);
+    if is_within_reach? {
+        return Ok(None);
+    }
+    ownership::claim(&hidden).map(|()| Some(hidden))
+}
+
+impl Inventory {
+    /// The user is free to spoil a folder that the saved work has `delivered`, so such a one is a misfit
+    /// only under `--overwrite`.
+    fn take(
+        spec: &JobSpec,
+        delivery: &dyn Delivery,
+        slots: &Slots,
+        delivered: &RangeSet,
+    ) -> Result<Self> {
+        let (destination, groups) = (delivery.destination(), slots.names());
+        check_places(spec, destination, &groups)?;
+        refresh(destination);
+        let entries = files::list(destination, |name| !name.starts_with(HIDDEN))
+            .with_context(|| format!("cannot read {}", destination.display()))?;
+        let mut entries = HashSet::<_>::from_iter(entries);
+        let (present, absent): (Vec<_>, Vec<_>) =
+            groups.into_iter().partition(|(_, name)| entries.remove(&destination.join(name)));
+
+        let vacant = absent.into_iter().map(|(slot, _)| slot..slot + 1).collect();
+        let (mut found, mut whole) = (Self { vacant, ..Self::default() }, Vec::new());
+        let occupant = |(_, name): &(u64, &str)| {
+            let place = destination.join(name);
+            anyhow::Ok(match Occupant::of(&place)? {
+                Occupant::Whole if spec.options.overwrite && is_edited(&place)? => {
+                    Occupant::Damaged(format!("a file in {} has been edited", place.display()))
+                }
+                occupant => occupant,
+            })
+        };
+        for (&(slot, name), occupant) in present.iter().zip(parallel::map(&present, occupant)) {
+            let is_from_saved_work = delivered.contains(slot);
+            match occupant? {
+                Occupant::None => found.vacant.add(&slot.into()),
+                Occupant::Whole => whole.push((slot, Delivered { name, is_from_saved_work })),
+                _ if is_from_saved_work && !spec.options.overwrite => {
+                    found.vacant.add(&slot.into())
+                }
+                Occupant::Damaged(flaw) => found.misfits.push((slot, destination.join(name), flaw)),
+                Occupant::Foreign(refusal) => bail!(refusal),
+            }
+        }
+        let (slots, whole): (Vec<_>, Vec<_>) = whole.into_iter().unzip();
+        let differences = panics::catch("check", || delivery.check(&whole))?;
+        for ((slot, it), difference) in slots.into_iter().zip(whole).zip(differences) {
+            let place = destination.join(it.name);
+            match difference.map(|difference| describe_misfit(&place, &difference)) {
+                Some(problem) if fs::exists(&place) => found.misfits.push((slot, place, problem)),
+                // The user has taken it away just now.
+                Some(_) => found.vacant.add(&slot.into()),
+                None => {}
+            }
+        }
+
+        let stray = |path: &PathBuf| {
+            let is_delivered =
+                fs::exists(path.join(LIST)) && path.file_name() != spec.output.file_name();
+            is_delivered.then(|| path.file_name().unwrap_or_default().display().to_string())
+        };
+        found.strays.extend(parallel::map(&Vec::from_iter(entries), stray).into_iter().flatten());
+        found.strays.sort();
+        Ok(found)
+    }
+
+    fn check_can_replace(&self, spec: &JobSpec, sources: &[Source]) -> Result<()> {
+        let (places, problems): (Vec<_>, Vec<_>) =
+            self.misfits.iter().map(|(_, place, problem)| (place.clone(), problem.clone())).unzip();
+        ensure!(
+            problems.is_empty() || spec.options.overwrite,
+            "--deliver finds other folders in its way:\n  {}\n{REMEDY}.",
+            listed(problems).join("\n  ")
+        );
+        parallel::map(&places, |it| check_has_only_its_own(it))
+            .into_iter()
+            .collect::<Result<()>>()?;
+        safeguards::check_none_is_read(&places, &*spec.job, sources)
+    }
+
+    fn warnings(&self, destination: &Path, slots: &Slots, taken_away: &RangeSet) -> Vec<String> {
+        let gone = slots.names().into_iter().filter(|(slot, _)| taken_away.contains(*slot));
+        let destination = destination.display();
+        let gone = enumerate(gone.map(|(_, name)| name)).map(|names| {
+            format!(
+                "these were delivered to {destination}, and are gone from there or no longer whole. Only \
+                 --overwrite delivers them again: {names}"
+            )
+        });
+        let strays = enumerate(self.strays.iter().map(String::as_str)).map(|names| {
+            format!("these folders in {destination} are no part of the job, and are left as they are: {names}")
+        });
+        gone.into_iter().chain(strays).collect()
+    }
+}
+
+/// Refuses a destination, or a group's folder in it, that overlaps the output or the state folder, and
+/// a name that no folder can have.
+fn check_places(spec: &JobSpec, destination: &Path, groups: &[(u64, &str)]) -> Result<()> {
+    let real = |path: &Path| {
+        patiently(|| fs::resolve(path)).with_context(|| format!("cannot use {}", path.display()))
+    };
+    let (own, shown) = (real(destination)?, destination.display());
+    for (what, other) in [("output", real(&spec.output)?), ("state folder", real(&spec.state)?)] {
+        ensure!(
+            !own.starts_with(&other),
+            "--deliver {shown} lies in the {what}: put them side by side"
+        );
+        let entry = other.strip_prefix(&own).ok().and_then(|it| it.iter().next());
+        if let Some((_, name)) = groups.iter().find(|(_, name)| entry.is_some_and(|it| it == *name))
+        {
+            bail!(
+                "--deliver {shown} would put {name} where the {what} lies: put them side by side"
+            );
+        }
+    }
+    let is_odd = |name: &str| {
+        matches!(name, "" | "." | "..")
+            || name.len() > 255
+            || name.contains(['/', '\0'])
+            || name.starts_with(HIDDEN)
+    };
+    match groups.iter().find(|(_, name)| is_odd(name)) {
+        Some((_, name)) => {
+            bail!("--deliver cannot name a folder {name:?}: choose another name for that")
+        }
+        None => Ok(()),
+    }
+}
+
+fn absolute(delivery: &dyn Delivery) -> Result<PathBuf> {
+    let path = delivery.destination();
+    let absolute = path::absolute(path).with_context(|| format!("cannot use the path {path:?}"))?;
+    ensure!(absolute.to_str().is_some(), "the path {absolute:?} is not UTF-8: choose another");
+    Ok(absolute.components().collect())
+}
+
+/// The first of some names, if there are any.
+fn enumerate<'a>(mut names: impl Iterator<Item = &'a str>) -> Option<String> {
+    let first = Vec::from_iter(names.by_ref().take(MOST_NAMED)).join(", ");
+    match names.count() {
+        0 => Some(first).filter(|it| !it.is_empty()),
+        more => Some(format!("{first} and {more} more")),
+    }
+}

@@ -1,0 +1,70 @@
+//! The reference run's deliveries. They are all made at its end, from the files of its output.
+
+use std::{fs, path::Path, sync::Arc};
+
+use anyhow::{Context as _, Result, bail};
+use logstep_api::Context;
+use logstep_io::time::Instant;
+use logstep_protocol::message::{answer::Arrival, orders::Parcel};
+use logstep_store::run::Folder;
+
+use crate::{
+    JobSpec,
+    launch::deliveries::make_destination,
+    output::{
+        delivery::{Depot, parcel::Courier},
+        read_back::Bookmarks,
+    },
+};
+
+/// Delivers `parcels`, whose files are in the `output`. That lies in the run's own `scratch` folder.
+pub fn deliver<'a>(
+    spec: &JobSpec,
+    mut parcels: impl Iterator<Item = &'a Parcel>,
+    (scratch, output): (&Path, &Path),
+    cx: &Context,
+) -> Result<()> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(()) };
+    let copies = make_destination(spec, scratch)?;
+    let folder = Folder::new(copies.as_deref().unwrap_or(scratch), Arc::default());
+    let outbox = folder.child(&format!("serial-{:016x}", fastrand::u64(..)));
+    let depot = &Depot {
+        folder,
+        bookmarks: Bookmarks::new(&outbox.path_of("staging")),
+        takes_copies: copies.is_some(),
+    };
+    let (staging, overwrite) = (outbox.path_of("staging"), spec.options.overwrite);
+    let courier = Courier {
+        delivery,
+        cx,
+        depot,
+        staging,
+        outbox,
+        batch: 0,
+        overwrite,
+        quiet_since: Instant::now(),
+    };
+    let delivered = parcels.try_for_each(|parcel| {
+        for name in parcel.files.keys() {
+            let path = courier.staging.join(name);
+            fetch(&output.join(name), &path, depot.takes_copies)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        match courier.deliver(parcel)? {
+            Arrival::InPlace => Ok(()),
+            Arrival::Refused(cause) | Arrival::Damaged(cause) => bail!(cause),
+        }
+    });
+    let _ = fs::remove_dir_all(&courier.staging);
+    let _ = fs::remove_dir(courier.outbox.path());
+    let _ = copies.map(fs::remove_dir);
+    delivered
+}
+
+fn fetch(original: &Path, path: &Path, as_a_copy: bool) -> std::io::Result<()> {
+    fs::create_dir_all(path.parent().unwrap_or(path))?;
+    match as_a_copy {
+        true => fs::copy(original, path).and_then(|_| fs::File::open(path)?.sync_all()),
+        false => fs::hard_link(original, path),
+    }
+}

@@ -1,0 +1,255 @@
+//! `--deliver`: what a sample's own folder holds, and when one that is there already will do.
+//!
+//! Such a folder is an output of one sample, with that sample's files at its top. Nothing in it depends on
+//! the rest of the cohort.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    fs, io,
+    path::{Path, PathBuf},
+    sync::PoisonError,
+};
+
+use anyhow::Context as _;
+use logstep_api::{Context, Delivered, Delivery, Result, parallel};
+
+use super::{
+    Campaign, finished, joint::SampleNote, plan, replaced::Replaced, reuse::unless_trouble,
+};
+use crate::{
+    Options,
+    archive::{self, Candidate, Catalogue, Manifest},
+    cram, digests, qc,
+    sheet::RowSet,
+    study::{self, Provenance, Sample, Study},
+};
+
+/// The file that has a folder's [`settings`].
+const SETTINGS: &str = "evidence/settings.json";
+
+impl Delivery for Campaign {
+    fn destination(&self) -> &Path {
+        self.options.deliver.as_deref().unwrap_or(Path::new(""))
+    }
+
+    fn rename<'a>(&self, file: &'a str) -> &'a str {
+        file.strip_prefix("samples/").unwrap_or(file)
+    }
+
+    fn more_files(
+        &self,
+        slot: u32,
+        notes: &[Vec<u8>],
+        cx: &Context,
+    ) -> Result<Vec<(String, Vec<u8>)>> {
+        let (study, column) = (self.study(cx)?, cx.place_of_slot(slot)?);
+        let sample = study.in_slot(slot, cx)?;
+        let settings = serde_json::to_vec_pretty(&settings(sample, study, &self.options)?)?;
+        let (mut receipts, mut crams) = (BTreeMap::new(), BTreeMap::new());
+        let mut files = vec![(SETTINGS.to_owned(), settings)];
+        for note in notes {
+            match postcard::from_bytes(note)? {
+                SampleNote::Evidence(all) => {
+                    let (profile, receipt, maker) = *all;
+                    files
+                        .push(("qc.tsv".into(), qc::own_tsv(sample, &profile, study).into_bytes()));
+                    receipts.insert(column, (receipt, maker));
+                }
+                SampleNote::Cram(checksums) => _ = crams.insert(column, checksums),
+                SampleNote::ArchivedCram(_) => {}
+            }
+        }
+        files.push(Manifest::write(study, column as usize..column as usize + 1, receipts, &crams)?);
+        Ok(files)
+    }
+
+    fn check(&self, found: &[Delivered]) -> Result<Vec<Option<String>>> {
+        if found.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (_, sheet, study) =
+            plan::without_sources(&self.reference, &self.sheet, &self.options, |_| {})?;
+        let sets = sheet.row_sets();
+        let samples = study.samples.iter().zip(sets.chunk_by(|a, b| a.sample() == b.sample()));
+        let samples: HashMap<_, _> = samples.map(|it| (it.0.name.as_str(), it)).collect();
+        let check = |folder: &Delivered| {
+            let &(sample, sets) =
+                samples.get(folder.name).context("the sheet has changed just now")?;
+            self.check_folder(*folder, sample, sets, &study)
+        };
+        parallel::map(found, check).into_iter().collect()
+    }
+
+    fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>> {
+        let (study, options) = (self.study(cx)?, &self.options);
+        let sample = study.in_slot(slot, cx)?;
+        let compare = || {
+            check_settings(old, sample, study, options)?;
+            let (old, new) =
+                (evidence_in(old, sample, options)?, evidence_in(new, sample, options)?);
+            old.maker.check("it", options)?;
+            let has_same_reads =
+                match (old.archived.contents()?.sums(), new.archived.contents()?.sums()) {
+                    (Some(old), Some(new)) if old == new => true,
+                    _ => old.archived.receipt.has_the_evidence_of(&new.archived.receipt),
+                };
+            let has_same_cram = old.maker != new.maker || old.archived.cram == new.archived.cram;
+            anyhow::ensure!(has_same_reads && has_same_cram, "its reads are not the same");
+            Ok(())
+        };
+        Ok(unless_trouble(compare())?.err().map(|difference| format!("{difference:#}")))
+    }
+
+    fn note_own(&self, samples: BTreeSet<String>) {
+        *self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner) = samples;
+    }
+}
+
+impl Campaign {
+    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows.
+    fn check_folder(
+        &self,
+        Delivered { name, is_from_saved_work }: Delivered,
+        sample: &Sample,
+        sets: &[RowSet],
+        study: &Study,
+    ) -> Result<Option<String>> {
+        let (folder, options) = (self.destination().join(name), &self.options);
+        let evidence = match unless_trouble(evidence_in(&folder, sample, options))? {
+            Ok(evidence) => evidence,
+            Err(flaw) => return Ok(Some(flaw.root_cause().to_string())),
+        };
+        let fits = check_settings(&folder, sample, study, options)
+            .and(evidence.maker.check("it", options));
+        let unfit = unless_trouble(fits)?.err().map(|difference| format!("{difference:#}"));
+        if is_from_saved_work {
+            return Ok(unfit);
+        }
+        let candidates = vec![evidence];
+        let difference = match unfit {
+            None => finished::change_in(sample, sets, candidates.clone(), options, &self.folders)?,
+            unfit => unfit,
+        };
+        if difference.is_some() && options.replaces.is_some() {
+            // This refuses to replace what may be all that is left of some reads.
+            let is_named = !options.reuse.is_empty();
+            Replaced { candidates, unfit: None }.choose(
+                sets,
+                &self.folders,
+                &options.trust,
+                is_named,
+            )?;
+        }
+        Ok(difference)
+    }
+}
+
+/// Saves a `note` with the file that it is about, for [`Delivery::more_files`].
+pub fn keep_note(note: &SampleNote, sample: &Sample, cx: &Context) -> Result<()> {
+    let file = match note {
+        SampleNote::Evidence(all) => format!("{}/{}", archive::FOLDER, all.1.file),
+        SampleNote::Cram(_) => {
+            let [_, index] = cram::names(&sample.name);
+            index
+        }
+        SampleNote::ArchivedCram(_) => return Ok(()),
+    };
+    cx.note_output(&file, &postcard::to_stdvec(note)?)
+}
+
+/// The outputs that `--reuse` names. A destination of `--deliver` stands for the folders in it, apart from
+/// those that this job delivers for the samples in `own`.
+pub fn outputs_to_reuse(
+    study: &Study,
+    options: &Options,
+    own: &BTreeSet<String>,
+) -> Result<Vec<PathBuf>> {
+    let samples = HashSet::<_>::from_iter(study.samples.iter().map(|it| it.name.as_str()));
+    let mut outputs = Vec::new();
+    for named in &options.reuse {
+        let is_same = |other: &PathBuf| {
+            other == named
+                || other.canonicalize().is_ok_and(|it| named.canonicalize().ok() == Some(it))
+        };
+        let is_destination = options.deliver.as_ref().is_some_and(is_same);
+        let names = match Manifest::is_in(named)? {
+            true => Vec::new(),
+            false => names_in(named)
+                .with_context(|| format!("--reuse cannot read {}", named.display()))?,
+        };
+        let is_wanted = |name: &String| {
+            let folder = [named.join(name)];
+            // One that the sheet does not name may be of a sample that has been renamed.
+            let may_serve = || {
+                let fits = || unless_trouble(Catalogue::open(&folder, &study.provenance));
+                anyhow::Ok(samples.contains(&**name) || fits()?.is_ok())
+            };
+            let is_own = is_destination && own.contains(name);
+            anyhow::Ok(
+                (!is_own && Manifest::is_in(&folder[0])? && may_serve()?).then(|| named.join(name)),
+            )
+        };
+        let folders = parallel::map(&names, is_wanted).into_iter().filter_map(Result::transpose);
+        match folders.collect::<Result<Vec<_>>>()? {
+            folders if folders.is_empty() && !is_destination => outputs.push(named.clone()),
+            folders => outputs.extend(folders),
+        }
+    }
+    Ok(outputs)
+}
+
+/// Those of a folder's entries, ascending. It has none if it is not there.
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    let entries: Vec<_> = match fs::read_dir(folder) {
+        Err(error)
+            if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
+        {
+            Vec::new()
+        }
+        entries => entries?.collect::<io::Result<_>>()?,
+    };
+    let names = entries.into_iter().filter_map(|it| it.file_name().into_string().ok());
+    Ok(BTreeSet::from_iter(names).into_iter().collect())
+}
+
+/// Everything but its reads and the caller's version that decides a sample's folder.
+fn settings(sample: &Sample, study: &Study, options: &Options) -> Result<Provenance> {
+    let own = [
+        ("the sample", sample.name.clone()),
+        ("its sex", sample.sex.to_string()),
+        (
+            "the digest of its lanes' names and libraries",
+            study::digest(&(&sample.lanes, sample.libraries))?,
+        ),
+        ("--par", study.describe_par()?),
+        ("--cram", options.cram.to_string()),
+        ("--cram-version", options.cram_version.to_string()),
+        ("--gvcf", options.gvcf.to_string()),
+        ("--diploid-gvcf", options.diploid_gvcf.to_string()),
+    ];
+    let mut settings = study.provenance.clone();
+    settings.remove(&digests::evidence().name);
+    settings.extend(own.map(|(name, value)| (name.to_owned(), value)));
+    Ok(settings)
+}
+
+fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Options) -> Result<()> {
+    let path = folder.join(SETTINGS);
+    let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let old: Provenance =
+        serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))?;
+    let difference = |(name, now): (String, String)| {
+        let then = old.get(&name).map_or("unknown", String::as_str);
+        (then != now).then(|| format!("{name} was {then}, and is now {now}"))
+    };
+    let differences =
+        Vec::from_iter(settings(sample, study, options)?.into_iter().filter_map(difference));
+    anyhow::ensure!(differences.is_empty(), differences.join("; "));
+    Ok(())
+}
+
+fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {
+    let catalogue = Catalogue::open(&[folder.to_owned()], &Provenance::new())?;
+    let found = catalogue.find_by_name(sample, options.cram).pop();
+    found.with_context(|| format!("it has no evidence of sample {}", sample.name))
+}

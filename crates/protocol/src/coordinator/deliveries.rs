@@ -1,0 +1,144 @@
+//! Which groups to [deliver](logstep_api::Delivery) next, and what to do about one that cannot be.
+//!
+//! A delivery takes the output's own steps, for the groups that have finished since the last one. A group
+//! that is refused is *set aside*. The launch then fails as it would for a bad task: at once, or under
+//! `--keep-going` when all other work is done.
+
+use std::time::Duration;
+
+use logstep_api::Stage;
+use logstep_store::ranges::RangeSet;
+
+use super::{Coordinator, Effect, activity::Activity};
+use crate::{
+    message::{
+        answer::Arrival,
+        record::{BadTasks, Halt},
+    },
+    saved::files::Change,
+};
+
+/// One delivery has no more groups, so that its orders stay within a few megabytes.
+const MOST_GROUPS: u64 = 4096;
+
+/// The message of a launch that fails has no more causes.
+const MOST_CAUSES: usize = 20;
+
+/// One epoch's deliveries.
+#[derive(Default)]
+pub struct Deliveries {
+    /// The groups that are to have folders. There are none unless the job delivers.
+    wanted: RangeSet,
+    keep_going: bool,
+    /// Those of the delivery under way. There are none while the job's own output is made.
+    under_way: RangeSet,
+    set_aside: RangeSet,
+    causes: Vec<String>,
+    /// The tasks whose input has changed under them.
+    stale_tasks: RangeSet,
+}
+
+impl Deliveries {
+    pub fn are_wanted(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        !self.under_way.is_empty()
+    }
+
+    /// How the launch is to end, if a group has been set aside or there is some `other` failure.
+    pub fn failure(&self, other: Option<String>) -> Option<Halt> {
+        if self.causes.is_empty() {
+            return other.map(Halt::Failed);
+        }
+        let unnamed = self.causes.len().saturating_sub(MOST_CAUSES);
+        let causes = other.into_iter().chain(self.causes.iter().take(MOST_CAUSES).cloned());
+        let causes = causes.chain((unnamed > 0).then(|| format!("and {unnamed} more")));
+        let cause = Vec::from_iter(causes).join("\n");
+        let tasks = BadTasks { all: self.stale_tasks.clone(), ..BadTasks::default() };
+        Some(if tasks.all.is_empty() {
+            Halt::Failed(cause)
+        } else {
+            Halt::BadTasks { cause, tasks }
+        })
+    }
+}
+
+impl Coordinator {
+    /// Has each of these groups delivered as soon as it is finished.
+    pub fn deliver(&mut self, wanted: RangeSet, keep_going: bool) {
+        self.deliveries = Deliveries { wanted, keep_going, ..Deliveries::default() };
+    }
+
+    /// The groups whose files are complete, and whose sources this launch has found unchanged.
+    fn undelivered(&self) -> RangeSet {
+        let Deliveries { wanted, set_aside, .. } = &self.deliveries;
+        if wanted.is_empty() {
+            return RangeSet::default();
+        }
+        let finished = self.ledger.finished_groups().within(wanted);
+        match finished.minus(self.ledger.delivered()).minus(set_aside) {
+            groups if groups.is_empty() || self.map.is_listed() => groups,
+            groups => groups
+                .minus(&self.ledger.shape().groups_fed_by(Stage::FIRST, &self.map.unfinished())),
+        }
+    }
+
+    /// Starts a delivery if one is due, and says whether the job's own output must wait.
+    pub(super) fn start_delivery(&mut self, now: Duration) -> bool {
+        let groups = self.undelivered().take(MOST_GROUPS);
+        self.deliveries.under_way = groups.clone();
+        if groups.is_empty() {
+            let failure = self.deliveries.failure(None).filter(|_| self.ledger.is_finished());
+            return failure.map(|halt| self.stop(halt, now)).is_some();
+        }
+        // The wait for other hosts to look at the inputs ends for all when it does for the output.
+        let status = &self.health.host_status;
+        let is_held = status.doubts_the_inputs && status.awaits_a_look;
+        if is_held || self.is_stopping() || self.is_epoch_near() || self.levels.silent > 0 {
+            return self.ledger.is_finished();
+        }
+        let write_id = self.next.write_id.advance();
+        self.commits.request(Effect::PrepareDelivery { write_id, groups });
+        self.activity = Activity::Staging(write_id);
+        true
+    }
+
+    pub(super) fn handle_arrivals(&mut self, arrivals: Vec<(u32, Arrival)>, now: Duration) {
+        let mut delivered = RangeSet::default();
+        for (slot, arrival) in arrivals {
+            let group = RangeSet::from(u64::from(slot));
+            match arrival {
+                Arrival::InPlace => delivered.add(&group),
+                Arrival::Refused(cause) => self.set_aside(&group, cause),
+                // The next delivery reads its files again, and has them repaired.
+                Arrival::Damaged(problem) => {
+                    self.repairs.count(&problem).unwrap_or_else(|halt| self.stop(halt, now));
+                }
+            }
+        }
+        if !delivered.is_empty() {
+            self.commits.push(Change::Delivered(delivered));
+        }
+    }
+
+    /// Sets aside the groups whose inputs have changed. The others are delivered without them.
+    pub(super) fn handle_objection(&mut self, halt: &Halt) {
+        let Deliveries { under_way, set_aside, causes, stale_tasks, .. } = &mut self.deliveries;
+        causes.extend(halt.cause().map(str::to_owned));
+        let Halt::BadTasks { tasks, .. } = halt else { return set_aside.add(under_way) };
+        stale_tasks.add(&tasks.all);
+        set_aside.add(&self.ledger.shape().groups_fed_by(Stage::FIRST, &tasks.all));
+    }
+
+    /// How the launch is to end at once, if it is.
+    pub(super) fn urgent_refusal(&self) -> Option<Halt> {
+        self.deliveries.failure(None).filter(|_| !self.deliveries.keep_going)
+    }
+
+    fn set_aside(&mut self, group: &RangeSet, cause: String) {
+        self.deliveries.set_aside.add(group);
+        self.deliveries.causes.push(cause);
+    }
+}

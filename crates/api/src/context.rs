@@ -135,7 +135,7 @@ impl Context {
     }
 
     /// Adds a few bytes to the note of a file that this call appends to. The note is saved with the file,
-    /// for [`Delivery::more_files`](crate::Delivery::more_files).
+    /// for [`Job::warnings_in`](crate::Job::warnings_in) and [`Delivery::more_files`](crate::Delivery::more_files).
     pub fn note_output(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
         self.append_sink(name).map(|sink| sink.note(name, bytes))
     }

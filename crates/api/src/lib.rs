@@ -234,6 +234,12 @@ pub trait Job: Send + Sync + 'static {
         Ok(Finish::default())
     }
 
+    /// What is doubtful about the named group in a `slot`, if this [`note`](Context::note_output) of one of its
+    /// files is the one that tells. The status and the report show that as soon as the file is saved.
+    fn warnings_in(&self, _note: &[u8], _slot: u32, _cx: &Context) -> Result<Option<Vec<String>>> {
+        Ok(None)
+    }
+
     /// For a job whose named groups each get an output of their own.
     fn delivery(&self) -> Option<&dyn Delivery> {
         None

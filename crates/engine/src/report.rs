@@ -11,15 +11,18 @@ use logstep_api::{Counters, Setting, Table};
 use logstep_io::process;
 use logstep_protocol::{
     message::{
-        record::{EpochRecord, ExcludedHost, Record, SavedPhase, Sealed},
+        record::{EpochRecord, ExcludedHost, Halt, Record, SavedPhase, Sealed},
         usage::{Usage, add_classes, add_counters},
     },
     saved::{entry::Entry, listing::Listing, progress::Progress},
 };
-use logstep_store::{anchor::Anchor, storage};
+use logstep_store::{anchor::Anchor, ranges::RangeSet, storage};
 use serde::Serialize;
 
-use crate::state::{commit_log::CommitLog, files, plans};
+use crate::{
+    state::{commit_log::CommitLog, files, plans},
+    status::groups,
+};
 
 /// What `report.json` holds.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -248,6 +251,9 @@ pub(crate) struct Reader {
     unix_ms: u64,
     progress: Progress,
     saved_before_launch: u64,
+    warnings: groups::Warnings,
+    /// Those for which the last launch has failed, if it has.
+    bad_tasks: RangeSet,
 }
 
 impl JobReport {
@@ -295,11 +301,26 @@ impl JobReport {
 impl Reader {
     fn report(&mut self, log: &CommitLog, sealed: Option<&Sealed>) -> Result<JobReport> {
         log.replay(self.records..log.count()?, |record| self.take(record))?;
-        JobReport::of(self.clone(), sealed)
+        let mut report = JobReport::of(self.clone(), sealed)?;
+        if let Some(progress) = self.progress.groups.as_ref().filter(|_| sealed.is_none()) {
+            self.warnings.cache(log.anchor());
+            let all = self.warnings.groups(
+                (log.anchor().home(), report.launch),
+                progress,
+                &self.bad_tasks,
+            );
+            report.tables.extend(all.as_deref().map(groups::table));
+        }
+        Ok(report)
     }
 
     fn take(&mut self, record: Record) {
         self.records += 1;
+        self.warnings.take(&record);
+        self.bad_tasks = match &record {
+            Record::Halt(Halt::BadTasks { tasks, .. }) => tasks.all.clone(),
+            _ => RangeSet::default(),
+        };
         match record {
             Record::Epoch(opening) => self.epoch(opening),
             Record::Phase(phase) => self.phase(phase),

@@ -2,12 +2,13 @@
 //!
 //! What is saved comes from the commit log alone. Everything else is a best guess.
 
+pub(crate) mod groups;
 mod liveness;
 #[cfg(test)]
 mod tests;
 
 use std::{
-    fmt,
+    fmt, iter,
     path::{self, Path, PathBuf},
 };
 
@@ -15,7 +16,7 @@ use anyhow::{Context, Result};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{EpochRecord, ExcludedHost, Halt, Sealed},
-    saved::progress::{LongestRunning, Progress},
+    saved::progress::{GroupProgress, LongestRunning, Progress},
 };
 use logstep_store::{anchor::Anchor, log::Log};
 use serde::Serialize;
@@ -31,6 +32,7 @@ use crate::{
     },
 };
 
+pub use self::groups::{Group, GroupState};
 pub use crate::rate::Rate;
 
 /// Where a job stands. `logstep status --json` prints these fields.
@@ -66,6 +68,9 @@ pub struct Status {
     pub error: Option<String>,
     /// Where a complete job's output is.
     pub output: Option<PathBuf>,
+    /// The job's named groups, if it has any.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub samples: Vec<Group>,
 }
 
 /// A job's state in a word.
@@ -126,6 +131,7 @@ pub fn read(state: &Path) -> Result<Status> {
         }
         _ => {}
     }
+    status.samples = history.groups(state, status.state == State::Running).unwrap_or_default();
     Ok(status)
 }
 
@@ -164,8 +170,11 @@ impl fmt::Display for Status {
         ];
         let excluded =
             |it: &ExcludedHost| ("excluded", Some(format!("{}: {}", it.host, it.reason)));
+        let samples =
+            iter::once("samples").chain(iter::repeat("")).zip(groups::lines(&self.samples));
         rows.into_iter()
             .chain(self.excluded_hosts.iter().map(excluded))
+            .chain(samples.map(|(name, line)| (name, Some(line))))
             .filter_map(|(name, value)| Some((name, value.filter(|value| !value.is_empty())?)))
             .try_for_each(|(name, value)| writeln!(f, "{name:<12} {value}"))
     }
@@ -220,6 +229,21 @@ impl LogTail {
             },
             ..Status::default()
         }
+    }
+
+    /// There are none unless they have names. The rest of the status does not depend on them.
+    fn groups(&self, state: &Path, is_running: bool) -> Option<Vec<Group>> {
+        let launch = self.opening.as_ref()?.launch.id;
+        let heartbeat = self.heartbeat.as_ref().filter(|it| is_running && it.launch == launch);
+        let latest = heartbeat.and_then(|it| it.progress.as_ref()?.groups.as_deref());
+        let saved = self.saved.groups.clone();
+        let GroupProgress { begun, failed, .. } = latest.or(saved.as_deref())?.clone();
+        let bad = match &self.ending {
+            Some(Ending::Halted(Halt::BadTasks { tasks, .. })) => tasks.all.clone(),
+            _ => Default::default(),
+        };
+        let progress = GroupProgress { begun, failed, ..*saved.unwrap_or_default() };
+        groups::Warnings::read(state).ok()?.groups((state, launch), &progress, &bad).ok()
     }
 
     fn describe_work(&self, status: &mut Status) {

@@ -368,7 +368,13 @@ impl Coordinator {
         };
         let done_tasks = self.announced.saved_tasks + self.map.scheduler.held().len();
         let longest_running = self.health.longest_running();
-        Progress { done_tasks, activity, longest_running, ..self.announced.clone() }
+        let mut groups = self.announced.groups.clone();
+        if let Some(groups) = &mut groups {
+            let of = |tasks: &RangeSet| self.ledger.shape().groups_fed_by(Stage::FIRST, tasks);
+            groups.begun = of(self.map.scheduler.done()).plus(&of(&self.map.scheduler.dealt()));
+            groups.failed = of(self.health.bad_tasks()).plus(self.deliveries.set_aside());
+        }
+        Progress { done_tasks, activity, longest_running, groups, ..self.announced.clone() }
     }
 
     /// Whether the epoch is worth ending for hosts that wait to join.

@@ -72,12 +72,12 @@ fn a_bad_sample_holds_back_nobody_and_no_file_is_copied_or_touched_again() {
 
 #[test]
 fn files_of_several_waves_are_joined_and_read_once_or_copied_to_another_file_system() {
-    let job = campaign_of("--patients 2 --genome-size 600k --depth 30");
+    let job = campaign_of("--patients 1 --genome-size 2M --depth 30");
     run_afresh(&job);
-    let options = "--nodes 1 --threads 2 --memory 32MiB";
+    let options = "--nodes 2 --threads 1 --memory 16MiB";
     job.run(options).assert_success();
     assert_as_fresh(&job);
-    assert!(job.reported("phases") > 5.0);
+    assert!(job.reported("phases") > 3.0);
     job.sh("test dir/P0001/P0001.cram -ef out/samples/P0001.cram && rm -r dir");
 
     let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
@@ -240,7 +240,7 @@ fn a_run_that_wakes_before_a_rename_neither_publishes_nor_replaces_a_folder() {
         }
         let before = facts(&job, "dir");
         paused.signal_all(Signal::CONT);
-        paused.wait();
+        assert_ne!(paused.wait().status.code(), Some(101));
         assert_eq!(facts(&job, "dir"), before);
     }
 }
@@ -262,4 +262,32 @@ fn a_destination_or_a_name_that_cannot_work_is_refused() {
     job.sh("sed 's/,P0001,/,.a b*é,/' samples.csv >sheet.csv");
     job.run("--nodes 1").assert_success();
     job.sh("logstep verify '.a b*é'");
+}
+
+#[test]
+fn the_status_and_the_report_of_an_unfinished_job_show_each_sample_with_its_warnings() {
+    let job = campaign();
+    job.sh(&format!("{SPOIL}; for file in reads/P0003/*; do gzip </dev/null >$file; done"));
+    let states = || {
+        let samples = job.status()["samples"].as_array().unwrap().clone();
+        Vec::from_iter(
+            samples.iter().map(|it| format!("{} {} {}", it["sample"], it["state"], it["warnings"])),
+        )
+    };
+    let expected = |done: &str, second: &str| {
+        [
+            format!(r#""P0001" "{done}" []"#),
+            format!(r#""P0002" "{second}" []"#),
+            format!(r#""P0003" "{done}" ["no_reads: its files hold no reads"]"#),
+        ]
+    };
+    job.sh(&format!("! {CALL} --output out --threads 1 --keep-going"));
+    assert_eq!(states(), expected("done", "failed"));
+    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+    assert_eq!(states(), expected("delivered", "failed"));
+    job.sh("logstep status out | grep 'P0003.*delivered.*no reads' &&
+            grep 'P0003.*delivered.*no reads' out.state/report.html && grep 'P0002.*>failed' out.state/report.html");
+    job.sh(MEND);
+    job.run("--threads 1").assert_success();
+    assert_eq!(states(), expected("delivered", "delivered"));
 }

@@ -89,6 +89,12 @@ pub fn admit(
     may_overwrite: bool,
 ) -> Result<Vec<String>> {
     let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
+    let shape = &dependencies.shape;
+    ensure!(
+        shape.stages().all(|stage| shape.has_groups(stage) || shape.is_last(stage)),
+        "--deliver cannot tell whose files are whose in a job that release 0.1.0 has begun. Finish it without \
+         that option, and then give it with --reuse and another --output"
+    );
     let (slots, destination) = (&dependencies.slots, absolute(delivery)?);
     let delivered = &saved.map(|it| it.delivered().clone()).unwrap_or_default();
     let found = Inventory::take(spec, delivery, slots, delivered)?;

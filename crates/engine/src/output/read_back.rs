@@ -21,7 +21,7 @@ use std::{
 };
 
 use logstep_io::{fs, thread, time::Instant};
-use logstep_protocol::file_names::is_linked;
+use logstep_protocol::file_names::{is_linked, is_part};
 use logstep_store::{
     run::{Error, Flaw, Folder, Reader},
     storage::refresh,
@@ -156,7 +156,7 @@ impl Bookmarks {
         let was_dated =
             own < date && own.duration_since(UNIX_EPOCH).is_ok_and(|it| it.subsec_nanos() == 0);
         let is_shared = || fs::metadata(folder.path_of(file.name())).is_ok_and(|it| it.links > 1);
-        if is_linked(file.name()) || was_dated && is_shared() {
+        if is_linked(file.name()) || (is_part(file.name()) || was_dated) && is_shared() {
             return Bookmark { launch, date: own, life, read: Sum::default() };
         }
         file.set_date(date);

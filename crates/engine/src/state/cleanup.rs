@@ -29,7 +29,7 @@ use super::{
     ownership::DRAFT,
     pinned::Pinned,
 };
-use crate::report;
+use crate::{report, status::groups};
 
 /// A sweep deletes nodes' own files only if the ledger names at most this many, since it must hold
 /// all their names in memory. Otherwise the files of dead nodes stay until the job is complete.
@@ -216,7 +216,10 @@ fn is_draft(name: &str) -> bool {
     let is_number = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
     let is_drafted = |own: &str, end: &str| match own {
         "heartbeat" => end.parse::<u32>().is_ok(),
-        _ => (own == "waiting" || report::FILES.contains(&own)) && is_number(end),
+        _ => {
+            (["waiting", groups::CACHE].contains(&own) || report::FILES.contains(&own))
+                && is_number(end)
+        }
     };
     name.strip_prefix(DRAFT).is_some_and(is_number)
         || name.rsplit_once('.').is_some_and(|(own, end)| is_drafted(own, end))

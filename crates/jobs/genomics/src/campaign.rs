@@ -361,6 +361,12 @@ impl Job for Campaign {
         self.joint(cx)?.finish(whole)
     }
 
+    fn warnings_in(&self, note: &[u8], slot: u32, cx: &Context) -> Result<Option<Vec<String>>> {
+        let joint::SampleNote::Evidence(all) = postcard::from_bytes(note)? else { return Ok(None) };
+        let study = self.study(cx)?;
+        Ok(Some(crate::qc::own_warnings(study.in_slot(slot, cx)?, &all.0, study)))
+    }
+
     fn delivery(&self) -> Option<&dyn Delivery> {
         self.options.deliver.as_ref().map(|_| self as &dyn Delivery)
     }

@@ -46,6 +46,15 @@ pub fn own_tsv(sample: &Sample, profile: &Profile, study: &Study) -> String {
     report::own_tsv(sample, &metrics, &warnings::of_one((sample, &metrics)))
 }
 
+/// What is doubtful about one `sample` by itself, each with its label.
+pub fn own_warnings(sample: &Sample, profile: &Profile, study: &Study) -> Vec<String> {
+    let metrics = Metrics::new(profile, &GenotypeCounts::default(), &study.territory);
+    let labelled = warnings::of_one((sample, &metrics))
+        .into_iter()
+        .map(|it| format!("{}: {}", it.label, it.message));
+    labelled.chain(warnings::of_twins((sample, profile))).collect()
+}
+
 impl Summary {
     pub fn add_profile(&mut self, sample: u32, profile: Profile) {
         self.profiles.insert(sample, profile);

@@ -47,6 +47,10 @@ impl Deliveries {
         !self.under_way.is_empty()
     }
 
+    pub fn set_aside(&self) -> &RangeSet {
+        &self.set_aside
+    }
+
     /// How the launch is to end, if a group has been set aside or there is some `other` failure.
     pub fn failure(&self, other: Option<String>) -> Option<Halt> {
         if self.causes.is_empty() {

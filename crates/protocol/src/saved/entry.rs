@@ -46,6 +46,18 @@ pub struct SavedWave {
     pub manifest: Option<Manifest>,
     /// How it went.
     pub measures: WaveMeasures,
+    /// What the job finds doubtful about the groups.
+    #[serde(default)]
+    pub warnings: GroupWarnings,
+}
+
+/// See [`Job::warnings_in`](logstep_api::Job::warnings_in).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupWarnings {
+    /// The groups that the job has judged. Any earlier warnings about them no longer count.
+    pub judged: RangeSet,
+    /// Each warning, with its group.
+    pub all: Vec<(u64, String)>,
 }
 
 /// The saved work that lay in some damaged files.
@@ -82,6 +94,7 @@ impl Entry {
                     until: wave.until.clone(),
                     manifest,
                     measures: wave.measures.clone(),
+                    warnings: GroupWarnings::default(),
                 };
                 (Self::Reduced(Box::new(wave)), bytes)
             }

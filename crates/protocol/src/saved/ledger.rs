@@ -21,7 +21,7 @@ use crate::{
         entry::{Entry, Loss, SavedWave},
         listing::{Expected, Listing},
         manifest::{Manifest, ManifestId},
-        progress::Progress,
+        progress::{GroupProgress, Progress},
     },
     shape::{Shape, reserved_for},
 };
@@ -231,7 +231,12 @@ impl Ledger {
     /// Fills in the counts of saved work.
     pub fn progress(&self, unsaved: Progress) -> Progress {
         let known = self.known_tasks();
+        let groups = self.shape.has_named_groups().then(|| {
+            let (finished, delivered) = (self.finished_groups(), self.delivered.clone());
+            Box::new(GroupProgress { finished, delivered, ..*unsaved.groups.unwrap_or_default() })
+        });
         Progress {
+            groups,
             saved_phases: self.phases,
             saved_tasks: self.saved_tasks().within(&known).len(),
             total_tasks: known.len(),

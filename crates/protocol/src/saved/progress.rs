@@ -1,5 +1,6 @@
 //! Where a job stands.
 
+use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
 /// Where a job stands, as its leader sees it.
@@ -17,6 +18,22 @@ pub struct Progress {
     pub activity: String,
     /// The work that has been running longest, if any has for a second.
     pub longest_running: Option<LongestRunning>,
+    /// Present if the job's groups have names.
+    #[serde(default)]
+    pub groups: Option<Box<GroupProgress>>,
+}
+
+/// How far the named groups have come, by their slots.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupProgress {
+    /// Those of which some task has been dealt.
+    pub begun: RangeSet,
+    /// Those of which some task has failed for good, or that cannot be delivered.
+    pub failed: RangeSet,
+    /// Those whose files are complete, and saved.
+    pub finished: RangeSet,
+    /// Those that have been [delivered](logstep_api::Delivery).
+    pub delivered: RangeSet,
 }
 
 /// The work that has been running longest.

@@ -19,6 +19,7 @@ use logstep_protocol::{
         usage::Usage,
     },
     saved::{
+        entry::Entry,
         files::{Change, Content},
         intake::{Intake, Reading},
         ledger::Ledger,
@@ -44,6 +45,7 @@ use crate::{
     receipts::{audit::Audit, store},
     shared,
     state::{cleanup, files, manifests, plans},
+    status::groups,
     used,
 };
 
@@ -181,7 +183,14 @@ impl Committer {
     fn commit(&mut self, change: &Change, progress: Progress) -> Result<Outcome, Stop> {
         let (folders, epoch) = (self.runtime.folders.clone(), self.writer.opening.view.epoch);
         let check_job = || self.writer.log().check_id(self.writer.log_len());
-        let entry = manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)?;
+        let mut entry =
+            manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)?;
+        if let (Entry::Reduced(saved), Change::Reduced(wave)) = (&mut entry, change)
+            && self.runtime.plan.shape.has_groups(wave.stage)
+        {
+            saved.warnings =
+                groups::warnings_in(&wave.appended, self.runtime.job(), &self.runtime.context())?;
+        }
         let host = self.runtime.node_state.uplink.id.host;
         let damage = manifests::damage_behind(&entry, self.phases.ledger(), &folders).into_iter();
         let damage =

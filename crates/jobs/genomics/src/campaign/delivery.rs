@@ -144,7 +144,7 @@ impl Campaign {
     }
 }
 
-/// Saves a `note` with the file that it is about, for [`Delivery::more_files`].
+/// Saves a `note` with the file that it is about, for the status and for [`Delivery::more_files`].
 pub fn keep_note(note: &SampleNote, sample: &Sample, cx: &Context) -> Result<()> {
     let file = match note {
         SampleNote::Evidence(all) => format!("{}/{}", archive::FOLDER, all.1.file),

@@ -48,6 +48,7 @@ pub fn mapped(number: u32, tasks: Range<u64>) -> Entry {
 /// The manifest stands for the wave's pairs or for its parts, whichever its stage makes.
 pub fn reduced(stage: Stage, groups: Range<u64>, until: Option<&str>, number: u32) -> Entry {
     Entry::Reduced(Box::new(SavedWave {
+        warnings: Default::default(),
         stage,
         groups: groups.clone().into(),
         until: until.map(Into::into),

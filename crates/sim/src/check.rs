@@ -23,7 +23,7 @@ use logstep_store::sum::Sum;
 
 use crate::{
     cluster::{OUTPUT, STATE},
-    excuses,
+    deliveries, excuses,
     executor::Pid,
     fake::{
         event::{Call, Event},
@@ -71,6 +71,7 @@ pub struct Checker {
     has_stalled: bool,
     tasks: u64,
     answer: Output,
+    deliveries: deliveries::Expected,
     /// The output's files when it appeared.
     committed: Option<BTreeMap<PathBuf, Vec<u8>>>,
     /// The attempt whose pairs are in it, for each task that has any.
@@ -95,7 +96,13 @@ pub fn checker<T>(use_it: impl FnOnce(&mut Checker) -> T) -> T {
 impl Checker {
     /// For a job that has not started.
     pub fn new(job: &Spec) -> Self {
-        Self { tasks: job.tasks, answer: reference::answer(job), ..Self::default() }
+        let answer = reference::answer(job);
+        Self {
+            tasks: job.tasks,
+            deliveries: deliveries::Expected::of(job, &answer),
+            answer,
+            ..Self::default()
+        }
     }
 
     /// For an edited job, which is to replace the output.
@@ -158,6 +165,7 @@ impl Checker {
     }
 
     fn stored(&mut self, call: Call, path: &Path) {
+        self.deliveries.observe(call, path);
         if call == Call::Create {
             let kind = path.extension().and_then(|it| it.to_str());
             match kind {
@@ -246,6 +254,9 @@ impl Checker {
     }
 
     fn check_output_is_unchanged(&self) {
+        if self.has_succeeded {
+            self.deliveries.check_all_are_there();
+        }
         if self.committed.is_none() && self.shows_old_output() {
             return;
         }

@@ -175,6 +175,10 @@ impl Job for Spec {
         attempts::work(Call::Reduce, self.reduce_time, cx)
     }
 
+    fn delivery(&self) -> Option<&dyn api::Delivery> {
+        self.delivers.then_some(self)
+    }
+
     fn header(&self, _cx: &Context) -> Result<Vec<u8>> {
         Ok(HEADER.into())
     }

@@ -11,6 +11,7 @@ mod blame;
 mod chance;
 mod check;
 mod cluster;
+mod deliveries;
 mod excuses;
 mod executor;
 mod fake;

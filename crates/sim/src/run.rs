@@ -57,6 +57,9 @@ const FIRST_WITH_MOST_BLIND: u64 = 2 * FIRST_WITHOUT_MOUNTS;
 /// These seeds have a long job, and a [stream](fault::stream) of faults that lasts as long.
 const STREAMS: Range<u64> = 400_000_000_000..500_000_000_000;
 
+/// These seeds, of those with named groups, deliver each group.
+const DELIVERIES: Range<u64> = 700_000_000_000..800_000_000_000;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64) -> ! {
     chance::seed(seed);
@@ -66,6 +69,7 @@ pub fn seed(seed: u64) -> ! {
     if (FIRST_WITH_NAMED_GROUPS..FIRST_WITHOUT_MOUNTS).contains(&seed) {
         (job.names_groups, job.has_sources, job.stages) = (true, true, 3);
     }
+    job.delivers = DELIVERIES.contains(&seed);
     job.has_more_inputs = seed >= FIRST_WITHOUT_MOUNTS;
     note!(Events, "{job:?}");
     prepare(&job);

@@ -45,6 +45,11 @@ fn named_groups_keep_the_promises_too() {
 }
 
 #[test]
+fn delivered_folders_are_whole_right_and_final() {
+    assert!(simulate("seeds 150 --first 700000000000").contains("deliveries replaced"));
+}
+
+#[test]
 fn most_hosts_finish_the_job_though_the_others_lack_a_mount() {
     assert!(simulate("seeds 200 --first 1000000000000").contains("mounts left out"));
 }

@@ -17,6 +17,7 @@ use crate::{
     chance,
     check::checker,
     cluster::{INPUTS, MORE_INPUTS, OUTPUT, STATE},
+    deliveries::DESTINATION,
     excuses::{Excuse, Whom},
     fake::{
         event::Call,
@@ -61,6 +62,14 @@ pub fn damage() {
     });
     // A power cut may bring back a part's first name, though its bytes are an old output's by now.
     files.retain(|file| server(|server| server.hard_links(file, OUTPUT.as_ref()).is_empty()));
+    // Nothing can guard a parcel after its last check.
+    let is_delivered = |path: &PathBuf| {
+        path.starts_with(DESTINATION)
+            || path.ancestors().any(|it| it.extension().is_some_and(|it| it == "outbox"))
+    };
+    files.retain(|file| {
+        !server(|server| server.hard_links(file, "/shared".as_ref())).iter().any(is_delivered)
+    });
     let favoured = files.iter().filter(|file| file.extension().is_some_and(|it| it == kind));
     let Some(file) = chance::choose(favoured).or_else(|| chance::choose(&files)) else { return };
     let damage =

@@ -35,6 +35,8 @@ pub struct Spec {
     pub groups: Vec<u64>,
     /// If so, the second stage too reduces each group by itself.
     pub names_groups: bool,
+    /// Whether each of those gets a folder of its own.
+    pub delivers: bool,
     pub stages: u8,
     pub combines: bool,
     pub layout: Layout,
@@ -95,6 +97,7 @@ impl Spec {
             tasks,
             groups,
             names_groups: false,
+            delivers: false,
             stages: chance::among([1, 1, 2, 2, 3]),
             combines: chance::one_in(4),
             layout: if chance::one_in(2) { Layout::Parts } else { Layout::Joined("joined".into()) },
@@ -228,7 +231,7 @@ impl Spec {
     pub(super) fn appended(&self, stage: u8, key: u64, items: &[Item]) -> Option<(String, String)> {
         let task = items[0].task.into();
         let (folder, appends) = match stage + 2 == self.stages {
-            true => ("groups", self.seed.is_multiple_of(3)),
+            true => ("groups", self.delivers || self.seed.is_multiple_of(3)),
             false => ("kept", self.names_groups && self.seed.is_multiple_of(2)),
         };
         appends.then(|| (format!("{folder}/{}", self.group_in(stage, task)), line(key, items)))

@@ -42,6 +42,13 @@ seconds against 35, 36 and 43: at worst 7.4%. Over 50 kb, two earlier runs gave 
 What is left is mostly decoding each window twice, once for the sample's QC and once to genotype, and loading the
 index. Saving the QC sums would spare the first, but they depend on `--par`, which could then not be corrected.
 
+## Narrower targets
+Targets decided two things in the evidence: which windows are kept, and a count of the bases on target, for `mean_depth`. That count could not be had for other
+targets, so the figure now comes from the windows' depths, as `autosome_depth` always did. At 30x they give 28.815 and 28.814. Where reads were thinned it is an estimate.
+
+The manifest lists the windows, and not the targets, since those are what must be covered. The new output has only its own windows, as a run from scratch would.
+So `--overwrite` refuses to narrow a sample whose reads are gone. An exome of 0.1.0 has only a digest of its targets, and fits only those.
+
 ## gVCF
 Blocks come from the depth steps, and GQ falls wherever a stray mismatch lies, so no read is needed. Hail's
 combiner, which is made for GATK's files, takes twelve of them. Its genotypes were the cohort VCF's at 99.8%.

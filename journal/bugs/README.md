@@ -132,7 +132,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [`stream` could not wait for bash if its parent ignored `SIGCHLD`](new-launch-ignored-sigchld.md).
 - new: [In the shell of `srun -n 2 --pty bash`, a command waited five minutes and failed](new-launch-interactive-srun-shell.md).
 - new: [The last member's own fault ended the launch for hosts that were outside it](new-launch-last-member-fails-for-all.md).
-- new: [A late host exited 1 from a complete job, if it could not read the plans just then](new-launch-late-host-fails-at-the-end.md). **Open.**
+- new: [A late host exited 1 from a complete job, if it could not read the plans just then](new-launch-late-host-fails-at-the-end.md).
 - new: [Each host writes a folder of links in its own `/tmp`](new-launch-links-in-tmp.md). **Open.**
 - new: [A host that missed its mount for a second is never heard](new-launch-mended-host-is-never-heard.md).
 - new: [A host checked a finished job's inputs again, while another was doing so](new-launch-needless-third-opinion.md).

@@ -12,11 +12,10 @@ inputs with the launch's at the end, and needed a file for that. So did the repo
 read only to name what differs, and for `provenance.json`. The check for hidden edits came to need the file again, until
 the digest covered the inputs' identities too.
 
-**Open.** That file alone is then missing, with a warning. The output is whole, and has its checksums. No fix was built: the list of inputs may have
-millions of entries, so the leader does not hold it, and the report is written where the job cannot be planned again.
+The state's `provenance.json` is written all the same, with the version, the command and the settings. Its `omissions` say why inputs are not listed.
+The list may have millions of entries, so the leader does not hold it. `call` has its own in the output, made from each sample's evidence and sealed with the rest.
 
-**Test.** `a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_others_do` and the one after it in
-`crates/cli/tests/processes/views.rs`. Expected to fail:
-`known_issues::launching::a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance`.
+**Test.** `a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_others_do`, the one after it, and
+`a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance`, in `crates/cli/tests/processes/views.rs`.
 
 **Cost.** Two numbers in the launch's record.

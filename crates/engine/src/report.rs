@@ -180,7 +180,7 @@ pub(crate) fn write(commit_log: &CommitLog, sealed: &Sealed) {
         return;
     };
     let files = [
-        provenance::Provenance::of(&report, state.home()).and_then(|it| json(&it)),
+        json(&provenance::Provenance::of(&report, state.home())),
         json(&multiqc::content(&report)),
         Ok(html::page(&report).into_bytes()),
         json(&report),

@@ -240,8 +240,14 @@ impl<'a> Serial<'a> {
             list.lock().0.insert(name.clone(), *sum);
         }
         finish.files.iter().try_for_each(|(name, bytes)| write(name, bytes))?;
+        let mut joined = fs::File::open(staging.join(name))?;
+        if !finish.shards.is_empty() {
+            list.lock().0.remove(name);
+            fs::remove_file(staging.join(name))?;
+        }
+        // These are counted apart, since one may have that file's name.
+        let (outputs, shards) = named_outputs::below(staging);
         for (shard, stretches) in &finish.shards {
-            let mut joined = fs::File::open(staging.join(name))?;
             let mut file = cx.with_outputs(outputs.clone()).create_output(shard)?;
             file.write_all(&header)?;
             for stretch in stretches {
@@ -251,10 +257,8 @@ impl<'a> Serial<'a> {
             file.write_all(&finish.trailer)?;
             file.finish()?;
         }
-        if !finish.shards.is_empty() {
-            list.lock().0.remove(name);
-            fs::remove_file(staging.join(name))?;
-        }
+        drop(joined);
+        list.lock().0.append(&mut shards.lock().0);
         let list = list.lock().encode();
         write(LIST, &list)?;
         Ok(finish.warnings)

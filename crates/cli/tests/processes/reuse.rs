@@ -99,6 +99,52 @@ fn a_sample_whose_files_have_changed_is_aligned_again() {
 }
 
 #[test]
+fn evidence_that_covers_the_targets_gives_what_their_reads_would() {
+    let job = cohort();
+    job.write("panel.bed", "chr1\t5000\t9000\nchr1\t65600\t65700\nchr2\t20000\t20300\n");
+    let (wide, narrow) = ("--targets panel.bed --padding 3000", "--targets panel.bed --gvcf");
+    run_serially(&job, "1", "genome", "");
+    run_serially(&job, "2", "wide", wide);
+    run_serially(&job, "1 2", "scratch", narrow);
+    job.sh("rm -r sim/reads");
+    job.run(&format!("--nodes 2 {narrow} --reuse genome --reuse wide")).assert_success();
+    job.sh("diff -r -x evidence -x checksums.tsv scratch out");
+    assert_eq!(job.sh("find genome out -name '*.evidence' -size +10k | cut -d/ -f1"), "genome\n");
+
+    job.reset();
+    job.run(&format!("--reuse scratch {wide}"))
+        .assert_refused(&["--reuse scratch", "does not cover"]);
+    job.run("--reuse wide").assert_refused(&["--targets was", "is now none"]);
+
+    // The rest of the genome would be lost with the old output.
+    job.sh("sh sheet 1");
+    job.run("--nodes 1 --reuse genome").assert_success();
+    job.run(&format!("--overwrite {narrow}")).assert_refused(&["are gone", "beyond these targets"]);
+}
+
+#[test]
+fn the_provenance_names_the_reads_of_a_sample_however_often_it_is_reused() {
+    let job = cohort();
+    run_serially(&job, "2", "old", "--task-size 16KiB");
+    job.sh("mv sim/reads/P0002 kept");
+    run_serially(&job, "3 2", "newer", "--task-size 16KiB --reuse old");
+    job.run("--nodes 2 --task-size 16KiB --reuse newer").assert_success();
+    let provenance: serde_json::Value =
+        serde_json::from_str(&job.sh("cat out/evidence/provenance.json")).unwrap();
+    assert_eq!(provenance["command"][0], "call");
+    assert!(provenance["settings"]["--reference"].as_str().unwrap().ends_with("sim/ref.fa"));
+
+    let files = provenance["samples"][1]["inputs"]["files"].as_array().unwrap();
+    assert_eq!(files.len(), job.sh("ls kept").lines().count());
+    for file in files {
+        let path = file["path"].as_str().unwrap().replace("reads/P0002", "kept");
+        let sum = logstep_api::Sum::of(&std::fs::read(job.path(&path)).unwrap());
+        assert_eq!(file["bytes"], sum.bytes);
+        assert_eq!(file["crc64nvme"], format!("{:016x}", sum.crc));
+    }
+}
+
+#[test]
 fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
     let job = cohort();
     run_serially(&job, "2", "old", "");
@@ -106,8 +152,6 @@ fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
     let job = job.args(["--reuse", "old"]);
     job.run("--nodes 1 --keep-duplicates")
         .assert_refused(&["--reuse old", "--keep-duplicates was false"]);
-    job.write("panel.bed", "chr1\t0\t5000\n");
-    job.run("--nodes 1 --targets panel.bed").assert_refused(&["--reuse old", "--targets was none"]);
 
     job.sh(
         "cp -rp old sound && printf x | dd of=$(echo old/evidence/*/*) bs=1 seek=3000 conv=notrunc",
@@ -267,7 +311,7 @@ fn of_two_outputs_the_one_with_all_of_the_sample_is_taken_or_else_neither() {
     let run = job.run("--serial --reuse first --reuse topped");
     run.assert_success();
     assert!(run.stderr.contains("taken from") && run.stderr.contains("first"), "{}", run.stderr);
-    job.sh("diff -r topped out");
+    job.sh("diff -r -x provenance.json -x checksums.tsv topped out");
 }
 
 #[test]
@@ -283,7 +327,7 @@ fn a_cram_is_not_copied_once_its_lanes_have_swapped_names() {
     name_lanes(["B", "A"]);
     keep_output_as(&job, "scratch", "--cram");
     keep_output_as(&job, "new", "--cram --reuse old");
-    job.sh("diff -r scratch new && rm s/00000*");
+    job.sh("diff -r -x provenance.json -x checksums.tsv scratch new && rm s/00000*");
     job.run("--serial --cram --reuse old").assert_refused(&["has no CRAM file", "are gone"]);
 }
 
@@ -361,7 +405,7 @@ fn other_rows_do_not_hide_a_loss_from_a_pattern_that_was_respelt_at_the_last_reu
     name_runs(&["moved"]);
     keep_output_as(&job, "old", "--reuse first");
     keep_output_as(&job, "scratch", "");
-    job.sh("diff -r old/evidence scratch/evidence && rm moved/00000_R1.fq.gz");
+    job.sh("diff -r -x provenance.json old/evidence scratch/evidence && rm moved/00000_R1.fq.gz");
     name_runs(&["moved", "b"]);
     job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
 }

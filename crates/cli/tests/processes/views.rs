@@ -1666,3 +1666,14 @@ fn one_that_stays_hidden_from_them_is_refused_with_their_names() {
         host.wait().assert_refused(&["on host", ".2", " and ", ".3", "in0"]);
     }
 }
+
+#[test]
+fn a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance() {
+    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
+    let host = job.start("");
+    wait_until("it maps", || job.path("mapping").exists());
+    job.sh("rm results/out.state/plans/*.basis; touch go");
+    job.finish([host]);
+    let provenance = job.sh("cat results/out.state/provenance.json");
+    assert!(["--map", "omissions", ".basis"].iter().all(|it| provenance.contains(it)));
+}

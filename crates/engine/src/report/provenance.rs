@@ -5,6 +5,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use anyhow::Context as _;
 use logstep_api::{Input, Setting, parallel};
 use logstep_io::process;
 use logstep_protocol::saved::listing::Listing;
@@ -32,6 +33,9 @@ pub struct Provenance<'a> {
     command: Vec<String>,
     settings: &'a [Setting],
     inputs: Vec<Source>,
+    /// Why some inputs are not listed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    omissions: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -42,12 +46,17 @@ struct Source {
 }
 
 impl<'a> Provenance<'a> {
-    pub fn of(report: &'a JobReport, state: &Path) -> anyhow::Result<Self> {
-        let planned = plans::read_dependencies(state, report.launch)?.inputs;
-        let inputs = planned.into_iter().chain(files_of_sources(report, state));
+    pub fn of(report: &'a JobReport, state: &Path) -> Self {
+        let planned = plans::read_dependencies(state, report.launch).map(|it| it.inputs);
+        let listed = files_of_sources(report, state).with_context(|| {
+            format!("the files of the job's sources are over {MOST_NAMED}, or cannot be listed")
+        });
+        let both = [planned, listed];
+        let omissions = both.iter().filter_map(|it| Some(format!("{:#}", it.as_ref().err()?)));
+        let (omissions, inputs) = (omissions.collect(), both.into_iter().flatten().flatten());
         let inputs =
             inputs.map(|Input { name, version, bytes, .. }| Source { name, version, bytes });
-        Ok(Self {
+        Self {
             version: report.version,
             command: process::command_line()
                 .iter()
@@ -56,12 +65,13 @@ impl<'a> Provenance<'a> {
                 .collect(),
             settings: &report.settings,
             inputs: inputs.collect(),
-        })
+            omissions,
+        }
     }
 }
 
 /// Nothing, if there are too many or a listing cannot be read.
-fn files_of_sources(report: &JobReport, state: &Path) -> Vec<Input> {
+fn files_of_sources(report: &JobReport, state: &Path) -> Option<Vec<Input>> {
     let count = AtomicU64::new(0);
     let has_room = |more: usize| count.fetch_add(more as u64, Relaxed) + more as u64 <= MOST_NAMED;
     let folder = files::listings(&Anchor::new(state));
@@ -79,5 +89,5 @@ fn files_of_sources(report: &JobReport, state: &Path) -> Vec<Input> {
     let listings = Vec::from_iter(report.listings.values());
     let batches: Vec<_> = listings.chunk_by(|a, b| a.batch == b.batch).collect();
     let inputs: Option<Vec<_>> = parallel::map_on(THREADS, &batches, read).into_iter().collect();
-    inputs.unwrap_or_default().concat()
+    Some(inputs?.concat())
 }

@@ -7,10 +7,12 @@ mod catalogue;
 mod choice;
 mod chunk;
 mod contents;
+mod extent;
 pub mod format_1;
 mod maker;
 mod manifest;
 mod pack;
+pub mod provenance;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +21,7 @@ pub use self::{
     choice::{Choice, choose},
     chunk::Chunk,
     contents::{Contents, excerpts_vouch_for},
+    extent::Extent,
     maker::Maker,
     manifest::{INDEX_DIGEST, Manifest},
     pack::{Receipt, Section, read},

@@ -326,7 +326,8 @@ impl Job for Campaign {
                     &archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?,
                     out,
                 )?;
-                relay::reload(sample, &archived, candidates.maker_of(&archived)?, out, cx)
+                let (maker, extent) = (candidates.maker_of(&archived)?, &self.study(cx)?.extent);
+                relay::reload(sample, &archived, maker, extent.as_ref(), out, cx)
             }
         }
     }
@@ -358,7 +359,7 @@ impl Job for Campaign {
     }
 
     fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
-        self.joint(cx)?.finish(whole)
+        self.joint(cx)?.finish(whole, &[self.input_options(), self.settings()].concat())
     }
 
     fn warnings_in(&self, note: &[u8], slot: u32, cx: &Context) -> Result<Option<Vec<String>>> {

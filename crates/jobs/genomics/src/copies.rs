@@ -20,7 +20,7 @@ pub use self::{
     track::{Track, Window},
 };
 use crate::{
-    grid::{WINDOW, WINDOWS_A_TRACT},
+    grid::WINDOW,
     sheet::Sex,
     study::{Inheritance, Study},
 };
@@ -29,7 +29,7 @@ use crate::{
 const BIN: u64 = 128;
 
 /// The positions in a tract.
-const TRACT: u64 = WINDOWS_A_TRACT as u64 * WINDOW as u64;
+const TRACT: u64 = 256 * WINDOW as u64;
 
 /// A tract also gets the depths this far beyond it, so it has those of any locus up to this length.
 const MARGIN: u64 = 1 << 15;

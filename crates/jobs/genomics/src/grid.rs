@@ -63,7 +63,7 @@ pub enum EvidenceKey {
     Block(u32),
     /// What the output is to say of the sample in a `column`. It sorts `beside` a window.
     Sample { beside: u32, column: u32 },
-    /// A tract in which copy numbers are called. It sorts beside its first window.
+    /// A tract in which copy numbers are called. Tracts sort after all blocks, as their file does.
     Tract(u32),
     /// The fingerprints of two groups of samples, which are to be [compared](crate::qc::Kinships).
     Tile { beside: u32, tile: u32 },
@@ -165,7 +165,7 @@ impl EvidenceKey {
             Self::Header => Vec::new(),
             Self::Block(window) => window.to_be_bytes().to_vec(),
             Self::Sample { beside, column } => join(beside, column).to_vec(),
-            Self::Tract(tract) => join(tract * WINDOWS_A_TRACT, NO_COLUMN).to_vec(),
+            Self::Tract(tract) => join(NO_WINDOW, tract).to_vec(),
             Self::Tile { beside, tile } => join(beside, TILES + tile).to_vec(),
         }
     }
@@ -175,7 +175,7 @@ impl EvidenceKey {
             Ok(block) => Ok(Self::Block(u32::from_be_bytes(block))),
             Err(_) if key.is_empty() => Ok(Self::Header),
             Err(_) => Ok(match split(key)? {
-                (window, NO_COLUMN) => Self::Tract(window / WINDOWS_A_TRACT),
+                (NO_WINDOW, tract) => Self::Tract(tract),
                 (beside, number @ TILES..) => Self::Tile { beside, tile: number - TILES },
                 (beside, column) => Self::Sample { beside, column },
             }),
@@ -183,8 +183,7 @@ impl EvidenceKey {
     }
 }
 
-pub const WINDOWS_A_TRACT: u32 = 256;
-const NO_COLUMN: u32 = u32::MAX;
+const NO_WINDOW: u32 = u32::MAX;
 
 /// No genome has this many regions.
 const ARCHIVED: u32 = 1 << 31;

@@ -2,8 +2,6 @@
 //!
 //! What it keeps depends only on the order of a region's reads, which depends only on the input.
 
-use std::ops::Range;
-
 use anyhow::Result;
 use logstep_api::Values;
 use logstep_caller::{downsampler::Downsampler, duplicates::Duplicates};
@@ -11,16 +9,14 @@ use logstep_caller::{downsampler::Downsampler, duplicates::Duplicates};
 use crate::{
     Caller,
     evidence::Thinning,
-    grid::{LONGEST_SPAN, Regions, WINDOW},
+    grid::{Regions, WINDOW},
     pile::Kept,
     qc::Tally,
     read::{Envelope, packed, plain},
-    study::{Intervals, Study},
 };
 
 /// Sifts one region after another.
-pub struct Sieve<'a> {
-    study: &'a Study,
+pub struct Sieve {
     regions: Regions,
     /// Nothing under `--keep-duplicates`.
     duplicates: Option<Duplicates>,
@@ -44,15 +40,14 @@ impl RegionReads for Values<'_, '_> {
     }
 }
 
-impl<'a> Sieve<'a> {
-    pub fn new(study: &'a Study, caller: Caller, keep_duplicates: bool) -> Self {
+impl Sieve {
+    pub fn new(caller: Caller, keep_duplicates: bool) -> Self {
         let regions = caller.regions();
         let cut = match caller {
             Caller::Builtin => packed::cut,
             Caller::Bcftools => plain::cut,
         };
         Self {
-            study,
             regions,
             duplicates: (!keep_duplicates).then(Duplicates::default),
             downsampler: Downsampler::new(cut),
@@ -75,9 +70,7 @@ impl<'a> Sieve<'a> {
     ) -> Result<Thinning> {
         self.duplicates.iter_mut().for_each(Duplicates::clear);
         self.arrivals.fill(0);
-        let Range { start: origin, end } = self.regions.span(region);
-        // An exome has too many to search them all for each read.
-        let targets: Intervals = self.study.targets_within(origin..end + LONGEST_SPAN).collect();
+        let origin = self.regions.span(region).start;
         while let Some((order, value)) = reads.next_read()? {
             let start = self.regions.start(region, order);
             let (envelope, body) = Envelope::open(value, start)?;
@@ -90,9 +83,6 @@ impl<'a> Sieve<'a> {
                 *arrivals = arrivals.saturating_add(envelope.reads().into());
                 self.tally.sifted += u64::from(envelope.reads());
                 self.tally.duplicates += u64::from(!new) * u64::from(envelope.reads());
-                let first = origin + start as u64;
-                let targeted = targets.overlap(first..first + u64::from(envelope.length));
-                self.tally.aligned_bases += u64::from(new) * targeted;
             }
             if new {
                 self.downsampler.add(start, envelope, body, &mut keep)?;

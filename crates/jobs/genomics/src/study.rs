@@ -20,6 +20,7 @@ pub use self::{
 };
 use crate::{
     Options,
+    archive::Extent,
     index::Roles,
     sheet::{Paths, Sex, Sheet},
 };
@@ -32,6 +33,8 @@ pub struct Study {
     pub karyotype: Karyotype,
     /// Without any, the whole genome is called.
     pub targets: Option<Intervals>,
+    /// The windows whose evidence those need.
+    pub extent: Option<Extent>,
     pub territory: Territory,
     /// The position at which each shard of the VCF starts, but the first.
     pub shard_cuts: Vec<u64>,
@@ -43,6 +46,10 @@ pub struct Study {
 
 /// Everything but the reads that decides a sample's evidence, by the names that users know.
 pub type Provenance = BTreeMap<String, String>;
+
+/// The name under which that has the targets, and their value for a whole genome.
+pub const TARGETS: &str = "--targets";
+pub const NO_TARGETS: &str = "none";
 
 /// The positions that depth and breadth are over: the targets, or else all that are not N.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -113,7 +120,8 @@ impl Study {
             pedigree::read(path, &mut samples)
                 .with_context(|| format!("--ped {}", path.display()))?;
         }
-        let mut study = Self { samples, karyotype, targets, ..Self::default() };
+        let extent = targets.as_ref().map(|it| Extent::of(it, karyotype.mitochondrion()));
+        let mut study = Self { samples, karyotype, targets, extent, ..Self::default() };
         study.territory = study.measure_territory(genome);
         study.shard_cuts = study.cut_into(options.shards.unwrap_or(1), genome);
         Ok((study, warnings))
@@ -132,7 +140,7 @@ impl Study {
         let names = Vec::from_iter(self.samples.iter().map(|it| &it.name));
         let names = format!("{} samples ({})", names.len(), digest(&names)?);
         let mut settings = vec![
-            Setting::new("--targets", self.describe_targets()?),
+            Setting::new(TARGETS, self.describe_targets()?),
             Setting::new("--par", self.describe_par()?).for_last_reduce(),
             Setting::new("the sheet's list of samples", names).for_last_reduce(),
             Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
@@ -166,7 +174,7 @@ impl Study {
     }
 
     pub fn describe_targets(&self) -> Result<String> {
-        self.targets.as_ref().map_or(Ok("none".into()), describe)
+        self.targets.as_ref().map_or(Ok(NO_TARGETS.into()), describe)
     }
 
     /// How many positions of `span` are to be called.
@@ -176,13 +184,7 @@ impl Study {
 
     /// Whether a variant whose position is in `span` may reach a target.
     pub fn needs_evidence(&self, span: Range<u64>) -> bool {
-        let mut reach = span.end + crate::haplotype::Window::LONGEST as u64;
-        // A deletion on the mitochondrion may have any length.
-        let circle = self.karyotype.mitochondrion();
-        if circle.start < span.end {
-            reach = reach.max(circle.end);
-        }
-        self.targeted(span.start..reach) > 0
+        self.extent.as_ref().is_none_or(|extent| extent.overlaps(span))
     }
 
     /// The parts of `span` that are to be called.

@@ -48,7 +48,7 @@ impl<W: Write> Writer<W> {
     }
 
     /// Writes the header. It has no date and no path, so every run gives the same.
-    fn header(
+    pub fn header(
         &mut self,
         genome: &Genome,
         dictionary: &Dictionary,

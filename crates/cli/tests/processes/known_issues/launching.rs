@@ -19,17 +19,6 @@ fn a_host_that_is_alone_on_a_state_folder_that_the_others_have_left_announces_no
 }
 
 #[test]
-#[should_panic(expected = "there is no provenance")]
-fn a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance() {
-    let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
-    let host = job.start("");
-    wait_until("it maps", || job.path("mapping").exists());
-    job.sh("rm results/out.state/plans/*.basis; touch go");
-    job.finish([host]);
-    assert!(job.path("results/out.state/provenance.json").exists(), "there is no provenance");
-}
-
-#[test]
 #[should_panic(expected = "it has refused the finished job")]
 fn a_host_that_lacks_some_inputs_of_a_finished_job_exits_as_the_others_do() {
     assert!(machine::have_root(), "it has refused the finished job, but it takes root to show");

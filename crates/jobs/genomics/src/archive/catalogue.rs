@@ -13,12 +13,14 @@ use super::{Contents, FOLDER, Maker, Manifest, Receipt, manifest::Entry, pack};
 use crate::{
     cram::{self, Checksums},
     sheet::{Inventory, Paths},
-    study::{Provenance, Sample},
+    study::{Sample, Study},
 };
 
 /// The samples of some earlier outputs.
 pub struct Catalogue {
     entries: Vec<(PathBuf, Entry, Maker)>,
+    /// Whether some have evidence beyond the campaign's targets.
+    is_wider: bool,
     by_paths: HashMap<u64, Vec<usize>>,
     by_name: HashMap<String, Vec<usize>>,
 }
@@ -45,6 +47,8 @@ pub struct Candidate {
     pub lacks_cram: bool,
     /// Whether it has one, though none is wanted.
     pub has_unwanted_cram: bool,
+    /// The same for windows beyond the targets.
+    pub has_unwanted_windows: bool,
     pub(super) likeness: Likeness,
     /// Whether its sheet had the sample's rows letter for letter.
     pub(super) is_spelt_alike: bool,
@@ -62,15 +66,19 @@ pub(super) enum Likeness {
 }
 
 impl Catalogue {
-    /// Fails if any of `outputs` was not made as `provenance` says that this campaign's evidence is.
-    pub fn open(outputs: &[PathBuf], provenance: &Provenance) -> Result<Self> {
-        let mut entries = Vec::new();
-        let manifests = parallel::map(outputs, |output| Manifest::read(output, provenance));
-        for (output, manifest) in outputs.iter().zip(manifests) {
-            let manifest = manifest.with_context(|| format!("--reuse {}", output.display()))?;
-            entries.extend(
-                manifest.into_samples().map(|(entry, maker)| (output.clone(), entry, maker)),
-            );
+    /// Fails if any of the `outputs` does not fit the `study`, if there is one.
+    pub fn open(outputs: &[PathBuf], study: Option<&Study>) -> Result<Self> {
+        let read = |output: &PathBuf| {
+            let manifest = Manifest::read(output)?;
+            let has_more = study.map_or(Ok(false), |study| manifest.check_fits(study))?;
+            anyhow::Ok((has_more, manifest.into_samples()))
+        };
+        let (mut entries, mut is_wider) = (Vec::new(), false);
+        for (output, read) in outputs.iter().zip(parallel::map(outputs, read)) {
+            let (has_more, samples) =
+                read.with_context(|| format!("--reuse {}", output.display()))?;
+            is_wider |= has_more;
+            entries.extend(samples.map(|(entry, maker)| (output.clone(), entry, maker)));
         }
         let (mut by_paths, mut by_name) =
             (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
@@ -80,7 +88,7 @@ impl Catalogue {
             }
             by_name.entry(entry.sample.clone()).or_default().push(index);
         }
-        Ok(Self { entries, by_paths, by_name })
+        Ok(Self { entries, is_wider, by_paths, by_name })
     }
 
     /// All that may be the evidence of `sample`, in the order of the outputs.
@@ -142,6 +150,7 @@ impl Catalogue {
                 maker: Maker { cram: cram.and(maker.cram.clone()), ..maker.clone() },
                 lacks_cram: needs_cram && cram.is_none(),
                 has_unwanted_cram,
+                has_unwanted_windows: self.is_wider,
                 likeness,
                 is_spelt_alike,
                 has_same_libraries: *libraries == sample.libraries,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::format_4::excerpts_vouch_for;
-use super::{Archived, pack};
+use super::{Archived, pack, provenance::Input};
 use crate::sheet::{Folders, Inventory, LaneFile, RowSet, Version};
 
 /// Starts each stored [`Record`]. It is followed by the record's size, and the record in whole words.
@@ -41,8 +41,8 @@ pub struct Contents {
 /// Some receipts of one file. All of them together are for each of its bytes once.
 #[derive(Clone, Serialize, Deserialize)]
 struct Record {
-    /// A hash of its path, as the sheet had it.
-    path: u64,
+    /// As the sheet had it.
+    path: String,
     /// A hash of its name and size, which survive a move.
     outline: u64,
     version: Version,
@@ -136,14 +136,27 @@ impl Contents {
         Ok(pieces)
     }
 
+    /// Its files, by path.
+    pub fn inputs(&self) -> Vec<Input> {
+        let input = |records: &[Record]| {
+            let receipts = records.iter().flat_map(|record| &record.receipts);
+            // A file that was touched while it was read has one content all the same.
+            let stamp = receipts.clone().next()?.stamp;
+            let joined = Receipt::joined(receipts.map(|&it| Receipt { stamp, ..it }).collect());
+            let whole = joined.iter().find_map(|it| it.sum.filter(|sum| sum.bytes == stamp.bytes));
+            let crc64nvme = whole.map(|sum| format!("{:016x}", sum.crc));
+            Some(Input { path: records[0].path.clone(), bytes: stamp.bytes, crc64nvme })
+        };
+        self.records.chunk_by(|a, b| a.file() == b.file()).filter_map(input).collect()
+    }
+
     /// Gives each file one record. One that was touched while it was half read has had two versions, of
     /// which the `inventory` has that of its first slice.
     fn named_as_in(self, inventory: &Inventory) -> Self {
         let (mut records, strays): (Vec<_>, _) =
             self.records.into_iter().partition(|it| inventory.has(it.version));
         for stray in strays {
-            let file = |it: &Record| (it.path, it.outline);
-            if let Ok(at) = records.binary_search_by_key(&file(&stray), file) {
+            if let Ok(at) = records.binary_search_by_key(&stray.file(), Record::file) {
                 let receipts = &mut records[at].receipts;
                 *receipts = Receipt::joined([&receipts[..], &stray.receipts].concat());
             }
@@ -156,7 +169,16 @@ impl Record {
     fn new((path, stamp): &(PathBuf, FileStamp), version: Version, receipts: Vec<Receipt>) -> Self {
         let outline =
             xxh3_64_with_seed(path.file_name().unwrap_or_default().as_bytes(), stamp.bytes);
-        Self { path: xxh3_64(path.as_os_str().as_bytes()), outline, version, receipts }
+        Self { path: path.to_string_lossy().into_owned(), outline, version, receipts }
+    }
+
+    fn file(&self) -> (&str, u64) {
+        (&self.path, self.outline)
+    }
+
+    /// It is found by either of these.
+    fn hashes(&self) -> [u64; 2] {
+        [xxh3_64(self.path.as_bytes()), self.outline]
     }
 }
 
@@ -168,8 +190,7 @@ impl<'a> Recogniser<'a> {
         let contents = contents.named_as_in(&inventory);
         let mut by_hash = HashMap::<_, Vec<_>>::new();
         for (at, record) in contents.records.iter().enumerate() {
-            by_hash.entry(record.path).or_default().push(at);
-            by_hash.entry(record.outline).or_default().push(at);
+            record.hashes().into_iter().for_each(|hash| by_hash.entry(hash).or_default().push(at));
         }
         Ok(Self { contents, inventory, by_hash, root, trust, task: None })
     }
@@ -208,7 +229,7 @@ impl<'a> Recogniser<'a> {
     fn recognise(&self, found: &LaneFile, is_thorough: bool) -> Result<Recognition> {
         let ((name, now), own) =
             (&found.file, Record::new(&found.file, Version::of(&found.file), vec![]));
-        let places = [own.path, own.outline].into_iter().filter_map(|it| self.by_hash.get(&it));
+        let places = own.hashes().into_iter().filter_map(|it| self.by_hash.get(&it));
         let records = places.flatten().map(|&at| &self.contents.records[at]);
         let path = self.root.join(name);
         let is_sure = |it: &Receipt| self.trust.verdict(&path, it.stamp, *now) == Verdict::Stands;

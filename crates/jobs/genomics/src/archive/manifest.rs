@@ -5,18 +5,21 @@ use std::{collections::BTreeMap, fs, ops::Range, path::Path};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{FOLDER, Maker, Receipt, format_1};
+use super::{Extent, FOLDER, Maker, Receipt, format_1};
 use crate::{
     cram::Checksums,
     digests::{self, CallerVersion},
     sheet::Paths,
-    study::{Provenance, Study},
+    study::{NO_TARGETS, Provenance, Study, TARGETS},
 };
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     format: u32,
     made_with: Provenance,
+    /// There is none without targets. Release 0.1.0 kept only their digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    windows: Option<Extent>,
     samples: Vec<Entry>,
 }
 
@@ -80,7 +83,8 @@ impl Manifest {
                 receipt,
             });
         }
-        let manifest = Self { format: FORMAT, made_with: study.provenance.clone(), samples };
+        let (made_with, windows) = (study.provenance.clone(), study.extent.clone());
+        let manifest = Self { format: FORMAT, made_with, windows, samples };
         Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&manifest)?))
     }
 
@@ -93,15 +97,14 @@ impl Manifest {
         }
     }
 
-    /// Reads that of an earlier output, which must have been made with `provenance`, by whatever build.
-    pub(super) fn read(output: &Path, provenance: &Provenance) -> Result<Self> {
+    /// Reads that of an earlier output, whatever build has made it.
+    pub(super) fn read(output: &Path) -> Result<Self> {
         /// What every version's manifest has.
         #[derive(Deserialize)]
         struct Head {
             /// The manifests that came before digests have none.
             #[serde(default)]
             format: u32,
-            made_with: Provenance,
         }
         let path = output.join(FOLDER).join(NAME);
         let text = fs::read(&path).with_context(|| {
@@ -111,7 +114,7 @@ impl Manifest {
             )
         })?;
         let damaged = || format!("{} is damaged", path.display());
-        let Head { format, made_with } = serde_json::from_slice(&text).with_context(damaged)?;
+        let Head { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
             [format_1::FORMAT, FORMAT].contains(&format),
             "another build of logstep made it. Its evidence has format {format}, and this build \
@@ -119,30 +122,45 @@ impl Manifest {
              samples from their reads",
             digests::EVIDENCE
         );
-        let difference = |(name, now): (&String, &String)| {
-            let then = made_with.get(name).map_or("unknown", String::as_str);
-            (then != now).then(|| format!("{name} was {then}, and is now {now}"))
-        };
-        let build = digests::evidence().name;
-        // Another version may have had to use another index of the same reference.
-        let is_of_another_version = made_with
-            .get(&build)
-            .is_some_and(|digest| CallerVersion::of_digest(digest) != CallerVersion::this());
-        let is_free = |name: &str| name == build || is_of_another_version && name == INDEX_DIGEST;
-        let others = provenance.iter().filter(|(name, _)| !is_free(name));
-        let differences: Vec<_> = others.filter_map(difference).collect();
-        ensure!(
-            differences.is_empty(),
-            "its evidence would not give the answer of a run from scratch: {}. Make them agree, or \
-             call these samples from their reads",
-            differences.join("; ")
-        );
         if format == FORMAT {
             return serde_json::from_slice(&text).with_context(damaged);
         }
         let mut old = serde_json::from_slice(&text).with_context(damaged)?;
         format_1::upgrade(&mut old).with_context(damaged)?;
         serde_json::from_value(old).with_context(damaged)
+    }
+
+    /// Fails unless its evidence holds all that a run from scratch would make for the `study`. Gives
+    /// whether it holds more.
+    pub(super) fn check_fits(&self, study: &Study) -> Result<bool> {
+        let then = |name: &str| self.made_with.get(name).map_or("unknown", String::as_str);
+        let build = digests::evidence().name;
+        let difference = |(name, now): (&String, &String)| {
+            let change = format!("{name} was {}, and is now {now}", then(name));
+            match (name.as_str(), &self.windows, &study.extent) {
+                _ if then(name) == now || *name == build => None,
+                // Another version may have had to use another index of the same reference.
+                (INDEX_DIGEST, ..)
+                    if CallerVersion::of_digest(then(&build)) != CallerVersion::this() =>
+                {
+                    None
+                }
+                (TARGETS, ..) if then(name) == NO_TARGETS => None,
+                (TARGETS, Some(own), Some(needed)) => {
+                    (!own.covers(needed)).then(|| format!("{change}, which it does not cover"))
+                }
+                _ => Some(change),
+            }
+        };
+        let differences = Vec::from_iter(study.provenance.iter().filter_map(difference));
+        ensure!(
+            differences.is_empty(),
+            "its evidence would not give the answer of a run from scratch: {}. Make them agree, or \
+             call these samples from their reads",
+            differences.join("; ")
+        );
+        let has_other_targets = self.made_with.get(TARGETS) != study.provenance.get(TARGETS);
+        Ok(has_other_targets && self.windows != study.extent)
     }
 
     /// Its samples, each with its maker.

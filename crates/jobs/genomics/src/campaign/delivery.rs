@@ -56,7 +56,7 @@ impl Delivery for Campaign {
                     receipts.insert(column, (receipt, maker));
                 }
                 SampleNote::Cram(checksums) => _ = crams.insert(column, checksums),
-                SampleNote::ArchivedCram(_) => {}
+                SampleNote::ArchivedCram(_) | SampleNote::Inputs(_) => {}
             }
         }
         files.push(Manifest::write(study, column as usize..column as usize + 1, receipts, &crams)?);
@@ -152,7 +152,7 @@ pub fn keep_note(note: &SampleNote, sample: &Sample, cx: &Context) -> Result<()>
             let [_, index] = cram::names(&sample.name);
             index
         }
-        SampleNote::ArchivedCram(_) => return Ok(()),
+        SampleNote::ArchivedCram(_) | SampleNote::Inputs(_) => return Ok(()),
     };
     cx.note_output(&file, &postcard::to_stdvec(note)?)
 }
@@ -181,7 +181,7 @@ pub fn outputs_to_reuse(
             let folder = [named.join(name)];
             // One that the sheet does not name may be of a sample that has been renamed.
             let may_serve = || {
-                let fits = || unless_trouble(Catalogue::open(&folder, &study.provenance));
+                let fits = || unless_trouble(Catalogue::open(&folder, Some(study)));
                 anyhow::Ok(samples.contains(&**name) || fits()?.is_ok())
             };
             let is_own = is_destination && own.contains(name);
@@ -249,7 +249,7 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
 }
 
 fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {
-    let catalogue = Catalogue::open(&[folder.to_owned()], &Provenance::new())?;
+    let catalogue = Catalogue::open(&[folder.to_owned()], None)?;
     let found = catalogue.find_by_name(sample, options.cram).pop();
     found.with_context(|| format!("it has no evidence of sample {}", sample.name))
 }

@@ -30,7 +30,7 @@ pub fn check_samples(
     folders: &Folders,
 ) -> Result<()> {
     let outputs = [PathBuf::from(output)];
-    let catalogue = unless_trouble(Catalogue::open(&outputs, &study.provenance))?;
+    let catalogue = unless_trouble(Catalogue::open(&outputs, Some(study)))?;
     let catalogue = catalogue.map_err(|why| Changed(vec![why.root_cause().to_string()]))?;
     let check = |sample: &Sample, sets: &[RowSet]| {
         let found = catalogue.find_by_name(sample, options.cram);

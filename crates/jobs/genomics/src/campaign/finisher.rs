@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Contents, Maker, Section},
+    archive::{Contents, Maker, Section, provenance::Inputs},
     cram::{ArchivedCram, Checksums},
     crew::Crew,
     grid::{ArtefactKey, EvidenceKey, Kind},
@@ -113,11 +113,11 @@ impl Finisher<'_> {
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
-        let receipt = section.finish(
-            &profile.tally,
-            &Inventory::from_bytes(&inventory),
-            &Contents::from_bytes(&contents)?,
-        )?;
+        let contents = Contents::from_bytes(&contents)?;
+        let inputs = Inputs::new(contents.inputs(), study.samples.len());
+        self.tell(column, &SampleNote::Inputs(inputs), out)?;
+        let receipt =
+            section.finish(&profile.tally, &Inventory::from_bytes(&inventory), &contents)?;
         self.tell(column, &SampleNote::Evidence(Box::new((profile, receipt, maker))), out)
     }
 

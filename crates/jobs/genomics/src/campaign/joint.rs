@@ -7,23 +7,29 @@ use std::{collections::BTreeMap, io::Write};
 
 use anyhow::{Context as _, ensure};
 use logstep_align::Genome;
-use logstep_api::{Context, Finish, Pairs, Part, Result, Values, WrittenPart};
+use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
 use super::reuse;
 use crate::{
     Caller, Options,
     annotation::Filter,
-    archive::{Maker, Manifest, Receipt},
-    bcftools,
-    copies::{self, Locus},
+    archive::{
+        Maker, Manifest, Receipt,
+        provenance::{self, Inputs},
+    },
+    bcftools, copies,
     cram::{ArchivedCram, Checksums},
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::EvidenceKey,
     index::Dictionary,
     qc::{Kinships, Profile, Summary},
     study::Study,
-    vcf::{self, cohort::Record, shards::Shards},
+    vcf::{
+        self,
+        cohort::Record,
+        shards::{Section, Shards},
+    },
 };
 
 pub struct Joint<'a> {
@@ -41,6 +47,7 @@ pub enum SampleNote {
     Cram(Checksums),
     /// That is yet to be taken from an earlier output.
     ArchivedCram(ArchivedCram),
+    Inputs(Inputs),
 }
 
 /// What a reducer tells whoever finishes the output. Notes are merged as they are collected, so the
@@ -52,7 +59,7 @@ pub struct Note {
     summary: Summary,
     receipts: BTreeMap<u32, (Receipt, Maker)>,
     crams: BTreeMap<u32, Checksums>,
-    loci: Vec<Locus>,
+    inputs: BTreeMap<u32, Inputs>,
 }
 
 impl Note {
@@ -60,14 +67,14 @@ impl Note {
     pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
         let mut all = Self::default();
         for part in parts {
-            let Self { shards, unreliable, summary, receipts, crams, loci } =
+            let Self { shards, unreliable, summary, receipts, crams, inputs } =
                 postcard::from_bytes(&part.note)?;
             all.shards.append(shards, part.offset);
             all.unreliable.append(unreliable);
             all.summary.merge(summary);
             all.receipts.extend(receipts);
             all.crams.extend(crams);
-            all.loci.extend(loci);
+            all.inputs.extend(inputs);
         }
         Ok(all)
     }
@@ -85,13 +92,17 @@ impl Joint<'_> {
             Output { joint: self, records: vcf::Writer::new(out), note: Note::default() };
         while let Some(mut values) = pairs.next_key()? {
             match EvidenceKey::decode(values.key())? {
-                EvidenceKey::Header => self.write_header(&mut values, &mut output.records)?,
+                EvidenceKey::Header => output.write_headers(&mut values)?,
                 EvidenceKey::Block(block) => {
                     genotyper.genotype(block, &mut values, &mut output)?;
                     output.records.end_block()?;
                 }
                 EvidenceKey::Tract(tract) => {
-                    output.note.loci.extend(copies::call_tract(tract, &mut values, self.study)?);
+                    output.enter(Section::Copies)?;
+                    for locus in copies::call_tract(tract, &mut values, self.study)? {
+                        vcf::copies::write(&locus, self.genome, &mut output.records)?;
+                    }
+                    output.records.end_block()?;
                 }
                 EvidenceKey::Sample { column, .. } => {
                     self.note_sample(column, &mut values, &mut output.note, cx)?
@@ -107,27 +118,21 @@ impl Joint<'_> {
         Ok(())
     }
 
-    pub fn finish(&self, whole: &WrittenPart) -> Result<Finish> {
+    pub fn finish(&self, whole: &WrittenPart, settings: &[Setting]) -> Result<Finish> {
         let all = Note::merge(std::slice::from_ref(whole))?;
         let mut report = all.summary.report(self.study, self.genome);
         let makers = all.receipts.values().map(|(_, maker)| maker);
         let samples = Vec::from_iter(self.study.samples.iter().zip(makers));
         report.warnings.extend(Maker::warnings(samples.iter().copied()));
-        let mut finish = all.shards.finish(self.options.shards, whole.bytes, self.genome)?;
+        let mut finish = all.shards.finish(self.options, whole.bytes, self.genome)?;
         finish.files.extend([
             ("qc_mqc.tsv".into(), report.for_multiqc().into_bytes()),
             ("kinship.tsv".into(), report.kinship.into_bytes()),
             ("qc.tsv".into(), report.tsv.into_bytes()),
             (Bed::FILE.into(), all.unreliable.text(self.genome).into_bytes()),
         ]);
-        if self.options.cnv {
-            finish.files.extend(vcf::copies::files(
-                &all.loci,
-                self.genome,
-                self.dictionary,
-                &samples,
-            )?);
-        }
+        let inputs = all.inputs.into_values();
+        finish.files.push(provenance::file(self.study, settings, &samples, inputs)?);
         finish.files.push(Manifest::write(
             self.study,
             0..self.study.samples.len(),
@@ -135,18 +140,6 @@ impl Joint<'_> {
             &all.crams,
         )?);
         Ok(Finish { tables: report.tables, warnings: report.warnings, ..finish })
-    }
-
-    /// Only the samples' artefacts know their makers, so the header comes of a key like the rest.
-    fn write_header(&self, values: &mut Values, out: &mut vcf::Writer<impl Write>) -> Result<()> {
-        let mut makers = Vec::<Maker>::new();
-        while let Some(maker) = values.next_value()? {
-            makers.push(postcard::from_bytes(maker)?);
-        }
-        ensure!(makers.len() == self.study.samples.len(), "some samples have no evidence");
-        let samples = Vec::from_iter(self.study.samples.iter().zip(&makers));
-        let source = format!("logstep call --caller {}", self.options.caller);
-        vcf::cohort::header(out, self.genome, self.dictionary, &samples, &source, self.filters())
     }
 
     fn note_sample(
@@ -165,6 +158,7 @@ impl Joint<'_> {
                     note.receipts.insert(column, (receipt, maker));
                 }
                 SampleNote::Cram(checksums) => _ = note.crams.insert(column, checksums),
+                SampleNote::Inputs(inputs) => _ = note.inputs.insert(column, inputs),
                 SampleNote::ArchivedCram(cram) => {
                     reuse::take_cram(cram.checksums, column, &sample.name, cx)?;
                     note.crams.insert(column, cram.checksums);
@@ -189,6 +183,30 @@ struct Output<'a, W: Write> {
     note: Note,
 }
 
+impl<W: Write> Output<'_, W> {
+    /// Only the samples' artefacts know their makers, so the headers come of a key like the rest.
+    fn write_headers(&mut self, values: &mut Values) -> Result<()> {
+        let Joint { genome, dictionary, study, options } = self.joint;
+        let mut makers = Vec::<Maker>::new();
+        while let Some(maker) = values.next_value()? {
+            makers.push(postcard::from_bytes(maker)?);
+        }
+        ensure!(makers.len() == study.samples.len(), "some samples have no evidence");
+        let samples = Vec::from_iter(study.samples.iter().zip(&makers));
+        let variants = vcf::cohort::definitions(options.caller, self.joint.filters());
+        let copies = options.cnv.then_some((Section::CopiesHeader, vcf::copies::DEFINITIONS));
+        for (section, definitions) in [(Section::Header, &*variants)].into_iter().chain(copies) {
+            self.enter(section)?;
+            self.records.header(genome, dictionary, definitions, &samples)?;
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, section: Section) -> Result<()> {
+        self.note.shards.enter(section, &mut self.records)
+    }
+}
+
 impl<W: Write> Sink for Output<'_, W> {
     fn arrivals(&mut self, window: u32, reads: u32) {
         self.note.summary.hot_spots.add(window, reads);
@@ -203,7 +221,7 @@ impl<W: Write> Sink for Output<'_, W> {
         }
         let cuts = &self.joint.study.shard_cuts;
         let shard = cuts.partition_point(|&cut| cut <= variant.locus.position);
-        self.note.shards.enter(shard, &mut self.records)?;
+        self.enter(Section::Shard(shard as u16))?;
         Ok(record.write(self.joint.genome, &mut self.records)?)
     }
 

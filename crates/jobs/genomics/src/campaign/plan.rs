@@ -13,7 +13,7 @@ use crate::{
     archive::Catalogue,
     bcftools, cram, digests, index,
     sheet::{Folders, Sheet},
-    study::{Provenance, Study},
+    study::{Provenance, Study, TARGETS},
 };
 
 /// The folders that the job delivers for the samples in `own` are not reused.
@@ -144,7 +144,7 @@ fn evidence_inputs(
 
 fn provenance(inputs: &[Input], study: &Study, options: &Options) -> Result<Provenance> {
     let inputs = inputs.iter().map(|input| (input.name.clone(), input.version.clone()));
-    let targets = Setting::new("--targets", study.describe_targets()?);
+    let targets = Setting::new(TARGETS, study.describe_targets()?);
     let settings = options.evidence_settings().into_iter().chain([targets, digests::evidence()]);
     Ok(inputs.chain(settings.map(|setting| (setting.name, setting.value))).collect())
 }

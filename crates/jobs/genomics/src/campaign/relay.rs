@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     align::Hashes,
-    archive::{self, Archived, Chunk, Contents, Maker},
+    archive::{self, Archived, Chunk, Contents, Extent, Maker},
     cram::ArchivedCram,
     grid::ReadKey,
     qc::Tally,
@@ -78,18 +78,21 @@ fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit)
     files.pieces().try_for_each(|piece| out.emit_ordered(&key, INVENTORY, piece))
 }
 
-/// The map task of a sample that is reused.
+/// The map task of a sample that is reused, for the whole genome or an `extent` of it.
 pub fn reload(
     sample: u32,
     archived: &Archived,
     maker: &Maker,
+    extent: Option<&Extent>,
     out: &mut dyn Emit,
     cx: &Context,
 ) -> Result<()> {
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
-        let region = Chunk::first_window(chunk)? / WINDOWS_A_KEY;
         let recoded = maker.has_format_1.then(|| archive::format_1::recode(chunk)).transpose()?;
         let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
+        let narrowed = extent.map(|extent| extent.narrow(chunk)).transpose()?;
+        let chunk @ [_, ..] = narrowed.as_ref().map_or(chunk, Chunk::bytes) else { return Ok(()) };
+        let region = Chunk::first_window(chunk)? / WINDOWS_A_KEY;
         out.emit(&ReadKey::Archived { sample, region }.encode(), chunk)
     })?;
     out.emit_ordered(&ReadKey::Tally { sample }.encode(), MAKER, &postcard::to_stdvec(maker)?)?;

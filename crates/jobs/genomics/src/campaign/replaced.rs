@@ -64,13 +64,18 @@ impl Replaced {
     }
 }
 
-/// Refuses to delete a CRAM file that is the only copy of the reads of so many files that are `gone`.
+/// Refuses to delete a CRAM file, or some windows, that are all that is left of so many files that are `gone`.
 fn check_nothing_is_lost(candidate: &Candidate, gone: usize) -> Result<()> {
     let (sample, output) = (&candidate.sample, candidate.archived.output.display());
     ensure!(
         !candidate.has_unwanted_cram,
         "{gone} files of sample {sample} are gone, and --overwrite would delete its CRAM file in \
          {output}, which has their reads. Give --cram, or choose another --output with --reuse {output}"
+    );
+    ensure!(
+        !candidate.has_unwanted_windows,
+        "{gone} files of sample {sample} are gone, and --overwrite would delete its evidence beyond \
+         these targets in {output}. Choose another --output with --reuse {output}"
     );
     Ok(())
 }

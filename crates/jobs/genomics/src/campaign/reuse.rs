@@ -13,7 +13,7 @@ use crate::{
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
     cram::{ArchivedCram, Checksums},
     sheet::{Folders, RowSet},
-    study::{Provenance, Sample, Study},
+    study::{Sample, Study},
 };
 
 /// All the earlier outputs of a campaign.
@@ -38,12 +38,11 @@ impl<'a> Outputs<'a> {
     /// An output that the user has named must fit. The one that is replaced need not.
     pub fn open(study: &Study, options: &'a Options, own: &BTreeSet<String>) -> Result<Self> {
         let named =
-            Catalogue::open(&delivery::outputs_to_reuse(study, options, own)?, &study.provenance)?;
-        let open =
-            |provenance| unless_trouble(Catalogue::open(options.replaces.as_slice(), provenance));
-        let (replaced, misfit) = match open(&study.provenance)? {
+            Catalogue::open(&delivery::outputs_to_reuse(study, options, own)?, Some(study))?;
+        let open = |study| unless_trouble(Catalogue::open(options.replaces.as_slice(), study));
+        let (replaced, misfit) = match open(Some(study))? {
             Ok(replaced) => (Some(replaced), None),
-            Err(why) => (open(&Provenance::new())?.ok(), Some(why.root_cause().to_string())),
+            Err(why) => (open(None)?.ok(), Some(why.root_cause().to_string())),
         };
         Ok(Self { options, named, replaced, misfit })
     }

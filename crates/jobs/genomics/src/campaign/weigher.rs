@@ -26,7 +26,7 @@ pub struct Weigher<'a> {
     caller: Caller,
     maker: Maker,
     cx: &'a Context,
-    sieve: Sieve<'a>,
+    sieve: Sieve,
     pileup: Pileup<'a>,
     findings: Findings,
     /// There is none until a key has told whose the range is.
@@ -37,7 +37,7 @@ pub struct Weigher<'a> {
 impl<'a> Weigher<'a> {
     pub fn new(genome: &'a Genome, study: &'a Study, options: &Options, cx: &'a Context) -> Self {
         let (caller, regions) = (options.caller, options.caller.regions());
-        let sieve = Sieve::new(study, caller, options.keep_duplicates);
+        let sieve = Sieve::new(caller, options.keep_duplicates);
         let (pileup, findings) =
             (Pileup::new(genome), Findings::new(regions.size, study.karyotype.mitochondrion()));
         Self {

@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use anyhow::Result;
 use logstep_api::Values;
-use serde::{Deserialize, Serialize};
 
 use super::{
     BIN, Depths, Event, MARGIN, Message, TRACT,
@@ -20,7 +19,6 @@ use crate::study::Study;
 const NEAR: u64 = 250;
 
 /// One record of the output.
-#[derive(Serialize, Deserialize)]
 pub struct Locus {
     pub span: Range<u64>,
     pub is_gain: bool,
@@ -28,8 +26,8 @@ pub struct Locus {
     pub is_precise: bool,
     /// Whether it rests on depth alone, among many unusable bins. Its reads may have gone to a repeat.
     pub is_unreliable: bool,
-    /// The samples' calls in order, as runs: how many have each.
-    runs: Vec<(u32, Option<Call>)>,
+    /// Each sample's, if it has one.
+    pub calls: Vec<Option<Call>>,
 }
 
 /// A locus, while the samples are measured.
@@ -138,16 +136,8 @@ impl Candidate {
         measures.iter().zip(&found).any(is_carrier).then_some(())?;
         let mut calls = vec![None; samples];
         columns.into_iter().zip(found).for_each(|(column, call)| calls[column] = Some(call));
-        let runs = calls.chunk_by(|a, b| a == b).map(|run| (run.len() as u32, run[0])).collect();
         let is_precise = sharp_ends == 2;
         let is_unreliable = !is_precise && 4 * self.unusable > self.bins;
-        Some(Locus { span, is_gain, is_precise, is_unreliable, runs })
-    }
-}
-
-impl Locus {
-    /// Each sample's call, if it has one.
-    pub fn calls(&self) -> impl Iterator<Item = Option<Call>> {
-        self.runs.iter().flat_map(|&(count, call)| std::iter::repeat_n(call, count as usize))
+        Some(Locus { span, is_gain, is_precise, is_unreliable, calls })
     }
 }

@@ -13,8 +13,7 @@ use crate::{
 /// Sums over the targets, before thinning.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Depths {
-    /// The positions with at least 10 reads.
-    pub deep: u64,
+    pub all: Covered,
     /// For each kind of [`Chromosomes`].
     pub of: [Covered; 3],
 }
@@ -23,6 +22,7 @@ pub struct Depths {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Covered {
     positions: u64,
+    /// Those with at least 10.
     pub deep: u64,
     pub bases: u64,
     /// The reads that start in their windows.
@@ -43,7 +43,7 @@ impl Depths {
                 covered.positions += u64::from(with(1));
                 covered.bases += (f64::from(depths.map(u32::from).sum::<u32>()) * factor) as u64;
             }
-            self.deep += covered.deep;
+            self.all.merge(&covered);
             let kind = study.karyotype.chromosomes_at(span.start);
             if let Some(kind) = kind.filter(|_| covered.positions > 0) {
                 covered.arrivals = std::mem::take(&mut arrivals);
@@ -53,7 +53,7 @@ impl Depths {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.deep += other.deep;
+        self.all.merge(&other.all);
         self.of.iter_mut().zip(&other.of).for_each(|(sum, more)| sum.merge(more));
     }
 

@@ -36,8 +36,8 @@ impl Metrics {
             reads: tally.reads,
             mapped_fraction: share(tally.mapped, tally.reads),
             duplicate_fraction: share(tally.duplicates, tally.sifted),
-            mean_depth: share(tally.aligned_bases, territory.all),
-            breadth_10x: share(depths.deep, territory.all).min(1.0),
+            mean_depth: share(depths.all.bases, territory.all),
+            breadth_10x: share(depths.all.deep, territory.all).min(1.0),
             depth_of: std::array::from_fn(|kind| ratio(depths.of[kind].bases, territory.of[kind])),
             autosome_breadth_10x: ratio(depths.of[autosomes].deep, territory.of[autosomes])
                 .clamp(0.0, 1.0),

@@ -18,8 +18,8 @@ pub struct Tally {
     /// The reads that reached the sieve.
     pub sifted: u64,
     pub duplicates: u64,
-    /// Those on the targets, less duplicates, and before thinning.
-    pub aligned_bases: u64,
+    /// Release 0.1.0 stored the bases on its targets here. They now come from the windows' depths.
+    pub unused: u64,
     /// The files that they came from.
     pub files: Digest,
 }
@@ -38,7 +38,6 @@ impl AddAssign for Tally {
         self.pairs += other.pairs;
         self.sifted += other.sifted;
         self.duplicates += other.duplicates;
-        self.aligned_bases += other.aligned_bases;
         self.files += other.files;
     }
 }

@@ -2,7 +2,6 @@
 
 use std::io::{self, Write};
 
-use anyhow::Result;
 use logstep_align::Genome;
 
 use super::{
@@ -10,12 +9,10 @@ use super::{
     fields::{self, Fields},
 };
 use crate::{
+    Caller,
     annotation::{Annotations, Filter, rounded},
-    archive::Maker,
     evidence::Observation,
     genotype::{Call, Reason, Variant, Verdict},
-    index::Dictionary,
-    study::Sample,
 };
 
 /// A variant, and how it fared with the filters.
@@ -26,22 +23,15 @@ pub struct Record<'a> {
     failed: Vec<&'static str>,
 }
 
-/// Writes the header of a VCF that `source` makes.
-pub fn header(
-    out: &mut Writer<impl Write>,
-    genome: &Genome,
-    dictionary: &Dictionary,
-    samples: &[(&Sample, &Maker)],
-    source: &str,
-    filters: &[Filter],
-) -> Result<()> {
-    let mut definitions = format!("##source={source}\n{PASS}\n");
+/// The header's lines that define the fields, and the `filters` of this `caller`.
+pub fn definitions(caller: Caller, filters: &[Filter]) -> String {
+    let mut definitions = format!("##source=logstep call --caller {caller}\n{PASS}\n");
     let of_records = filters.iter().map(|filter| (filter.name, filter.description));
     let of_regions = Reason::ALL.map(|reason| (reason.name(), reason.description()));
     for (name, description) in of_records.chain(of_regions) {
         definitions += &format!("##FILTER=<ID={name},Description=\"{description}\">\n");
     }
-    Ok(out.header(genome, dictionary, &(definitions + FIELDS), samples)?)
+    definitions + FIELDS
 }
 
 impl<'a> Record<'a> {

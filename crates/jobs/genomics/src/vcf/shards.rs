@@ -1,41 +1,51 @@
-//! `--shards`: the cohort's VCF as several files, each with the header and an index.
+//! The cohort's VCF files: the one or its `--shards`, and that of `--cnv`.
 //!
-//! Reducers write their parts as for one file, and note where each shard starts. The engine then joins
-//! each shard from its stretch of the parts.
+//! Reducers write their parts as if for one file, and note where each section starts. The engine then
+//! joins each file from two stretches of the parts: its header, and its records.
 
-use std::io::Write;
+use std::{collections::BTreeMap, io::Write};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use logstep_align::Genome;
 use logstep_api::Finish;
 use serde::{Deserialize, Serialize};
 
-use super::{END_OF_FILE, Tiles, Writer};
-use crate::Campaign;
+use super::{END_OF_FILE, Tiles, Writer, copies};
+use crate::{Campaign, Options};
 
-/// The shards that have records in some consecutive parts, in order. A single VCF is shard 0.
+/// The sections that start or go on in some consecutive parts, in order.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Shards(Vec<Shard>);
+pub struct Shards(Vec<Stretch>);
+
+/// The parts have them in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Section {
+    Header,
+    CopiesHeader,
+    /// A single VCF is shard 0.
+    Shard(u16),
+    Copies,
+}
 
 #[derive(Serialize, Deserialize)]
-struct Shard {
-    number: usize,
-    /// The byte of the parts at which its records start. The tiles count from there.
+struct Stretch {
+    section: Section,
+    /// The byte of the parts at which it starts. The tiles count from there.
     start: u64,
     tiles: Tiles,
 }
 
 impl Shards {
-    /// Says that the next record of `out` belongs to the shard with this `number`.
-    pub fn enter(&mut self, number: usize, out: &mut Writer<impl Write>) -> Result<()> {
-        if self.0.last().is_none_or(|last| last.number != number) {
+    /// Says that what `out` writes next belongs to this `section`.
+    pub fn enter(&mut self, section: Section, out: &mut Writer<impl Write>) -> Result<()> {
+        if self.0.last().is_none_or(|last| last.section != section) {
             self.leave(out)?;
-            self.0.push(Shard { number, start: out.origin, tiles: Tiles::default() });
+            self.0.push(Stretch { section, start: out.origin, tiles: Tiles::default() });
         }
         Ok(())
     }
 
-    /// Takes the tiles of the last shard's records from `out`.
+    /// Takes the tiles of the last section's records from `out`.
     pub fn leave(&mut self, out: &mut Writer<impl Write>) -> Result<()> {
         let tiles = out.take_tiles()?;
         if let Some(last) = self.0.last_mut() {
@@ -46,33 +56,42 @@ impl Shards {
 
     /// Adds those of the part that starts at byte `offset`.
     pub fn append(&mut self, part: Self, offset: u64) {
-        for shard in part.0 {
-            let start = offset + shard.start;
-            match self.0.last_mut().filter(|last| last.number == shard.number) {
-                Some(last) => last.tiles.append(shard.tiles, start - last.start),
-                None => self.0.push(Shard { start, ..shard }),
+        for stretch in part.0 {
+            let start = offset + stretch.start;
+            match self.0.last_mut().filter(|last| last.section == stretch.section) {
+                Some(last) => last.tiles.append(stretch.tiles, start - last.start),
+                None => self.0.push(Stretch { start, ..stretch }),
             }
         }
     }
 
-    /// Completes one VCF, or so many `shards`, with their indexes. The parts have so many `bytes`.
-    pub fn finish(self, shards: Option<u16>, bytes: u64, genome: &Genome) -> Result<Finish> {
-        let mut finish = Finish { trailer: END_OF_FILE.to_vec(), ..Finish::default() };
-        let header = 0..self.0.first().map_or(bytes, |first| first.start);
-        let mut rest = self.0.into_iter().peekable();
-        for number in 0..shards.unwrap_or(1).into() {
-            let (mut stretches, mut tiles) = (vec![header.clone()], Tiles::default());
-            if let Some(shard) = rest.next_if(|shard| shard.number == number) {
-                stretches.push(shard.start..rest.peek().map_or(bytes, |next| next.start));
-                tiles.append(shard.tiles, header.end);
-            }
-            let name = match shards {
-                Some(_) => format!("cohort/{number:05}.vcf.gz"),
-                None => Campaign::VCF.into(),
-            };
-            finish.files.push(tiles.index(&name, genome)?);
-            finish.shards.extend(shards.map(|_| (name, stretches)));
+    /// Completes the files that the `options` ask for, with their indexes. The parts have so many `bytes`.
+    pub fn finish(self, options: &Options, bytes: u64, genome: &Genome) -> Result<Finish> {
+        let (mut sections, mut end) = (BTreeMap::new(), bytes);
+        for Stretch { section, start, tiles } in self.0.into_iter().rev() {
+            sections.insert(section, (start..end, tiles));
+            end = start;
         }
+        let shards = (0..options.shards.unwrap_or(1)).map(|number| {
+            let name = options.shards.map(|_| format!("cohort/{number:05}.vcf.gz"));
+            (name.unwrap_or(Campaign::VCF.into()), Section::Header, Section::Shard(number))
+        });
+        let copies =
+            options.cnv.then(|| (copies::NAME.into(), Section::CopiesHeader, Section::Copies));
+
+        let mut finish = Finish { trailer: END_OF_FILE.to_vec(), ..Finish::default() };
+        for (name, header, records) in shards.chain(copies) {
+            let header = sections.get(&header).context("the parts have no header")?.0.clone();
+            let (mut stretches, mut tiles) = (vec![header.clone()], Tiles::default());
+            if let Some((stretch, own)) = sections.remove(&records) {
+                stretches.push(stretch);
+                tiles.append(own, header.end - header.start);
+            }
+            finish.files.push(tiles.index(&name, genome)?);
+            finish.shards.push((name, stretches));
+        }
+        // A lone file is all of the parts.
+        finish.shards.retain(|_| options.shards.is_some() || options.cnv);
         Ok(finish)
     }
 }

@@ -46,7 +46,8 @@ fn share_of(node: u32) -> Result<Note> {
         postcard::to_stdvec(&(0u32, [window, window + half % 2], offsets, 500u32))
     };
     let packed = (0..2 * WINDOWS).map(tile).collect::<Result<Vec<_>, _>>()?.concat();
-    let shards = json!([{"number": 0, "start": 0, "tiles": {"packed": packed, "last": null}}]);
+    let shards =
+        json!([{"section": {"Shard": 0}, "start": 0, "tiles": {"packed": packed, "last": null}}]);
     let mut note = Note { shards: from_value(shards)?, ..Note::default() };
     for sample in (node..SAMPLES).step_by(NODES as usize) {
         let profile = filled(serde_json::to_value(crate::qc::Profile::default())?);

@@ -140,7 +140,7 @@ impl Annotations {
 }
 
 /// A figure as the VCF shows it.
-pub fn rounded(value: f64) -> f64 {
+fn rounded(value: f64) -> f64 {
     (value * 100.0).round() / 100.0
 }
 

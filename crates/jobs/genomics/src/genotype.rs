@@ -24,10 +24,13 @@ pub use self::{
     unreliable::{Bed, Reason, Verdict},
     variant::Variant,
 };
-use self::{census::Census, unreliable::Judge};
+use self::{
+    census::{Census, Reading},
+    unreliable::Judge,
+};
 use crate::{
     allele::{Allele, Kind},
-    evidence::{Evidence, Locus, Site},
+    evidence::{Evidence, Locus, NOT_PLAIN, Site},
     grid::{self, Blocks},
     study::Study,
 };
@@ -56,6 +59,8 @@ pub struct Genotyper<'a> {
     /// The window and the sample of each value of the spool.
     spooled: Vec<(u32, usize)>,
     evidence: Evidence,
+    /// Each census takes several samples at a time, or its memory would leave the cache between them.
+    readings: Vec<Reading>,
     /// By position.
     suggestions: BTreeMap<(u64, Kind), Suggestions>,
     /// Those that wait for the model.
@@ -85,6 +90,7 @@ impl<'a> Genotyper<'a> {
         let spool = Spool::new(memory_bytes / 4, spill_dir);
         let (batch_bytes, batch_limit) = (0, memory_bytes / 2);
         let (spooled, evidence, suggestions, batch) = Default::default();
+        let readings = (0..study.samples.len().min(READINGS)).map(|_| Reading::default()).collect();
         Self {
             genome,
             study,
@@ -92,6 +98,7 @@ impl<'a> Genotyper<'a> {
             spool,
             spooled,
             evidence,
+            readings,
             suggestions,
             batch,
             batch_bytes,
@@ -161,20 +168,20 @@ impl<'a> Genotyper<'a> {
         values: Range<usize>,
         take: &mut impl FnMut(Variant) -> Result<()>,
     ) -> Result<()> {
-        let (origin, end) = (grid::window_start(window), grid::window_start(window + 1));
+        let end = grid::window_start(window + 1);
         let mut censuses = Vec::new();
         while let Some(next) = self.suggestions.first_entry().filter(|next| next.key().0 < end) {
             let ((position, kind), Suggestions { alleles, count }) = next.remove_entry();
             let Some(locus) = self.shortlist(position, kind, alleles) else { continue };
             let bytes = Candidate::bytes(self.study.samples.len(), count);
             if self.batch_bytes + bytes > self.batch_limit {
-                self.observe(origin, values.clone(), mem::take(&mut censuses))?;
+                self.observe(values.clone(), mem::take(&mut censuses))?;
                 self.call_batch(take)?;
             }
             self.batch_bytes += bytes;
             censuses.push(Census::new(locus, self.study));
         }
-        self.observe(origin, values, censuses)
+        self.observe(values, censuses)
     }
 
     /// The locus with every allele that is worth genotyping, strongest first, if any is.
@@ -199,21 +206,26 @@ impl<'a> Genotyper<'a> {
         locus.alleles[1..].iter().any(is_affordable).then_some(locus)
     }
 
-    /// Asks each sample about some loci of the window at `origin`, and adds them to the batch.
-    fn observe(
-        &mut self,
-        origin: u64,
-        values: Range<usize>,
-        mut censuses: Vec<Census>,
-    ) -> Result<()> {
+    /// Asks each sample about some loci of one window, and adds them to the batch.
+    fn observe(&mut self, values: Range<usize>, mut censuses: Vec<Census>) -> Result<()> {
         if censuses.is_empty() {
             return Ok(());
         }
-        self.spool.for_each(values, |number, bytes| {
-            let (window, sample) = self.spooled[number];
-            self.evidence.decode(bytes)?;
-            self.evidence.ignore_deleted_unknown_bases(self.genome, window);
-            Census::count(&mut censuses, sample, &self.evidence, origin);
+        let mut filled = 0;
+        self.spool.for_each(values.clone(), |number, bytes| {
+            let ((window, sample), reading) = (self.spooled[number], &mut self.readings[filled]);
+            (reading.sample, reading.sex) = (sample, self.study.samples[sample].sex);
+            reading.evidence.decode(bytes)?;
+            reading.evidence.ignore_deleted_unknown_bases(self.genome, window);
+            reading.plain_depths = match censuses.len() {
+                ..MANY_LOCI => [NOT_PLAIN; _],
+                _ => reading.evidence.plain_depths(),
+            };
+            filled += 1;
+            if filled == self.readings.len() || number + 1 == values.end {
+                let readings = &self.readings[..mem::take(&mut filled)];
+                censuses.iter_mut().for_each(|census| census.count(readings));
+            }
             Ok(())
         })?;
         self.batch.extend(censuses.into_iter().map(Census::finish));
@@ -234,6 +246,12 @@ impl<'a> Genotyper<'a> {
         variants.filter(|it| self.study.targeted(it.locus.extent()) > 0).try_for_each(take)
     }
 }
+
+/// The samples that are counted at a time.
+const READINGS: usize = 16;
+
+/// From so many loci in a window on, it pays to sum up all its positions at once.
+const MANY_LOCI: usize = 6;
 
 /// Less than this many decibels, over all samples, cannot outweigh the prior against a variant.
 const WORTH_A_LOOK: u32 = 8;

@@ -1,7 +1,9 @@
 //! Compressed and indexed VCF files, which are written in parts that can be laid end to end.
 
+mod bgzf;
 pub mod cohort;
 pub mod copies;
+mod deflate;
 mod fields;
 pub mod gvcf;
 mod index;
@@ -14,8 +16,8 @@ use std::{
 
 use anyhow::Result;
 use logstep_align::Genome;
-use noodles_bgzf::io::writer::{Builder, CompressionLevel};
 
+use self::bgzf::Bgzf;
 pub use self::index::Tiles;
 use crate::{
     archive::Maker,
@@ -30,7 +32,7 @@ pub const END_OF_FILE: [u8; 28] =
 
 /// Compresses one part, and notes where its records lie.
 pub struct Writer<W: Write> {
-    out: noodles_bgzf::io::Writer<W>,
+    out: Bgzf<W>,
     tiles: Tiles,
     /// The byte that the tiles count from.
     origin: u64,
@@ -42,9 +44,7 @@ impl<W: Write> Writer<W> {
     }
 
     fn with_level(out: W, level: u8) -> Self {
-        let level = CompressionLevel::new(level).unwrap_or_default();
-        let out = Builder::default().set_compression_level(level).build_from_writer(out);
-        Self { out, tiles: Tiles::default(), origin: 0 }
+        Self { out: Bgzf::new(out, level), tiles: Tiles::default(), origin: 0 }
     }
 
     /// Writes the header. It has no date and no path, so every run gives the same.
@@ -82,7 +82,7 @@ impl<W: Write> Writer<W> {
         &mut self,
         genome: &Genome,
         span: Range<u64>,
-        rest: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+        rest: impl FnOnce(&mut Bgzf<W>) -> io::Result<()>,
     ) -> io::Result<()> {
         let contig = genome.contig_at(span.start);
         let span = span.start - contig.span.start..span.end - contig.span.start;
@@ -98,7 +98,7 @@ impl<W: Write> Writer<W> {
     }
 
     fn virtual_offset(&self) -> u64 {
-        u64::from(self.out.virtual_position()) - (self.origin << 16)
+        self.out.virtual_position() - (self.origin << 16)
     }
 
     /// Ends the BGZF block, and gives the tiles so far. Later ones count from here.

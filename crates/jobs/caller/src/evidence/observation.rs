@@ -200,7 +200,8 @@ impl Evidence {
     pub fn plain_depths(&self) -> [u8; WINDOW] {
         let ([sure, unsure], mut all) = (self.depths.within(0..WINDOW as u32), [0; WINDOW]);
         for ((depth, &sure), &unsure) in all.iter_mut().zip(sure).zip(unsure) {
-            *depth = if unsure == 0 { sure.min(NOT_PLAIN.into()) as u8 } else { NOT_PLAIN };
+            // Without a branch, this is a vector loop.
+            *depth = sure.min(NOT_PLAIN.into()) as u8 | (u8::from(unsure != 0) * NOT_PLAIN);
         }
         let sites = self.sites.iter().map(|site| site.offset);
         for offset in sites.chain(self.strays.iter().map(|stray| stray.offset)) {

@@ -9,6 +9,7 @@ use crate::{
     allele::Kind,
     evidence::{Evidence, Locus, NOT_PLAIN, Observation, Plain},
     grid::WINDOW,
+    sheet::Sex,
     study::{Inheritance, Ploidy, Study},
 };
 
@@ -27,6 +28,22 @@ pub struct Census<'a> {
     by_hash: FxHashMap<u64, u32>,
 }
 
+/// One sample's evidence for the window that is being counted.
+pub struct Reading {
+    pub sample: usize,
+    pub sex: Sex,
+    pub evidence: Evidence,
+    /// See [`Evidence::plain_depths`]. Any offset may be left as [`NOT_PLAIN`].
+    pub plain_depths: [u8; WINDOW],
+}
+
+impl Default for Reading {
+    fn default() -> Self {
+        let (sample, evidence) = Default::default();
+        Self { sample, sex: Sex::Unknown, evidence, plain_depths: [NOT_PLAIN; _] }
+    }
+}
+
 impl<'a> Census<'a> {
     pub fn new(locus: Locus, study: &'a Study) -> Self {
         let inheritance = study.karyotype.at(locus.position);
@@ -36,13 +53,12 @@ impl<'a> Census<'a> {
         Self { locus, study, inheritance, classes, class_of, by_depth, by_byte, by_hash }
     }
 
-    /// Gives each census of the window at `origin` the evidence of `sample`. Any that were skipped have none.
-    pub fn count(all: &mut [Self], sample: usize, evidence: &Evidence, origin: u64) {
-        let plain_depths = evidence.plain_depths();
-        for census in all {
-            census.skip_to(sample);
-            let offset = (census.locus.position - origin) as usize % WINDOW;
-            census.count_next(evidence, offset as u32, plain_depths[offset]);
+    /// Counts some more samples. Any that are skipped have no reads.
+    pub fn count(&mut self, readings: &[Reading]) {
+        let offset = self.locus.position as usize % WINDOW;
+        for Reading { sample, sex, evidence, plain_depths } in readings {
+            self.skip_to(*sample);
+            self.count_next(*sex, evidence, offset as u32, plain_depths[offset]);
         }
     }
 
@@ -56,14 +72,13 @@ impl<'a> Census<'a> {
     fn skip_to(&mut self, sample: usize) {
         static NO_READS: LazyLock<Evidence> = LazyLock::new(Evidence::default);
         while self.class_of.len() < sample {
-            self.count_next(&NO_READS, 0, 0);
+            self.count_next(self.study.samples[self.class_of.len()].sex, &NO_READS, 0, 0);
         }
     }
 
     #[inline(always)]
-    fn count_next(&mut self, evidence: &Evidence, offset: u32, plain_depth: u8) {
-        let Some(sample) = self.study.samples.get(self.class_of.len()) else { return };
-        let ploidy = self.inheritance.ploidy(sample.sex);
+    fn count_next(&mut self, sex: Sex, evidence: &Evidence, offset: u32, plain_depth: u8) {
+        let ploidy = self.inheritance.ploidy(sex);
         let class = match self.by_byte[ploidy.copies()].get(usize::from(plain_depth)) {
             Some(&Some(class)) => class.into(),
             _ => self.find_class(evidence, offset, plain_depth, ploidy),
@@ -71,6 +86,7 @@ impl<'a> Census<'a> {
         self.class_of.push(class);
     }
 
+    #[inline(never)]
     fn find_class(
         &mut self,
         evidence: &Evidence,

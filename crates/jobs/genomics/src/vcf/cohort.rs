@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Caller,
-    annotation::{Annotations, Filter, rounded},
+    annotation::{Annotations, Filter},
     evidence::Observation,
     genotype::{Call, Reason, Variant, Verdict},
 };
@@ -47,60 +47,33 @@ impl<'a> Record<'a> {
     }
 
     pub fn write(&self, genome: &Genome, out: &mut Writer<impl Write>) -> io::Result<()> {
-        let Variant { locus, quality, .. } = self.variant;
+        let Variant { locus, quality, classes, class_of, .. } = self.variant;
         let (span, mut reference) =
             (fields::reference_span(locus.position, &locus.alleles), vec![]);
         genome.fetch(span.clone(), &mut reference);
         out.record(genome, span, |out| {
             let mut fields = Fields::default();
             fields.alleles(&reference, &locus.alleles[1..]);
-            let filter = if self.passes() { "PASS".to_owned() } else { self.failed.join(";") };
-            write!(fields.0, "\t{}\t{filter}\t", quality.round())?;
-            self.info(&mut fields)?;
+            fields.text("\t").decimal(*quality, 0).text("\t");
+            fields.text(&self.failed.join(";")).text(if self.passes() { "PASS\t" } else { "\t" });
+            self.info(&mut fields);
 
             let is_local = self.needs_local_alleles();
             fields.text(if is_local { "\tGT:LAA:DP:AD:GQ:LPL" } else { "\tGT:DP:AD:GQ:PL" });
             let place = locus.position - genome.contig_at(locus.position).span.start;
             let phased_at = self.variant.is_phased().then_some(place);
             fields.text(if phased_at.is_some() { ":PS" } else { "" });
-            self.samples(fields, is_local, phased_at, out)
-        })
-    }
+            out.write_all(&fields.0)?;
 
-    /// Writes `line`, and each sample's column after it. A long record is never held whole.
-    /// If it has phase sets, `phased_at` is its position in its contig.
-    fn samples(
-        &self,
-        mut line: Fields,
-        is_local: bool,
-        phased_at: Option<u64>,
-        out: &mut dyn Write,
-    ) -> io::Result<()> {
-        let Variant { classes, class_of, .. } = self.variant;
-        // Each class's column is made once, as long as they are small enough to keep.
-        let (mut made, mut places) = (Vec::new(), vec![0..0; classes.len()]);
-        let mut indexes = Vec::new();
-        for &class in class_of {
-            let (place, start) = (&mut places[class as usize], line.0.len());
-            if place.end == 0 {
-                let (class, call) = &classes[class as usize];
-                self.sample(&mut line, &class.reads, call, is_local, &mut indexes);
+            let mut indexes = Vec::new();
+            out.columns(class_of, classes.len(), |class, column| {
+                let (class, call) = &classes[class];
+                self.sample(column, &class.reads, call, is_local, &mut indexes);
                 if let Some(place) = phased_at {
-                    line.text(":").phase_set(call.phase(&class.reads), place);
+                    column.text(":").phase_set(call.phase(&class.reads), place);
                 }
-                if class.samples > 1 && made.len() < 64 << 10 {
-                    *place = made.len()..made.len() + line.0.len() - start;
-                    made.extend_from_slice(&line.0[start..]);
-                }
-            } else {
-                line.0.extend_from_slice(&made[place.clone()]);
-            }
-            if line.0.len() > 16 << 10 {
-                out.write_all(&line.0)?;
-                line.0.clear();
-            }
-        }
-        out.write_all(&line.0)
+            })
+        })
     }
 
     /// PL grows with the square of the alleles: 50 of them in 1,000 samples would take 5 MB.
@@ -109,33 +82,33 @@ impl<'a> Record<'a> {
         alleles > 16 && alleles * (alleles + 1) / 2 * samples > 100_000
     }
 
-    fn info(&self, fields: &mut Fields) -> io::Result<()> {
+    fn info(&self, fields: &mut Fields) {
         let Variant { copies, classes, .. } = self.variant;
         let total: u32 = copies.iter().sum();
         fields.text("AC=").numbers(copies[1..].iter().copied());
         for (index, &count) in copies[1..].iter().enumerate() {
-            let frequency = (f64::from(count) / f64::from(total) * 1e6).round() / 1e6;
-            write!(fields.0, "{}{frequency}", if index == 0 { ";AF=" } else { "," })?;
+            let frequency = f64::from(count) / f64::from(total);
+            fields.text(if index == 0 { ";AF=" } else { "," }).decimal(frequency, 6);
         }
         let depth: u64 =
             classes.iter().map(|(it, _)| u64::from(it.reads.depth) * u64::from(it.samples)).sum();
         let Annotations { quality_by_depth, mapping_quality, strand_bias, .. } = self.annotations;
-        write!(fields.0, ";AN={total};DP={depth};FS={strand_bias}")?;
-        mapping_quality.map_or(Ok(()), |quality| write!(fields.0, ";MQ={quality}"))?;
-        write!(fields.0, ";QD={quality_by_depth}")?;
+        fields.text(";AN=").number(total).text(";DP=").number(depth);
         let figures = [
+            ("FS", Some(strand_bias)),
+            ("MQ", mapping_quality),
+            ("QD", Some(quality_by_depth)),
             ("AB", self.verdict.allele_balance),
             ("ExcessHet", self.verdict.excess_het),
             ("HD", self.verdict.het_density),
             ("RD", self.verdict.relative_depth),
         ];
         for (name, figure) in figures.into_iter().filter_map(|(name, it)| Some((name, it?))) {
-            write!(fields.0, ";{name}={}", rounded(figure))?;
+            fields.text(";").text(name).text("=").decimal(figure, 2);
         }
         if self.variant.imprecise_alleles().any(|is_imprecise| is_imprecise) {
             fields.text(";IMPRECISE");
         }
-        Ok(())
     }
 
     fn sample(

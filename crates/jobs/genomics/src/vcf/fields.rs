@@ -27,6 +27,19 @@ impl Fields {
         self.text(itoa::Buffer::new().format(number))
     }
 
+    /// A `value` that is not negative, rounded to so many decimal `places`, without final zeros.
+    #[inline]
+    pub fn decimal(&mut self, value: f64, places: u32) -> &mut Self {
+        let mut unit = 10u64.pow(places);
+        let scaled = (value * unit as f64).round() as u64;
+        self.number(scaled / unit).text(if scaled.is_multiple_of(unit) { "" } else { "." });
+        while !scaled.is_multiple_of(unit) {
+            unit /= 10;
+            self.0.push(b'0' + (scaled / unit % 10) as u8);
+        }
+        self
+    }
+
     /// A list with commas, or `.` if it is empty.
     pub fn numbers(&mut self, mut numbers: impl Iterator<Item = u32>) -> &mut Self {
         let Some(first) = numbers.next() else { return self.text(".") };

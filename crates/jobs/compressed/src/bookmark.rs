@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, zlib::WINDOW_BYTES};
+use crate::{Format, deflate::WINDOW_BYTES};
 
 /// A place in a file's text. The default is the start. In the middle of a gzip member it takes
 /// about 10 KB, and elsewhere a few bytes.
@@ -44,9 +44,12 @@ pub enum State {
 }
 
 impl State {
-    /// The top `bits` of `byte`, in the one form that bookmarks have.
-    pub fn spare_bits(bits: u8, byte: u8) -> (u8, u8) {
-        (bits, if bits == 0 { 0 } else { byte })
+    /// How many bits of the byte before the file offset belong to the block, and that byte.
+    pub fn spare_bits(&self) -> (u8, u8) {
+        match self {
+            Self::InMember { spare_bits, .. } => *spare_bits,
+            _ => (0, 0),
+        }
     }
 
     /// That of the member's text before the block.

@@ -5,14 +5,14 @@ use libdeflater::Decompressor;
 use zstd::stream::raw::{self, Operation};
 
 use crate::{
-    Format,
+    Bookmark, Format,
     bookmark::{Block, State},
     gzip::{self, Member},
     input::{File, Input},
 };
 
-/// The room that [`Decoder::decode`] needs: the text of one BGZF block.
-pub const LEAST_ROOM: usize = 64 << 10;
+/// Holds the text of any BGZF block.
+const BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Decoder {
     pub input: Input,
@@ -23,7 +23,11 @@ pub struct Decoder {
     /// Whether it has met the end of a BGZF file that has no end-of-file block.
     pub lacks_end: bool,
     stage: Stage,
+    member: Member,
     bgzf: Decompressor,
+    /// The latest text is so many bytes of the buffer, or else the member's.
+    buffered: Option<usize>,
+    buffer: Box<[u8]>,
 }
 
 enum Stage {
@@ -32,78 +36,82 @@ enum Stage {
     BetweenMembers {
         may_end: bool,
     },
-    InMember(Member),
+    InMember,
     BetweenFrames,
     InFrame(raw::Decoder<'static>),
 }
 
-impl Stage {
-    fn at(block: &Block) -> Result<Self> {
-        Ok(match block.state {
-            State::Start | State::Plain => Self::Plain,
-            State::BetweenFrames => Self::BetweenFrames,
-            State::BetweenMembers { may_end } => Self::BetweenMembers { may_end },
-            State::InMember { spare_bits, ref window, sums } => {
-                Self::InMember(Member::resume(spare_bits, window, sums)?)
-            }
-        })
-    }
-}
-
 impl Decoder {
-    pub fn new(file: File, size: u64, mut block: Block) -> Result<Self> {
-        let mut input = Input::new(file, size, block.file_offset);
+    /// It must be [restarted](Self::restart) before it is used.
+    pub fn new(file: File, size: u64) -> Self {
+        Self {
+            input: Input::new(file, size),
+            block: Block::default(),
+            text_offset: 0,
+            lacks_end: false,
+            stage: Stage::Plain,
+            member: Member::new(),
+            bgzf: Decompressor::new(),
+            buffered: Some(0),
+            buffer: vec![0; BUFFER_BYTES].into(),
+        }
+    }
+
+    /// Goes on from this block of the file.
+    pub fn restart(&mut self, mut block: Block) -> Result<()> {
+        self.input.seek(block.file_offset, block.state.spare_bits());
         if block.state == State::Start {
-            block.state = match Format::of(input.peek(4)?) {
+            block.state = match Format::of(self.input.peek(4)?) {
                 Format::Plain => State::Plain,
                 Format::Gzip => State::BetweenMembers { may_end: true },
                 Format::Zstd => State::BetweenFrames,
             };
         }
-        let stage = Stage::at(&block)?;
-        Ok(Self {
-            input,
-            text_offset: block.text_offset,
-            block,
-            lacks_end: false,
-            stage,
-            bgzf: Decompressor::new(),
-        })
-    }
-
-    /// Goes on from another block of the file.
-    pub fn restart(&mut self, block: Block) -> Result<()> {
-        self.input.seek(block.file_offset);
-        (self.stage, self.text_offset) = (Stage::at(&block)?, block.text_offset);
-        self.block = block;
+        self.stage = match block.state {
+            State::Start | State::Plain => Stage::Plain,
+            State::BetweenFrames => Stage::BetweenFrames,
+            State::BetweenMembers { may_end } => Stage::BetweenMembers { may_end },
+            State::InMember { ref window, sums, .. } => {
+                self.member.resume(window, sums);
+                Stage::InMember
+            }
+        };
+        (self.text_offset, self.block) = (block.text_offset, block);
         Ok(())
     }
 
     pub fn format(&self) -> Format {
         match self.stage {
             Stage::Plain => Format::Plain,
-            Stage::BetweenMembers { .. } | Stage::InMember(_) => Format::Gzip,
+            Stage::BetweenMembers { .. } | Stage::InMember => Format::Gzip,
             Stage::BetweenFrames | Stage::InFrame(_) => Format::Zstd,
         }
     }
 
-    /// Puts text of one block into `out`, and says how much: 0 only at the end.
-    pub fn decode(&mut self, out: &mut [u8]) -> Result<usize> {
-        loop {
-            match self.decode_some(out)? {
-                Some(0) => {}
-                bytes => return Ok(bytes.unwrap_or(0)),
-            }
-        }
+    /// What was decoded last.
+    pub fn text(&self) -> &[u8] {
+        self.buffered.map_or(self.member.text(), |bytes| &self.buffer[..bytes])
     }
 
-    /// The same, but it stops wherever a block starts, so it may give no text. Gives nothing at the
-    /// end.
-    pub fn decode_some(&mut self, out: &mut [u8]) -> Result<Option<usize>> {
+    /// Decodes some more [`text`](Self::text), unless it is at the end. It stops wherever a block starts, so
+    /// there may be none.
+    pub fn decode(&mut self) -> Result<bool> {
         if let Some(block) = self.block_here() {
             self.block = block;
         }
-        Ok(self.step(out)?.inspect(|&bytes| self.text_offset += bytes as u64))
+        self.buffered = Some(0);
+        let goes_on = self.step()?;
+        self.text_offset += self.text().len() as u64;
+        Ok(goes_on)
+    }
+
+    /// The place at `text_offset`, which lies in the current block.
+    pub fn bookmark(&self, text_offset: u64) -> Bookmark {
+        let mut block = self.block.clone();
+        if self.format() == Format::Plain {
+            (block.file_offset, block.text_offset) = (text_offset, text_offset);
+        }
+        Bookmark::new(block, text_offset)
     }
 
     /// The block that starts here, if one does.
@@ -117,20 +125,20 @@ impl Decoder {
         match self.stage {
             Stage::Plain => Some(State::Plain),
             Stage::BetweenMembers { may_end } => Some(State::BetweenMembers { may_end }),
-            Stage::InMember(ref member) => member.state(),
+            Stage::InMember => self.member.state(&self.input),
             Stage::BetweenFrames => Some(State::BetweenFrames),
             Stage::InFrame(_) => None,
         }
     }
 
-    /// Makes some progress, and says how much text that gave. Gives nothing at the end.
-    fn step(&mut self, out: &mut [u8]) -> Result<Option<usize>> {
-        let at_end = self.input.peek(1)?.is_empty();
+    /// Makes some progress, unless it is at the end.
+    fn step(&mut self) -> Result<bool> {
+        let (at_end, out) = (self.input.peek_bits(1)?.0.is_empty(), &mut self.buffer[..]);
         let bytes = match &mut self.stage {
-            Stage::Plain | Stage::BetweenFrames if at_end => return Ok(None),
+            Stage::Plain | Stage::BetweenFrames if at_end => return Ok(false),
             Stage::BetweenMembers { may_end } if at_end => {
                 self.lacks_end = !*may_end;
-                return Ok(None);
+                return Ok(false);
             }
             Stage::Plain => {
                 // Every byte starts a block, so it can stop just where it is expected to.
@@ -152,16 +160,19 @@ impl Decoder {
                 let block = gzip::inflate_bgzf(&mut self.input, &mut self.bgzf, out)?;
                 match block {
                     Some(bytes) => *may_end = bytes == 0,
-                    None => self.stage = Stage::InMember(Member::start(&mut self.input)?),
+                    None => {
+                        self.stage = self.member.start(&mut self.input).map(|()| Stage::InMember)?
+                    }
                 }
                 block.unwrap_or(0)
             }
-            Stage::InMember(member) => {
-                let bytes = member.inflate(&mut self.input, out)?;
-                if member.has_ended() {
+            Stage::InMember => {
+                self.member.inflate(&mut self.input)?;
+                if self.member.has_ended() {
                     self.stage = Stage::BetweenMembers { may_end: true };
                 }
-                bytes
+                self.buffered = None;
+                return Ok(true);
             }
             Stage::BetweenFrames => {
                 self.stage = Stage::InFrame(raw::Decoder::new()?);
@@ -180,6 +191,7 @@ impl Decoder {
                 status.bytes_written
             }
         };
-        Ok(Some(bytes))
+        self.buffered = Some(bytes);
+        Ok(true)
     }
 }

@@ -1,30 +1,31 @@
 //! One member of a gzip file (RFC 1952).
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use crc32fast::Hasher;
 use libdeflater::Decompressor;
 
 use crate::{
     bookmark::State,
+    deflate::{CORRUPT, Inflater, Next, TRUNCATED},
     input::Input,
-    zlib::{Inflater, Progress, Stop},
 };
 
-const TRUNCATED: &str = "it is truncated: the gzip data ends too soon";
-const CORRUPT: &str = "the gzip data is corrupt";
-
-/// A member whose header has been read.
+/// One member after another.
 pub struct Member {
     inflater: Inflater,
     checksum: Hasher,
     length: u32,
-    last_byte: u8,
-    stop: Stop,
+    is_at_first_block: bool,
 }
 
 impl Member {
+    pub fn new() -> Self {
+        let (inflater, checksum) = (Inflater::new(), Hasher::new());
+        Self { inflater, checksum, length: 0, is_at_first_block: true }
+    }
+
     /// Reads a header.
-    pub fn start(input: &mut Input) -> Result<Self> {
+    pub fn start(&mut self, input: &mut Input) -> Result<()> {
         const HEADER_CHECKSUM: u8 = 2;
         const EXTRA: u8 = 4;
         const NAME: u8 = 8;
@@ -45,52 +46,49 @@ impl Member {
         if flags & HEADER_CHECKSUM != 0 {
             take::<2>(input)?;
         }
-        Ok(Self { stop: Stop::InBlock, ..Self::resume((0, 0), &[], (0, 0))? })
+        self.resume(&[], (0, 0));
+        self.is_at_first_block = true;
+        Ok(())
     }
 
     /// Goes on from what [`state`](Self::state) gave.
-    pub fn resume(spare_bits: (u8, u8), window: &[u8], sums: (u32, u32)) -> Result<Self> {
-        Ok(Self {
-            inflater: Inflater::new(spare_bits, window)?,
-            checksum: Hasher::new_with_initial(sums.0),
-            length: sums.1,
-            last_byte: spare_bits.1,
-            stop: Stop::BeforeBlock(spare_bits.0),
-        })
+    pub fn resume(&mut self, window: &[u8], sums: (u32, u32)) {
+        self.inflater.restart(window.as_chunks().0);
+        (self.checksum, self.length) = (Hasher::new_with_initial(sums.0), sums.1);
+        self.is_at_first_block = false;
     }
 
     /// All that it takes to go on from here, if a block other than the first starts here.
-    pub fn state(&self) -> Option<State> {
-        let Stop::BeforeBlock(bits) = self.stop else { return None };
-        Some(State::InMember {
-            spare_bits: State::spare_bits(bits, self.last_byte),
-            window: self.inflater.window(),
+    pub fn state(&self, input: &Input) -> Option<State> {
+        (self.inflater.next() == Next::Block && !self.is_at_first_block).then(|| State::InMember {
+            spare_bits: input.spare_bits(),
+            window: self.inflater.window().as_flattened().to_vec(),
             sums: (self.checksum.clone().finalize(), self.length),
         })
     }
 
     /// Whether it has been read to its end, and found whole.
     pub fn has_ended(&self) -> bool {
-        self.stop == Stop::End
+        self.inflater.next() == Next::Trailer
     }
 
-    /// Inflates some of the current block, and says how much text that gave.
-    pub fn inflate(&mut self, input: &mut Input, out: &mut [u8]) -> Result<usize> {
-        let bytes = input.peek(1)?;
-        let Progress { read, written, stop } =
-            self.inflater.inflate(bytes, out).map_err(|error| anyhow!("{CORRUPT} ({error})"))?;
-        ensure!(!bytes.is_empty() || written > 0 || stop == Stop::End, TRUNCATED);
-        self.last_byte = bytes[..read].last().copied().unwrap_or(self.last_byte);
-        input.consume(read);
-        self.checksum.update(&out[..written]);
-        self.length = self.length.wrapping_add(written as u32);
-        if stop == Stop::End {
+    /// What was inflated last.
+    pub fn text(&self) -> &[u8] {
+        self.inflater.text()
+    }
+
+    /// Inflates some of the current block.
+    pub fn inflate(&mut self, input: &mut Input) -> Result<()> {
+        let text = self.inflater.inflate(input)?;
+        self.checksum.update(text);
+        (self.length, self.is_at_first_block) =
+            (self.length.wrapping_add(text.len() as u32), false);
+        if self.has_ended() {
             let stated = [take(input)?, take(input)?].map(u32::from_le_bytes);
             let found = [self.checksum.clone().finalize(), self.length];
             ensure!(stated == found, "{CORRUPT}: its checksum is wrong");
         }
-        self.stop = stop;
-        Ok(written)
+        Ok(())
     }
 }
 
@@ -107,11 +105,12 @@ pub fn inflate_bgzf(
     };
     let size = usize::from(u16::from_le_bytes([low, high])) + 1;
     let block = input.peek(size)?.get(..size).context(TRUNCATED)?;
-    let bytes = decompressor.gzip_decompress(block, out).ok().context(CORRUPT)?;
-    // No checksum covers the size. One too large could hide whole blocks, so the block must end
-    // with the trailer of this very text.
-    let trailer = [crc32fast::hash(&out[..bytes]), bytes as u32].map(u32::to_le_bytes);
-    ensure!(block.ends_with(trailer.as_flattened()), "{CORRUPT}: a block's size is wrong");
+    let (body, trailer) = block.split_last_chunk::<8>().context(CORRUPT)?;
+    let inflated = body.get(18..).and_then(|body| decompressor.deflate_decompress(body, out).ok());
+    let bytes = inflated.context(CORRUPT)?;
+    // No checksum covers the size. One too large could hide whole blocks, but then this is the wrong trailer.
+    let found = [crc32fast::hash(&out[..bytes]), bytes as u32].map(u32::to_le_bytes);
+    ensure!(trailer == found.as_flattened(), "{CORRUPT}: a block's checksum or size is wrong");
     input.consume(size);
     Ok(Some(bytes))
 }

@@ -1,6 +1,6 @@
 //! The bytes of a file, through a buffer.
 
-use std::{os::unix::fs::FileExt, sync::Arc};
+use std::{ops::Range, os::unix::fs::FileExt, sync::Arc};
 
 use anyhow::Result;
 
@@ -17,58 +17,97 @@ pub struct Input {
     file: File,
     size: u64,
     buffer: Box<[u8]>,
-    start: usize,
-    end: usize,
-    /// The file offset of the buffer's `end`.
-    filled_to: u64,
+    /// The bytes of the file that it holds.
+    held: Range<u64>,
+    /// The first unread bit of the file.
+    bit: u64,
     /// The file offset from which few bytes are likely to be wanted.
     pub expected_end: u64,
 }
 
 impl Input {
-    pub fn new(file: File, size: u64, offset: u64) -> Self {
+    pub fn new(file: File, size: u64) -> Self {
         let buffer = vec![0; size.min(BUFFER_BYTES) as usize].into();
-        let filled_to = offset.min(size);
-        Self { file, size, buffer, start: 0, end: 0, filled_to, expected_end: size }
+        Self { file, size, buffer, held: 0..0, bit: 0, expected_end: size }
     }
 
-    /// The file offset of the first unread byte.
+    /// The first unread bit.
+    pub fn bit(&self) -> u64 {
+        self.bit
+    }
+
+    /// The file offset of the first byte that is wholly unread.
     pub fn offset(&self) -> u64 {
-        self.filled_to - (self.end - self.start) as u64
+        self.bit.div_ceil(8)
+    }
+
+    /// How many bits of the byte before that are unread, and that byte if any are.
+    pub fn spare_bits(&self) -> (u8, u8) {
+        match self.bit.wrapping_neg() as u8 % 8 {
+            0 => (0, 0),
+            bits => (bits, self.buffer[(self.bit / 8 - self.held.start) as usize]),
+        }
     }
 
     /// The file offset of the first byte that has not been fetched.
     pub fn filled_to(&self) -> u64 {
-        self.filled_to
+        self.held.end
     }
 
-    pub fn seek(&mut self, offset: u64) {
-        match self.filled_to.checked_sub(offset).filter(|&back| back <= self.end as u64) {
-            Some(back) => self.start = self.end - back as usize,
-            None => (self.start, self.end, self.filled_to) = (0, 0, offset.min(self.size)),
+    /// Goes to where it had this offset and these spare bits.
+    pub fn seek(&mut self, offset: u64, (bits, byte): (u8, u8)) {
+        let offset = offset.min(self.size);
+        self.bit = (8 * offset).saturating_sub((bits % 8).into());
+        if self.bit / 8 < self.held.start || offset > self.held.end {
+            self.held = self.bit / 8..offset;
+            self.buffer[..(offset - self.bit / 8) as usize].fill(byte);
         }
     }
 
-    /// The unread bytes in the buffer: at least `least`, unless the file ends first.
+    /// Goes to a bit of the file.
+    pub fn seek_bit(&mut self, bit: u64) -> Result<()> {
+        self.seek(bit / 8, (0, 0));
+        if !self.peek(1)?.is_empty() {
+            self.bit = bit;
+        }
+        Ok(())
+    }
+
+    /// The unread bytes in the buffer: at least `least`, unless the file ends first. Spare bits are dropped.
     pub fn peek(&mut self, least: usize) -> Result<&[u8]> {
-        if self.end - self.start < least && self.filled_to < self.size {
-            self.buffer.copy_within(self.start..self.end, 0);
-            (self.start, self.end) = (0, self.end - self.start);
-            let room = &mut self.buffer[self.end..];
-            let needed = CAUTIOUS_BYTES
-                .max((least - self.end) as u64)
-                .max(self.filled_to.saturating_sub(self.expected_end) / 2);
-            let wanted = self.expected_end.saturating_sub(self.filled_to).max(needed);
-            let bytes = (self.size - self.filled_to).min(wanted).min(room.len() as u64);
-            self.file.read_exact_at(&mut room[..bytes as usize], self.filled_to)?;
-            self.end += bytes as usize;
-            self.filled_to += bytes;
-        }
-        Ok(&self.buffer[self.start..self.end])
+        self.bit = 8 * self.offset();
+        Ok(self.peek_bits(least)?.0)
     }
 
+    /// The same from the byte that holds the first unread bit, and which of its bits that is.
+    pub fn peek_bits(&mut self, least: usize) -> Result<(&[u8], usize)> {
+        let (first, filled_to) = (self.bit / 8, self.held.end);
+        let kept = (filled_to - first) as usize;
+        if kept < least && filled_to < self.size {
+            let start = (first - self.held.start) as usize;
+            self.buffer.copy_within(start..start + kept, 0);
+            self.held.start = first;
+            let room = &mut self.buffer[kept..];
+            let needed = CAUTIOUS_BYTES
+                .max((least - kept) as u64)
+                .max(filled_to.saturating_sub(self.expected_end) / 2);
+            let wanted = self.expected_end.saturating_sub(filled_to).max(needed);
+            let bytes = (self.size - filled_to).min(wanted).min(room.len() as u64);
+            self.file.read_exact_at(&mut room[..bytes as usize], filled_to)?;
+            self.held.end += bytes;
+        }
+        let unread = (first - self.held.start) as usize..(self.held.end - self.held.start) as usize;
+        Ok((&self.buffer[unread], self.bit as usize % 8))
+    }
+
+    /// Moves past some of the bytes that [`peek`](Self::peek) gave.
     pub fn consume(&mut self, bytes: usize) {
-        self.start += bytes;
+        self.consume_to_bit(8 * bytes);
+    }
+
+    /// Moves to a bit of the bytes that [`peek_bits`](Self::peek_bits) gave.
+    pub fn consume_to_bit(&mut self, bit: usize) {
+        self.bit = self.bit / 8 * 8 + bit as u64;
     }
 
     /// The next `N` bytes, unless the file ends first.

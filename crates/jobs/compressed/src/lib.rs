@@ -10,6 +10,7 @@
 mod blind;
 mod bookmark;
 mod decoder;
+mod deflate;
 mod format;
 mod gzip;
 mod input;
@@ -17,7 +18,6 @@ mod reader;
 mod skim;
 #[cfg(test)]
 mod tests;
-mod zlib;
 
 pub use bookmark::Bookmark;
 pub use format::{Format, binary_format};

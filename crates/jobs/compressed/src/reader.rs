@@ -11,21 +11,15 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use crate::{
-    Bookmark, Format,
-    bookmark::Block,
-    decoder::{Decoder, LEAST_ROOM},
-    input::File,
-};
+use crate::{Bookmark, Format, bookmark::Block, decoder::Decoder, input::File};
 
-/// Reads a file's text. It holds about 300 KiB, and a zstd frame's window.
+/// Reads a file's text. It holds about 450 KiB, and a zstd frame's window.
 ///
 /// Damage is reported when it is reached, which for a gzip checksum is at the end of its member. So
 /// the text can be trusted only once some reader has got to the end of the file.
 pub struct Reader {
     decoder: Decoder,
-    buffer: Box<[u8]>,
-    /// All of it is from the decoder's current block.
+    /// Of the decoder's text.
     unread: Range<usize>,
     needs_end: bool,
 }
@@ -78,9 +72,8 @@ impl Reader {
     }
 
     pub(crate) fn in_block(file: File, size: u64, block: Block, text_offset: u64) -> Result<Self> {
-        let decoder = Decoder::new(file, size, block)?;
-        let mut reader =
-            Self { decoder, buffer: vec![0; 2 * LEAST_ROOM].into(), unread: 0..0, needs_end: true };
+        let mut reader = Self { decoder: Decoder::new(file, size), unread: 0..0, needs_end: true };
+        reader.decoder.restart(block)?;
         reader.skip_to(text_offset)?;
         Ok(reader)
     }
@@ -118,11 +111,16 @@ impl Reader {
 
     /// Some of the next text, which stays unread. It is empty only at the end.
     pub fn fill(&mut self) -> Result<&[u8]> {
-        if self.unread.is_empty() {
-            self.unread = 0..self.decoder.decode(&mut self.buffer)?;
-            self.check_end()?;
+        while self.unread.is_empty() {
+            let goes_on = self.decoder.decode()?;
+            self.unread = 0..self.decoder.text().len();
+            let is_cut = self.needs_end && self.lacks_end();
+            ensure!(!is_cut, "it is truncated: the BGZF end-of-file block is missing");
+            if !goes_on {
+                break;
+            }
         }
-        Ok(&self.buffer[self.unread.clone()])
+        Ok(&self.decoder.text()[self.unread.clone()])
     }
 
     /// Marks text that [`fill`](Self::fill) gave as read.
@@ -132,10 +130,6 @@ impl Reader {
 
     /// Puts some of the next text into `out`, and says how much: 0 only at the end.
     pub fn read(&mut self, out: &mut [u8]) -> Result<usize> {
-        if self.unread.is_empty() && out.len() >= LEAST_ROOM {
-            let bytes = self.decoder.decode(out)?;
-            return self.check_end().map(|()| bytes);
-        }
         let text = self.fill()?;
         let bytes = text.len().min(out.len());
         out[..bytes].copy_from_slice(&text[..bytes]);
@@ -157,16 +151,6 @@ impl Reader {
     pub fn bookmark(&mut self) -> Result<Bookmark> {
         // The next byte may lie in a later block than the last.
         self.fill()?;
-        let mut block = self.decoder.block.clone();
-        if self.format() == Format::Plain {
-            (block.file_offset, block.text_offset) = (self.text_offset(), self.text_offset());
-        }
-        Ok(Bookmark::new(block, self.text_offset()))
-    }
-
-    fn check_end(&self) -> Result<()> {
-        let is_cut = self.needs_end && self.lacks_end();
-        ensure!(!is_cut, "it is truncated: the BGZF end-of-file block is missing");
-        Ok(())
+        Ok(self.decoder.bookmark(self.text_offset()))
     }
 }

@@ -17,11 +17,7 @@ use memchr::{memchr_iter, memrchr};
 
 use self::scout::{Start, Stretch};
 pub use self::text::Text;
-use crate::{
-    Bookmark, Format,
-    decoder::{Decoder, LEAST_ROOM},
-    input::File,
-};
+use crate::{Bookmark, Format, decoder::Decoder, input::File};
 
 /// About what a stretch takes, without its text.
 const STRETCH_BYTES: usize = 128 << 10;
@@ -106,8 +102,8 @@ impl<'a> Skim<'a> {
 
     /// Goes from `start`, which is that of a record, to `end`.
     pub fn walk(mut self, start: &Bookmark, end: End, record_lines: u64) -> Result<Skimmed> {
-        let mut decoder = Decoder::new(self.file.clone(), self.size, start.unpack()?)?;
-        let (mut buffer, mut scouted_bytes) = (vec![0; 2 * LEAST_ROOM], 0);
+        let (mut decoder, mut scouted_bytes) = (Decoder::new(self.file.clone(), self.size), 0);
+        decoder.restart(start.unpack()?)?;
         let mut lines = Lines { end, record_lines, count: 0, is_mid_line: false };
         let (mut checksum, mut line_bytes) = (Hasher::new(), 0);
         let text_offset = loop {
@@ -126,36 +122,32 @@ impl<'a> Skim<'a> {
             };
             let stop = [next_stretch, slice_end].into_iter().flatten().filter(|&at| at > offset);
             decoder.input.expected_end = stop.min().or(slice_end).unwrap_or(self.size);
-            let bytes = decoder.decode_some(&mut buffer)?;
+            let goes_on = decoder.decode()?;
             if decoder.block.text_offset == before {
                 checksum = Hasher::new_with_initial(decoder.block.state.checksum());
             }
-            let Some(bytes) = bytes else {
+            if !goes_on {
                 ensure!(before >= start.text_offset, "its text ends before a bookmark");
                 break before;
-            };
-            let skipped = start.text_offset.saturating_sub(before).min(bytes as u64);
-            let text = &buffer[skipped as usize..bytes];
+            }
+            let skipped = start.text_offset.saturating_sub(before).min(decoder.text().len() as u64);
+            let text = &decoder.text()[skipped as usize..];
             let wanted = &text[..lines.take(text, decoder.block.file_offset)];
             line_bytes =
                 memrchr(b'\n', wanted).map_or(line_bytes + wanted.len(), |at| wanted.len() - at);
             ensure!(line_bytes <= LONGEST_LINE, "it has a line of over {} MiB", LONGEST_LINE >> 20);
             self.text.push_decoded(&decoder.block, before + skipped, wanted);
             if decoder.format() != Format::Plain {
-                checksum.update(&buffer[..skipped as usize + wanted.len()]);
+                checksum.update(&decoder.text()[..skipped as usize + wanted.len()]);
             }
             if wanted.len() < text.len() {
                 break before + skipped + wanted.len() as u64;
             }
         };
-        let mut block = decoder.block.clone();
-        if decoder.format() == Format::Plain {
-            (block.file_offset, block.text_offset) = (text_offset, text_offset);
-        }
         Ok(Skimmed {
             // The file's last line may lack its newline.
             records: lines.count.div_ceil(record_lines),
-            end: Bookmark::new(block, text_offset),
+            end: decoder.bookmark(text_offset),
             checksum: checksum.finalize(),
             text: self.text,
             scouted_bytes,

@@ -1,6 +1,6 @@
 //! Guesses where decoding can start in the middle of a gzip file.
 
-use super::header;
+use crate::deflate::header;
 
 /// What seems to start at some bit.
 #[derive(Clone, Copy, PartialEq, Eq)]

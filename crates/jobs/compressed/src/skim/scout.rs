@@ -8,9 +8,10 @@ use memchr::memchr_iter;
 use super::{Skim, Text};
 use crate::{
     Format,
-    blind::{self, Guess, HEADER_BYTES, Indexed, Inflater, Legend, Outline, Place},
+    blind::{self, Guess, Indexed, Legend, Outline, Place},
     bookmark::{Block, State},
-    decoder::{Decoder, LEAST_ROOM},
+    decoder::Decoder,
+    deflate::header::HEADER_BYTES,
     input::Input,
 };
 
@@ -192,21 +193,22 @@ impl Skim<'_> {
         limits.push(bytes.end);
         limits.sort_unstable();
 
-        let mut input = Input::new(self.file.clone(), self.size, bytes.start);
+        let mut decoder = Decoder::new(self.file.clone(), self.size);
         let mut wrong_guesses = 0;
         for limit in limits {
-            input.expected_end = limit;
+            decoder.input.expected_end = limit;
             while start.file_offset() < limit
                 && self.stretches.len() < self.most_stretches
                 && wrong_guesses < WRONG_GUESSES
                 && !can_walk()
             {
                 let (after, mark) = (Start::Unknown(start.bit() + 1), self.text.mark());
+                let input = &mut decoder.input;
                 let next = match start {
-                    Start::Known(first) => self.decode_known(first, limit),
-                    Start::Blind(place) => self.inflate_blind(&mut input, place, limit, can_walk),
-                    Start::Guessed(bit) => self.settle(&mut input, bit, bytes.end, can_walk),
-                    Start::Unknown(bit) => search(&mut input, bit, bytes.end),
+                    Start::Known(first) => self.decode_known(&mut decoder, first, limit),
+                    Start::Blind(place) => self.inflate_blind(input, place, limit, can_walk),
+                    Start::Guessed(bit) => self.settle(input, bit, bytes.end, can_walk),
+                    Start::Unknown(bit) => search(input, bit, bytes.end),
                 };
                 (self.check_wanted)()?;
                 start = next.unwrap_or_else(|_| {
@@ -220,12 +222,10 @@ impl Skim<'_> {
         Ok(start)
     }
 
-    fn decode_known(&mut self, first: Block, limit: u64) -> Result<Start> {
+    fn decode_known(&mut self, decoder: &mut Decoder, first: Block, limit: u64) -> Result<Start> {
         let (offset, state) = (first.file_offset, first.state.clone());
-        let mut decoder = Decoder::new(self.file.clone(), self.size, first)?;
-        decoder.input.expected_end = limit;
-        let (mut buffer, mut kept) = (vec![0; 2 * LEAST_ROOM], Some(self.text.mark()));
-        let (mut newlines, mut last_byte) = (0, None);
+        decoder.restart(first)?;
+        let (mut newlines, mut last_byte, mut kept) = (0, None, Some(self.text.mark()));
         let next = loop {
             self.check_progress(decoder.input.offset(), limit)?;
             if decoder.input.offset() >= limit
@@ -233,10 +233,10 @@ impl Skim<'_> {
             {
                 break next;
             }
-            let Some(bytes) = decoder.decode_some(&mut buffer)? else {
+            if !decoder.decode()? {
                 break decoder.block.clone();
-            };
-            let text = &buffer[..bytes];
+            }
+            let text = decoder.text();
             newlines += memchr_iter(b'\n', text).count() as u64;
             last_byte = text.last().copied().or(last_byte);
             kept = kept.and_then(|mark| self.text.keep_since(mark, text));
@@ -258,7 +258,8 @@ impl Skim<'_> {
     ) -> Result<Start> {
         let (limit, mut kept) = (end.min(bit / 8 + LONGEST_INDEXED), Some(self.text.mark()));
         let is_end = |offset| offset >= limit || can_walk();
-        let indexed = Inflater::settle(input, bit, is_end, |symbols, offset| {
+        input.seek_bit(bit)?;
+        let indexed = blind::settle(input, is_end, |symbols, offset| {
             kept = kept.and_then(|mark| self.text.keep_since(mark, symbols));
             self.check_progress(offset, limit)
         })?;
@@ -282,11 +283,10 @@ impl Skim<'_> {
         limit: u64,
         can_walk: &mut dyn FnMut() -> bool,
     ) -> Result<Start> {
-        let inflater = Inflater::new(input, &start)?;
-        let (mut outline, is_filled) = (Outline::at(start), Cell::new(false));
+        let (mut outline, is_filled) = (Outline::at(start.clone()), Cell::new(false));
         let mut kept = (self.text.room() >= BLOCK_TEXT_BYTES).then(|| self.text.mark());
         let is_end = |offset| offset >= limit || is_filled.get() || can_walk();
-        outline.end = inflater.run(is_end, |symbols, offset| {
+        outline.end = blind::inflate(input, &start, is_end, |symbols, offset| {
             if let Some(mark) = kept.take_if(|_| symbols.len() > self.text.room()) {
                 outline.tally.add(self.text.stored(mark..self.text.mark()));
                 self.text.forget_since(mark);
@@ -318,7 +318,7 @@ impl Skim<'_> {
 /// The first guess from `bit` on. If there is none soon, it gives the file offset `end`.
 fn search(input: &mut Input, bit: u64, end: u64) -> Result<Start> {
     const STEP_BYTES: usize = 16 << 10;
-    input.seek(bit / 8);
+    input.seek_bit(bit / 8 * 8)?;
     while input.offset() < end.min(bit / 8 + LONGEST_BLOCK) {
         let first_bit = 8 * input.offset();
         let bytes = input.peek(STEP_BYTES + HEADER_BYTES)?;

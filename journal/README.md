@@ -91,6 +91,7 @@ a MooseFS file server on one machine.
 - [The CRAM's columns](cram-columns.md): one form of a read from the aligner on, and the codecs.
 - [One large pair of gzip files](large-files.md): spread over the cluster, and read once.
 - [Parsing, packing and BAM input](parsing-and-packing.md): reads used where they lie, and masks that were not one instruction.
+- [An inflater of our own](inflater.md): lanes that synchronise themselves.
 - [Many cores inflate one gzip file](parallel-inflating.md): placeholders, and a checksum of text that is not yet known.
 - [BAM and CRAM as input](bam-input.md): mates brought together in bounded memory.
 

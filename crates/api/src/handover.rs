@@ -19,7 +19,7 @@ pub enum Width {
     /// About ten, because a task has to skim all its input before the next can start. Threads are
     /// spread over several such sequences, so several groups are open at a time.
     Narrow,
-    /// Over a hundred, because a task does nearly all its work before or after the moment for which
+    /// Up to a thousand, because a task does nearly all its work before or after the moment for which
     /// the next one waits. So few groups are open at a time.
     Wide,
 }

@@ -137,6 +137,12 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
+    /// Whether it cuts an item into however many tasks [`Item::tasks`] says. Where work has been saved, an item
+    /// then keeps its earlier count, so another build of the job may choose another.
+    fn takes_any_task_count(&self) -> bool {
+        false
+    }
+
     /// Gives `add` each item of one of [`Plan::sources`], in an order that depends on the input alone.
     fn list(&self, source: &Source, _add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         anyhow::bail!("the job's plan has the source {}, and the job cannot list it", source.name)

@@ -46,12 +46,25 @@ pub fn set_numbers_aside(plan: &mut Plan) -> Result<()> {
 pub fn list(
     job: &dyn Job,
     source: (u32, &Source),
+    add: impl FnMut(Range<u64>, Item) -> Result<()>,
+) -> Result<Totals> {
+    list_again(job, source, std::iter::empty(), add)
+}
+
+/// The same, but items that are as they were `before` keep their numbers of tasks, if the job allows that.
+fn list_again(
+    job: &dyn Job,
+    source: (u32, &Source),
+    mut before: impl Iterator<Item = Item>,
     mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
 ) -> Result<Totals> {
     let mut totals = Totals::default();
-    let mut number = |item| match count_in(&mut totals, source, &item)? {
-        Some(tasks) => add(tasks, item),
-        None => Ok(()),
+    let mut number = |mut item: Item| {
+        if let Some(old) = job.takes_any_task_count().then(|| before.next()).flatten() {
+            let kept = Item { tasks: old.tasks, sequence: old.sequence, ..item.clone() };
+            item = if kept.is_like(&old) { kept } else { item };
+        }
+        count_in(&mut totals, source, &item)?.map_or(Ok(()), |tasks| add(tasks, item))
     };
     if !source.1.is_vacant() {
         panics::catch("list", || job.list(source.1, &mut number))?;
@@ -83,4 +96,53 @@ fn count_in(
         digest: xxh3_64_with_seed(&postcard::to_stdvec(&agreed)?, totals.digest),
     };
     Ok(Some(tasks))
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_api::{Context, Emit, Pairs, Part, Setting, TaskId};
+
+    use super::*;
+
+    /// Has two items of five tasks, and may take any other count.
+    struct Fives(bool);
+
+    fn item(data: u8, tasks: u64) -> Item {
+        Item { files: Vec::new(), tasks, sequence: None, data: vec![data] }
+    }
+
+    impl Job for Fives {
+        fn settings(&self) -> Vec<Setting> {
+            Vec::new()
+        }
+
+        fn plan(&self) -> Result<Plan> {
+            Ok(Plan::new(0))
+        }
+
+        fn takes_any_task_count(&self) -> bool {
+            self.0
+        }
+
+        fn list(&self, _: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
+            [item(0, 5), item(1, 5)].into_iter().try_for_each(add)
+        }
+
+        fn map(&self, _: TaskId, _: &mut dyn Emit, _: &Context) -> Result<()> {
+            Ok(())
+        }
+
+        fn reduce(&self, _: &mut Pairs, _: &mut Part, _: &Context) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn only_an_unchanged_item_keeps_its_count_and_only_if_the_job_takes_any() {
+        for (takes_any, tasks) in [(true, 3 + 5), (false, 5 + 5)] {
+            let (source, before) = (&Source::default(), [item(0, 3), item(9, 2)].into_iter());
+            let totals = list_again(&Fives(takes_any), (0, source), before, |_, _| Ok(()));
+            assert_eq!(totals.unwrap().tasks, tasks);
+        }
+    }
 }

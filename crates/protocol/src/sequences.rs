@@ -14,12 +14,9 @@ use logstep_api::Width;
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-/// Limits on how many tasks of one sequence may be under way. The lowest that leaves no thread idle is
+/// Limits on how many tasks of one narrow sequence may be under way. The lowest that leaves no thread idle is
 /// used.
 const WIDTHS: [u64; 6] = [8, 16, 32, 64, 128, 256];
-
-/// The limit of a wide sequence is never lower than this.
-const WIDE: u64 = 128;
 
 /// A summary of some sequences.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +32,7 @@ impl Sequences {
     pub fn summary(all: &[(Range<u64>, Width)], most: NonZeroUsize) -> Self {
         let tasks: RangeSet = all.iter().map(|(tasks, _)| tasks.clone()).collect();
         let length = |tasks: &Range<u64>| tasks.end.saturating_sub(tasks.start);
-        let limited = all.iter().filter(|(tasks, width)| length(tasks) > least_limit(*width));
+        let limited = all.iter().filter(|(tasks, width)| length(tasks) > limit(*width, WIDTHS[0]));
         let mut limited: Vec<_> = limited.cloned().collect();
         limited.sort_by_key(|(tasks, _)| Reverse(length(tasks)));
         limited.truncate(most.get());
@@ -92,8 +89,7 @@ impl Sequences {
                     self.limited.get(self.limited.partition_point(|(it, _)| it.end <= start));
                 let (allowed_end, next_start) = match next {
                     Some((it, own)) if it.start <= start => {
-                        let limit = width.max(least_limit(*own));
-                        (done.nth_missing(it.start, limit).min(it.end), it.end)
+                        (done.nth_missing(it.start, limit(*own, width)).min(it.end), it.end)
                     }
                     Some((it, _)) => (it.start, it.start),
                     None => (end, end),
@@ -107,10 +103,12 @@ impl Sequences {
     }
 }
 
-fn least_limit(width: Width) -> u64 {
+/// The limit of a sequence, where a `narrow` one has this. A pair of gzip files keeps 1,024 threads busy
+/// only if the two hardly drift apart, so it gets that many only if they have nothing else to do.
+fn limit(width: Width, narrow: u64) -> u64 {
     match width {
-        Width::Narrow => WIDTHS[0],
-        Width::Wide => WIDE,
+        Width::Narrow => narrow,
+        Width::Wide => (4 * narrow).max(512),
     }
 }
 
@@ -138,10 +136,10 @@ mod tests {
     }
 
     #[test]
-    fn a_wide_sequence_gets_128_threads_before_the_next_gets_any_and_urgent_tasks_go_first() {
-        let choose = |urgent| two(Width::Wide).choose(&set(&[(8, 2002)]), &urgent, &set(&[]), 130);
-        assert_eq!(choose(set(&[])), set(&[(8, 128), (1000, 1010)]));
-        assert_eq!(choose(set(&[(1000, 2000)])), set(&[(8, 10), (1000, 1128)]));
+    fn a_wide_sequence_gets_512_threads_before_the_next_gets_any_and_urgent_tasks_go_first() {
+        let choose = |urgent| two(Width::Wide).choose(&set(&[(8, 2002)]), &urgent, &set(&[]), 514);
+        assert_eq!(choose(set(&[])), set(&[(8, 512), (1000, 1010)]));
+        assert_eq!(choose(set(&[(1000, 2000)])), set(&[(8, 10), (1000, 1512)]));
     }
 
     #[test]

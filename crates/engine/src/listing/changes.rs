@@ -54,7 +54,9 @@ pub fn list_checked(
         }
     };
     let (mut files, mut change) = (HashSet::new(), None);
-    let totals = super::list(job, source, |tasks, item| {
+    let before = (!settled.is_empty()).then(|| pages::items(listing, state)).into_iter().flatten();
+    let before = before.map_while(|item| Some(item.ok()?.1)).fuse();
+    let totals = super::list_again(job, source, before, |tasks, item| {
         files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
         let new = (tasks, item);
         if change.is_none() && is_settled(&new.0) {

@@ -25,7 +25,7 @@ fn main() -> Result<()> {
                 clock = cpu_ns();
             };
             let mut skim = Skim::new(file.try_clone()?, size, 1 << 30, &|| Ok(()))?;
-            skim.scout(offset + 1..offset + slice, &mut || false)?;
+            skim.scout(offset..offset + slice, &mut || false)?;
             lap(0);
             skim.tally(&mut || !is_tallied)?;
             lap(1);

@@ -93,22 +93,31 @@ fn inflate_block<const N: usize>(
     }
 }
 
-/// A `window` of [`Indexed`] symbols with a placeholder for each unknown byte, if there are enough.
-fn with_placeholders(window: &[[u8; 2]]) -> Option<Vec<u8>> {
-    let (mut given, mut free) = (vec![None; 1 << 16], FIRST_PLACEHOLDER..=u8::MAX);
-    let symbol = |&symbol: &[u8; 2]| {
-        let byte = &mut given[usize::from(u16::from_le_bytes(symbol))];
-        if byte.is_none() {
-            *byte = Some(symbol[1]).filter(u8::is_ascii).or_else(|| free.next());
+/// A `window` with one of the first placeholders for each unknown byte, if there are enough.
+fn with_placeholders<const N: usize>(window: &[[u8; N]]) -> Option<Vec<u8>> {
+    let (mut given, mut free) = (vec![None; 1 << (8 * N)], FIRST_PLACEHOLDER..=u8::MAX);
+    let mut bytes = vec![0; window.len()];
+    for (byte, symbol) in bytes.iter_mut().zip(window) {
+        let given = &mut given[symbol.iter().rfold(0, |all, &it| all << 8 | usize::from(it))];
+        if given.is_none() {
+            *given = Some(symbol[N - 1]).filter(u8::is_ascii).or_else(|| free.next());
         }
-        *byte
-    };
-    window.iter().map(symbol).collect()
+        *byte = (*given)?;
+    }
+    Some(bytes)
 }
 
 impl Place {
     fn of(input: &Input, window: Vec<u8>) -> Self {
         Self { bit: input.bit(), spare_bits: input.spare_bits(), window }
+    }
+
+    /// The same, without the placeholders that have died out. Fewer are quicker to translate.
+    pub fn renumbered(self) -> Self {
+        Self {
+            window: with_placeholders::<1>(self.window.as_chunks().0).unwrap_or(self.window),
+            ..self
+        }
     }
 
     /// The block here, after so many `text_bytes` that the length among the `sums` does not count yet.
@@ -134,11 +143,16 @@ impl Indexed {
     /// the block after them.
     pub fn spell(&self, first: &Block, symbols: &mut [u8]) -> Option<Block> {
         let (window, sums) = window_at(self.start, first)?;
-        let length = symbols.len() / 2;
-        for at in 0..length {
-            let [low, high] = [symbols[2 * at], symbols[2 * at + 1]];
-            let copied = window[usize::from(u16::from_le_bytes([low, high])) % WINDOW_BYTES];
-            symbols[at] = std::hint::select_unpredictable(high.is_ascii(), high, copied);
+        let (length, mut bytes) = (symbols.len() / 2, [0; 1 << 16]);
+        (0..FIRST_PLACEHOLDER).for_each(|it| bytes[usize::from(u16::from_le_bytes([it; 2]))] = it);
+        bytes[WINDOW_BYTES..].copy_from_slice(window);
+        let mut buffer = [0; 1 << 10];
+        for start in (0..length).step_by(buffer.len()) {
+            let text = &mut buffer[..(length - start).min(1 << 10)];
+            for (byte, &symbol) in text.iter_mut().zip(symbols[2 * start..].as_chunks().0) {
+                *byte = bytes[usize::from(u16::from_le_bytes(symbol))];
+            }
+            symbols[start..][..text.len()].copy_from_slice(text);
         }
         let (text, mut checksum) = (&symbols[..length], Hasher::new_with_initial(sums.0));
         checksum.update(text);

@@ -18,7 +18,7 @@ use crate::{Bookmark, Format, bookmark::Block, decoder::Decoder, input::File};
 /// Damage is reported when it is reached, which for a gzip checksum is at the end of its member. So
 /// the text can be trusted only once some reader has got to the end of the file.
 pub struct Reader {
-    decoder: Decoder,
+    decoder: Box<Decoder>,
     /// Of the decoder's text.
     unread: Range<usize>,
     needs_end: bool,
@@ -72,7 +72,8 @@ impl Reader {
     }
 
     pub(crate) fn in_block(file: File, size: u64, block: Block, text_offset: u64) -> Result<Self> {
-        let mut reader = Self { decoder: Decoder::new(file, size), unread: 0..0, needs_end: true };
+        let mut reader =
+            Self { decoder: Decoder::new(file, size).into(), unread: 0..0, needs_end: true };
         reader.decoder.restart(block)?;
         reader.skip_to(text_offset)?;
         Ok(reader)

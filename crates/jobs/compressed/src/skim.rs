@@ -40,6 +40,7 @@ pub struct Skim<'a> {
     file: File,
     size: u64,
     format: Option<Format>,
+    decoder: Decoder,
     /// Fails if the work should stop.
     check_wanted: &'a dyn Fn() -> Result<()>,
     /// By the file offset of their first block.
@@ -83,6 +84,7 @@ impl<'a> Skim<'a> {
         let room = memory_bytes - most_stretches * STRETCH_BYTES;
         let (text, stretches) = (Text::new(file.clone(), size, room), BTreeMap::new());
         Ok(Self {
+            decoder: Decoder::new(file.clone(), size),
             file,
             size,
             format: None,
@@ -102,19 +104,18 @@ impl<'a> Skim<'a> {
 
     /// Goes from `start`, which is that of a record, to `end`.
     pub fn walk(mut self, start: &Bookmark, end: End, record_lines: u64) -> Result<Skimmed> {
-        let (mut decoder, mut scouted_bytes) = (Decoder::new(self.file.clone(), self.size), 0);
-        decoder.restart(start.unpack()?)?;
+        self.decoder.restart(start.unpack()?)?;
         let mut lines = Lines { end, record_lines, count: 0, is_mid_line: false };
-        let (mut checksum, mut line_bytes) = (Hasher::new(), 0);
+        let (mut checksum, mut line_bytes, mut scouted_bytes) = (Hasher::new(), 0, 0);
         let text_offset = loop {
             (self.check_wanted)()?;
-            let before = decoder.text_offset;
-            if before >= start.text_offset && self.leap(&mut decoder, &mut lines)? {
-                scouted_bytes += decoder.text_offset - before;
+            let before = self.decoder.text_offset;
+            if self.leap(start.text_offset.saturating_sub(before) as usize, &mut lines)? {
+                scouted_bytes += self.decoder.text_offset - before;
                 line_bytes = 0;
                 continue;
             }
-            let offset = decoder.input.offset();
+            let (offset, decoder) = (self.decoder.input.offset(), &mut self.decoder);
             let next_stretch = self.stretches.range(offset + 1..).next().map(|(&at, _)| at);
             let slice_end = match lines.end {
                 End::Offset(end) => Some(end),
@@ -147,28 +148,31 @@ impl<'a> Skim<'a> {
         Ok(Skimmed {
             // The file's last line may lack its newline.
             records: lines.count.div_ceil(record_lines),
-            end: decoder.bookmark(text_offset),
+            end: self.decoder.bookmark(text_offset),
             checksum: checksum.finalize(),
             text: self.text,
             scouted_bytes,
         })
     }
 
-    /// Leaps over a stretch, if one starts here and lies wholly within the slice.
-    fn leap(&mut self, decoder: &mut Decoder, lines: &mut Lines) -> Result<bool> {
-        let offset = decoder.input.offset();
+    /// Leaps over a stretch, if one starts here and ends within the slice. Its first few bytes may be `skipped`.
+    fn leap(&mut self, skipped: usize, lines: &mut Lines) -> Result<bool> {
+        let offset = self.decoder.input.offset();
         let Some(stretch) = self.stretches.get_mut(&offset) else { return Ok(false) };
-        let Some(first) = decoder.block_here() else { return Ok(false) };
+        let Some(first) = self.decoder.block_here() else { return Ok(false) };
         let Some((leap, legend)) = stretch.leap(&first, &mut self.text) else { return Ok(false) };
-        if !lines.take_stretch(leap.newlines, leap.last_byte, stretch.limit) {
+        let legible = stretch.kept.clone().filter(|_| legend.is_none()).unwrap_or_default();
+        let Some(before) = self.text.stored(legible).get(..skipped) else { return Ok(false) };
+        let newlines = leap.newlines - memchr_iter(b'\n', before).count() as u64;
+        if !lines.take_stretch(newlines, leap.last_byte, stretch.limit) {
             return Ok(false);
         }
         match stretch.kept.clone() {
-            Some(kept) => self.text.push_kept(kept, legend),
+            Some(kept) => self.text.push_kept(kept.start + skipped..kept.end, legend),
             None => self.text.push_dropped(&first, first.text_offset..leap.next.text_offset),
         }
         self.stretches.remove(&offset);
-        decoder.restart(leap.next)?;
+        self.decoder.restart(leap.next)?;
         Ok(true)
     }
 }

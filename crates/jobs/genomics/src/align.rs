@@ -16,7 +16,6 @@ use anyhow::{Result, ensure};
 use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::{router::Router, splits::Splits};
 use crate::{
@@ -106,7 +105,7 @@ impl<'a> Task<'a> {
     fn step(&self, worker: &mut Worker, insert: Option<InsertSize>) -> bool {
         let (turn, filled) = lock(&self.intake).fill(&mut worker.batch);
         let cpu_ns = if filled.is_ok() { worker.align(insert, self.finds_splits) } else { 0 };
-        let hash = if filled.is_ok() { worker.hash_of_batch() } else { 0 };
+        let hash = worker.batch.hash();
 
         let waiting = self.turn_taken.wait_while(lock(&self.outlet), |out| out.batches != turn);
         let mut outlet = waiting.unwrap_or_else(PoisonError::into_inner);
@@ -174,17 +173,6 @@ impl<'a> Worker<'a> {
             hits: Alignments::default(),
             splits: Splits::default(),
         }
-    }
-
-    fn hash_of_batch(&self) -> u64 {
-        let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
-        let hashes = reads.map(|read| {
-            // A made-up name differs between two copies of a file.
-            let name = read.name;
-            let is_made_up = name.starts_with(logstep_cram::MADE_UP_NAME.as_bytes());
-            xxh3_64_with_seed(if is_made_up { read.qualities } else { name }, xxh3_64(read.bases))
-        });
-        hashes.fold(0, u64::wrapping_add)
     }
 
     /// Whether a tenth of the batch has no place, as in saliva. The most sensitive search would then

@@ -260,6 +260,10 @@ impl Job for Campaign {
         Maker::of_settings(makers).check("the saved work of some samples", &self.options)
     }
 
+    fn takes_any_task_count(&self) -> bool {
+        true
+    }
+
     fn checksum_of(&self, item: &Item) -> Option<u64> {
         Work::checksum_of(item)
     }
@@ -307,7 +311,7 @@ impl Job for Campaign {
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        match Work::of(task, self.options.task_size, cx)? {
+        match Work::of(task, cx)? {
             Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),
             Work::Archived { sample, archived } => {
                 let Rows { sets, candidates } =
@@ -373,7 +377,7 @@ impl Job for Campaign {
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
-        let (lane, slice) = match Work::of(task, self.options.task_size, cx).ok()? {
+        let (lane, slice) = match Work::of(task, cx).ok()? {
             Work::Lane(lane, slice) => (lane, slice),
             Work::Archived { sample, archived } => {
                 let sample = &self.study(cx).ok()?.in_slot(sample, cx).ok()?.name;

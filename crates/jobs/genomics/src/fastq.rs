@@ -124,7 +124,7 @@ impl Reader {
                 break;
             }
         }
-        self.check_meaning(batch)
+        Ok(())
     }
 
     fn check_meaning(&self, batch: &Batch) -> Result<()> {
@@ -178,6 +178,15 @@ impl File {
     /// Adds the next record to `batch`, if there is one.
     #[inline(always)]
     fn next(&mut self, batch: &mut Batch) -> Result<bool> {
+        let Some(end) = batch.add_if_usual(self.unread.clone()) else {
+            return self.next_of_any_kind(batch);
+        };
+        (self.unread.start, self.records) = (end, self.records + 1);
+        Ok(true)
+    }
+
+    #[inline(always)]
+    fn next_of_any_kind(&mut self, batch: &mut Batch) -> Result<bool> {
         let free = batch.text().len();
         loop {
             let Some((lines, end)) = batch.four_lines(self.unread.clone()) else {

@@ -52,19 +52,66 @@ pub fn padded(text: &[u8], first: usize) -> &[u8; LANES] {
     text[first..].first_chunk().expect("the text is padded")
 }
 
-/// The sum of 8 to 256 letters.
+/// The sum of at least 16 letters.
 #[inline(always)]
 pub fn sum(text: &[u8]) -> u32 {
-    const EVEN: u64 = 0x00ff_00ff_00ff_00ff;
-    // Four sums of 16 bits share a word.
-    let in_pairs = |word: u64| (word & EVEN) + (word >> 8 & EVEN);
-    let (words, rest) = text.as_chunks();
-    let last = text.last_chunk().map_or(0, |&word| u64::from_le_bytes(word));
-    let mut sums = in_pairs(last & !(u64::MAX >> (8 * rest.len())));
-    for &word in words {
-        sums += in_pairs(u64::from_le_bytes(word));
+    let (whole, rest) = text.as_chunks();
+    let last = text.last_chunk().map_or(0, |&last| u128::from_le_bytes(last));
+    sum_of_vectors(whole, (last & !(u128::MAX >> (8 * rest.len()))).to_le_bytes())
+}
+
+/// A compiler does not find the one instruction that adds up eight bytes.
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code)]
+#[inline(always)]
+fn sum_of_vectors(whole: &[[u8; 16]], last: [u8; 16]) -> u32 {
+    use std::arch::x86_64::*;
+    // SAFETY: Every x86-64 processor has these instructions, and 16 bytes are loaded.
+    unsafe {
+        let halves =
+            |it: &[u8; 16]| _mm_sad_epu8(_mm_loadu_si128(it.as_ptr().cast()), _mm_setzero_si128());
+        let mut sums = halves(&last);
+        for vector in whole {
+            sums = _mm_add_epi64(sums, halves(vector));
+        }
+        _mm_cvtsi128_si32(_mm_add_epi64(sums, _mm_unpackhi_epi64(sums, sums))) as u32
     }
-    (sums.wrapping_mul(0x0001_0001_0001_0001) >> 48) as u32
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+fn sum_of_vectors(whole: &[[u8; 16]], last: [u8; 16]) -> u32 {
+    whole.as_flattened().iter().chain(&last).map(|&letter| u32::from(letter)).sum()
+}
+
+/// The lanes that are set in some masks, from the lowest on. A loop over them has only one end to mispredict.
+pub struct SetLanes {
+    masks: [u64; 4],
+    /// A bit for each mask that has any left.
+    left: u32,
+}
+
+impl SetLanes {
+    #[inline(always)]
+    pub fn of(masks: [u64; 4]) -> Self {
+        let [a, b, c, d] = masks;
+        let bit = |mask| u32::from(mask != 0);
+        Self { masks, left: bit(a) | bit(b) << 1 | bit(c) << 2 | bit(d) << 3 }
+    }
+}
+
+impl Iterator for SetLanes {
+    type Item = usize;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<usize> {
+        let number = self.left.trailing_zeros() as usize;
+        let mask = self.masks.get_mut(number)?;
+        let lane = mask.trailing_zeros() as usize;
+        *mask &= mask.wrapping_sub(1);
+        self.left ^= u32::from(*mask == 0) << number;
+        Some(number * LANES + lane)
+    }
 }
 
 /// A vector that holds the letters of `text` from `at` on, the index of its first lane in the text,
@@ -89,7 +136,7 @@ mod tests {
     #[test]
     fn sums_and_masks_are_those_of_the_letters_one_by_one() {
         let mut text = [0; 256];
-        for length in 8..=text.len() {
+        for length in 16..=text.len() {
             fastrand::Rng::with_seed(length as u64).fill(&mut text);
             let expected: u32 = text[..length].iter().copied().map(u32::from).sum();
             assert_eq!(sum(&text[..length]), expected);

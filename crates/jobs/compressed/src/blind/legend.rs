@@ -4,7 +4,11 @@ use super::FIRST_PLACEHOLDER;
 
 /// The byte that each symbol stands for. ASCII stands for itself.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Legend(Box<[u8; 256]>);
+pub struct Legend {
+    bytes: Box<[u8; 256]>,
+    /// Only so many occur, from the first on.
+    placeholders: usize,
+}
 
 impl Legend {
     /// The legend by which `symbols` spell `text`, if there is one.
@@ -12,19 +16,27 @@ impl Legend {
         let mut bytes = [0; 256];
         symbols.iter().zip(text).for_each(|(&symbol, &byte)| bytes[usize::from(symbol)] = byte);
         (0..FIRST_PLACEHOLDER).for_each(|ascii| bytes[usize::from(ascii)] = ascii);
-        let (legend, mut spelt) = (Self(bytes.into()), vec![0; symbols.len()]);
+        let last = symbols.iter().fold(0, |last, &it| it.max(last));
+        let placeholders = last.saturating_sub(FIRST_PLACEHOLDER - 1).into();
+        let (legend, mut spelt) =
+            (Self { bytes: bytes.into(), placeholders }, vec![0; symbols.len()]);
         legend.translate(symbols, &mut spelt);
         (spelt == text).then_some(legend)
     }
 
     pub fn byte(&self, symbol: u8) -> u8 {
-        self.0[usize::from(symbol)]
+        self.bytes[usize::from(symbol)]
     }
 
     /// Fills `text`, which is as long as `symbols`.
     pub fn translate(&self, symbols: &[u8], text: &mut [u8]) {
         #[cfg(target_arch = "x86_64")]
-        let done = x86::translate(&self.0[FIRST_PLACEHOLDER.into()..], symbols, text);
+        let done = x86::translate(
+            &self.bytes[FIRST_PLACEHOLDER.into()..],
+            self.placeholders,
+            symbols,
+            text,
+        );
         #[cfg(not(target_arch = "x86_64"))]
         let done = 0;
         for (byte, &symbol) in text[done..].iter_mut().zip(&symbols[done..]) {
@@ -39,14 +51,20 @@ impl Legend {
 mod x86 {
     use std::{arch::x86_64::*, mem::transmute};
 
-    /// Translates whole vectors by the placeholders' `table`, and says how many bytes those had.
-    pub fn translate(table: &[u8], symbols: &[u8], text: &mut [u8]) -> usize {
+    /// Translates whole vectors by the placeholders' `table`, of which so many are `used`.
+    /// Says how many bytes those had.
+    pub fn translate(table: &[u8], used: usize, symbols: &[u8], text: &mut [u8]) -> usize {
         let mut done = 0;
         if is_x86_feature_detected!("avx512vbmi") && is_x86_feature_detected!("avx512bw") {
             // SAFETY: The processor has these instructions.
             done = unsafe { with_avx512(table, symbols, text) };
         }
         if is_x86_feature_detected!("avx2") {
+            let with_avx2 = match used.div_ceil(16) {
+                ..=2 => with_avx2::<2>,
+                3..=4 => with_avx2::<4>,
+                _ => with_avx2::<8>,
+            };
             // SAFETY: As above.
             done += unsafe { with_avx2(table, &symbols[done..], &mut text[done..]) };
         }
@@ -75,10 +93,10 @@ mod x86 {
     /// A shuffle looks in one row of 16, and gives 0 for a negative index. So each row holds its
     /// difference from the one before, and those up to a placeholder's own add up to its byte.
     #[target_feature(enable = "avx2")]
-    fn with_avx2(table: &[u8], symbols: &[u8], text: &mut [u8]) -> usize {
+    fn with_avx2<const ROWS: usize>(table: &[u8], symbols: &[u8], text: &mut [u8]) -> usize {
         // SAFETY: Both types are 32 bytes of integers.
         let load = |bytes: &[u8; 32]| unsafe { transmute::<[u8; 32], __m256i>(*bytes) };
-        let (mut rows, mut before) = ([_mm256_setzero_si256(); 8], _mm256_setzero_si256());
+        let (mut rows, mut before) = ([_mm256_setzero_si256(); ROWS], _mm256_setzero_si256());
         for (difference, row) in rows.iter_mut().zip(table.as_chunks::<16>().0) {
             let row = load(&std::array::from_fn(|lane| row[lane % 16]));
             (*difference, before) = (_mm256_xor_si256(row, before), row);

@@ -10,7 +10,6 @@ use crate::{
     Format,
     blind::{self, Guess, Indexed, Legend, Outline, Place},
     bookmark::{Block, State},
-    decoder::Decoder,
     deflate::header::HEADER_BYTES,
     input::Input,
 };
@@ -193,22 +192,20 @@ impl Skim<'_> {
         limits.push(bytes.end);
         limits.sort_unstable();
 
-        let mut decoder = Decoder::new(self.file.clone(), self.size);
         let mut wrong_guesses = 0;
         for limit in limits {
-            decoder.input.expected_end = limit;
+            self.decoder.input.expected_end = limit;
             while start.file_offset() < limit
                 && self.stretches.len() < self.most_stretches
                 && wrong_guesses < WRONG_GUESSES
                 && !can_walk()
             {
                 let (after, mark) = (Start::Unknown(start.bit() + 1), self.text.mark());
-                let input = &mut decoder.input;
                 let next = match start {
-                    Start::Known(first) => self.decode_known(&mut decoder, first, limit),
-                    Start::Blind(place) => self.inflate_blind(input, place, limit, can_walk),
-                    Start::Guessed(bit) => self.settle(input, bit, bytes.end, can_walk),
-                    Start::Unknown(bit) => search(input, bit, bytes.end),
+                    Start::Known(first) => self.decode_known(first, limit),
+                    Start::Blind(place) => self.inflate_blind(place, limit, can_walk),
+                    Start::Guessed(bit) => self.settle(bit, bytes.end, can_walk),
+                    Start::Unknown(bit) => search(&mut self.decoder.input, bit, bytes.end),
                 };
                 (self.check_wanted)()?;
                 start = next.unwrap_or_else(|_| {
@@ -222,21 +219,21 @@ impl Skim<'_> {
         Ok(start)
     }
 
-    fn decode_known(&mut self, decoder: &mut Decoder, first: Block, limit: u64) -> Result<Start> {
+    fn decode_known(&mut self, first: Block, limit: u64) -> Result<Start> {
         let (offset, state) = (first.file_offset, first.state.clone());
-        decoder.restart(first)?;
+        self.decoder.restart(first)?;
         let (mut newlines, mut last_byte, mut kept) = (0, None, Some(self.text.mark()));
         let next = loop {
-            self.check_progress(decoder.input.offset(), limit)?;
-            if decoder.input.offset() >= limit
-                && let Some(next) = decoder.block_here()
+            check_progress(self.check_wanted, self.decoder.input.offset(), limit)?;
+            if self.decoder.input.offset() >= limit
+                && let Some(next) = self.decoder.block_here()
             {
                 break next;
             }
-            if !decoder.decode()? {
-                break decoder.block.clone();
+            if !self.decoder.decode()? {
+                break self.decoder.block.clone();
             }
-            let text = decoder.text();
+            let text = self.decoder.text();
             newlines += memchr_iter(b'\n', text).count() as u64;
             last_byte = text.last().copied().or(last_byte);
             kept = kept.and_then(|mark| self.text.keep_since(mark, text));
@@ -249,19 +246,13 @@ impl Skim<'_> {
     }
 
     /// Goes from the block at `bit` to where placeholders suffice.
-    fn settle(
-        &mut self,
-        input: &mut Input,
-        bit: u64,
-        end: u64,
-        can_walk: &mut dyn FnMut() -> bool,
-    ) -> Result<Start> {
+    fn settle(&mut self, bit: u64, end: u64, can_walk: &mut dyn FnMut() -> bool) -> Result<Start> {
         let (limit, mut kept) = (end.min(bit / 8 + LONGEST_INDEXED), Some(self.text.mark()));
         let is_end = |offset| offset >= limit || can_walk();
-        input.seek_bit(bit)?;
-        let indexed = blind::settle(input, is_end, |symbols, offset| {
+        self.decoder.input.seek_bit(bit)?;
+        let indexed = blind::settle(&mut self.decoder.input, is_end, |symbols, offset| {
             kept = kept.and_then(|mark| self.text.keep_since(mark, symbols));
-            self.check_progress(offset, limit)
+            check_progress(self.check_wanted, offset, limit)
         })?;
         let next = match indexed.end.bit {
             _ if indexed.has_settled => Start::Blind(indexed.end.clone()),
@@ -278,7 +269,6 @@ impl Skim<'_> {
 
     fn inflate_blind(
         &mut self,
-        input: &mut Input,
         start: Place,
         limit: u64,
         can_walk: &mut dyn FnMut() -> bool,
@@ -286,18 +276,19 @@ impl Skim<'_> {
         let (mut outline, is_filled) = (Outline::at(start.clone()), Cell::new(false));
         let mut kept = (self.text.room() >= BLOCK_TEXT_BYTES).then(|| self.text.mark());
         let is_end = |offset| offset >= limit || is_filled.get() || can_walk();
-        outline.end = blind::inflate(input, &start, is_end, |symbols, offset| {
-            if let Some(mark) = kept.take_if(|_| symbols.len() > self.text.room()) {
-                outline.tally.add(self.text.stored(mark..self.text.mark()));
-                self.text.forget_since(mark);
-            }
-            match kept {
-                Some(mark) => kept = self.text.keep_since(mark, symbols),
-                None => outline.tally.add(symbols),
-            }
-            is_filled.set(kept.is_some() && self.text.room() < BLOCK_TEXT_BYTES);
-            self.check_progress(offset, limit)
-        })?;
+        outline.end =
+            blind::inflate(&mut self.decoder.input, &start, is_end, |symbols, offset| {
+                if let Some(mark) = kept.take_if(|_| symbols.len() > self.text.room()) {
+                    outline.tally.add(self.text.stored(mark..self.text.mark()));
+                    self.text.forget_since(mark);
+                }
+                match kept {
+                    Some(mark) => kept = self.text.keep_since(mark, symbols),
+                    None => outline.tally.add(symbols),
+                }
+                is_filled.set(kept.is_some() && self.text.room() < BLOCK_TEXT_BYTES);
+                check_progress(self.check_wanted, offset, limit)
+            })?;
         let (start, end) = (outline.start.bit, outline.end.clone());
         if end.bit > start {
             let kept = kept.map(|mark| mark..self.text.mark());
@@ -306,13 +297,13 @@ impl Skim<'_> {
         }
         // Otherwise it has been stopped, or has met a member's last block, which is left to the walk.
         let goes_on = is_filled.get() || end.bit.div_ceil(8) >= limit;
-        Ok(if goes_on { Start::Blind(end) } else { Start::Unknown(end.bit + 1) })
+        Ok(if goes_on { Start::Blind(end.renumbered()) } else { Start::Unknown(end.bit + 1) })
     }
+}
 
-    fn check_progress(&self, offset: u64, limit: u64) -> Result<()> {
-        ensure!(offset < limit.saturating_add(LONGEST_BLOCK), "a block is too long");
-        (self.check_wanted)()
-    }
+fn check_progress(check_wanted: &dyn Fn() -> Result<()>, offset: u64, limit: u64) -> Result<()> {
+    ensure!(offset < limit.saturating_add(LONGEST_BLOCK), "a block is too long");
+    check_wanted()
 }
 
 /// The first guess from `bit` on. If there is none soon, it gives the file offset `end`.

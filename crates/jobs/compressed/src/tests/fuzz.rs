@@ -86,7 +86,7 @@ fn whatever_is_scouted_the_result_is_that_of_zlib() {
         let memory_bytes = [1 << 20, 1_400_000, 16 << 20][rng.usize(..3)];
         let guess = |own: Range<u64>| {
             let mut near = |at: u64| (at + rng.u64(..=slice / 2)).saturating_sub(slice / 8);
-            let start = near(own.start);
+            let start = if seed % 3 == 0 { own.start } else { near(own.start) };
             vec![start..start + slice / 3, near(own.start)..near(own.end - slice / 4)]
         };
         let scouted = skim_in_slices(&bytes, slice, memory_bytes, guess);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use logstep_align::{Alignments, Genome, Hit, Simd};
+use logstep_align::{Alignments, Genome, Simd, prefetch};
 use logstep_api::{Context, Emit};
 
 use super::Splits;
@@ -29,7 +29,7 @@ pub struct Router<'a> {
     outlet: Outlet<'a>,
 }
 
-/// The reference under a read is asked for this many reads before it is needed.
+/// A read's qualities are asked for this many reads before they are needed.
 const AHEAD: usize = 8;
 
 /// Sends a value to each region that needs it.
@@ -90,12 +90,22 @@ impl<'a> Router<'a> {
 
     #[inline(always)]
     fn emit_reads(&mut self, batch: &Batch, hits: &Alignments, splits: &Splits) -> Result<()> {
-        if self.paired {
-            for pair in 0..batch.len() / 2 {
-                self.tally.pairs.add([hits.get(2 * pair), hits.get(2 * pair + 1)]);
+        for index in (0..batch.len()).step_by(2) {
+            // With the forward mate first, the branches on their strands can be predicted.
+            let left = index + usize::from(hits.get(index).is_some_and(|hit| hit.reverse));
+            let mates = [hits.get(left), hits.get(left ^ 1)];
+            if self.paired {
+                self.tally.pairs.add(mates);
             }
-            self.fragment.trusts_improper = self.tally.pairs.are_mostly_improper();
+            // Plain pairs need no reference, and even a prefetch waits for the page table.
+            let is_plain = self.paired
+                && hits.mismatches(index).and(hits.mismatches(index + 1)).is_some()
+                && matches!(mates, [Some(left), Some(right)] if left.end <= right.start);
+            if !is_plain {
+                mates.iter().flatten().for_each(|hit| self.genome.prefetch(hit.start));
+            }
         }
+        self.fragment.trusts_improper = self.tally.pairs.are_mostly_improper();
         for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
             let first = self.take(batch, hits, index);
             let second = if self.paired { self.take(batch, hits, index + 1) } else { None };
@@ -141,17 +151,9 @@ impl<'a> Router<'a> {
         hits: &'b Alignments,
         index: usize,
     ) -> Option<Aligned<'b>> {
-        if index + AHEAD < batch.len()
-            && let Some(later) = hits.get(index + AHEAD)
-        {
-            // Plain pairs need no reference, and even a prefetch waits for the page table.
-            let overlaps = |mate: Hit| mate.start < later.end && later.start < mate.end;
-            let is_plain = self.paired
-                && hits.mismatches(index + AHEAD).is_some()
-                && !hits.get((index + AHEAD) ^ 1).is_none_or(overlaps);
-            if !is_plain {
-                self.genome.prefetch(later.start);
-            }
+        if index + AHEAD < batch.len() {
+            let later = batch.get(index + AHEAD).qualities;
+            [0, 64, 128, later.len()].into_iter().for_each(|at| prefetch(later, at));
         }
         let read = batch.get(index);
         self.tally.reads += 1;

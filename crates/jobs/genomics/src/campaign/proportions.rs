@@ -64,7 +64,7 @@ pub fn estimate(sources: &[Source], folders: &Folders, options: &Options) -> Res
 }
 
 fn of_item(item: Item, folder: &Path, options: &Options) -> Result<Proportions> {
-    let Work::Lane(lane, _) = Work::of_item(item, 0, options.task_size)? else {
+    let Work::Lane(lane, _) = Work::of_item(item, 0)? else {
         // Evidence passes through as it is.
         return Ok(Proportions { mapped: 1.0, chained: 1.0, appended: 0.0, reduced: 1.0 });
     };

@@ -1,7 +1,5 @@
 //! What the map tasks read: a sample's lanes, or else its evidence in an earlier output.
 
-use std::num::NonZeroU64;
-
 use anyhow::{Context as _, bail};
 use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
@@ -91,9 +89,9 @@ impl Rows {
 }
 
 impl Work {
-    pub fn of(task: TaskId, task_size: Option<NonZeroU64>, cx: &Context) -> Result<Self> {
+    pub fn of(task: TaskId, cx: &Context) -> Result<Self> {
         let (item, index) = cx.item_of(task)?;
-        Self::of_item(item, index, task_size).with_context(|| format!("task {task}"))
+        Self::of_item(item, index).with_context(|| format!("task {task}"))
     }
 
     /// If an item is a sample's evidence, a hash of the checksums of that and of its CRAM file.
@@ -104,10 +102,10 @@ impl Work {
     }
 
     /// That of an item's task of this `index`.
-    pub fn of_item(mut item: Item, index: u64, task_size: Option<NonZeroU64>) -> Result<Self> {
+    pub fn of_item(mut item: Item, index: u64) -> Result<Self> {
         match item.data.pop() {
             Some(LANE) => {
-                let (lane, slice) = Lane::of_item(item, index, task_size)?;
+                let (lane, slice) = Lane::of_item(item, index)?;
                 Ok(Self::Lane(lane, slice))
             }
             Some(ARCHIVED) => {

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{LONGEST_READ, Read};
 use crate::{
@@ -21,6 +22,7 @@ pub struct Batch {
     reads: Vec<Layout>,
     /// What the reads count for towards [`BATCH_BYTES`]. It depends on their records alone.
     weight: usize,
+    hash: u64,
     /// How many of their bases were `=`.
     pub(super) equal_signs: usize,
 }
@@ -51,6 +53,11 @@ impl Batch {
         self.reads.is_empty()
     }
 
+    /// The sum of a hash of each read's name and bases.
+    pub(crate) fn hash(&self) -> u64 {
+        self.hash
+    }
+
     /// Read number `index`, which must exist.
     #[inline(always)]
     pub fn get(&self, index: usize) -> Read<'_> {
@@ -75,7 +82,7 @@ impl Batch {
 
     pub(crate) fn clear(&mut self) {
         self.reads.clear();
-        (self.text_bytes, self.weight, self.equal_signs) = (0, 0, 0);
+        (self.text_bytes, self.weight, self.hash, self.equal_signs) = (0, 0, 0, 0);
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -142,32 +149,59 @@ impl Batch {
         Some((lines, text.start))
     }
 
+    /// Makes the first record of some of the text the next read, and says where it ends. That takes one pass,
+    /// since the first letter that a line may not have must be its end. So there may be no returns, no
+    /// small letters, and no name after the `+`.
+    #[inline(always)]
+    pub(super) fn add_if_usual(&mut self, text: Range<usize>) -> Option<usize> {
+        let title = text.start..self.find(text.clone(), |byte| byte == b'\n')?;
+        let bases = title.end + 1..self.find(title.end + 1..text.end, is_no_base)?;
+        let qualities = bases.end + 3;
+        let end = qualities + bases.len();
+        let is_usual = self.find(qualities..text.end, is_no_quality)? == end
+            && self.buffer[title.start] == b'@'
+            && self.buffer[bases.end..qualities] == *b"\n+\n"
+            && self.buffer[title.end - 1] != b'\r'
+            && self.buffer[end] == b'\n'
+            && bases.len() <= LONGEST_READ;
+        if is_usual {
+            let plus = bases.end + 1..bases.end + 2;
+            self.add_checked([title, bases, plus, qualities..end], ReadOrigin::default());
+        }
+        is_usual.then_some(end + 1)
+    }
+
     /// Checks the record that has these lines of the text, and makes it the next read.
     #[inline(always)]
     pub(super) fn add(&mut self, lines: Lines, origin: ReadOrigin) -> Result<()> {
-        let [title, bases, plus, qualities] = lines;
+        let [title, bases, plus, qualities] = &lines;
         let starts_with =
             |line: &Range<usize>, it| !line.is_empty() && self.buffer[line.start] == it;
-        ensure!(starts_with(&title, b'@'), "it does not start with `@`");
-        ensure!(starts_with(&plus, b'+'), "its third line does not start with `+`");
+        ensure!(starts_with(title, b'@'), "it does not start with `@`");
+        ensure!(starts_with(plus, b'+'), "its third line does not start with `+`");
         let (length, scores) = (bases.len(), qualities.len());
         ensure!(length == scores, "it has {length} bases and {scores} qualities");
         ensure!(length <= LONGEST_READ, "it has {length} bases, and the limit is {LONGEST_READ}");
-        if self.find(bases.clone(), |base| !base.is_ascii_uppercase()).is_some() {
+        if self.find(bases.clone(), is_no_base).is_some() {
             self.respell(bases.clone())?;
         }
-        let unprintable = self.find(qualities.clone(), |score| !score.is_ascii_graphic());
+        let unprintable = self.find(qualities.clone(), is_no_quality);
         ensure!(unprintable.is_none(), "its qualities are not all between `!` and `~`");
+        self.add_checked(lines, origin);
+        Ok(())
+    }
 
+    #[inline(always)]
+    fn add_checked(&mut self, [title, bases, plus, qualities]: Lines, origin: ReadOrigin) {
         let comment = self.find(title.clone(), |it| (it == b' ') | (it == b'\t') | (it == 0));
         let mut name = title.start + 1..comment.unwrap_or(title.end);
         if let [.., b'/', b'1'..=b'4'] = self.buffer[name.clone()] {
             name.end -= 2;
         }
         // Comments count only where they are most of the text.
-        self.weight += (name.len() + 1 + 2 * length).max((title.len() + plus.len()) / 4);
+        self.weight += (name.len() + 1 + 2 * bases.len()).max((title.len() + plus.len()) / 4);
         self.reads.push(Layout { name, bases, qualities: qualities.start, origin });
-        Ok(())
+        self.hash = self.hash.wrapping_add(hash_of(self.get(self.len() - 1)));
     }
 
     /// Puts bases in upper case, and `N` in place of the signs that SAM allows.
@@ -194,4 +228,22 @@ impl Batch {
         }
         None
     }
+}
+
+#[inline(always)]
+fn is_no_base(letter: u8) -> bool {
+    !letter.is_ascii_uppercase()
+}
+
+#[inline(always)]
+fn is_no_quality(letter: u8) -> bool {
+    !letter.is_ascii_graphic()
+}
+
+#[inline(always)]
+fn hash_of(read: Read) -> u64 {
+    // A made-up name differs between two copies of a file.
+    let is_made_up = read.name.starts_with(logstep_cram::MADE_UP_NAME.as_bytes());
+    let name = xxh3_64(if is_made_up { read.qualities } else { read.name });
+    name.wrapping_mul(xxh3_64(read.bases) | 1)
 }

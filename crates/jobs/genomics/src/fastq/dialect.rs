@@ -12,7 +12,7 @@ use super::{Batch, template_name};
 pub fn check(batch: &Batch, file: usize, files: usize) -> Result<()> {
     let reads = || (file..batch.len()).step_by(files);
     ensure!(
-        !is_interleaved(reads().map(|read| batch.name(read))),
+        !is_interleaved(reads().take(64).map(|read| batch.name(read))),
         "its reads come in pairs with one name, so it is interleaved: put first and second mates \
          in two files (as `seqtk seq -1` and `-2` do), and name both in the sheet"
     );

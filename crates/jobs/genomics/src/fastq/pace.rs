@@ -48,7 +48,7 @@ impl Pace {
     }
 
     /// Leaves out the block in which a slice of these bytes starts.
-    pub fn within(bytes: Range<u64>) -> Range<u64> {
+    fn within(bytes: Range<u64>) -> Range<u64> {
         let length = bytes.end.saturating_sub(bytes.start);
         bytes.start + (length / 4).min(BLOCK_BYTES)..bytes.end
     }

@@ -25,8 +25,8 @@ use crate::{digests, slice::Slice};
 
 /// A task reads nothing until the cursors have come within this many slices of its own. Otherwise
 /// storage would serve thousands of slices side by side, and the first no sooner than the last.
-/// Reading and scouting a file are about an eighth of a task, so this many keep 128 threads busy.
-const MOST_LEAD: u64 = 16;
+/// Reading and scouting a file are about an eighth of a task, so this many keep 1,024 threads busy.
+const MOST_LEAD: u64 = 128;
 
 /// The slice's records in each of a lane's files.
 pub fn open(
@@ -119,7 +119,7 @@ impl<'f> Part<'f> {
                 start = self.wait_for(start.slice)?;
             }
             if start.slice < index {
-                self.scout(&mut skim, &start, Pace::within(self.slice.range()))?;
+                self.scout(&mut skim, &start, self.slice.range())?;
                 start = self.wait_for(index)?;
             }
         }

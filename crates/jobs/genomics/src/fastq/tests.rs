@@ -1,4 +1,4 @@
-use std::{fs, io::Write, num::NonZeroU64};
+use std::{fs, io::Write};
 
 use flate2::{Compression, write::GzEncoder};
 use logstep_api::NodeContext;
@@ -28,8 +28,8 @@ fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
     };
     let size = files[0].1.bytes;
     let slices = |count| {
-        let first = Slice::first(&[size], NonZeroU64::new(size / count + 1));
-        (0..first.count).map(|index| Slice { index, ..first }).collect::<Vec<_>>()
+        let (bytes, count) = (size / count + 1, size.div_ceil(size / count + 1).max(1));
+        (0..count).map(|index| Slice { index, count, bytes }).collect::<Vec<_>>()
     };
     let (whole, read_bytes) = read_all(&[Slice::WHOLE], 32 << 20).inspect_err(|error| {
         assert!(read_all(&slices(2), 32 << 20).is_err(), "slices overlook that {error:#}");

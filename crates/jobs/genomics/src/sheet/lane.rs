@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU64, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use logstep_api::{FileStamp, Item, Width};
 use serde::{Deserialize, Serialize};
 
@@ -37,18 +37,21 @@ pub enum Format {
 
 impl Lane {
     /// The lane of an item, and its task's slice. See `bam::Task` for indexes past the last.
-    pub fn of_item(item: Item, index: u64, size: Option<NonZeroU64>) -> Result<(Self, Slice)> {
+    pub fn of_item(item: Item, index: u64) -> Result<(Self, Slice)> {
         let ((sample, name, format, source), rest) = postcard::take_from_bytes(&item.data)?;
         let numbering = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
         let lane = Self { sample, name, format, files: item.files, source, numbering };
-        let slice = Slice { index, ..lane.first_slice(size) };
+        let slices = (1..=item.tasks).rfind(|&slices| lane.tasks(slices) == item.tasks);
+        let ((_, first), slices) =
+            lane.files.first().zip(slices).context("its listing is damaged")?;
+        let slice = Slice::new(index, slices, first.bytes);
         Ok((lane, slice))
     }
 
     /// A task for each of its slices, of `size` if that is given, and any that pair strays.
     pub fn into_item(self, size: Option<NonZeroU64>) -> Result<Item> {
-        let slices = self.first_slice(size).count;
-        let tasks = slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 };
+        let sizes: Vec<_> = self.files.iter().map(|(_, stamp)| stamp.bytes).collect();
+        let tasks = self.tasks(Slice::count(&sizes, size));
         let data = postcard::to_stdvec(&(self.sample, &self.name, self.format, self.source))?;
         let data =
             self.numbering.iter().try_fold(data, |data, it| postcard::to_extend(it, data))?;
@@ -64,8 +67,7 @@ impl Lane {
         self.files.iter().map(|file| LaneFile { file: file.clone(), source: self.source }).collect()
     }
 
-    fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {
-        let sizes: Vec<_> = self.files.iter().map(|(_, stamp)| stamp.bytes).collect();
-        Slice::first(&sizes, size)
+    fn tasks(&self, slices: u64) -> u64 {
+        slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 }
     }
 }

@@ -27,11 +27,12 @@ impl Fragment {
         (segment, envelope(read, self.trusts_improper))
     }
 
-    /// Mates without gaps or clips are *plain* if they do not overlap, and each fills a vector. They need
+    /// Mates without gaps or clips are *plain* if they do not overlap, and each has 64 to 255 bases. They need
     /// no segments. Gives each one's number and envelope, in the order of [`pair`](Self::pair).
     #[inline(always)]
     pub fn plain(&self, reads: [&Aligned; 2]) -> Option<[(usize, Envelope); 2]> {
-        if overlap(reads) || reads[0].read.bases.len().min(reads[1].read.bases.len()) < LANES {
+        let fits = |read: &Aligned| (LANES..4 * LANES).contains(&read.read.bases.len());
+        if overlap(reads) || !fits(reads[0]) || !fits(reads[1]) {
             return None;
         }
         let left = usize::from(reads[0].hit.reverse);
@@ -71,8 +72,9 @@ impl Fragment {
     }
 }
 
+#[inline(always)]
 fn forward_first<'a, 'b>([first, second]: [&'a Aligned<'b>; 2]) -> [&'a Aligned<'b>; 2] {
-    if first.hit.reverse { [second, first] } else { [first, second] }
+    std::hint::select_unpredictable(first.hit.reverse, (second, first), (first, second)).into()
 }
 
 /// Whether two mates overlap as they are aligned, or would without their clips and gaps.
@@ -87,6 +89,7 @@ fn overlap(reads: [&Aligned; 2]) -> bool {
 ///
 /// Unlike the end of its alignment, that is the same for all alleles of an amplicon. So strands
 /// that turn there do not tell the alleles apart.
+#[inline(always)]
 fn reach(Aligned { read, hit, .. }: &Aligned) -> u64 {
     let inwards = (read.bases.len() - hit.clipped[usize::from(hit.reverse)] as usize) as u64;
     if hit.reverse { hit.end.saturating_sub(inwards) } else { hit.start + inwards }

@@ -40,10 +40,10 @@ impl Head {
         let has_gaps = if gap_bytes > 0 { HAS_GAPS } else { 0 };
         let lists = poor_quality | (mismatch_bytes.min(MANY) as u8) << 4 | has_gaps;
         let has_lists = if lists > 0 { HAS_LISTS } else { 0 };
-        out.extend_from_slice(&(quality | probe << 6 | kind << 12 | has_lists).to_le_bytes());
-        if lists > 0 {
-            out.push(lists);
-        }
+        let [low, high] = (quality | probe << 6 | kind << 12 | has_lists).to_le_bytes();
+        // This spares a branch that could not be predicted.
+        out.extend_from_slice(&[low, high, lists]);
+        out.truncate(out.len() - usize::from(lists == 0));
         if kind == 2 {
             append(&turn, out)?;
         }

@@ -8,7 +8,7 @@ use logstep_align::Genome;
 use super::{Body, Call, Gap, Head, POOR_QUALITY, PoorMatches};
 use crate::{
     allele,
-    lanes::{self, LANES, mask, padded, pop_lowest},
+    lanes::{self, LANES, SetLanes, mask, padded, pop_lowest},
     read::{Aligned, Envelope, Written, append, complement, segment::Segment},
 };
 
@@ -65,31 +65,38 @@ impl<'a> Packer<'a> {
         let [quality, probe] =
             mean_and_probe(lanes::sum(qualities), length, |it| qualities[index(it)]);
 
-        self.lists.iter_mut().for_each(Vec::clear);
-        let [_, marks, poor_matches] = &mut self.lists;
-        let mut marks = MarkList { bytes: marks, offset: 0 };
-        let mut poor_matches = PoorList { bytes: poor_matches, offset: 0, qualities: None };
-        let poor_below = poor_below(quality);
-        for (offset, mut wrong) in (0..length).step_by(LANES).zip(*mismatches) {
-            // The last vector overlaps the one before it.
-            let first = offset.min(length - LANES);
-            let letters =
-                padded(qualities, if hit.reverse { length - LANES - first } else { first });
-            let poor = mask(|i| letters[i] < poor_below);
-            let mut poor =
-                if hit.reverse { poor.reverse_bits() } else { poor } >> (offset - first) & !wrong;
-            while let Some(i) = pop_lowest(&mut wrong) {
-                let at = index(offset + i);
-                let base = if hit.reverse { complement(read.bases[at]) } else { read.bases[at] };
-                marks.push(offset + i, Call::of_text(base, qualities[at]));
-            }
-            while let Some(i) = pop_lowest(&mut poor) {
-                poor_matches.push(offset + i, qualities[index(offset + i)].saturating_sub(b'!'));
+        let (mut poor, poor_below) = ([0; 4], poor_below(quality) as i8);
+        for (number, (poor, wrong)) in poor.iter_mut().zip(mismatches).enumerate() {
+            if number * LANES < length {
+                // The last vector overlaps the one before it.
+                let first = (number * LANES).min(length - LANES);
+                let letters = padded(qualities, index(first).min(index(first + LANES - 1)));
+                let low = mask(|i| (letters[i] as i8) < poor_below);
+                let low = if hit.reverse { low.reverse_bits() } else { low };
+                *poor = low >> (number * LANES - first) & !wrong;
             }
         }
-        let poor_quality = poor_matches.qualities.map_or(0, |[first, _]| first);
-        let turn = if hit.reverse { 0 } else { u16::MAX };
-        self.write(hit.start..hit.end, envelope, turn, [quality, probe, poor_quality], out)
+
+        // The lists go straight after the head, so it is made first.
+        let quality_at = |offset| qualities[index(offset)].saturating_sub(b'!');
+        let poor_quality = SetLanes::of(poor).next().map_or(0, quality_at);
+        let [a, b, c, d] = mismatches;
+        let marks = a.count_ones() + b.count_ones() + c.count_ones() + d.count_ones();
+        let (turn, mismatch_bytes) = (if hit.reverse { 0 } else { u16::MAX }, 2 * marks as usize);
+        envelope.write(hit.start, out)?;
+        Head { quality, probe, turn, poor_quality, gap_bytes: 0, mismatch_bytes }.write(out)?;
+        let mut marks = MarkList { bytes: out, offset: 0 };
+        for offset in SetLanes::of(*mismatches) {
+            let at = index(offset);
+            let base = if hit.reverse { complement(read.bases[at]) } else { read.bases[at] };
+            marks.push(offset, Call::of_text(base, qualities[at]));
+        }
+        let mut poor_matches =
+            PoorList { bytes: out, offset: 0, qualities: Some([poor_quality; 2]) };
+        for offset in SetLanes::of(poor) {
+            poor_matches.push(offset, quality_at(offset));
+        }
+        Ok(Written { span: hit.start..hit.end, mean_quality: quality })
     }
 
     /// What [`pack_plain`](Self::pack_plain) must equal.

@@ -49,7 +49,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Writes two [numbers](Self::number) of these `orders` again and again, but faster.
-    #[inline]
+    #[inline(always)]
     pub fn pairs(&mut self, pairs: impl ExactSizeIterator<Item = [u16; 2]>, orders: [u32; 2]) {
         let (mut pending, mut filled, mut end) = (self.pending, self.filled, self.bytes.len());
         self.bytes.resize(end + 9 * pairs.len() + 16, 0);
@@ -111,7 +111,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads so many of [`Writer::pairs`], several from each word that it loads.
-    #[inline]
+    #[inline(always)]
     pub fn pairs(
         &mut self,
         mut count: usize,

@@ -14,7 +14,11 @@ use std::{collections::VecDeque, ops::Range};
 use anyhow::Result;
 use logstep_align::Simd;
 
-use crate::{evidence::Thinning, pile::Kept, read::Envelope};
+use crate::{
+    evidence::Thinning,
+    pile::{Kept, Label},
+    read::Envelope,
+};
 
 /// The depth that is let through. More says nothing new about two chromosomes.
 const DEPTH_LIMIT: u32 = 250;
@@ -53,7 +57,7 @@ pub struct Downsampler {
 
 struct Waiting {
     start: i32,
-    envelope: Envelope,
+    label: Label,
     /// It loses where the depth is over this.
     tolerance: u32,
     body: Range<usize>,
@@ -61,7 +65,7 @@ struct Waiting {
 
 struct Part {
     span: Range<i32>,
-    envelope: Envelope,
+    label: Label,
     stands_for: f32,
     could_stand_for: f32,
     body: Vec<u8>,
@@ -72,15 +76,23 @@ struct Part {
 struct Depths {
     first: i32,
     /// How much each of the two changes at each position.
-    changes: Vec<[i32; 2]>,
-    /// The depth before thinning, as of the last [`count`](Self::count).
+    changes: [Vec<i32>; 2],
+    /// The highest depth before thinning, as of the last [`count`](Self::count). Up to the limit it may be a
+    /// mere bound, and the next three are then not worked out.
+    peak: u32,
+    /// Each of those depths, the sum of all before it, and the lowest that is final.
     counted: Vec<u32>,
+    sums: Vec<u64>,
+    floor: u32,
     /// What was done before `first`.
     thinning: Thinning,
 }
 
 const BEFORE: usize = 0;
 const AFTER: usize = 1;
+
+/// The depths grow by so many positions at a time.
+const GROWTH: usize = 256;
 
 impl Downsampler {
     pub fn new(cut: Cut) -> Self {
@@ -89,6 +101,7 @@ impl Downsampler {
     }
 
     /// Takes the next read, and may hand `keep` some earlier ones.
+    #[inline(always)]
     pub fn add(
         &mut self,
         start: i32,
@@ -101,17 +114,18 @@ impl Downsampler {
         {
             self.release(start - HORIZON, keep)?;
         }
-        if self.depths.changes.is_empty() {
+        if self.depths.changes[BEFORE].is_empty() {
             self.depths.first = start;
         }
-        self.depths.add(BEFORE, start..start + i32::from(envelope.length));
+        let label = Label::of(envelope);
+        self.depths.add(BEFORE, start..start + i32::from(label.length));
 
         self.ticket = self.ticket.wrapping_add(0x9e37_79b9);
         let tolerance = (u64::from(DEPTH_LIMIT) << 32) / u64::from(self.ticket.max(1));
         let tolerance = u32::try_from(tolerance).unwrap_or(u32::MAX);
         let place = self.bodies.len()..self.bodies.len() + body.len();
         self.bodies.extend_from_slice(body);
-        self.waiting.push(Waiting { start, envelope, tolerance, body: place });
+        self.waiting.push(Waiting { start, label, tolerance, body: place });
         Ok(())
     }
 
@@ -124,53 +138,48 @@ impl Downsampler {
 
     /// Drops the reads that have lost, and hands over the others that start before `border`.
     fn release(&mut self, border: i32, keep: &mut impl FnMut(Kept) -> Result<()>) -> Result<()> {
-        let peak = self.depths.count();
-        let (mut reads, mut bytes) = (0, 0);
-        for index in 0..self.waiting.len() {
-            let Waiting { start, envelope, tolerance, ref body } = self.waiting[index];
-            if start < border {
-                self.release_parts(start, keep)?;
-                self.judge(index, peak, keep)?;
-            } else if self.depths.along(start, envelope).iter().rev().any(|&it| it <= tolerance) {
-                let moved = bytes..bytes + body.len();
-                self.bodies.copy_within(body.clone(), bytes);
-                bytes = moved.end;
-                self.waiting[reads] = Waiting { start, envelope, tolerance, body: moved };
-                reads += 1;
+        self.depths.count(border);
+        let judged = self.waiting.partition_point(|read| read.start < border);
+        for index in 0..judged {
+            if !self.parts.is_empty() {
+                self.release_parts(self.waiting[index].start, keep)?;
             }
+            self.judge(index, keep)?;
         }
-        self.waiting.truncate(reads);
-        self.bodies.truncate(bytes);
-        self.held_over = reads;
-        self.depths.retire(border, peak);
+        let Self { waiting, bodies, depths, .. } = self;
+        waiting.drain(..judged);
+        waiting.retain(|&Waiting { start, label, tolerance, .. }| {
+            depths.peak <= tolerance
+                || depths.along(start, label).iter().rev().any(|&it| it <= tolerance)
+        });
+        let mut bytes = 0;
+        for run in waiting.chunk_by_mut(|a, b| a.body.end == b.body.start) {
+            let old = run[0].body.start..run[run.len() - 1].body.end;
+            let shift = old.start - bytes;
+            run.iter_mut().for_each(|it| it.body = it.body.start - shift..it.body.end - shift);
+            bodies.copy_within(old.clone(), bytes);
+            bytes += old.len();
+        }
+        bodies.truncate(bytes);
+        self.held_over = waiting.len();
+        self.depths.retire(border);
         self.release_parts(border, keep)
     }
 
-    /// Settles the fate of a waiting read, along which the depth is final, and at most `peak`.
-    fn judge(
-        &mut self,
-        index: usize,
-        peak: u32,
-        keep: &mut impl FnMut(Kept) -> Result<()>,
-    ) -> Result<()> {
-        let Waiting { start, envelope, tolerance, ref body } = self.waiting[index];
-        let (body, length) = (&self.bodies[body.clone()], envelope.length);
-        let depths = self.depths.along(start, envelope);
-        let (depth, is_even) = match peak {
-            ..=DEPTH_LIMIT => (peak, true),
-            _ => Simd::detect().run(
-                #[inline(always)]
-                || (mean(depths), is_even(depths)),
-            ),
-        };
+    /// Settles the fate of a waiting read, along which the depth is final.
+    #[inline(always)]
+    fn judge(&mut self, index: usize, keep: &mut impl FnMut(Kept) -> Result<()>) -> Result<()> {
+        let Waiting { start, label, tolerance, ref body } = self.waiting[index];
+        let (body, length) = (&self.bodies[body.clone()], label.length);
         let could_stand_for = stands_for(tolerance);
-        if peak <= tolerance || is_even {
+        if self.depths.peak <= tolerance || self.depths.is_even(start, label) {
+            let depth = self.depths.mean(start, label);
             if depth <= tolerance {
                 let span = start..start + i32::from(length);
                 self.depths.add(AFTER, span.clone());
                 keep(Kept {
                     span,
-                    envelope,
+                    label,
                     stands_for: stands_for(depth),
                     could_stand_for,
                     is_cut: false,
@@ -179,7 +188,7 @@ impl Downsampler {
             }
             return Ok(());
         }
-        for (won, depth) in winning_parts(depths, tolerance) {
+        for (won, depth) in winning_parts(self.depths.along(start, label), tolerance) {
             // What lies beyond the horizon shares the fate of the last position before it.
             let end = if won.end == HORIZON as usize { length } else { won.end as u16 };
             let Some((offsets, body)) = (self.cut)(body, won.start as u16..end)? else { continue };
@@ -188,7 +197,7 @@ impl Downsampler {
             let place = self.parts.partition_point(|part| part.span.start <= span.start);
             self.parts.insert(
                 place,
-                Part { span, envelope, stands_for: stands_for(depth), could_stand_for, body },
+                Part { span, label, stands_for: stands_for(depth), could_stand_for, body },
             );
         }
         Ok(())
@@ -201,72 +210,126 @@ impl Downsampler {
         keep: &mut impl FnMut(Kept) -> Result<()>,
     ) -> Result<()> {
         while let Some(part) = self.parts.pop_front_if(|part| part.span.start < border) {
-            let Part { span, envelope, stands_for, could_stand_for, body } = part;
-            let is_cut = span.len() < envelope.length.into();
-            keep(Kept { span, envelope, stands_for, could_stand_for, is_cut, body: &body })?;
+            let Part { span, label, stands_for, could_stand_for, body } = part;
+            let is_cut = span.len() < label.length.into();
+            keep(Kept { span, label, stands_for, could_stand_for, is_cut, body: &body })?;
         }
         Ok(())
     }
 }
 
 impl Depths {
+    #[inline(always)]
     fn add(&mut self, which: usize, span: Range<i32>) {
         let [start, end] = [span.start, span.end].map(|position| (position - self.first) as usize);
-        if self.changes.len() <= end {
-            self.changes.resize(end + 64, [0; 2]);
+        if self.changes[which].len() <= end {
+            self.changes.iter_mut().for_each(|changes| changes.resize(end + GROWTH, 0));
         }
-        self.changes[start][which] += 1;
-        self.changes[end][which] -= 1;
+        self.changes[which][start] += 1;
+        self.changes[which][end] -= 1;
     }
 
-    /// Counts the depth wherever a waiting read may be judged by it, and gives the highest.
-    fn count(&mut self) -> u32 {
-        let mut depth = 0u32;
-        let changes = self.changes.iter().take((BATCH_POSITIONS + HORIZON) as usize);
-        self.counted.clear();
-        self.counted.extend(changes.map(|change| {
-            depth = depth.wrapping_add_signed(change[BEFORE]);
-            depth
-        }));
-        self.counted.iter().copied().max().unwrap_or(0)
+    /// Counts the depth wherever a waiting read may be judged by it. It is final along the reads
+    /// that start before `border`.
+    fn count(&mut self, border: i32) {
+        let changes = &self.changes[BEFORE];
+        let changes = &changes[..changes.len().min((BATCH_POSITIONS + HORIZON) as usize)];
+        self.peak = Simd::detect().run(
+            #[inline(always)]
+            || bound_on_depth(changes),
+        );
+        if self.peak <= DEPTH_LIMIT {
+            return;
+        }
+        self.counted.resize(changes.len(), 0);
+        self.sums.resize(changes.len() + 1, 0);
+        let (mut depth, mut bases) = (0u32, 0);
+        for ((counted, sum), &change) in
+            self.counted.iter_mut().zip(&mut self.sums[1..]).zip(changes)
+        {
+            depth = depth.wrapping_add_signed(change);
+            bases += u64::from(depth);
+            (*counted, *sum) = (depth, bases);
+        }
+        let settled = border.saturating_sub(self.first).saturating_add(HORIZON) as usize;
+        self.floor = self.counted[..settled.min(changes.len())].iter().copied().min().unwrap_or(0);
+        self.peak = self.counted.iter().copied().max().unwrap_or(0);
     }
 
-    /// The depths that a read is judged by.
-    fn along(&self, start: i32, envelope: Envelope) -> &[u32] {
-        let length = i32::from(envelope.length).clamp(1, HORIZON);
-        &self.counted[(start - self.first) as usize..][..length as usize]
+    /// The indexes of the depths that a read is judged by.
+    #[inline]
+    fn horizon(&self, start: i32, label: Label) -> Range<usize> {
+        let start = (start - self.first) as usize;
+        start..start + usize::from(label.length).clamp(1, HORIZON as usize)
+    }
+
+    #[inline]
+    fn along(&self, start: i32, label: Label) -> &[u32] {
+        &self.counted[self.horizon(start, label)]
+    }
+
+    /// The mean depth along a read. Up to the limit, all depths are alike.
+    #[inline]
+    fn mean(&self, start: i32, label: Label) -> u32 {
+        if self.peak <= DEPTH_LIMIT {
+            return DEPTH_LIMIT;
+        }
+        let Range { start, end } = self.horizon(start, label);
+        ((self.sums[end] - self.sums[start]) / (end - start) as u64) as u32
+    }
+
+    /// Whether a read in a pile that is over the limit may be judged as a whole.
+    fn is_even(&self, start: i32, label: Label) -> bool {
+        let is_even = |(least, most): (u32, u32)| most <= least.saturating_mul(UNEVEN);
+        let depths = self.along(start, label).iter();
+        is_even((self.floor, self.peak))
+            || is_even(Simd::detect().run(
+                #[inline(always)]
+                || depths.fold((u32::MAX, 0), |(a, b), &it| (a.min(it), b.max(it))),
+            ))
     }
 
     /// Notes how far the positions before `border` were thinned, and forgets them. All reads over
     /// them have been judged.
-    fn retire(&mut self, border: i32, peak: u32) {
-        let passed = (border.saturating_sub(self.first).max(0) as usize).min(self.changes.len());
-        let mut depths = [0; 2];
-        for (position, change) in (self.first..).zip(self.changes.drain(..passed)) {
-            depths = [depths[BEFORE] + change[BEFORE], depths[AFTER] + change[AFTER]];
-            if peak > DEPTH_LIMIT || !self.thinning.is_empty() {
-                self.thinning.note(position, depths[BEFORE] as u32, depths[AFTER] as u32);
+    fn retire(&mut self, border: i32) {
+        let passed =
+            (border.saturating_sub(self.first).max(0) as usize).min(self.changes[BEFORE].len());
+        if self.peak > DEPTH_LIMIT || !self.thinning.is_empty() {
+            let (mut before, mut after) = (0, 0);
+            for index in 0..passed {
+                before += self.changes[BEFORE][index];
+                after += self.changes[AFTER][index];
+                self.thinning.note(self.first + index as i32, before as u32, after as u32);
             }
         }
         self.first += passed as i32;
-        if let Some(next) = self.changes.first_mut() {
-            *next = [next[BEFORE] + depths[BEFORE], next[AFTER] + depths[AFTER]];
+        for changes in &mut self.changes {
+            let depth: i32 = changes.drain(..passed).as_slice().iter().sum();
+            if let Some(next) = changes.first_mut() {
+                *next += depth;
+            }
         }
     }
 }
 
+/// It takes each vector's rises to come before its falls, which spares a running sum.
 #[inline(always)]
+fn bound_on_depth(changes: &[i32]) -> u32 {
+    let rises = |changes: &[i32]| changes.iter().map(|&change| change.max(0)).sum::<i32>();
+    let ((vectors, rest), mut depth, mut bound) = (changes.as_chunks::<64>(), 0, 0);
+    for vector in vectors {
+        bound = bound.max(depth + rises(vector));
+        depth += vector.iter().sum::<i32>();
+    }
+    bound.max(depth + rises(rest)) as u32
+}
+
 fn mean(depths: &[u32]) -> u32 {
     (depths.iter().map(|&depth| u64::from(depth)).sum::<u64>() / depths.len() as u64) as u32
 }
 
-#[inline(always)]
-fn is_even(depths: &[u32]) -> bool {
-    let (least, most) = depths.iter().fold((u32::MAX, 0), |(a, b), &it| (a.min(it), b.max(it)));
-    most <= least.saturating_mul(UNEVEN)
-}
-
 /// The reads that one which stays at this `depth` stands for.
+#[inline]
 fn stands_for(depth: u32) -> f32 {
     (depth as f32 / DEPTH_LIMIT as f32).max(1.0)
 }

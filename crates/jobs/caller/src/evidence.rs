@@ -17,7 +17,7 @@ mod unknown_bases;
 pub mod weight;
 
 pub use self::{
-    coverage::Coverage,
+    coverage::{Coverage, accumulate},
     depths::{Depth, Depths},
     findings::Findings,
     observation::{Locus, NOT_PLAIN, Observation, Plain},

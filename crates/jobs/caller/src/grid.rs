@@ -19,34 +19,40 @@ pub struct Regions {
 
 impl Regions {
     /// The positions of `region`. The last may reach past the genome's end.
+    #[inline]
     pub fn span(self, region: u32) -> Range<u64> {
         u64::from(region) * self.size..(u64::from(region) + 1) * self.size
     }
 
     /// The region that `position` is in.
+    #[inline]
     pub fn of(self, position: u64) -> u32 {
         (position / self.size) as u32
     }
 
     /// The regions that need a read which covers `span`.
+    #[inline]
     pub fn needing(self, span: &Range<u64>) -> RangeInclusive<u32> {
         let (first, last) = (span.start.saturating_sub(self.padding), span.end - 1 + self.padding);
         (first / self.size) as u32..=(last / self.size) as u32
     }
 
     /// Sorts a region's reads by their start, and those of one start best first.
+    #[inline]
     pub fn order(self, region: u32, start: u64, mean_quality: u8) -> u64 {
         let offset = start + LONGEST_SPAN + self.padding - self.span(region).start;
         offset << 4 | u64::from(15 - (mean_quality / 3).min(15))
     }
 
     /// The start of the read with this [`order`](Self::order).
+    #[inline]
     pub fn start(self, region: u32, order: u64) -> u64 {
         ((order >> 4) + self.span(region).start).saturating_sub(LONGEST_SPAN + self.padding)
     }
 }
 
 /// The first position of `window`.
+#[inline]
 pub fn window_start(window: u32) -> u64 {
     u64::from(window) * WINDOW as u64
 }

@@ -19,4 +19,4 @@ pub mod pileup;
 pub mod prior;
 pub mod repeat;
 
-use logstep_reads::{allele, read};
+use logstep_reads::{allele, lanes, read};

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use logstep_align::Genome;
 
 pub use self::{reference::Reference, spelling::Spelling};
+use crate::evidence::accumulate;
 use crate::read::{
     Envelope, Mate,
     packed::{Body, Call, Gap, Gaps, Marks, PoorMatches},
@@ -19,7 +20,7 @@ pub struct Kept<'a> {
     /// From the region's start.
     pub span: Range<i32>,
     /// That of the whole read.
-    pub envelope: Envelope,
+    pub label: Label,
     /// The reads that there were for each like it that was kept.
     pub stands_for: f32,
     /// The most that `stands_for` could have been without its being dropped.
@@ -27,6 +28,15 @@ pub struct Kept<'a> {
     /// Whether it is only a part.
     pub is_cut: bool,
     pub body: &'a [u8],
+}
+
+/// What is still needed of a read's [`Envelope`] once the duplicates are gone. It fits a register.
+#[derive(Clone, Copy)]
+pub struct Label {
+    pub length: u16,
+    pub mapping_quality: u8,
+    mate: Mate,
+    fragment: u32,
 }
 
 /// Reads by ascending start.
@@ -78,49 +88,52 @@ pub enum Side {
     Right,
 }
 
-impl Pile {
-    /// Adds a read that starts no sooner than the last.
+impl Label {
     #[inline(always)]
-    pub fn add(&mut self, read: Kept) -> Result<&Read> {
-        let Kept { span, envelope, stands_for, could_stand_for, is_cut, body } = read;
-        let length = span.len() as u16;
-        let body = Body::parse(body)?;
-        let mut parts = [self.bytes.len() as u32; 4];
+    pub fn of(Envelope { molecule, length, mapping_quality, mate }: Envelope) -> Self {
+        Self { length, mapping_quality, mate, fragment: molecule.fragment() }
+    }
+
+    /// Whether the read very likely comes from where it was put.
+    #[inline]
+    pub fn is_sure(self) -> bool {
+        self.mapping_quality >= 10
+    }
+}
+
+impl Pile {
+    /// Adds a read that starts no sooner than the last. Gives it if it [has gaps](Read::has_gaps).
+    #[inline(always)]
+    pub fn add(&mut self, read: Kept) -> Result<Option<&Read>> {
+        let Kept { span, label, stands_for, could_stand_for, is_cut, body: bytes } = read;
+        let body = Body::parse(bytes)?;
         let lists = [body.gaps.0, body.mismatches.as_bytes(), body.poor_matches.bytes];
-        for (list, end) in lists.into_iter().zip(&mut parts[1..]) {
-            // Most are empty, and a copy of nothing is still a call.
-            if !list.is_empty() {
-                self.bytes.extend_from_slice(list);
-            }
-            *end = self.bytes.len() as u32;
+        let mut parts = [self.bytes.len() as u32; 4];
+        for (index, list) in lists.into_iter().enumerate() {
+            parts[index + 1] = parts[index] + list.len() as u32;
         }
-        let (mut clips, mut passed) = ([0; 2], 0);
-        for gap in body.gaps {
-            let end = u32::from(gap.offset) + u32::from(gap.deleted);
-            ensure!(passed <= gap.offset.into() && end <= length.into(), DAMAGED);
-            passed = end;
-            if gap.offset == 0 || gap.offset == length {
-                clips[usize::from(gap.offset > 0)] = gap.inserted.len().min(255) as u8;
-            }
-        }
+        // The lists end the body.
+        self.bytes.extend_from_slice(&bytes[bytes.len() - (parts[3] - parts[0]) as usize..]);
+        let clips = if lists[0].is_empty() { [0; 2] } else { clips(body.gaps, span.len() as u16)? };
         let right = span.len() as i32 + i32::from(clips[1]);
         self.reach = [self.reach[0].max(clips[0].into()), self.reach[1].max(right)];
-        Ok(self.reads.push_mut(Read {
+        self.reads.push(Read {
             span,
             clips,
-            mapping_quality: envelope.mapping_quality.max(2),
-            sure: envelope.is_sure(),
-            mate: envelope.mate,
+            mapping_quality: label.mapping_quality.max(2),
+            sure: label.is_sure(),
+            mate: label.mate,
             is_cut,
             stands_for,
             could_stand_for,
             quality: body.quality,
             probe: body.probe,
-            fragment: envelope.molecule.fragment(),
+            fragment: label.fragment,
             poor_quality: body.poor_matches.quality,
             turn: body.turn,
             parts,
-        }))
+        });
+        Ok(self.reads.last().filter(|_| !lists[0].is_empty()))
     }
 
     /// Fetches the reference, whose position 0 is `origin` of the genome, and counts the depth.
@@ -138,16 +151,17 @@ impl Pile {
             self.depths[(span.start - start) as usize] += 1;
             self.depths[(span.end - start) as usize] -= 1;
         }
-        let mut depth = 0i16;
-        for cell in &mut self.depths {
-            depth = depth.wrapping_add(*cell);
-            *cell = depth;
-        }
+        accumulate(&mut self.depths);
     }
 
     /// Takes no matching base to be better than `quality`.
     pub fn limit_quality(&mut self, quality: u8) {
         self.reads.iter_mut().for_each(|read| read.quality = read.quality.min(quality));
+    }
+
+    pub fn clear(&mut self) {
+        self.reads.clear();
+        self.drop_before(i32::MAX);
     }
 
     /// Forgets the reads that end before `position`.
@@ -170,10 +184,12 @@ impl Pile {
     }
 
     /// The memory that its reads take.
+    #[inline]
     pub fn bytes(&self) -> usize {
         size_of_val(&self.reads[..]) + self.bytes.len()
     }
 
+    #[inline]
     pub fn depth(&self, position: i32) -> u32 {
         let index = position.wrapping_sub(self.reference.span().start) as usize;
         self.depths.get(index).map_or(0, |&depth| depth.max(0) as u32)
@@ -191,6 +207,7 @@ impl Pile {
     }
 
     /// A read's gaps without its clips, each with its position.
+    #[inline]
     pub fn gaps(&self, read: &Read) -> impl Iterator<Item = (i32, Gap<'_>)> + use<'_> {
         let Range { start, end } = read.span;
         let placed = Gaps(self.part(read, 0)).map(move |gap| (start + i32::from(gap.offset), gap));
@@ -235,20 +252,23 @@ impl Pile {
     }
 
     /// A bound on the number of a read's mismatches, which costs nothing to get.
+    #[inline]
     pub fn most_mismatches(&self, read: &Read) -> usize {
         (read.parts[2] - read.parts[1]) as usize / 2
     }
 
+    #[inline]
     pub fn mismatches(&self, read: &Read) -> impl Iterator<Item = (i32, Call)> + use<'_> {
         read.place(Marks::new(self.part(read, 1)))
     }
 
     /// A read's base at `position` unless that is the reference's, and its reported quality. Nothing
     /// if it has no base there.
+    #[inline]
     pub fn base_at(&self, read: &Read, position: i32) -> Option<(Option<u8>, u8)> {
-        let mut deletions =
-            self.gaps(read).map(|(start, gap)| start..start + i32::from(gap.deleted));
-        if !read.span.contains(&position) || deletions.any(|span| span.contains(&position)) {
+        let deletes =
+            |(start, gap): (i32, Gap)| (start..start + i32::from(gap.deleted)).contains(&position);
+        if !read.span.contains(&position) || read.has_gaps() && self.gaps(read).any(deletes) {
             return None;
         }
         Some(match self.mismatches(read).find(|it| it.0 == position) {
@@ -261,17 +281,26 @@ impl Pile {
     }
 
     /// The positions and the qualities of a read's poor matches.
+    #[inline]
     pub fn poor_matches(&self, read: &Read) -> impl Iterator<Item = (i32, u8)> + use<'_> {
         read.place(PoorMatches::new(self.part(read, 2), read.poor_quality))
     }
 
+    #[inline]
     fn part(&self, read: &Read, part: usize) -> &[u8] {
         &self.bytes[read.parts[part] as usize..read.parts[part + 1] as usize]
     }
 }
 
 impl Read {
+    /// Clips count too.
+    #[inline]
+    pub fn has_gaps(&self) -> bool {
+        self.parts[0] < self.parts[1]
+    }
+
     /// Its span with its clips laid along the reference.
+    #[inline]
     pub fn extent(&self) -> Range<i32> {
         self.span.start - i32::from(self.clips[0])..self.span.end + i32::from(self.clips[1])
     }
@@ -301,11 +330,13 @@ impl Read {
     }
 
     /// Whether its base at `position` counts as read backwards.
+    #[inline]
     pub fn is_reverse_at(&self, position: i32) -> bool {
         (position - self.span.start).max(0) >= self.turn.into()
     }
 
     /// Turns the offsets of some marks into positions.
+    #[inline]
     fn place<T, I>(&self, marks: I) -> impl Iterator<Item = (i32, T)> + use<T, I>
     where
         I: Iterator<Item = (u16, T)>,
@@ -316,4 +347,16 @@ impl Read {
     }
 }
 
-const DAMAGED: &str = "a read's gaps are damaged";
+/// The bases that are clipped from each side of a read of this `length`. It checks all its gaps.
+fn clips(gaps: Gaps, length: u16) -> Result<[u8; 2]> {
+    let (mut clips, mut passed) = ([0; 2], 0);
+    for gap in gaps {
+        let end = u32::from(gap.offset) + u32::from(gap.deleted);
+        ensure!(passed <= gap.offset.into() && end <= length.into(), "a read's gaps are damaged");
+        passed = end;
+        if gap.offset == 0 || gap.offset == length {
+            clips[usize::from(gap.offset > 0)] = gap.inserted.len().min(255) as u8;
+        }
+    }
+    Ok(clips)
+}

@@ -31,7 +31,7 @@ use self::{
     training::Training,
 };
 use crate::{
-    allele::{Allele, BASES, Kind},
+    allele::{Allele, Kind},
     errors::ErrorModel,
     evidence::{Findings, Sighting, Site, Stray, StrayGap, Thinning},
     grid::Regions,
@@ -59,6 +59,8 @@ pub struct Pileup<'a> {
     phasing: Phasing,
     /// In a region that has some of the mitochondrion.
     junctions: Option<Junctions>,
+    /// Whether that lies in this region or a neighbour.
+    is_near_mitochondrion: bool,
 }
 
 impl<'a> Pileup<'a> {
@@ -76,6 +78,7 @@ impl<'a> Pileup<'a> {
             breakpoints,
             phasing,
             junctions: None,
+            is_near_mitochondrion: false,
         }
     }
 
@@ -88,11 +91,15 @@ impl<'a> Pileup<'a> {
     ) -> Result<()> {
         (self.origin, self.done, self.training) = (origin, 0, Training::default());
         let mitochondrion = findings.mitochondrion_from(origin);
-        self.junctions = (mitochondrion.start.max(0) < mitochondrion.end.min(REGIONS.size as i32))
-            .then(|| Junctions::new(self.genome, origin, mitochondrion));
+        let size = REGIONS.size as i32;
+        let meets = |span: Range<i32>| {
+            mitochondrion.start.max(span.start) < mitochondrion.end.min(span.end)
+        };
+        self.is_near_mitochondrion = meets(-size..2 * size);
+        self.junctions = meets(0..size).then(|| Junctions::new(self.genome, origin, mitochondrion));
         let thinning = sift(&mut |read| self.add(read, findings))?;
         self.weigh_until(REGIONS.size as i32, findings);
-        self.pile.drop_before(i32::MAX);
+        self.pile.clear();
         self.phasing.finish(&mut findings.sites);
         if let Some(junctions) = self.junctions.take() {
             junctions.finish(&mut findings.sites).into_iter().for_each(|it| self.shadows.cover(it));
@@ -103,31 +110,41 @@ impl<'a> Pileup<'a> {
         Ok(())
     }
 
+    #[inline(always)]
     fn add(&mut self, read: Kept, findings: &mut Findings) -> Result<()> {
-        // The mitochondrion is weighed by itself, since its reference runs on round its origin.
-        let Range { start, end } = findings.mitochondrion_from(self.origin);
-        for border in [start, end].into_iter().filter(|&it| start < end && it <= read.span.start) {
-            if border >= REGIONS.size as i32 {
-                return Ok(());
-            }
-            if border > self.done {
-                self.weigh_until(border, findings);
-            }
-            if self.pile.reads.first().is_some_and(|first| first.span.start < border) {
-                self.pile.drop_before(i32::MAX);
-            }
+        if self.is_near_mitochondrion && !self.cross_borders(read.span.start, findings) {
+            return Ok(());
         }
         let complete = (read.span.start - PADDING).min(REGIONS.size as i32);
         if self.pile.bytes() > PILE_BYTES && complete > self.done + 4 * PADDING {
             self.weigh_until(complete, findings);
             self.pile.drop_before(complete - PADDING);
         }
-        let read = self.pile.add(read)?.clone();
-        findings.coverage.add(read.span.clone(), read.sure, 1);
-        for (start, gap) in self.pile.gaps(&read) {
-            findings.coverage.add(start..start + i32::from(gap.deleted), read.sure, -1);
+        findings.coverage.add(read.span.clone(), read.label.is_sure(), 1);
+        if let Some(read) = self.pile.add(read)?.cloned() {
+            for (start, gap) in self.pile.gaps(&read) {
+                findings.coverage.add(start..start + i32::from(gap.deleted), read.sure, -1);
+            }
         }
         Ok(())
+    }
+
+    /// The mitochondrion is weighed by itself, since its reference runs on round its origin. This ends the
+    /// batch at each of its borders up to `position`, and says whether a read that starts there is wanted.
+    fn cross_borders(&mut self, position: i32, findings: &mut Findings) -> bool {
+        let Range { start, end } = findings.mitochondrion_from(self.origin);
+        for border in [start, end].into_iter().filter(|&it| it <= position) {
+            if border >= REGIONS.size as i32 {
+                return false;
+            }
+            if border > self.done {
+                self.weigh_until(border, findings);
+            }
+            if self.pile.reads.first().is_some_and(|first| first.span.start < border) {
+                self.pile.clear();
+            }
+        }
+        true
     }
 
     fn weigh_until(&mut self, end: i32, findings: &mut Findings) {
@@ -163,8 +180,10 @@ impl<'a> Pileup<'a> {
         for (index, read) in
             self.pile.reads.iter().enumerate().filter(|(_, it)| is_new(it.span.start))
         {
-            self.shadows.cast(&self.pile, read, explained[index]);
-            self.breakpoints.add(&self.pile, read, explained[index]);
+            if !shadows::fits_well(&self.pile, read) {
+                self.shadows.cast(&self.pile, read, explained[index]);
+                self.breakpoints.add(&self.pile, read, explained[index]);
+            }
             if let Some(junctions) = &mut self.junctions {
                 junctions.add(&self.pile, read);
             }
@@ -229,14 +248,15 @@ impl Batch<'_> {
     fn plausible_snps(&self) -> Vec<Event> {
         let mut snps = Vec::new();
         for column in self.columns.within(self.span.start - PADDING..self.span.end + PADDING) {
-            let strengths = column.strengths(self.pile, &self.model.calibration).into_iter();
             let position = column.position();
-            let plausible = strengths.zip(BASES).filter(|&(strength, base)| {
-                strength >= PLAUSIBLE
+            for base in column.bases() {
+                if column.strength(base, self.pile, &self.model.calibration) >= PLAUSIBLE
                     || (self.mitochondrion.contains(&position)
                         && column.is_notable(base, self.pile))
-            });
-            snps.extend(plausible.map(|(_, base)| Event { position, allele: Allele::Base(base) }));
+                {
+                    snps.push(Event { position, allele: Allele::Base(base) });
+                }
+            }
         }
         snps
     }
@@ -305,12 +325,14 @@ impl Batch<'_> {
         }
     }
 
+    #[inline]
     fn add_strays(&self, column: Column, realigned: &[usize], findings: &mut Findings) {
-        let strays = column.0.iter().filter(|it| realigned.binary_search(&it.read()).is_err());
-        findings.strays.extend(strays.map(|mismatch| Stray {
-            offset: mismatch.position() as u32,
-            base: mismatch.call().base(),
-            quality: mismatch.quality(self.pile, &self.model.calibration),
-        }));
+        for mismatch in column.0.iter().filter(|it| realigned.binary_search(&it.read()).is_err()) {
+            findings.strays.push(Stray {
+                offset: mismatch.position() as u32,
+                base: mismatch.call().base(),
+                quality: mismatch.quality(self.pile, &self.model.calibration),
+            });
+        }
     }
 }

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use crate::allele::Allele;
+use crate::{
+    allele::Allele,
+    lanes::{self, LANES},
+};
 
 /// The repeat of which an indel adds or removes whole units. Most indels' has one unit or none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,20 +46,14 @@ impl Repeat {
     /// Hands `found` each repeat that [is tandem](Self::is_tandem), with the index of its start.
     pub fn scan(bases: &[u8], mut found: impl FnMut(usize, Self)) {
         for unit in 1..=Self::LONGEST_UNIT {
-            // Any such repeat holds a whole word of four bases at one of these steps, and its copy.
-            let step = shortest_tract(unit) - unit - 3;
-            let mut index = 0;
-            while let Some(pair) = bases.get(index..index + unit + 4) {
-                if pair.first_chunk::<4>() != pair.last_chunk::<4>() {
-                    index += step;
-                    continue;
-                }
+            let mut from = 0;
+            while let Some(index) = find_period(bases, from, unit) {
                 let Range { start, end } = run_around(bases, index, unit);
                 let repeat = Self::of_gap(&bases[start..start + unit], &bases[start..end]);
                 if repeat.unit == unit && repeat.is_tandem() && bases[start] != b'N' {
                     found(start, repeat);
                 }
-                index = end - unit + 1;
+                from = end - unit + 1;
             }
         }
     }
@@ -79,6 +76,25 @@ pub fn resemblance(matches: impl Fn(i32) -> bool) -> i32 {
 
 fn shortest_tract(unit: usize) -> usize {
     if unit == 1 { 6 } else { unit + 7 }
+}
+
+/// The first index, `from` this one on, at which the [`shortest_tract`] has a period of `unit`.
+#[inline]
+fn find_period(bases: &[u8], mut from: usize, unit: usize) -> Option<usize> {
+    // So many bases in a row must equal those a unit further on. They are 5 to 8.
+    let matches = shortest_tract(unit) - unit;
+    while let Some(text) = bases.get(from..from + unit + LANES) {
+        let (here, later) = (lanes::padded(text, 0), lanes::padded(text, unit));
+        let one = lanes::mask(|lane| here[lane] == later[lane]);
+        let two = one & one >> 1;
+        let four = two & two >> 2;
+        if let Some(lane) = lanes::pop_lowest(&mut (four & four >> (matches - 4))) {
+            return Some(from + lane);
+        }
+        from += LANES + 1 - matches;
+    }
+    let mut tracts = bases.get(from..)?.windows(unit + matches);
+    tracts.position(|tract| tract[..matches] == tract[unit..]).map(|index| from + index)
 }
 
 /// The longest stretch with a period of `unit` that holds the unit at `index`.

@@ -64,7 +64,7 @@ pub fn weigh(
             writeln!(sam, "@SQ\tSN:{CONTIG}\tLN:{}", slice.bases.len())?;
             let thinning = sift(&mut |read| {
                 let position = (slice.region.start as i32 + read.span.start + 1) as u64;
-                let quality = read.envelope.mapping_quality;
+                let quality = read.label.mapping_quality;
                 Ok(Body::parse(read.body)?.write_sam(CONTIG, position, quality, &mut sam)?)
             })?;
             sam.into_inner().map_err(io::Error::from)?;

@@ -21,11 +21,13 @@ pub enum Kind {
 pub const BASES: [u8; 4] = *b"ACTG";
 
 /// The two-bit code of one of [`BASES`].
+#[inline]
 pub fn code(base: u8) -> u8 {
     base >> 1 & 3
 }
 
 /// Whether `letter` is one of [`BASES`].
+#[inline]
 pub fn is_base(letter: u8) -> bool {
     BASES[usize::from(code(letter))] == letter
 }

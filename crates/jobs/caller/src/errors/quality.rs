@@ -20,12 +20,13 @@ pub struct Calibration {
 }
 
 impl BaseCounts {
-    /// Counts a read of `length` bases, one of which was drawn at random and has `quality`.
-    pub fn add_read(&mut self, length: u32, quality: u8) {
-        self.bases[bin(quality)] += f64::from(length);
+    /// Counts reads of this `length` in all, in each of which a base drawn at random has `quality`.
+    pub fn add_reads(&mut self, length: u64, quality: u8) {
+        self.bases[bin(quality)] += length as f64;
     }
 
     /// Counts a mismatch, which is an error rather than a variant with this chance.
+    #[inline]
     pub fn add_mismatch(&mut self, quality: u8, chance: f64) {
         self.errors[bin(quality)] += chance;
     }
@@ -55,6 +56,7 @@ impl BaseCounts {
 }
 
 impl Calibration {
+    #[inline]
     pub fn quality(&self, reported: u8) -> u8 {
         self.observed[usize::from(reported.min(Call::BEST_QUALITY))]
     }
@@ -73,6 +75,7 @@ fn trusted(quality: u8) -> f64 {
     quality.min(35).into()
 }
 
+#[inline]
 fn bin(quality: u8) -> usize {
     usize::from(quality.min(Call::BEST_QUALITY)) / BIN_WIDTH
 }
@@ -84,7 +87,7 @@ mod tests {
     #[test]
     fn a_boastful_quality_is_corrected_and_an_unseen_one_is_left() {
         let mut counts = BaseCounts::default();
-        (0..1000).for_each(|_| counts.add_read(100, 37));
+        (0..1000).for_each(|_| counts.add_reads(100, 37));
         (0..1000).for_each(|_| counts.add_mismatch(37, 1.0));
         let calibration = counts.fit();
         assert!((20..=21).contains(&calibration.quality(37)));
@@ -95,7 +98,7 @@ mod tests {
     fn the_usual_quality_is_not_one_that_errs_far_more_often_than_all_bases_do() {
         let mut counts = BaseCounts::default();
         for (quality, bases, errors) in [(37, 950_000, 190), (25, 10_000, 2500)] {
-            counts.add_read(bases, quality);
+            counts.add_reads(bases, quality);
             (0..errors).for_each(|_| counts.add_mismatch(quality, 1.0));
         }
         let calibration = counts.fit();

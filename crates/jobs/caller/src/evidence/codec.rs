@@ -4,14 +4,17 @@
 //! is 1. A window without a tail ends in bits that are 0, or in none.
 
 use anyhow::{Result, ensure};
+use logstep_align::Simd;
 
 use super::{
-    Breakpoint, Evidence, Phase, Site, Stray, StrayGap, Support, genotypes, thinning::Level,
+    Breakpoint, Evidence, Phase, Site, Stray, StrayGap, Support, accumulate, genotypes,
+    thinning::Level,
 };
 use crate::{
     allele::{self, Allele, BASES, Kind},
     bits::{Reader, Writer},
     grid::WINDOW,
+    lanes::{self, LANES},
 };
 
 impl Evidence {
@@ -33,7 +36,12 @@ impl Evidence {
         );
         write_list(&mut out, &self.stray_gaps, |gap| gap.offset, write_stray_gap);
         write_list(&mut out, &self.doubt_borders, |&border| border, |_, _| {});
-        self.depths.0.iter().for_each(|track| write_depths(&mut out, track));
+        for track in &self.depths.0 {
+            Simd::detect().run(
+                #[inline(always)]
+                || write_depths(&mut out, track),
+            );
+        }
         if self.sites.iter().any(has_tail) || !self.breakpoints.is_empty() {
             out.flag(true);
             self.sites.iter().for_each(|site| write_tail(&mut out, site));
@@ -72,7 +80,12 @@ impl Evidence {
         })?;
         read_list(&mut bits, &mut self.stray_gaps, read_stray_gap)?;
         read_list(&mut bits, &mut self.doubt_borders, |_, border| Ok(border))?;
-        self.depths.0.iter_mut().try_for_each(|track| read_depths(&mut bits, track))?;
+        for track in &mut self.depths.0 {
+            Simd::detect().run(
+                #[inline(always)]
+                || read_depths(&mut bits, track),
+            )?;
+        }
         if !bits.is_at_end() && bits.flag()? {
             self.sites.iter_mut().try_for_each(|site| read_tail(&mut bits, site))?;
         }
@@ -139,13 +152,20 @@ fn read_list<T>(
 }
 
 /// Writes a list of the offsets at which the depth changes, each with its change.
+#[inline(always)]
 fn write_depths(out: &mut Writer, depths: &[u16]) {
-    // Where the depth changes is as good as random, so a branch would often be missed.
-    let (mut steps, mut count, mut last) = ([(0u16, 0i16); WINDOW], 0, 0);
-    for (offset, &depth) in (0..).zip(depths) {
-        steps[count % WINDOW] = (offset, depth.wrapping_sub(last) as i16);
-        count += usize::from(depth != last);
-        last = depth;
+    let Some(depths) = depths.first_chunk::<WINDOW>() else { return out.number(0, 1) };
+    let mut changes = [depths[0] as i16; WINDOW];
+    for offset in 1..WINDOW {
+        changes[offset] = depths[offset].wrapping_sub(depths[offset - 1]) as i16;
+    }
+    let (mut steps, mut count) = ([(0u16, 0i16); WINDOW], 0);
+    for (first, changes) in (0..).step_by(LANES).zip(changes.as_chunks::<LANES>().0) {
+        let mut changed = lanes::mask(|lane| changes[lane] != 0);
+        while let Some(lane) = lanes::pop_lowest(&mut changed) {
+            steps[count] = (first + lane as u16, changes[lane]);
+            count += 1;
+        }
     }
     out.number(count as u32, 1);
     let mut passed = 0;
@@ -156,23 +176,20 @@ fn write_depths(out: &mut Writer, depths: &[u16]) {
     out.pairs(pairs, [gap_order(count), 1]);
 }
 
+#[inline(always)]
 fn read_depths(bits: &mut Reader, depths: &mut Vec<u16>) -> Result<()> {
     depths.clear();
     let count @ 1.. = bits.number(1)? as usize else { return Ok(()) };
     ensure!(count <= WINDOW, "a window's depths are damaged");
-    let (mut changes, mut offset) = ([0u16; WINDOW], 0usize);
+    let (mut changes, mut offset) = ([0; WINDOW], 0usize);
     bits.pairs(count, [gap_order(count), 1], |[distance, change]| {
         offset += distance as usize;
         // The size less 1, and then a bit that is set if the depth falls.
-        let (size, falls) = ((change >> 1) as u16, change as u16 & 1);
+        let (size, falls) = ((change >> 1) as i16, change as i16 & 1);
         changes[offset % WINDOW] = (size ^ falls.wrapping_neg()).wrapping_add(1 - falls);
     })?;
-    let mut depth = 0u16;
-    for change in &mut changes {
-        depth = depth.wrapping_add(*change);
-        *change = depth;
-    }
-    depths.extend_from_slice(&changes);
+    accumulate(&mut changes);
+    depths.extend(changes.iter().map(|&depth| depth as u16));
     Ok(())
 }
 

@@ -27,6 +27,7 @@ impl Weight {
     pub const DECIBEL: u32 = 10;
 
     /// That of `reads` reads, each wrong as often as the Phred score `quality` says.
+    #[inline]
     pub fn of(reads: u32, quality: u8) -> Self {
         let [two_copies, one_copy] = WEIGHTS[usize::from(quality.min(BEST_QUALITY))];
         Self { reads, two_copies: reads * two_copies, one_copy: reads * one_copy }
@@ -38,6 +39,7 @@ impl Weight {
     }
 
     /// How much likelier a sample's reads are with this allele than with `rival` alone, in decibels.
+    #[inline]
     pub fn advantage_over(self, rival: Self) -> i32 {
         let best = self.two_copies.max(self.one_copy + rival.one_copy);
         (best as i32 - rival.two_copies as i32) / Self::DECIBEL as i32

@@ -24,7 +24,7 @@ impl Indel {
     /// All of a pile's, in order.
     pub fn all(pile: &Pile) -> Vec<Self> {
         let mut gaps = Vec::new();
-        for read in &pile.reads {
+        for read in pile.reads.iter().filter(|read| read.has_gaps()) {
             let events =
                 pile.gaps(read).filter_map(|(at, gap)| left_aligned(&pile.reference, at, gap));
             gaps.extend(events.map(|event| (event, read.sure)));

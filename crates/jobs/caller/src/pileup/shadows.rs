@@ -44,6 +44,19 @@ const DIP: u32 = 65;
 const STEP: i32 = 128;
 const AHEAD: i32 = 384;
 
+/// A quick test, which most reads pass. Those show no sign of an unseen chromosome or of a breakpoint.
+#[inline]
+pub fn fits_well(pile: &Pile, read: &Read) -> bool {
+    read.sure
+        && !read.has_gaps()
+        && read.mate != Mate::Astray
+        && !are_many(pile.most_mismatches(read), read)
+}
+
+fn are_many(mismatches: usize, read: &Read) -> bool {
+    mismatches * BASES_PER_MISMATCH >= read.span.len()
+}
+
 impl Shadows {
     /// Takes the signs of a read, once. `is_explained` says that it fits a haplotype with a gap.
     pub fn cast(&mut self, pile: &Pile, read: &Read, is_explained: bool) {
@@ -57,9 +70,8 @@ impl Shadows {
             let is_reverse = read.is_reverse_at(start);
             self.add(read, if is_reverse { start - MATE..start } else { end..end + MATE }, 1);
         }
-        let is_many = |mismatches: usize| mismatches * BASES_PER_MISMATCH >= read.span.len();
-        let good_mismatches = || pile.mismatches(read).filter(|it| it.1.quality() >= 20).count();
-        if !read.is_cut && is_many(pile.most_mismatches(read)) && is_many(good_mismatches()) {
+        let good_mismatches = pile.mismatches(read).filter(|it| it.1.quality() >= 20).count();
+        if !read.is_cut && are_many(good_mismatches, read) {
             self.add(read, start - NEAR..end + NEAR, 1);
         } else if !read.sure {
             // Where reads fit another place as well, those with a variant may all have gone there.

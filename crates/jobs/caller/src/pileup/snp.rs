@@ -6,6 +6,7 @@ use crate::{
     allele::{self, Allele, BASES, Kind},
     errors::Calibration,
     evidence::{Sighting, Site, Support, Weight, heteroplasmy},
+    lanes::pop_lowest,
     pile::Pile,
     read::packed::{Call, POOR_QUALITY},
 };
@@ -26,9 +27,9 @@ impl Columns {
     pub fn load(&mut self, pile: &Pile) {
         self.0.clear();
         for (index, read) in (0..).zip(&pile.reads) {
-            self.0.extend(pile.mismatches(read).map(|(position, call)| {
-                Mismatch(i64::from(position) << 32 | index << 8 | i64::from(call.0))
-            }));
+            for (position, call) in pile.mismatches(read) {
+                self.0.push(Mismatch(i64::from(position) << 32 | index << 8 | i64::from(call.0)));
+            }
         }
         self.0.sort_unstable();
     }
@@ -41,25 +42,30 @@ impl Columns {
 }
 
 impl Mismatch {
+    #[inline]
     pub fn position(self) -> i32 {
         (self.0 >> 32) as i32
     }
 
+    #[inline]
     pub fn read(self) -> usize {
         (self.0 as u32 >> 8) as usize
     }
 
+    #[inline]
     pub fn call(self) -> Call {
         Call(self.0 as u8)
     }
 
     /// How far it is believed, as a Phred score.
+    #[inline]
     pub fn quality(self, pile: &Pile, calibration: &Calibration) -> u8 {
         calibration.quality(self.call().quality()).min(pile.reads[self.read()].mapping_quality)
     }
 }
 
 impl Column<'_> {
+    #[inline]
     pub fn position(self) -> i32 {
         self.0[0].position()
     }
@@ -72,18 +78,23 @@ impl Column<'_> {
         heteroplasmy::is_notable(halves / 2, pile.depth(self.position()))
     }
 
-    /// For each of [`BASES`], about how many decibels speak for the sample's having it.
-    pub fn strengths(self, pile: &Pile, calibration: &Calibration) -> [i32; 4] {
-        let mut weights = [Weight::default(); 4];
+    /// Those of [`BASES`] that some read shows.
+    #[inline]
+    pub fn bases(self) -> impl Iterator<Item = u8> {
+        let mut codes = self.0.iter().fold(0, |all, it| all | 1 << allele::code(it.call().base()));
+        std::iter::from_fn(move || pop_lowest(&mut codes).map(|code| BASES[code]))
+    }
+
+    /// About how many decibels speak for the sample's having one of its [`bases`](Self::bases).
+    #[inline(always)]
+    pub fn strength(self, base: u8, pile: &Pile, calibration: &Calibration) -> i32 {
+        let mut weight = Weight::default();
         for mismatch in self.0 {
-            weights[usize::from(allele::code(mismatch.call().base()))] +=
-                Weight::of(1, mismatch.quality(pile, calibration));
+            let reads = (mismatch.call().base() == base).into();
+            weight += Weight::of(reads, mismatch.quality(pile, calibration));
         }
         let matching = pile.depth(self.position()).saturating_sub(self.0.len() as u32);
-        weights.map(|weight| match weight.reads {
-            0 => i32::MIN,
-            _ => weight.advantage_over(Weight::of(matching, u8::MAX)),
-        })
+        weight.advantage_over(Weight::of(matching, u8::MAX))
     }
 }
 

@@ -2,11 +2,15 @@
 
 use std::ops::Range;
 
-use super::{indel::Indel, snp::Columns};
+use super::{
+    indel::Indel,
+    snp::{Column, Columns},
+};
 use crate::{
     allele,
-    errors::{BaseCounts, ErrorModel, RepeatReads, SlipCounts, chance},
+    errors::{BaseCounts, Calibration, ErrorModel, RepeatReads, SlipCounts, chance},
     pile::Pile,
+    read::packed::Call,
     repeat::Repeat,
 };
 
@@ -26,33 +30,55 @@ impl Training {
         columns: &Columns,
         indels: &[Indel],
     ) -> ErrorModel {
-        self.count_mismatches(pile, span.clone(), columns);
-        self.count_gaps(pile, span, indels);
+        let so_far = self.bases.fit();
+        let mean_length = self.count_reads(pile, span.clone(), indels);
+        self.count_mismatches(pile, columns.within(span.clone()), &so_far);
+        for stretch in covered(pile, span) {
+            Repeat::scan(pile.reference.get(stretch.clone()), |index, repeat| {
+                let start = stretch.start + index as i32;
+                self.slips.add_repeat(reads_across(pile, start, repeat, indels, mean_length));
+            });
+        }
         ErrorModel { calibration: self.bases.fit(), slippage: self.slips.fit() }
     }
 
-    fn count_mismatches(&mut self, pile: &Pile, span: Range<i32>, columns: &Columns) {
-        let so_far = self.bases.fit();
-        for read in pile.reads.iter().filter(|read| read.sure && span.contains(&read.span.start)) {
-            self.bases.add_read(read.span.len() as u32, read.probe);
-        }
-        for column in columns.within(span) {
-            let strengths = column.strengths(pile, &so_far);
+    fn count_mismatches<'c>(
+        &mut self,
+        pile: &Pile,
+        columns: impl Iterator<Item = Column<'c>>,
+        so_far: &Calibration,
+    ) {
+        for column in columns {
+            let mut is_error = [0.0; 4];
+            for base in column.bases() {
+                is_error[usize::from(allele::code(base))] =
+                    match column.strength(base, pile, so_far) {
+                        ..10 => 1.0,
+                        strength @ 10..60 => 1.0 / (1.0 + chance(f64::from(SNP_PRIOR - strength))),
+                        60.. => 0.0,
+                    };
+            }
             for mismatch in column.0.iter().filter(|it| pile.reads[it.read()].sure) {
                 let call = mismatch.call();
-                let is_error = match strengths[usize::from(allele::code(call.base()))] {
-                    ..10 => 1.0,
-                    strength @ 10..60 => 1.0 / (1.0 + chance(f64::from(SNP_PRIOR - strength))),
-                    60.. => 0.0,
-                };
+                let is_error = is_error[usize::from(allele::code(call.base()))];
                 self.bases.add_mismatch(call.quality(), is_error);
             }
         }
     }
 
-    fn count_gaps(&mut self, pile: &Pile, span: Range<i32>, indels: &[Indel]) {
-        let reads = || pile.reads.iter().filter(|read| span.contains(&read.span.start));
-        let bases: usize = reads().map(|read| read.span.len()).sum();
+    /// Counts the bases of the reads that start in `span`, and their gaps outside repeats. Gives their mean length.
+    fn count_reads(&mut self, pile: &Pile, span: Range<i32>, indels: &[Indel]) -> usize {
+        let (mut reads, mut bases, mut deep_bases) = (0, 0, 0);
+        let mut by_probe = [0; Call::BEST_QUALITY as usize + 1];
+        for read in pile.reads.iter().filter(|read| span.contains(&read.span.start)) {
+            let length = read.span.len();
+            (reads, bases) = (reads + 1, bases + length);
+            by_probe[usize::from(read.probe)] += length as u64 * u64::from(read.sure);
+            // A gap can be told from a variant only among enough other reads.
+            deep_bases +=
+                length * usize::from(pile.depth(read.span.start + length as i32 / 2) >= 6);
+        }
+        (0..).zip(by_probe).for_each(|(probe, bases)| self.bases.add_reads(bases, probe));
         let is_plain_error = |indel: &&Indel| {
             let position = indel.event.position;
             span.contains(&position)
@@ -60,18 +86,8 @@ impl Training {
                 && 6 * indel.reads <= pile.depth(position)
         };
         let gaps: u32 = indels.iter().filter(is_plain_error).map(|indel| indel.reads).sum();
-        // A gap can be told from a variant only among enough other reads.
-        let deep =
-            reads().filter(|read| pile.depth(read.span.start + read.span.len() as i32 / 2) >= 6);
-        self.slips.add_plain(deep.map(|read| read.span.len()).sum::<usize>() as f64, gaps.into());
-
-        let mean_length = (bases / reads().count().max(1)).max(1);
-        for stretch in covered(pile, span.clone()) {
-            Repeat::scan(pile.reference.get(stretch.clone()), |index, repeat| {
-                let start = stretch.start + index as i32;
-                self.slips.add_repeat(reads_across(pile, start, repeat, indels, mean_length));
-            });
-        }
+        self.slips.add_plain(deep_bases as f64, gaps.into());
+        (bases / reads.max(1)).max(1)
     }
 }
 

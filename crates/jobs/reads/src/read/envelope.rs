@@ -104,7 +104,7 @@ impl Envelope {
     }
 
     /// Splits the value of a read that starts at `start` into its envelope and its body.
-    #[inline]
+    #[inline(always)]
     pub fn open(value: &[u8], start: u64) -> Result<(Self, &[u8])> {
         let (fields, mut rest) = value.split_first_chunk().context(CUT_SHORT)?;
         let fields @ Fields { is_reverse, .. } = Fields::from_bytes(*fields);
@@ -126,18 +126,18 @@ impl Envelope {
             (_, insert) => Some(own.moved(if is_reverse { -insert } else { insert }, !is_reverse)),
         };
         let molecule = Molecule { own, mate, library };
-        let mate = [Mate::Apart, Mate::Merged, Mate::Astray][(fate as usize).min(2)];
+        let mate = match fate {
+            0 => Mate::Apart,
+            1 => Mate::Merged,
+            _ => Mate::Astray,
+        };
         Ok((Self { molecule, length, mapping_quality, mate }, rest))
     }
 
     /// The reads that it stands for.
+    #[inline]
     pub fn reads(self) -> u8 {
         1 + u8::from(self.mate == Mate::Merged)
-    }
-
-    /// Whether the read very likely comes from where it was put.
-    pub fn is_sure(self) -> bool {
-        self.mapping_quality >= 10
     }
 }
 
@@ -164,6 +164,7 @@ impl Molecule {
     }
 
     /// The same molecule, so many positions further on.
+    #[inline]
     pub fn moved(mut self, by: i64) -> Self {
         let moved = |origin: Origin| origin.moved(by, origin.is_reverse);
         (self.own, self.mate) = (moved(self.own), self.mate.map(moved));
@@ -171,6 +172,7 @@ impl Molecule {
     }
 
     /// A number that no other molecule of its library has whose read begins within a million bases.
+    #[inline]
     pub fn id(self) -> u64 {
         let number = |origin: Origin| (origin.position as u64) << 1 | u64::from(origin.is_reverse);
         let ends = number(self.own) << 42 | self.mate.map_or(1 << 41, number) & ((1 << 42) - 1);
@@ -196,6 +198,7 @@ impl Origin {
         (insert < NO_MATE && mate.is_reverse != self.is_reverse).then_some(insert)
     }
 
+    #[inline]
     fn moved(self, by: i64, is_reverse: bool) -> Self {
         Self { position: self.position.wrapping_add(by), is_reverse }
     }

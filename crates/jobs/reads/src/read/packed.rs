@@ -64,6 +64,7 @@ pub struct PoorMatches<'a> {
 pub struct Call(pub u8);
 
 impl<'a> Body<'a> {
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
         let (head, rest) = Head::read(bytes)?;
         let (gaps, rest) = rest.split_at_checked(head.gap_bytes).context(CUT_SHORT)?;
@@ -82,6 +83,7 @@ impl<'a> Body<'a> {
 impl<'a> Iterator for Gaps<'a> {
     type Item = Gap<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Gap<'a>> {
         if self.0.is_empty() {
             return None;
@@ -93,10 +95,12 @@ impl<'a> Iterator for Gaps<'a> {
 }
 
 impl<'a> Marks<'a> {
+    #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { bytes, offset: 0 }
     }
 
+    #[inline]
     pub fn as_bytes(self) -> &'a [u8] {
         self.bytes
     }
@@ -106,6 +110,7 @@ impl Iterator for Marks<'_> {
     /// An offset, and what was read there.
     type Item = (u16, Call);
 
+    #[inline]
     fn next(&mut self) -> Option<(u16, Call)> {
         while let [u8::MAX, rest @ ..] = self.bytes {
             (self.offset, self.bytes) = (self.offset.wrapping_add(u8::MAX.into()), rest);
@@ -120,6 +125,7 @@ impl<'a> PoorMatches<'a> {
     /// A byte that only moves on by as many positions. One above it sets the quality.
     const SKIP: u8 = u8::MAX - POOR_QUALITY;
 
+    #[inline]
     pub fn new(bytes: &'a [u8], quality: u8) -> Self {
         Self { bytes, quality, offset: 0 }
     }
@@ -129,6 +135,7 @@ impl Iterator for PoorMatches<'_> {
     /// An offset, and the quality there.
     type Item = (u16, u8);
 
+    #[inline]
     fn next(&mut self) -> Option<(u16, u8)> {
         loop {
             let byte = *self.bytes.split_off_first()?;
@@ -149,18 +156,22 @@ impl Call {
     pub const BEST_QUALITY: u8 = 63;
 
     /// From the letters of a FASTQ file. An unknown base has a quality of 0.
+    #[inline]
     fn of_text(base: u8, quality: u8) -> Self {
         Self::new(base, if allele::is_base(base) { quality.saturating_sub(b'!') } else { 0 })
     }
 
+    #[inline]
     fn new(base: u8, quality: u8) -> Self {
         Self(quality.min(Self::BEST_QUALITY) << 2 | allele::code(base))
     }
 
+    #[inline]
     pub fn base(self) -> u8 {
         BASES[usize::from(self.0 & 3)]
     }
 
+    #[inline]
     pub fn quality(self) -> u8 {
         self.0 >> 2
     }

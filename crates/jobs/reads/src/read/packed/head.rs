@@ -57,11 +57,13 @@ impl Head {
     }
 
     /// Gives the head, and the bytes after it.
-    #[inline]
+    #[inline(always)]
     pub fn read(bytes: &[u8]) -> Result<(Self, &[u8])> {
-        let (bits, mut rest) = bytes.split_first_chunk().context(CUT_SHORT)?;
-        let bits = u16::from_le_bytes(*bits);
-        let lists: u8 = if bits & HAS_LISTS != 0 { take(&mut rest)? } else { 0 };
+        let bits = u16::from_le_bytes(*bytes.first_chunk().context(CUT_SHORT)?);
+        // Whether there are lists is as good as random, so no branch depends on it.
+        let third = usize::from(bits & HAS_LISTS != 0);
+        let (head, mut rest) = bytes.split_at_checked(2 + third).context(CUT_SHORT)?;
+        let lists = head[1 + third] * third as u8;
         let turn = match USUAL_TURNS.get(usize::from(bits >> 12 & 3)) {
             Some(&usual) => usual,
             None => take(&mut rest)?,

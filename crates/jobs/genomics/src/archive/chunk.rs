@@ -8,7 +8,7 @@ pub struct Chunk(Vec<u8>);
 
 impl Chunk {
     /// A chunk is sent on at this size, which keeps it among the pairs that travel in memory.
-    const FULL: usize = 12 << 10;
+    pub const FULL: usize = 12 << 10;
 
     pub fn push(&mut self, window: u32, evidence: &[u8]) -> Result<()> {
         // Serde would copy the evidence byte by byte.

@@ -3,20 +3,19 @@
 //! It runs as soon as the sample is weighed, and again if the cohort, a sex or `--par` changes. It
 //! cannot tell a sample that this launch has aligned from one that is resumed or reused.
 
-mod files;
-mod helpers;
+mod pipeline;
+mod segments;
 mod windows;
 
-use std::thread;
+use std::iter;
 
 use anyhow::Context as _;
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Pairs, Result, Values};
 
 use self::{
-    files::Files,
-    helpers::Helpers,
-    windows::{Segment, Windows},
+    segments::{Segment, Segments},
+    windows::Windows,
 };
 use super::{
     artefact::{Counts, Piece},
@@ -44,6 +43,15 @@ pub struct Finisher<'a> {
     /// The threads that may help with a large sample.
     pub crew: &'a Crew,
     pub cx: &'a Context,
+}
+
+/// The pieces of an artefact other than its windows.
+#[derive(Default)]
+struct Rest {
+    counts: Counts,
+    archived_cram: Option<ArchivedCram>,
+    inventory: Vec<u8>,
+    contents: Vec<u8>,
 }
 
 impl Finisher<'_> {
@@ -83,33 +91,27 @@ impl Finisher<'_> {
             column.into(),
             &postcard::to_stdvec(&maker)?,
         )?;
-        let section = Section::create(&sample.name, cx)?;
+        let mut section = Section::create(&sample.name, cx)?;
         let subject = Subject { sample, study, genome, is_diploid: options.diploid_gvcf };
         let gvcf = options.gvcf.then(|| Gvcf::create(subject, &maker, self.dictionary, cx));
-        let files = Files::new(section, gvcf.transpose()?);
-        let decode = |segment: Segment| files.help().and_then(|()| segment.decode(self, subject));
-        let (mut counts, mut inventory, mut contents) = (Counts::default(), Vec::new(), Vec::new());
-        let mut profile = thread::scope(|scope| {
-            let helpers = Helpers::new(scope, crew, cx.threads(), &decode);
-            let mut windows = Windows::new(self, column, &files, helpers);
-            while let Some(pair) = values.next_pair()? {
-                match Piece::of_order(pair.order)? {
-                    Piece::Windows => windows.add(pair.value, out)?,
-                    Piece::Counts => {
-                        let Counts { tally, twins } = postcard::from_bytes(pair.value)?;
-                        counts.tally += tally;
-                        counts.twins = counts.twins.take().or(twins);
-                    }
-                    Piece::ArchivedCram => {
-                        self.take_archived_cram(column, postcard::from_bytes(pair.value)?, out)?
-                    }
-                    Piece::Inventory => inventory.extend_from_slice(pair.value),
-                    Piece::Contents => contents.extend_from_slice(pair.value),
-                }
-            }
-            windows.finish(out)
-        })?;
-        let (section, gvcf) = files.finish()?;
+        let mut gvcf = gvcf.transpose()?;
+        let mut rest = Rest::default();
+        let mitochondrion = study.karyotype.mitochondrion();
+        let mut segments =
+            Segments::new(|| rest.until_chunk(values), &mut section, genome.size(), mitochondrion);
+        let mut windows = Windows::new(self, column, gvcf.as_mut());
+        pipeline::run(
+            crew,
+            cx.threads(),
+            iter::from_fn(|| segments.next_segment().transpose()),
+            |segment: Segment| segment.decode(self, subject),
+            |decoded| windows.take(decoded, out),
+        )?;
+        let mut profile = windows.finish(out)?;
+        let Rest { counts, archived_cram, inventory, contents } = rest;
+        if let Some(cram) = archived_cram {
+            self.take_archived_cram(column, cram, out)?;
+        }
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
@@ -144,5 +146,25 @@ impl Finisher<'_> {
         delivery::keep_note(note, &self.study.samples[column as usize], self.cx)?;
         let key = EvidenceKey::of_sample(column, self.study.samples.len(), self.genome.size());
         out.emit(&key.encode(), &postcard::to_stdvec(note)?)
+    }
+}
+
+impl Rest {
+    /// Takes the `values` up to the next chunk of windows, and gives that.
+    fn until_chunk(&mut self, values: &mut Values) -> Result<Option<Vec<u8>>> {
+        while let Some(pair) = values.next_pair()? {
+            match Piece::of_order(pair.order)? {
+                Piece::Windows => return Ok(Some(pair.value.to_vec())),
+                Piece::Counts => {
+                    let Counts { tally, twins } = postcard::from_bytes(pair.value)?;
+                    self.counts.tally += tally;
+                    self.counts.twins = self.counts.twins.take().or(twins);
+                }
+                Piece::ArchivedCram => self.archived_cram = Some(postcard::from_bytes(pair.value)?),
+                Piece::Inventory => self.inventory.extend_from_slice(pair.value),
+                Piece::Contents => self.contents.extend_from_slice(pair.value),
+            }
+        }
+        Ok(None)
     }
 }

@@ -40,11 +40,7 @@ pub struct Writer<W: Write> {
 
 impl<W: Write> Writer<W> {
     pub fn new(out: W) -> Self {
-        Self::with_level(out, 3)
-    }
-
-    fn with_level(out: W, level: u8) -> Self {
-        Self { out: Bgzf::new(out, level), tiles: Tiles::default(), origin: 0 }
+        Self { out: Bgzf::new(out, 3), tiles: Tiles::default(), origin: 0 }
     }
 
     /// Writes the header. It has no date and no path, so every run gives the same.

@@ -11,11 +11,13 @@ use std::{
 };
 
 use libdeflater::{CompressionLvl, Compressor};
+use logstep_align::Simd;
 
 use super::{
     deflate::{self, Repeat},
     fields::Fields,
 };
+use crate::lanes::{self, LANES};
 
 /// The most text in a block. So much fits even if it cannot be compressed.
 const BLOCK_BYTES: usize = 0xff00;
@@ -34,9 +36,13 @@ pub struct Bgzf<W> {
     /// The bytes that `out` has been given.
     position: u64,
     /// The open block's, of which so much is `filled`.
-    text: Box<[u8; BLOCK_BYTES + MOVE]>,
+    text: Box<[u8; BLOCK_BYTES + LANES]>,
     filled: usize,
     repeats: Vec<Repeat>,
+    /// Repeats that may prove shorter, or none at all.
+    guesses: Vec<Repeat>,
+    /// Where the last [piece](Self::write_pieces) started whose key has each hash.
+    pieces: Box<[u16; 1 << TABLE_BITS]>,
     library: Compressor,
     deflated: Vec<u8>,
 }
@@ -55,7 +61,17 @@ impl<W: Write> Bgzf<W> {
     pub fn new(out: W, level: u8) -> Self {
         let library = Compressor::new(CompressionLvl::new(level.into()).unwrap_or_default());
         let (position, filled, repeats, deflated) = Default::default();
-        Self { out, position, text: Box::new([0; _]), filled, repeats, library, deflated }
+        Self {
+            out,
+            position,
+            text: Box::new([0; _]),
+            filled,
+            repeats,
+            guesses: Vec::new(),
+            pieces: Box::new([0; _]),
+            library,
+            deflated,
+        }
     }
 
     /// Where the open block will start.
@@ -70,6 +86,29 @@ impl<W: Write> Bgzf<W> {
     /// Drops the open block.
     pub fn into_inner(self) -> W {
         self.out
+    }
+
+    /// Writes a `line` in pieces, each given by its end and by a key. It is likely to start as the last piece with
+    /// that key did. At least [`MOVE`] spare bytes must follow the line. A file has either pieces or columns.
+    #[inline(always)]
+    pub fn write_pieces(&mut self, line: &[u8], pieces: [(usize, u64); 4]) -> io::Result<()> {
+        let [.., (length, _)] = pieces;
+        if self.filled + length >= BLOCK_BYTES {
+            return self.write_all(&line[..length]);
+        }
+        for from in (0..length).step_by(MOVE) {
+            self.text[self.filled + from..][..MOVE].copy_from_slice(&line[from..from + MOVE]);
+        }
+        let mut start = self.filled;
+        for (end, key) in pieces {
+            let earlier = std::mem::replace(&mut self.pieces[slot(key)], start as u16);
+            let (length, distance) =
+                ((self.filled + end - start) as u16, (start as u16).wrapping_sub(earlier));
+            self.guesses.push(Repeat { start: start as u16, length, distance });
+            start = self.filled + end;
+        }
+        self.filled = start;
+        Ok(())
     }
 
     /// Writes a column for each sample. Those of one class have one text, which `format` appends to a buffer.
@@ -149,6 +188,25 @@ impl<W: Write> Bgzf<W> {
         class_of.len()
     }
 
+    /// Makes repeats of as much of the guesses as is right. Done at once, this would wait for the text to be stored.
+    #[inline(always)]
+    fn check_guesses(&mut self) {
+        for guess in self.guesses.drain(..) {
+            let (start, distance) = (usize::from(guess.start), usize::from(guess.distance));
+            if (1..=Repeat::FARTHEST.min(start)).contains(&distance) {
+                let (own, earlier) = (
+                    lanes::padded(&*self.text, start),
+                    lanes::padded(&*self.text, start - distance),
+                );
+                let alike = lanes::mask(|lane| own[lane] == earlier[lane]);
+                let length = guess.length.min(alike.trailing_ones() as u16);
+                if usize::from(length) >= Repeat::SHORTEST {
+                    self.repeats.push(Repeat { length, ..guess });
+                }
+            }
+        }
+    }
+
     /// Kept apart, or the compiler would make a call of the short move too.
     #[inline(never)]
     fn copy_long(&mut self, source: Range<usize>) {
@@ -168,12 +226,22 @@ impl<W: Write> Write for Bgzf<W> {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        let Self { out, position, text, filled, repeats, library, deflated } = self;
+        // What is left of a piece has been searched for already.
+        let shortest_gap = if self.guesses.is_empty() { 0 } else { MOVE };
+        Simd::detect().run(
+            #[inline(always)]
+            || self.check_guesses(),
+        );
+        let Self { out, position, text, filled, repeats, library, deflated, .. } = self;
         let text @ [_, ..] = &text[..std::mem::take(filled)] else { return Ok(()) };
         deflated.clear();
         // With so many repeats the block is sure to fit.
         if 3 * repeats.iter().map(|it| usize::from(it.length)).sum::<usize>() > 2 * text.len() {
-            deflate::encode(text, &with_further_repeats(text, repeats), deflated);
+            let repeats = with_further_repeats(text, repeats, shortest_gap);
+            Simd::detect().run(
+                #[inline(always)]
+                || deflate::encode(text, &repeats, deflated),
+            );
         } else {
             deflated.resize(library.deflate_compress_bound(text.len()), 0);
             let bytes = library.deflate_compress(text, deflated).map_err(io::Error::other)?;
@@ -190,8 +258,8 @@ impl<W: Write> Write for Bgzf<W> {
     }
 }
 
-/// The `known` repeats, and those that a greedy search finds in the text between them.
-fn with_further_repeats(text: &[u8], known: &[Repeat]) -> Vec<Repeat> {
+/// The `known` repeats, and those that a greedy search finds in the longer gaps between them.
+fn with_further_repeats(text: &[u8], known: &[Repeat], shortest_gap: usize) -> Vec<Repeat> {
     /// A shorter repeat would take more bits than its digits do.
     const WORD: usize = 5;
     let (mut all, mut words) = (Vec::with_capacity(2 * known.len()), [0u16; 1 << TABLE_BITS]);
@@ -210,7 +278,7 @@ fn with_further_repeats(text: &[u8], known: &[Repeat]) -> Vec<Repeat> {
         }
     };
     let mut done = 0;
-    for run in known.chunk_by(|a, b| a.end() == usize::from(b.start)) {
+    for run in known.chunk_by(|a, b| a.end() + shortest_gap >= usize::from(b.start)) {
         search(done..run[0].start.into(), &mut all);
         all.extend_from_slice(run);
         done = run[run.len() - 1].end();
@@ -219,6 +287,7 @@ fn with_further_repeats(text: &[u8], known: &[Repeat]) -> Vec<Repeat> {
     all
 }
 
+#[inline]
 fn slot(key: u64) -> usize {
     (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - TABLE_BITS)) as usize
 }

@@ -27,6 +27,7 @@ impl Repeat {
     pub const LONGEST: usize = 257;
     pub const FARTHEST: usize = 1 << 15;
 
+    #[inline]
     pub fn end(self) -> usize {
         usize::from(self.start + self.length)
     }
@@ -46,6 +47,7 @@ impl Repeat {
 }
 
 /// Adds a whole stream to `out`. The `repeats` ascend, and do not overlap.
+#[inline(always)]
 pub fn encode(text: &[u8], repeats: &[Repeat], out: &mut Vec<u8>) {
     // The bytes before each repeat, and those after the last.
     let pieces = repeats.iter().scan(0, |done, repeat| {

@@ -4,6 +4,7 @@
 //! positions that look like the reference about equally surely.
 
 mod block;
+mod confidence;
 mod merge;
 mod record;
 mod segment;

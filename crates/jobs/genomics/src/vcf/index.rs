@@ -38,6 +38,7 @@ const OUT_OF_REACH: u64 = u64::MAX;
 
 impl Tiles {
     /// Notes that the record at the virtual `offsets` covers `span` of `contig`.
+    #[inline]
     pub(super) fn add(&mut self, contig: usize, span: Range<u64>, offsets: Range<u64>) {
         let windows = [span.start, span.end - 1].map(|position| (position >> WINDOW_BITS) as u32);
         self.push(Tile { contig, windows, offsets, records: 1 });
@@ -122,6 +123,7 @@ impl Tiles {
         })
     }
 
+    #[inline]
     fn push(&mut self, tile: Tile) {
         match &mut self.last {
             Some(last) if (last.contig, last.windows) == (tile.contig, tile.windows) => {

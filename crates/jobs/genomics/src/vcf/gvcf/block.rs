@@ -1,42 +1,40 @@
 //! A gVCF's reference blocks.
 
-use std::{
-    io::{self, Write},
-    ops::Range,
-};
+use std::{io, ops::Range};
 
-use logstep_align::Genome;
+use logstep_align::{Contig, Genome};
 
-use super::{Writer, fields::Fields};
-use crate::{
-    allele::{Allele, BASES, Kind},
-    evidence::{Depth, Evidence, Locus, Weight, doubt, genotypes},
-    genotype::Call,
-    study::Ploidy,
-};
-
-/// How surely a position has only the reference's allele.
-#[derive(Clone, Copy, Default)]
-pub struct Confidence {
-    depth: u32,
-    /// The decibels against the likeliest genotype with one other allele, and with two.
-    against: [u32; 2],
-}
+use super::{Writer, confidence::Confidence};
+use crate::{genotype::Call, grid::WINDOW, study::Ploidy};
 
 /// Neighbouring positions whose qualities lie in one band.
 pub struct Block {
-    span: Range<u64>,
-    ploidy: Ploidy,
+    pub span: Range<u64>,
+    pub ploidy: Ploidy,
     /// The least of each figure.
-    least: Confidence,
-    bases: u64,
+    pub least: Confidence,
+    pub bases: u64,
+}
+
+/// Writes the lines of blocks, in the genome's order. There is one for every 27 bases at 30x.
+pub struct Lines<'a> {
+    genome: &'a Genome,
+    /// The contig of the last block, and its `letters` from position `first` on.
+    contig: Contig<'a>,
+    first: u64,
+    letters: Vec<u8>,
+    /// It starts with the contig's name, and has room for the rest.
+    line: Vec<u8>,
+}
+
+/// Some text, in a buffer with room to spare.
+struct Text<'a> {
+    bytes: &'a mut [u8],
+    end: usize,
 }
 
 /// The lowest quality of each band.
 const BANDS: [u32; 8] = [0, 1, 10, 20, 30, 40, 50, 60];
-
-/// So many reads that all match usually make the best band.
-const AMPLE_DEPTH: u16 = 20;
 
 /// The header's lines for the bands, which GATK's tools need to combine files.
 pub fn definitions() -> String {
@@ -46,137 +44,141 @@ pub fn definitions() -> String {
     lines.collect::<Vec<_>>().join("\n")
 }
 
-impl Confidence {
-    /// Where every read shows the reference.
-    pub fn of_matching(depth: Depth, is_doubtful: bool) -> Self {
-        let Weight { reads, two_copies, one_copy } = depth.weight();
-        let most =
-            if is_doubtful { u32::from(doubt::FOR_REFERENCE) * Weight::DECIBEL } else { u32::MAX };
-        let against = [(two_copies - one_copy).min(most), two_copies];
-        Self {
-            depth: reads,
-            against: against.map(|units| (units + Weight::DECIBEL / 2) / Weight::DECIBEL),
-        }
-    }
+/// Positions without reads have a band of their own, so that they can be told from doubtful ones.
+#[inline(always)]
+pub fn band(confidence: Confidence, ploidy: Ploidy) -> u8 {
+    let quality = quality(confidence, ploidy) as u8;
+    let band = BANDS.iter().map(|&low| u8::from(low as u8 <= quality)).sum();
+    if confidence.depth == 0 { 0 } else { band }
+}
 
-    /// Where some read does not.
-    pub fn at(evidence: &Evidence, offset: u32) -> Self {
-        let alleles = [Allele::Reference].into_iter().chain(BASES.map(Allele::Base)).collect();
-        let any_snp = Locus::new(0, Kind::Snp, alleles, Vec::new());
-        let reads = evidence.observe(offset, &any_snp);
-        let mut least = Self::of_table(reads.depth, reads.alleles.len(), &reads.likelihoods);
-        if let Some(site) = evidence.site(offset, Kind::Indel) {
-            least = least.min(Self::of_table(reads.depth, site.alleles.len(), &site.likelihoods));
-        }
-        least
-    }
-
-    /// Where the molecules `may_differ`, a haploid genotype is no surer than a diploid one would be.
-    pub fn allowing_for_mixture(mut self, may_differ: bool) -> Self {
-        if may_differ {
-            self.against[1] = self.against[0];
-        }
-        self
-    }
-
-    fn of_table(depth: u32, alleles: usize, likelihoods: &[u16]) -> Self {
-        let mut against = [u32::MAX; 2];
-        for ([low, _], &likelihood) in genotypes(alleles + 1).zip(likelihoods).skip(1) {
-            let least = &mut against[usize::from(low > 0)];
-            *least = u32::from(likelihood.saturating_sub(likelihoods[0])).min(*least);
-        }
-        Self { depth, against }
-    }
-
-    fn min(self, other: Self) -> Self {
-        let against = [0, 1].map(|index| self.against[index].min(other.against[index]));
-        Self { depth: self.depth.min(other.depth), against }
-    }
-
-    /// PL, after its first number, which is 0.
-    fn likelihoods(&self, ploidy: Ploidy) -> &[u32] {
-        &self.against[usize::from(ploidy == Ploidy::Haploid)..]
-    }
-
-    fn quality(&self, ploidy: Ploidy) -> u32 {
-        self.likelihoods(ploidy)[0].min(self.against[1]).min(Call::BEST_QUALITY.into())
-    }
-
-    /// Positions without reads have a band of their own, so that they can be told from doubtful ones.
-    fn band(&self, ploidy: Ploidy) -> usize {
-        if self.depth == 0 {
-            0
-        } else {
-            BANDS.iter().filter(|&&low| low <= self.quality(ploidy)).count()
-        }
-    }
+#[inline(always)]
+fn quality(Confidence { against: [one, two], .. }: Confidence, ploidy: Ploidy) -> u32 {
+    let least = if ploidy == Ploidy::Haploid { two } else { one.min(two) };
+    least.min(Call::BEST_QUALITY.into())
 }
 
 impl Block {
-    pub fn new(span: Range<u64>, ploidy: Ploidy, confidence: Confidence) -> Self {
-        let bases = (span.end - span.start) * u64::from(confidence.depth);
-        Self { span, ploidy, least: confidence, bases }
-    }
-
-    /// Takes in the positions that follow it, if they are of its band.
-    pub fn extend(&mut self, span: &Range<u64>, confidence: Confidence) -> bool {
-        let fits = confidence.band(self.ploidy) == self.least.band(self.ploidy);
+    /// Takes in the `next`, if that is of its band.
+    pub fn extend(&mut self, next: &Self) -> bool {
+        let fits = band(next.least, self.ploidy) == band(self.least, self.ploidy);
         if fits {
-            self.span.end = span.end;
-            self.least = self.least.min(confidence);
-            self.bases += (span.end - span.start) * u64::from(confidence.depth);
+            self.span.end = next.span.end;
+            self.least = self.least.min(next.least);
+            self.bases += next.bases;
         }
         fits
     }
+}
 
-    /// Takes in as many of the positions that follow it as are of its band, and says how many. They have
-    /// these depths of sure and unsure reads, and `confidence` must grow with both.
-    pub fn extend_over(
-        &mut self,
-        [sure, unsure]: [&[u16]; 2],
-        confidence: impl Fn(Depth) -> Confidence,
-    ) -> u64 {
-        let (start, band) = (self.span.end, self.least.band(self.ploidy));
-        let of =
-            |sure: u16, unsure: u16| confidence(Depth { sure: sure.into(), unsure: unsure.into() });
-        let Some(&first_unsure) = unsure.first() else { return 0 };
-        // The depths between these two are known to fit, so that most positions cost a comparison.
-        let is_best = band == BANDS.len();
-        let (mut low, mut high) = (u16::MAX, if is_best { u16::MAX } else { 0 });
-        if is_best && of(AMPLE_DEPTH, first_unsure).band(self.ploidy) == band {
-            low = AMPLE_DEPTH;
-        }
-        let (mut least, mut bases, mut length) = (u16::MAX, 0, 0);
-        for (&sure, &unsure) in sure.iter().zip(unsure).take_while(|it| *it.1 == first_unsure) {
-            if !(low..=high).contains(&sure) {
-                if of(sure, unsure).band(self.ploidy) != band {
-                    break;
-                }
-                (low, high) = (low.min(sure), high.max(sure));
-            }
-            least = least.min(sure);
-            (bases, length) = (bases + u64::from(sure) + u64::from(unsure), length + 1);
-        }
-        if length > 0 {
-            self.least = self.least.min(of(least, first_unsure));
-        }
-        (self.span.end, self.bases) = (start + length, self.bases + bases);
-        length
+impl<'a> Lines<'a> {
+    pub fn new(genome: &'a Genome) -> Self {
+        Self { genome, contig: genome.contig(0), first: 0, letters: Vec::new(), line: Vec::new() }
     }
 
-    pub fn write(&self, genome: &Genome, out: &mut Writer<impl Write>) -> io::Result<()> {
-        let Self { span, ploidy, least, bases } = self;
-        let mut fields = Fields::default();
-        genome.fetch(span.start..span.start + 1, &mut fields.0);
-        fields
-            .text("\t<NON_REF>\t.\t.\tEND=")
-            .number(span.end - genome.contig_at(span.start).span.start);
-        fields.text("\tGT:DP:GQ:MIN_DP:PL\t");
-        fields.genotype(&Call { ploidy: *ploidy, alleles: Some([0, 0]), quality: 0 }, None);
-        let length = span.end - span.start;
-        fields.text(":").number((bases + length / 2) / length);
-        fields.text(":").number(least.quality(*ploidy)).text(":").number(least.depth);
-        fields.text(":0,").numbers(least.likelihoods(*ploidy).iter().copied());
-        out.record(genome, span.clone(), |out| out.write_all(&fields.0))
+    #[inline(always)]
+    pub fn write(&mut self, block: &Block, out: &mut Writer<Vec<u8>>) -> io::Result<()> {
+        let Block { span: Range { start, end }, ploidy, least, bases } = *block;
+        if start >= self.first + self.letters.len() as u64 {
+            self.move_to(start);
+        }
+        let letter = self.letters[(start - self.first) as usize];
+        let span = start - self.contig.span.start..end - self.contig.span.start;
+        let depth = (bases + (end - start) / 2) / (end - start);
+        let [one, two] = least.against.map(u64::from);
+
+        let mut line = Text { bytes: &mut self.line, end: self.contig.name.len() };
+        let place = line.text(b"\t").number(span.start + 1).end;
+        let alleles = line
+            .text(b"\t.\t")
+            .text(&[letter])
+            .text(b"\t<NON_REF>\t.\t.\tEND=")
+            .number(span.end)
+            .end;
+        line.text(b"\tGT:DP:GQ:MIN_DP:PL\t0");
+        if ploidy == Ploidy::Diploid {
+            line.text(b"/0");
+        }
+        let genotype = line.text(b":").number(depth).end;
+        line.text(b":")
+            .number(quality(least, ploidy).into())
+            .text(b":")
+            .number(least.depth.into())
+            .text(b":0,");
+        if ploidy == Ploidy::Diploid {
+            line.number(one).text(b",");
+        }
+        let whole = line.number(two).text(b"\n").end;
+
+        // Where each piece ends, and what decides its text, if only at its start.
+        let pieces = [
+            (place, 0),
+            (alleles, letter.into()),
+            (genotype, (1 + depth) << 8),
+            (whole, (1 + one) << 16 | two << 32 | u64::from(least.depth) << 48),
+        ];
+        let before = out.virtual_offset();
+        out.out.write_pieces(&self.line, pieces)?;
+        out.tiles.add(self.contig.number, span, before..out.virtual_offset());
+        Ok(())
+    }
+
+    fn move_to(&mut self, position: u64) {
+        (self.contig, self.first) = (self.genome.contig_at(position), position);
+        let end = self.contig.span.end.min(position + WINDOW as u64);
+        self.genome.fetch(position..end, &mut self.letters);
+        self.contig.name.clone_into(&mut self.line);
+        self.line.extend([0; 256]);
+    }
+}
+
+impl Text<'_> {
+    #[inline(always)]
+    fn text<const N: usize>(&mut self, text: &[u8; N]) -> &mut Self {
+        self.bytes[self.end..self.end + N].copy_from_slice(text);
+        self.end += N;
+        self
+    }
+
+    /// It has at most 16 digits. Up to eight, no branch depends on how many.
+    #[inline(always)]
+    fn number(&mut self, number: u64) -> &mut Self {
+        const EIGHT_DIGITS: u64 = 100_000_000;
+        match number {
+            ..EIGHT_DIGITS => self.digits(number, 1),
+            _ => self.digits(number / EIGHT_DIGITS, 1).digits(number % EIGHT_DIGITS, 8),
+        }
+    }
+
+    /// Writes at least so many, and at most eight.
+    #[inline(always)]
+    fn digits(&mut self, number: u64, least: u32) -> &mut Self {
+        // Each step divides all fields of a word at once, and halves their width.
+        let fours = (number / 10_000) | (number % 10_000) << 32;
+        let hundreds = (fours * 10_486) >> 20 & 0x7f_0000_007f;
+        let twos = hundreds | (fours - 100 * hundreds) << 16;
+        let tens = (twos * 103) >> 10 & 0x000f_000f_000f_000f;
+        let digits = tens | (twos - 10 * tens) << 8;
+        let zeros = (digits.trailing_zeros() / 8).min(8 - least);
+        self.text(&((digits | u64::from_le_bytes([b'0'; 8])) >> (8 * zeros)).to_le_bytes());
+        self.end -= zeros as usize;
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_have_their_digits() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for number in
+            (0..20_000).chain((0..20_000).map(|it| rng.u64(..1 << (it % 52)))).chain([100_000_000])
+        {
+            let mut text = Text { bytes: &mut [0; 24], end: 0 };
+            text.number(number);
+            assert_eq!(&text.bytes[..text.end], number.to_string().as_bytes());
+        }
     }
 }

@@ -3,16 +3,19 @@
 use std::{iter::Peekable, ops::Range};
 
 use anyhow::Result;
+use logstep_align::Simd;
 use rustc_hash::FxHashMap;
 
 use super::{
     Subject,
-    block::{Block, Confidence},
+    block::{Block, Lines, band},
+    confidence::{Confidence, Confidences},
     record::Record,
 };
 use crate::{
-    evidence::{Depth, Evidence, Site},
+    evidence::{Depth, Evidence, Site, Stray},
     grid::{self, WINDOW},
+    lanes::{self, LANES},
     study::{Inheritance, Ploidy},
     vcf::{Tiles, Writer},
 };
@@ -26,6 +29,9 @@ pub struct Records<'a> {
     done: u64,
     end: u64,
     block: Option<Block>,
+    lines: Lines<'a>,
+    /// Of the last window.
+    confidences: Box<Confidences>,
     /// By the depth and the stray's quality. Those are few, and such positions are many.
     with_one_stray: FxHashMap<(Depth, u8), Confidence>,
 }
@@ -39,120 +45,188 @@ impl<'a> Records<'a> {
             stretches.map(move |(span, it)| (span, subject.written(it.ploidy(sample.sex))));
         let stretches: Box<dyn Iterator<Item = _>> =
             Box::new(stretches.filter(|&(_, ploidy)| ploidy != Ploidy::Absent));
-        // The usual level takes a third longer, for 3% fewer bytes.
-        let (out, stretches) = (Writer::with_level(Vec::new(), 1), stretches.peekable());
+        let (out, stretches) = (Writer::new(Vec::new()), stretches.peekable());
         let (block, with_one_stray) = Default::default();
-        Self { subject, out, stretches, done: span.start, end: span.end, block, with_one_stray }
+        let (lines, confidences) = (Lines::new(genome), Confidences::new());
+        Self {
+            subject,
+            out,
+            stretches,
+            done: span.start,
+            end: span.end,
+            block,
+            lines,
+            confidences,
+            with_one_stray,
+        }
     }
 
     /// Takes the windows that have reads, in order.
     pub fn add(&mut self, window: u32, evidence: &Evidence) -> Result<()> {
         let origin = grid::window_start(window);
-        self.extend(origin, Confidence::default())?;
-        let strays = evidence.strays.iter().map(|stray| (stray.offset, Some(stray.quality)));
-        let others = evidence.sites.iter().map(|site| &site.offset).chain(&evidence.doubt_borders);
-        let mut special: Vec<_> = strays.chain(others.map(|&offset| (offset, None))).collect();
-        special.sort_unstable();
-        for here in special.chunk_by(|a, b| a.0 == b.0) {
-            self.add_matching(origin, here[0].0, evidence)?;
-            match *here {
-                [(offset, Some(quality))] if !evidence.is_doubtful(offset) => {
-                    let known = self.with_one_stray.entry((evidence.depths.at(offset), quality));
-                    let confidence = *known.or_insert_with(|| Confidence::at(evidence, offset));
-                    self.extend(origin + u64::from(offset) + 1, confidence)?;
-                }
-                _ => self.add_position(origin, here[0].0, evidence)?,
-            }
+        self.add_bare(origin)?;
+        Simd::detect().run(
+            #[inline(always)]
+            || self.confidences.load(evidence),
+        );
+        self.allow_for_doubts(origin, evidence);
+        self.allow_for_strays(origin, evidence);
+        for sites in evidence.sites.chunk_by(|a, b| a.offset == b.offset) {
+            self.add_sites(origin, sites, evidence)?;
         }
-        self.add_matching(origin, WINDOW as u32, evidence)
+        self.add_blocks(origin, origin + WINDOW as u64)
     }
 
     /// Gives whole BGZF blocks, and where the records lie in them.
     pub fn finish(mut self) -> Result<(Vec<u8>, Tiles)> {
-        self.extend(self.end, Confidence::default())?;
+        self.add_bare(self.end)?;
         self.end_block()?;
         self.out.finish()
     }
 
-    /// Takes the positions that are not done, up to offset `end`. All their reads show the reference.
-    fn add_matching(&mut self, origin: u64, end: u32, evidence: &Evidence) -> Result<()> {
-        let is_doubtful = evidence.is_doubtful(end.saturating_sub(1));
-        let (end, mitochondrion) =
-            (origin + u64::from(end), self.subject.study.karyotype.mitochondrion());
-        while let Some((stretch, _)) = self.stretch(self.done)
-            && let (start, end) = (stretch.start.max(self.done), stretch.end.min(end))
-            && start < end
-        {
-            let may_differ = is_doubtful && mitochondrion.contains(&start);
-            let confidence = |depth| {
-                Confidence::of_matching(depth, is_doubtful).allowing_for_mixture(may_differ)
-            };
-            let offset = (start - origin) as u32;
-            self.extend(start + 1, confidence(evidence.depths.at(offset)))?;
-            if let Some(block) = &mut self.block {
-                let depths = evidence.depths.within(offset + 1..(end - origin) as u32);
-                self.done += block.extend_over(depths, confidence);
+    fn allow_for_doubts(&mut self, origin: u64, evidence: &Evidence) {
+        let mitochondrion = self.subject.study.karyotype.mitochondrion();
+        for borders in evidence.doubt_borders.chunks(2) {
+            for offset in borders[0]..borders.get(1).copied().unwrap_or(WINDOW as u32) {
+                self.confidences
+                    .doubt(offset as usize, mitochondrion.contains(&(origin + u64::from(offset))));
             }
         }
-        Ok(())
+        evidence.doubt_borders.iter().for_each(|&offset| self.weigh_anew(origin, offset, evidence));
     }
 
-    /// Takes a position where some read differs from the reference, or where doubt starts or ends.
-    fn add_position(&mut self, origin: u64, offset: u32, evidence: &Evidence) -> Result<()> {
-        let position = origin + u64::from(offset);
+    fn allow_for_strays(&mut self, origin: u64, evidence: &Evidence) {
+        for strays in evidence.strays.chunk_by(|a, b| a.offset == b.offset) {
+            let Stray { offset, quality, .. } = strays[0];
+            if strays.len() > 1 || evidence.is_doubtful(offset) {
+                self.weigh_anew(origin, offset, evidence);
+            } else if evidence.sites.iter().all(|site| site.offset != offset) {
+                let known = self.with_one_stray.entry((evidence.depths.at(offset), quality));
+                let confidence = *known.or_insert_with(|| Confidence::at(evidence, offset));
+                self.confidences.set(offset as usize, confidence);
+            }
+        }
+    }
+
+    /// Works out the confidence of a position where some read differs from the reference, or where doubt starts or ends.
+    fn weigh_anew(&mut self, origin: u64, offset: u32, evidence: &Evidence) {
+        let Subject { sample, study, .. } = self.subject;
+        let inheritance = study.karyotype.at(origin + u64::from(offset));
+        let ploidy = self.subject.written(inheritance.ploidy(sample.sex));
+        // Mixed reads fit no haploid genotype, however far they favour the reference's over another.
+        let is_mixed = |site: &Site| site.mixed_reads().is_some();
+        let may_differ = (inheritance == Inheritance::Mitochondrial
+            && evidence.is_doubtful(offset))
+            || (ploidy == Ploidy::Haploid && evidence.sites_at(offset).iter().any(is_mixed));
+        let confidence = Confidence::at(evidence, offset).allowing_for_mixture(may_differ);
+        self.confidences.set(offset as usize, confidence);
+    }
+
+    /// Takes those of one position. If they make a record, it writes that and the blocks before it.
+    fn add_sites(&mut self, origin: u64, sites: &[Site], evidence: &Evidence) -> Result<()> {
+        let position = origin + u64::from(sites[0].offset);
         let Subject { sample, study, genome, .. } = self.subject;
         let inheritance = study.karyotype.at(position);
         let ploidy = inheritance.ploidy(sample.sex);
         let is_mitochondrial = inheritance == Inheritance::Mitochondrial;
-        let sites = evidence.sites_at(offset).iter().filter(|_| ploidy != Ploidy::Absent);
-        let records = sites.filter_map(|site| Record::of(site, ploidy, is_mitochondrial));
+        let present = sites.iter().filter(|_| ploidy != Ploidy::Absent);
+        let records = present.filter_map(|site| Record::of(site, ploidy, is_mitochondrial));
         let is_targeted = |record: &Record| {
             study.targeted(position..position + 1) > 0
                 || study.targeted(record.locus(genome, position).extent()) > 0
         };
-        let ploidy = self.subject.written(ploidy);
-        if let Some(record) = records.reduce(Record::merge).filter(is_targeted) {
-            self.end_block()?;
-            let end = record.write(position, ploidy, genome, &mut self.out)?;
-            // As in GATK, no block starts within a deletion.
-            self.done = self.done.max(end);
+        let Some(record) = records.reduce(Record::merge).filter(is_targeted) else {
+            self.weigh_anew(origin, sites[0].offset, evidence);
             return Ok(());
-        }
-        // Mixed reads fit no haploid genotype, however far they favour the reference's over another.
-        let is_mixed = |site: &Site| site.mixed_reads().is_some();
-        let may_differ = (is_mitochondrial && evidence.is_doubtful(offset))
-            || (ploidy == Ploidy::Haploid && evidence.sites_at(offset).iter().any(is_mixed));
-        let confidence = Confidence::at(evidence, offset).allowing_for_mixture(may_differ);
-        self.extend(position + 1, confidence)
+        };
+        self.add_blocks(origin, position)?;
+        self.end_block()?;
+        let end = record.write(position, self.subject.written(ploidy), genome, &mut self.out)?;
+        // As in GATK, no block starts within a deletion.
+        self.done = self.done.max(end);
+        Ok(())
     }
 
-    /// Puts the positions that are not done, up to `end`, into blocks.
-    fn extend(&mut self, end: u64, confidence: Confidence) -> Result<()> {
-        while self.done < end {
-            let next = self.stretch(self.done).filter(|(stretch, _)| stretch.start < end);
-            let Some((stretch, ploidy)) = next else { break };
-            let span = stretch.start.max(self.done)..stretch.end.min(end);
-            self.done = span.end;
-            let goes_on =
-                |block: &mut Block| span.start > stretch.start && block.extend(&span, confidence);
-            if !self.block.as_mut().is_some_and(goes_on) {
-                self.end_block()?;
-                self.block = Some(Block::new(span, ploidy, confidence));
+    /// Puts the positions that are not done, up to `end`, into blocks. They have no reads.
+    fn add_bare(&mut self, end: u64) -> Result<()> {
+        while let Some((span, ploidy)) = self.next_span(end)? {
+            self.add_block(Block { span, ploidy, least: Confidence::default(), bases: 0 })?;
+        }
+        Ok(())
+    }
+
+    /// The same for positions in the last window, which starts at `origin`.
+    fn add_blocks(&mut self, origin: u64, end: u64) -> Result<()> {
+        while let Some((span, ploidy)) = self.next_span(end)? {
+            let offsets = (span.start - origin) as usize..(span.end - origin) as usize;
+            Simd::detect().run(
+                #[inline(always)]
+                || self.cut_into_blocks(origin, offsets, ploidy),
+            )?;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn cut_into_blocks(
+        &mut self,
+        origin: u64,
+        offsets: Range<usize>,
+        ploidy: Ploidy,
+    ) -> Result<()> {
+        // No position has the band that follows the last.
+        let (mut bands, end) = ([u8::MAX; WINDOW + LANES], offsets.end.min(WINDOW));
+        for (offset, own) in (offsets.start..end).zip(&mut bands[offsets.start..]) {
+            *own = band(self.confidences.get(offset), ploidy);
+        }
+        let mut from = offsets.start;
+        for first in offsets.clone().step_by(LANES) {
+            let (own, next) = (lanes::padded(&bands, first), lanes::padded(&bands, first + 1));
+            let mut lasts = lanes::mask(|lane| own[lane] != next[lane]);
+            while let Some(lane) = lanes::pop_lowest(&mut lasts) {
+                let to = first + lane + 1;
+                let (least, bases) = self.confidences.summarise(from..to);
+                let span = origin + from as u64..origin + to as u64;
+                let block = Block { span, ploidy, least, bases: bases.into() };
+                // Only the outer blocks may run on beyond these offsets.
+                if from > offsets.start && to < end {
+                    self.lines.write(&block, &mut self.out)?;
+                } else {
+                    self.add_block(block)?;
+                    if to < end {
+                        self.end_block()?;
+                    }
+                }
+                from = to;
             }
         }
         Ok(())
     }
 
-    /// The first stretch that ends after `position`.
-    fn stretch(&mut self, position: u64) -> Option<(Range<u64>, Ploidy)> {
-        while self.stretches.next_if(|(span, _)| span.end <= position).is_some() {}
-        self.stretches.peek().cloned()
+    /// Takes the next positions before `end` that lie in one stretch. They count as done.
+    fn next_span(&mut self, end: u64) -> Result<Option<(Range<u64>, Ploidy)>> {
+        while self.stretches.next_if(|(span, _)| span.end <= self.done).is_some() {}
+        let Some((stretch, ploidy)) = self.stretches.peek().cloned() else { return Ok(None) };
+        let span = stretch.start.max(self.done)..stretch.end.min(end);
+        if span.is_empty() {
+            return Ok(None);
+        }
+        if span.start == stretch.start {
+            self.end_block()?;
+        }
+        self.done = span.end;
+        Ok(Some((span, ploidy)))
+    }
+
+    fn add_block(&mut self, block: Block) -> Result<()> {
+        if !self.block.as_mut().is_some_and(|open| open.extend(&block)) {
+            self.end_block()?;
+            self.block = Some(block);
+        }
+        Ok(())
     }
 
     fn end_block(&mut self) -> Result<()> {
-        Ok(self
-            .block
-            .take()
-            .map_or(Ok(()), |block| block.write(self.subject.genome, &mut self.out))?)
+        Ok(self.block.take().map_or(Ok(()), |block| self.lines.write(&block, &mut self.out))?)
     }
 }

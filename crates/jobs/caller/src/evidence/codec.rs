@@ -53,6 +53,14 @@ impl Evidence {
         out.finish();
     }
 
+    /// The same without what is known of the positions between the sites, which is nine tenths of it.
+    pub fn encode_sites(&mut self, bytes: &mut Vec<u8>) {
+        let (thinning, sites) = (self.thinning.clone(), std::mem::take(&mut self.sites));
+        let brief = Self { arrivals: self.arrivals, thinning, sites, ..Self::default() };
+        brief.encode(bytes);
+        self.sites = brief.sites;
+    }
+
     /// Becomes the evidence in `bytes`.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<()> {
         let bits = self.decode_head(bytes, Layout::Current)?;

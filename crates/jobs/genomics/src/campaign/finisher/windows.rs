@@ -84,6 +84,8 @@ impl Segment {
         let Finisher { genome, study, options, .. } = finisher;
         let (mut decoded, mut evidence) = (Decoded::default(), Evidence::default());
         let mut records = options.gvcf.then(|| Records::new(subject, self.span));
+        // The last stage looks between a sample's sites only for the variants of others.
+        let (is_alone, mut sites) = (study.samples.len() == 1, Vec::new());
         for window in Chunk::windows(self.windows.bytes()) {
             let (window, bytes) = window?;
             evidence.decode(bytes)?;
@@ -93,6 +95,10 @@ impl Segment {
                 "the evidence of {} reaches past the genome's end: it is damaged",
                 subject.sample.name
             );
+            if is_alone {
+                evidence.encode_sites(&mut sites);
+                decoded.windows.push(window, &sites)?;
+            }
             decoded.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
             decoded.profile.add_window(window, &evidence, study, genome);
             decoded.levels.extend(Level::of(&evidence).map(|level| (window, level)));
@@ -102,6 +108,6 @@ impl Segment {
             }
         }
         decoded.records = records.map(Records::finish).transpose()?;
-        Ok(Decoded { windows: self.windows, ..decoded })
+        Ok(if is_alone { decoded } else { Decoded { windows: self.windows, ..decoded } })
     }
 }

@@ -18,9 +18,9 @@
 //! count the records that tie in everything else, which is how a [`Sorter`](super::Sorter) numbers
 //! them. So a sequence number usually takes no room.
 
-use std::ops::Range;
+use std::{hint::select_unpredictable, mem, ops::Range};
 
-use super::{Record, keys::shared_len, large::MAX_INLINE_BYTES, varint};
+use super::{Record, keys::shared_len, large::MAX_INLINE_BYTES, record::Prefix, varint};
 
 /// A block is closed before it grows past this, unless its first record alone does.
 pub const BLOCK_BYTES: usize = 64 << 10;
@@ -47,6 +47,7 @@ pub struct BlockPacker {
     limit: usize,
     block: Vec<u8>,
     key: Vec<u8>,
+    prefix: Prefix,
     place: Place,
 }
 
@@ -55,10 +56,10 @@ pub struct BlockPacker {
 pub(super) struct BlockDecoder {
     pub place: Place,
     large: bool,
-    value: Range<usize>,
-    key_len: usize,
+    value: Range<u32>,
+    key_len: u32,
     /// Where the key starts in the block, if it is not a short one.
-    key_start: usize,
+    key_start: u32,
     short_key: [u8; SHORT_KEY_BYTES],
 }
 
@@ -77,7 +78,8 @@ pub(super) struct Changes(u8);
 impl BlockPacker {
     /// For blocks of at most `limit` bytes, unless a single record is larger.
     pub fn new(limit: usize) -> Self {
-        Self { limit, block: Vec::new(), key: Vec::new(), place: Place::default() }
+        let (block, key, prefix, place) = Default::default();
+        Self { limit, block, key, prefix, place }
     }
 
     /// Whether the block must be taken and cleared before `record` is added.
@@ -95,13 +97,16 @@ impl BlockPacker {
         self.block.push(0);
         let mut tag = put_nibble(&mut self.block, value.len());
         let mut least_order = before.order;
-        if key != self.key {
+        let prefix = Prefix::of(key);
+        if prefix != mem::replace(&mut self.prefix, prefix)
+            || !prefix.is_whole_key() && key != self.key
+        {
             (tag, least_order) = (tag | NEW_KEY, 0);
             self.put_key(key);
         }
         if order != least_order {
             tag |= NEW_ORDER;
-            varint::put(&mut self.block, order.wrapping_sub(least_order));
+            varint::put_varied(&mut self.block, order.wrapping_sub(least_order));
         }
         if unit != before.unit {
             tag |= NEW_UNIT;
@@ -138,7 +143,7 @@ impl BlockPacker {
     pub fn clear(&mut self) {
         self.block.clear();
         self.key.clear();
-        self.place = Place::default();
+        (self.prefix, self.place) = Default::default();
     }
 
     #[inline]
@@ -158,7 +163,7 @@ impl BlockDecoder {
     /// Where the next record starts.
     #[inline]
     pub fn end(&self) -> usize {
-        self.value.end
+        self.value.end as usize
     }
 
     /// Moves to the block's next record. Gives nothing if that is malformed or missing.
@@ -169,14 +174,15 @@ impl BlockDecoder {
         let value_len = get_nibble(tag & 15, &mut rest)?;
         if tag & NEW_KEY != 0 {
             let (shared, fresh) = get_key(&mut rest)?;
-            (self.key_len, self.place.order) = (shared.checked_add(fresh.len())?, 0);
-            match self.short_key.get_mut(shared..self.key_len) {
+            let key_len = shared.checked_add(fresh.len())?;
+            (self.key_len, self.place.order) = (key_len as u32, 0);
+            match self.short_key.get_mut(shared..key_len) {
                 Some(end) => end.copy_from_slice(fresh),
-                None => self.key_start = (block.len() - rest.len()).checked_sub(self.key_len)?,
+                None => self.key_start = (block.len() - rest.len()).checked_sub(key_len)? as u32,
             }
         }
         if tag & NEW_ORDER != 0 {
-            self.place.order = self.place.order.wrapping_add(varint::get(&mut rest)?);
+            self.place.order = self.place.order.wrapping_add(varint::get_varied(&mut rest)?);
         }
         if tag & NEW_UNIT != 0 {
             self.place.unit = before.unit.wrapping_add_signed(unzigzag(varint::get(&mut rest)?));
@@ -190,21 +196,22 @@ impl BlockDecoder {
         let high = (before.sequence >> 32).wrapping_add_signed(high_step);
         (self.place.sequence, self.large) = (high << 32 | u64::from(low), surprise & 2 != 0);
         let start = block.len() - rest.len();
-        self.value = start..start + rest.get(..value_len)?.len();
+        self.value = start as u32..u32::try_from(start + rest.get(..value_len)?.len()).ok()?;
         Some(Changes(tag))
     }
 
     /// The current record's key. `block` must be the one that it has advanced in.
     #[inline]
     pub fn key<'a>(&'a self, block: &'a [u8]) -> &'a [u8] {
-        let long = || block.get(self.key_start..)?.get(..self.key_len);
-        self.short_key.get(..self.key_len).or_else(long).unwrap_or_default()
+        let long = || block.get(self.key_start as usize..)?.get(..self.key_len as usize);
+        self.short_key.get(..self.key_len as usize).or_else(long).unwrap_or_default()
     }
 
     /// The current record.
     #[inline]
     pub fn record<'a>(&'a self, block: &'a [u8]) -> Record<'a> {
-        let (Place { order, unit, sequence }, value) = (self.place, &block[self.value.clone()]);
+        let Place { order, unit, sequence } = self.place;
+        let value = &block[self.value.start as usize..self.end()];
         Record { key: self.key(block), order, unit, sequence, large: self.large, value }
     }
 }
@@ -258,18 +265,21 @@ fn get_key<'a>(bytes: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {
 /// Gives a number's nibble, and appends what that cannot hold.
 #[inline]
 fn put_nibble(out: &mut Vec<u8>, number: usize) -> u8 {
-    if number >= FULL_NIBBLE {
-        varint::put(out, (number - FULL_NIBBLE) as u64);
-    }
+    // Lengths on both sides of a full nibble are common, so this does without a branch.
+    varint::put(out, number.saturating_sub(FULL_NIBBLE) as u64);
+    out.truncate(out.len() - usize::from(number < FULL_NIBBLE));
     number.min(FULL_NIBBLE) as u8
 }
 
 #[inline]
 fn get_nibble(nibble: u8, bytes: &mut &[u8]) -> Option<usize> {
-    match usize::from(nibble) {
-        FULL_NIBBLE => usize::try_from(varint::get(bytes)?).ok()?.checked_add(FULL_NIBBLE),
-        number => Some(number),
+    let is_full = usize::from(nibble) == FULL_NIBBLE;
+    let rest = select_unpredictable(is_full, bytes.first().map_or(0x80, |&byte| byte), 0);
+    if rest >= 0x80 {
+        return usize::try_from(varint::get(bytes)?).ok()?.checked_add(FULL_NIBBLE);
     }
+    *bytes = bytes.get(is_full.into()..)?;
+    Some(usize::from(nibble + rest))
 }
 
 /// Maps numbers near zero, of either sign, to small ones.

@@ -13,15 +13,17 @@ use super::{
 };
 use crate::ranges::RangeSet;
 
+/// What each record needs of it lies in its first two cache lines.
+#[repr(C, align(64))]
 pub(super) struct Cursor {
     /// Of the current record's key, or [`Prefix::END`] when there are no more.
     pub prefix: Prefix,
     decoder: BlockDecoder,
     block: Bytes,
-    blocks: Blocks,
-    units: RangeSet,
-    /// Whether the current record is of one of those units.
+    /// Whether the current record is of one of the `units`.
     counts: bool,
+    units: RangeSet,
+    blocks: Blocks,
 }
 
 enum Blocks {
@@ -89,7 +91,7 @@ impl Cursor {
                 self.prefix = Prefix::of(self.key());
             }
             if changes.has_unit() {
-                self.counts = self.units.contains(self.place().unit);
+                self.counts = self.units.contains(self.decoder.place.unit);
             }
             if self.counts {
                 return Ok(());
@@ -102,9 +104,12 @@ impl Cursor {
         self.decoder.key(&self.block)
     }
 
+    /// Words whose order never contradicts that of the records: the key's prefix and, if that is the
+    /// whole key, the order and the unit.
     #[inline]
-    pub fn place(&self) -> Place {
-        self.decoder.place
+    pub fn position(&self) -> [u64; 4] {
+        let ([high, low], Place { order, unit, .. }) = (self.prefix.words(), self.decoder.place);
+        if self.prefix.is_whole_key() { [high, low, order, unit] } else { [high, low, 0, 0] }
     }
 
     #[inline]
@@ -116,7 +121,7 @@ impl Cursor {
     fn next_block(&mut self) -> Result<bool, Error> {
         // Let go first, so that two read buffers are never held at once.
         (self.block, self.decoder) = Default::default();
-        (self.prefix, self.counts) = (Prefix::of(&[]), self.units.contains(self.place().unit));
+        (self.prefix, self.counts) = (Prefix::of(&[]), self.units.contains(0));
         let next = match &mut self.blocks {
             Blocks::Memory { run, unread } => unread.next().map(|at| run.blocks[at].clone()),
             Blocks::Stored { reader, .. } => reader.next()?,

@@ -112,6 +112,11 @@ impl Resolved {
             }
             self.gather()?;
         }
+        self.load(make_room)
+    }
+
+    #[cold]
+    fn load(&mut self, make_room: impl FnOnce(usize) -> Result<(), Error>) -> Result<(), Error> {
         if let Some(pair) = self.waiting.pop() {
             let Location { file, extent, .. } = &pair.location;
             make_room(extent.bytes as usize)?;
@@ -152,6 +157,7 @@ impl Resolved {
     }
 
     /// Takes the merge's large record, and all that follow with the same cut-off key.
+    #[cold]
     fn gather(&mut self) -> Result<(), Error> {
         let key = self.merge.current().map(|record| record.key.to_vec()).unwrap_or_default();
         let mut pairs = Vec::new();

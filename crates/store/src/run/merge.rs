@@ -1,10 +1,15 @@
 //! Reading many pieces as one, in order.
+//!
+//! The pieces' cursors play a tournament, in a tree of losers with *offset-value codes*. A record's code
+//! says where it first differs from a lesser record, and what it has there. All that have lost to one record
+//! are coded against it, and so is its successor. So nearly every match compares two words, and
+//! leaves the loser's code as it is.
 
-use std::{hint::select_unpredictable, mem};
+use std::mem;
 
 use super::{
     BLOCK_BYTES, Error, Folder, KeyRange, Piece, Record, cursor::Cursor, record::Prefix,
-    slab::prefetch_whole,
+    slab::prefetch_start,
 };
 
 /// More cursors than this do not stay in the processor's nearest cache.
@@ -13,10 +18,8 @@ const CACHED_CURSORS: usize = 64;
 /// The records of some pieces within a range of keys, in order.
 pub struct Merge {
     cursors: Vec<Cursor>,
-    /// One for each cursor.
-    players: Vec<Player>,
-    /// A tournament over the cursors, by their indexes: the winner, then the loser of each match.
-    losers: Vec<u32>,
+    /// The winner, then the loser of each match.
+    losers: Vec<Player>,
     range: KeyRange,
     /// The prefix of the range's end. Keys with a lower prefix are in the range without a full
     /// comparison.
@@ -25,14 +28,15 @@ pub struct Merge {
     ended: bool,
 }
 
-/// A cursor in the tournament, with enough of its record to settle most matches on the spot.
-#[derive(Clone, Copy)]
-#[repr(align(32))]
-struct Player {
-    /// The key's prefix. Then, if that is the whole key, the order and the unit, which is capped at
-    /// 32 bits. The last 32 bits are the cursor's index.
-    words: [u64; 4],
-}
+/// A cursor in the tournament: its record's code, and below that its index.
+///
+/// A code is of the first 32-bit column in which two [positions](Cursor::position) differ: how many
+/// columns follow it, and then its value.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Player(u64);
+
+/// No node has the memory for more cursors.
+const INDEX_BITS: u32 = 29;
 
 /// What one merge may use for its stored runs.
 #[derive(Clone, Copy, Debug)]
@@ -76,11 +80,10 @@ impl Merge {
             cursors.extend(Cursor::open(piece, &range, folder, read_bytes)?);
         }
         let end = range.to.as_deref().map_or(Prefix::END, Prefix::of);
-        let (losers, ended) = (vec![0; cursors.len()], cursors.is_empty());
-        let players = (0..).zip(&cursors).map(|(index, it)| Player::new(it, index)).collect();
-        let mut merge = Self { cursors, players, losers, range, end, started: false, ended };
+        let (losers, ended) = (vec![Player(0); cursors.len()], cursors.is_empty());
+        let mut merge = Self { cursors, losers, range, end, started: false, ended };
         if !ended {
-            merge.losers[0] = merge.play(1).index();
+            merge.losers[0] = merge.play(1);
         }
         Ok(merge)
     }
@@ -114,40 +117,38 @@ impl Merge {
 
     #[inline]
     fn winner(&self) -> &Cursor {
-        &self.cursors[self.losers[0] as usize]
+        &self.cursors[self.losers[0].index()]
     }
 
     /// Plays all matches below `node`, and gives their winner.
     fn play(&mut self, node: usize) -> Player {
         if let Some(leaf) = node.checked_sub(self.cursors.len()) {
-            return self.players[leaf];
+            return Player(leaf as u64);
         }
         let (left, right) = (self.play(2 * node), self.play(2 * node + 1));
-        let (winner, loser) =
-            if left.beats(right, &self.cursors) { (left, right) } else { (right, left) };
-        self.losers[node] = loser.index();
+        let (winner, loser) = play_in_full(left, right, &self.cursors);
+        self.losers[node] = loser;
         winner
     }
 
     /// Moves the winner on, and plays its matches again.
     #[inline]
     fn replay(&mut self) -> Result<(), Error> {
-        let (cursors, players, losers) =
-            (&mut *self.cursors, &mut *self.players, &mut *self.losers);
-        let index = losers[0] as usize;
+        let (cursors, losers) = (&mut *self.cursors, &mut *self.losers);
+        let index = losers[0].index();
+        let before = cursors[index].position();
         cursors[index].advance()?;
-        let mut winner = Player::new(&cursors[index], index as u32);
-        players[index] = winner;
+        let mut winner = Player::new(index, cursors[index].position(), before);
         let mut node = (index + losers.len()) / 2;
         while node > 0 {
-            let rival = players[losers[node] as usize];
-            // Either is as likely to win, so a branch here would cost more than all the rest.
-            let upset = rival.beats(winner, cursors);
-            losers[node] = select_unpredictable(upset, winner.index(), rival.index());
-            winner = Player::select(upset, rival, winner);
+            let rival = losers[node];
+            (winner, losers[node]) = match (rival.0 ^ winner.0) >> INDEX_BITS {
+                0 => play_in_full(winner, rival, cursors),
+                _ => (Player(winner.0.min(rival.0)), Player(winner.0.max(rival.0))),
+            };
             node /= 2;
         }
-        losers[0] = winner.index();
+        losers[0] = winner;
         if losers.len() > CACHED_CURSORS {
             self.prefetch_runners_up();
         }
@@ -157,47 +158,43 @@ impl Merge {
     /// The next winner has lost to this one, and seven times in eight in one of the last three matches.
     #[inline]
     fn prefetch_runners_up(&self) {
-        let leaf = self.losers[0] as usize + self.losers.len();
+        let leaf = self.losers[0].index() + self.losers.len();
         for depth in 0..3 {
-            prefetch_whole(&self.cursors, self.losers[leaf >> (leaf.ilog2() - depth)] as usize);
+            prefetch_start(&self.cursors, self.losers[leaf >> (leaf.ilog2() - depth)].index());
         }
     }
 }
 
 impl Player {
+    /// For a record at `position`, coded against a `lesser` one.
     #[inline]
-    fn new(cursor: &Cursor, index: u32) -> Self {
-        let ([high, low], place) = (cursor.prefix.words(), cursor.place());
-        let (order, unit) = match cursor.prefix.is_whole_key() {
-            true => (place.order, place.unit.min(u32::MAX.into())),
-            false => (0, 0),
+    fn new(index: usize, position: [u64; 4], lesser: [u64; 4]) -> Self {
+        let code = |columns_after: u64, value: u64| {
+            Self((columns_after << 32 | value & u64::from(u32::MAX)) << INDEX_BITS | index as u64)
         };
-        Self { words: [high, low, order, unit << 32 | u64::from(index)] }
-    }
-
-    #[inline]
-    fn beats(self, other: Self, cursors: &[Cursor]) -> bool {
-        let ([a0, a1, a2, a3], [b0, b1, b2, b3]) = (self.words, other.words);
-        if (a0 ^ b0) | (a1 ^ b1) | (a2 ^ b2) | (a3 ^ b3) >> 32 == 0 {
-            return wins_tie(&cursors[self.index() as usize], &cursors[other.index() as usize]);
+        for ((word, other), columns_after) in position.into_iter().zip(lesser).zip([6, 4, 2, 0]) {
+            match word ^ other {
+                0 => {}
+                1..=0xffff_ffff => return code(columns_after, word),
+                _ => return code(columns_after + 1, word >> 32),
+            }
         }
-        let words = [(a3, b3), (a2, b2), (a1, b1), (a0, b0)];
-        words.into_iter().fold(false, |borrow, (a, b)| a.borrowing_sub(b, borrow).1)
+        code(0, 0)
     }
 
     #[inline]
-    fn select(is_first: bool, first: Self, second: Self) -> Self {
-        let word = |at: usize| select_unpredictable(is_first, first.words[at], second.words[at]);
-        Self { words: std::array::from_fn(word) }
-    }
-
-    #[inline]
-    fn index(self) -> u32 {
-        self.words[3] as u32
+    fn index(self) -> usize {
+        self.0 as usize % (1 << INDEX_BITS)
     }
 }
 
-#[inline(never)]
-fn wins_tie(a: &Cursor, b: &Cursor) -> bool {
-    a.record() < b.record()
+/// Gives the winner and the loser of a match that the codes cannot settle.
+#[cold]
+fn play_in_full(a: Player, b: Player, cursors: &[Cursor]) -> (Player, Player) {
+    let (of_a, of_b) = (&cursors[a.index()], &cursors[b.index()]);
+    let (at_a, at_b) = (of_a.position(), of_b.position());
+    match at_a.cmp(&at_b).then_with(|| of_a.record().cmp(&of_b.record())).is_lt() {
+        true => (a, Player::new(b.index(), at_b, at_a)),
+        false => (b, Player::new(a.index(), at_a, at_b)),
+    }
 }

@@ -48,6 +48,17 @@ impl Prefix {
         Self(bytes | key.len() as u128)
     }
 
+    /// Its bytes, which start with the key's.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0.to_be_bytes()
+    }
+
+    #[inline]
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        Self(u128::from_be_bytes(bytes))
+    }
+
     /// Its high half and its low half.
     #[inline]
     pub fn words(self) -> [u64; 2] {

@@ -71,11 +71,11 @@ pub(super) fn prefetch<T>(items: &[T], at: usize) {
     prefetch_line(items.as_ptr().wrapping_add(at).cast());
 }
 
-/// The same for an item of several cache lines.
+/// The same for the first two lines of an item.
 #[inline]
-pub(super) fn prefetch_whole<T>(items: &[T], at: usize) {
+pub(super) fn prefetch_start<T>(items: &[T], at: usize) {
     let start = items.as_ptr().wrapping_add(at).cast::<u8>();
-    (0..size_of::<T>()).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+    [start, start.wrapping_add(64)].into_iter().for_each(prefetch_line);
 }
 
 #[inline]

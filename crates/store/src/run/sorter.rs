@@ -43,14 +43,16 @@ pub enum Ties {
 #[derive(Default)]
 struct Records {
     entries: Vec<Entry>,
-    /// For each record: its key's length and whether it is large, its unit, its sequence number,
-    /// its key and its value.
+    /// For each record: its key's length and whether it is large, how its unit differs from the first,
+    /// its sequence number, its key unless the entry has all of that, and its value.
     bytes: Vec<u8>,
+    first_unit: u64,
 }
 
 /// What sorting needs of most records.
 struct Entry {
-    prefix: Prefix,
+    /// The key's [`Prefix`].
+    head: [u8; 16],
     order: u64,
     start: u32,
     end: u32,
@@ -87,7 +89,7 @@ impl Sorter {
     /// Whether it is time to empty it.
     #[inline]
     pub fn is_full(&self) -> bool {
-        let Records { entries, bytes } = &self.records;
+        let Records { entries, bytes, .. } = &self.records;
         bytes.len() + entries.len() * (size_of::<Entry>() + size_of::<u64>()) >= self.limit
     }
 
@@ -109,10 +111,10 @@ impl Sorter {
         let index_mask = count.next_power_of_two() as u64 - 1;
         self.words.clear();
         self.words.extend(0..count as u64);
-        self.records.sort(&mut self.words, index_mask, self.ties);
 
         let (unit, emptied) = self.latest.unwrap_or_default();
-        let bytes = self.value_bytes + count..self.records.bytes.len() + count * MAX_FRAMING_BYTES;
+        let most = self.records.bytes.len() + count * (MAX_FRAMING_BYTES + size_of::<Prefix>());
+        let bytes = self.value_bytes + count..most;
         let seed = unit.rotate_left(32) ^ u64::from(emptied) ^ (bytes.end as u64) << 8;
         let mut run = MemoryBuilder::new(bytes, seed);
         self.copy_sorted(index_mask, &mut run);
@@ -122,26 +124,37 @@ impl Sorter {
         run.finish()
     }
 
-    fn copy_sorted(&self, index_mask: u64, run: &mut MemoryBuilder) {
-        let Records { entries, bytes } = &self.records;
-        let index_at = |at: usize| self.words.get(at).map(|word| (word & index_mask) as usize);
+    /// Sorts the words roughly, and each group of them finely just before it is copied. So an entry
+    /// misses the cache only once.
+    fn copy_sorted(&mut self, index_mask: u64, run: &mut MemoryBuilder) {
+        let (Records { entries, bytes, .. }, words) = (&self.records, &mut *self.words);
+        let is_rough = self.records.sort_roughly(words, index_mask, self.ties);
+        let mut sorted = if is_rough { 0 } else { words.len() };
         let (mut before, mut tie) = (None::<(&Entry, Record)>, 0);
-        for (at, word) in self.words.iter().enumerate() {
-            if let Some(later) = index_at(at + 2 * LOOK_AHEAD) {
-                prefetch(entries, later);
+        let index = |word: &u64| (word & index_mask) as usize;
+        for at in 0..words.len() {
+            if let Some(later) = words.get(at + 8 * LOOK_AHEAD) {
+                prefetch(entries, index(later));
+            }
+            while sorted < words.len().min(at + LOOK_AHEAD + 1) {
+                let is_alike = |word: &&u64| *word ^ words[sorted] <= index_mask;
+                let alike = 1 + words[sorted + 1..].iter().take_while(is_alike).count();
+                if alike > 1 {
+                    self.records.sort(&mut words[sorted..][..alike], index_mask, self.ties);
+                }
+                sorted += alike;
             }
             if let Some(&Entry { start, end, .. }) =
-                index_at(at + LOOK_AHEAD).map(|it| &entries[it])
+                words.get(at + LOOK_AHEAD).map(|it| &entries[index(it)])
             {
                 [start, start + 64, end - 1].iter().for_each(|&at| prefetch(bytes, at as usize));
             }
-            let entry = &entries[(word & index_mask) as usize];
+            let entry = &entries[index(&words[at])];
             let mut record = self.records.get(entry);
             if self.ties == Ties::ByArrival {
                 let is_tie = before.replace((entry, record)).is_some_and(|(other, before)| {
-                    (other.prefix, other.order, before.unit)
-                        == (entry.prefix, entry.order, record.unit)
-                        && (entry.prefix.is_whole_key() || before.key == record.key)
+                    (other.order, other.head, before.unit) == (entry.order, entry.head, record.unit)
+                        && (entry.prefix().is_whole_key() || before.key == record.key)
                 });
                 tie = if is_tie { tie + 1 } else { 0 };
                 record.sequence = record.sequence << 32 | tie;
@@ -151,25 +164,40 @@ impl Sorter {
     }
 }
 
+impl Entry {
+    #[inline]
+    fn prefix(&self) -> Prefix {
+        Prefix::from_bytes(self.head)
+    }
+}
+
 impl Records {
     #[inline]
     fn push(&mut self, record: &Record) {
-        let start = self.bytes.len() as u32;
+        let (prefix, start) = (Prefix::of(record.key), self.bytes.len() as u32);
+        if start == 0 {
+            self.first_unit = record.unit;
+        }
         varint::put(&mut self.bytes, (record.key.len() as u64) << 1 | u64::from(record.large));
-        varint::put(&mut self.bytes, record.unit);
+        varint::put(&mut self.bytes, record.unit ^ self.first_unit);
         varint::put(&mut self.bytes, record.sequence);
-        self.bytes.extend_from_slice(record.key);
+        if !prefix.is_whole_key() {
+            self.bytes.extend_from_slice(record.key);
+        }
         self.bytes.extend_from_slice(record.value);
-        let (prefix, end) = (Prefix::of(record.key), self.bytes.len() as u32);
-        self.entries.push(Entry { prefix, order: record.order, start, end });
+        let (head, end) = (prefix.to_bytes(), self.bytes.len() as u32);
+        self.entries.push(Entry { head, order: record.order, start, end });
     }
 
-    #[inline]
-    fn get(&self, entry: &Entry) -> Record<'_> {
+    #[inline(always)]
+    fn get<'a>(&'a self, entry: &'a Entry) -> Record<'a> {
         let mut rest = &self.bytes[entry.start as usize..entry.end as usize];
         let mut number = || varint::get(&mut rest).expect("the sorter wrote it");
-        let (tagged, unit, sequence) = (number(), number(), number());
-        let (key, value) = rest.split_at((tagged >> 1) as usize);
+        let (tagged, unit, sequence) = (number(), number() ^ self.first_unit, number());
+        let (key, value) = match (tagged >> 1) as usize {
+            whole @ ..16 => (&entry.head[..whole], rest),
+            long => rest.split_at(long),
+        };
         Record { key, order: entry.order, unit, sequence, large: tagged & 1 == 1, value }
     }
 
@@ -178,26 +206,34 @@ impl Records {
     /// Sorting plain words is several times as fast as comparing entries. So the words are sorted
     /// by digests, and then each group that has the same digest is sorted likewise by finer ones.
     fn sort(&self, words: &mut [u64], index_mask: u64, ties: Ties) {
+        if self.sort_roughly(words, index_mask, ties) {
+            let groups = words.chunk_by_mut(|a, b| a ^ b <= index_mask);
+            groups.filter(|group| group.len() > 1).for_each(|it| self.sort(it, index_mask, ties));
+        }
+    }
+
+    /// Says whether it has gone only by digests, and not by whole records.
+    fn sort_roughly(&self, words: &mut [u64], index_mask: u64, ties: Ties) -> bool {
         let entry = |word: u64| &self.entries[(word & index_mask) as usize];
         let entries = || words.iter().map(|&word| entry(word));
         let Some(digester) = (words.len() > FEW).then(|| Digester::new(entries())).flatten() else {
-            return words.sort_unstable_by(|&a, &b| {
+            words.sort_unstable_by(|&a, &b| {
                 let by_index = (a & index_mask).cmp(&(b & index_mask));
                 self.compare(entry(a), entry(b), ties).then(by_index)
             });
+            return false;
         };
         for word in &mut *words {
             *word = digester.digest(entry(*word)) & !index_mask | *word & index_mask;
         }
         words.sort_unstable();
-        let groups = words.chunk_by_mut(|a, b| a ^ b <= index_mask);
-        groups.filter(|group| group.len() > 1).for_each(|group| self.sort(group, index_mask, ties));
+        true
     }
 
     #[inline]
     fn compare(&self, a: &Entry, b: &Entry, ties: Ties) -> Ordering {
-        a.prefix.cmp(&b.prefix).then_with(|| match ties {
-            Ties::ByArrival if a.prefix.is_whole_key() => a.order.cmp(&b.order),
+        a.prefix().cmp(&b.prefix()).then_with(|| match ties {
+            Ties::ByArrival if a.prefix().is_whole_key() => a.order.cmp(&b.order),
             Ties::ByArrival => (self.get(a).key, a.order).cmp(&(self.get(b).key, b.order)),
             Ties::ByContent => self.get(a).cmp(&self.get(b)),
         })

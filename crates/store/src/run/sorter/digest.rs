@@ -22,12 +22,12 @@ impl Digester {
     /// Gives nothing if the entries do not differ. Otherwise the digests' top bits do.
     pub fn new<'a>(mut entries: impl Iterator<Item = &'a Entry>) -> Option<Self> {
         let first = entries.next()?;
-        let (mut varying, mut keys_are_whole) = ([0; 3], first.prefix.is_whole_key());
+        let (mut varying, mut keys_are_whole) = ([0; 3], first.prefix().is_whole_key());
         let first = words_of(first);
         for entry in entries {
             let words = words_of(entry);
             varying = std::array::from_fn(|at| varying[at] | words[at] ^ first[at]);
-            keys_are_whole &= entry.prefix.is_whole_key();
+            keys_are_whole &= entry.prefix().is_whole_key();
         }
         // The order counts only after the whole key.
         let words = if keys_are_whole { 3 } else { 2 };
@@ -51,6 +51,6 @@ impl Digester {
 
 #[inline]
 fn words_of(entry: &Entry) -> [u64; 3] {
-    let [high, low] = entry.prefix.words();
+    let [high, low] = entry.prefix().words();
     [high, low, entry.order]
 }

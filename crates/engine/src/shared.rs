@@ -44,7 +44,6 @@ use crate::{
 /// Loads the shared files, and then supplies other hosts for as long as it lives.
 ///
 /// It has a thread of its own, so that gigabytes of copying never delay the host's heartbeats.
-#[derive(Debug)]
 pub struct SharedFiles {
     links: Arc<Links>,
     replica: ReplicaSlot,

@@ -10,7 +10,9 @@ use std::{
 
 pub use file::{File, OpenOptions};
 
-pub use crate::traits::{Advice, FileKind, Mapping, Metadata, MountId, Place, Striping, Volume};
+pub use crate::traits::{
+    Advice, FileKind, Filler, Mapping, Metadata, MountId, Place, Striping, Volume,
+};
 use crate::{machine, traits::Names};
 
 /// The entries of a folder.

@@ -11,8 +11,8 @@ use std::pin::Pin;
 pub use clock::Clock;
 pub(crate) use files::metadata_after_opening;
 pub use files::{
-    Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
-    Striping, Volume,
+    Advice, FileKind, FileSystem, Filler, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags,
+    Place, Striping, Volume,
 };
 pub use processes::{
     Channel, ChannelWriter, Children, Exit, LineSink, Processes, Signal, Signals, Vitals,

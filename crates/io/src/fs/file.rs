@@ -10,7 +10,7 @@ use std::{
 
 use crate::{
     machine,
-    traits::{Advice, Mapping, Metadata, OpenFile, OpenFlags, Place},
+    traits::{Advice, Filler, Mapping, Metadata, OpenFile, OpenFlags, Place},
 };
 
 /// An open file, as in [`std::fs::File`].
@@ -120,6 +120,11 @@ impl File {
     /// taken costs time and nothing else, so a failure is not reported.
     pub fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) {
         _ = self.0.advise(bytes, advice);
+    }
+
+    /// See [`OpenFile::request_huge_pages`].
+    pub fn request_huge_pages(&self) -> Option<Filler> {
+        self.0.request_huge_pages()
     }
 
     /// Makes a file from [`create_in_memory`](Self::create_in_memory) unchangeable.

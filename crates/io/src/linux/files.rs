@@ -28,8 +28,8 @@ use rustix::{
 use super::{Linux, folders, huge_pages};
 use crate::mounts::{self, Mount};
 use crate::traits::{
-    Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
-    Striping, Volume, metadata_after_opening,
+    Advice, FileKind, FileSystem, Filler, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags,
+    Place, Striping, Volume, metadata_after_opening,
 };
 
 /// ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs. Any other kind is taken to be a file server's.
@@ -122,7 +122,6 @@ impl FileSystem for Linux {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let memfd = File::from(memfd_create("logstep-shared", flags)?);
         memfd.set_len(bytes)?;
-        huge_pages::request(&memfd, bytes);
         let path = format!("/proc/{}/fd/{}", std::process::id(), memfd.as_raw_fd());
         Ok((Box::new(memfd), path.into()))
     }
@@ -293,6 +292,10 @@ impl OpenFile for File {
         };
         let Range { start, end } = bytes.unwrap_or_default();
         Ok(fadvise(self, start, NonZero::new(end - start), advice)?)
+    }
+
+    fn request_huge_pages(&self) -> Option<Filler> {
+        huge_pages::request(self)
     }
 
     fn seal(&self) -> io::Result<()> {

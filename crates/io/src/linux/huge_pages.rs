@@ -1,78 +1,110 @@
-//! Asks the kernel to keep a shared file in huge pages.
+//! Fills a shared file, in huge pages where the kernel grants them.
 //!
 //! An aligner reads its index at random, and with small pages spends as long on finding each page
 //! as on its work. Few machines give memfds huge pages unasked, but from Linux 6.1 any process may ask.
 
 #![allow(unsafe_code)]
 
-use std::{ffi::c_void, fs::File, io, ops::Range, ptr, thread};
+use std::{
+    ffi::c_void,
+    fs::File,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    thread,
+};
 
+use memmap2::{MmapOptions, MmapRaw};
 use nix::libc;
-use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+use crate::traits::Filler;
+
+const PAGE_BYTES: usize = 2 << 20;
 /// A smaller file has few enough pages to fit in the TLB.
-const LEAST_BYTES: u64 = 16 << 20;
+const LEAST_PAGES: usize = 8;
 const MADV_COLLAPSE: i32 = 25;
 
 /// Each request interrupts every core, so it is for many pages.
 const REQUEST_PAGES: usize = 16;
-const REQUEST_BYTES: usize = REQUEST_PAGES * HUGE_PAGE_BYTES;
 
 /// One thread clears pages more slowly than the file is filled.
-const MOST_THREADS: usize = 8;
+const MOST_THREADS: usize = 16;
+
+/// A mapping of all of a file's whole huge pages.
+struct Pages {
+    /// Addresses with room to round up in.
+    room: MmapRaw,
+    are_granted: Vec<AtomicBool>,
+    asked_for: AtomicUsize,
+}
 
 /// Asks for huge pages on other threads, while the file is being filled, since clearing them takes
-/// a while. It changes no byte, and a refusal costs only speed.
-pub(super) fn request(memfd: &File, bytes: u64) {
-    if bytes < LEAST_BYTES {
-        return;
-    }
-    let pages = bytes as usize / HUGE_PAGE_BYTES;
+/// a while. That changes no byte, and a refusal costs only speed.
+pub(super) fn request(memfd: &File) -> Option<Filler> {
+    let pages = Arc::new(Pages::map(memfd)?);
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let threads = cores.min(MOST_THREADS).min(pages.div_ceil(REQUEST_PAGES));
-    for thread in 0..threads {
-        let starts = (thread * REQUEST_PAGES..pages).step_by(threads * REQUEST_PAGES);
-        let requests = starts.map(move |start| start..pages.min(start + REQUEST_PAGES));
-        if let Ok(memfd) = memfd.try_clone() {
-            let _ = thread::Builder::new().spawn(move || collapse(&memfd, requests));
-        }
+    for _ in 0..cores.min(MOST_THREADS).min(pages.are_granted.len().div_ceil(REQUEST_PAGES)) {
+        let pages = pages.clone();
+        let _ = thread::Builder::new().spawn(move || pages.ask_for_the_rest());
     }
+    Some(Arc::new(move |bytes, offset| pages.write(bytes, offset as usize)))
 }
 
-fn collapse(memfd: &File, requests: impl Iterator<Item = Range<usize>>) -> io::Result<()> {
-    let room_bytes = REQUEST_BYTES + HUGE_PAGE_BYTES;
-    // SAFETY: The kernel picks the place.
-    let room = unsafe {
-        mmap_anonymous(ptr::null_mut(), room_bytes, ProtFlags::empty(), MapFlags::PRIVATE)
-    }?;
-    let window = room.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-    // SAFETY: The window lies within the room, which is ours alone.
-    let is_refused = |pages: &Range<usize>| unsafe { ask(memfd, pages, window) }.is_err();
-    // A page that is on its way to a peer cannot be moved just then.
-    let busy: Vec<_> = requests.filter(is_refused).collect();
-    let refused = busy.into_iter().flatten().map(|page| page..page + 1).filter(is_refused).count();
-    tracing::debug!(refused, "asked for huge pages");
-    // SAFETY: Nothing points into it.
-    Ok(unsafe { munmap(room, room_bytes) }?)
-}
+impl Pages {
+    fn map(memfd: &File) -> Option<Self> {
+        let count = memfd.metadata().ok()?.len() as usize / PAGE_BYTES;
+        let bytes = (count >= LEAST_PAGES).then_some(count * PAGE_BYTES)?;
+        let room = MmapOptions::new().len(bytes + PAGE_BYTES).no_reserve_swap().map_anon().ok()?;
+        let are_granted = (0..count).map(|_| false.into()).collect();
+        let pages = Self { room: room.into(), are_granted, asked_for: 0.into() };
+        let (access, flags) =
+            (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
+        // SAFETY: The addresses lie within the room, which is ours alone.
+        unsafe { mmap(pages.address(0), bytes, access, flags, memfd, 0) }.ok()?;
+        Some(pages)
+    }
 
-/// # Safety
-/// [`REQUEST_BYTES`] of addresses from `window` on must be free for this to map.
-unsafe fn ask(memfd: &File, pages: &Range<usize>, window: *mut c_void) -> io::Result<()> {
-    let (offset, bytes) = (pages.start * HUGE_PAGE_BYTES, pages.len() * HUGE_PAGE_BYTES);
-    assert!(bytes <= REQUEST_BYTES, "a request is larger than its window");
-    let flags = MapFlags::SHARED | MapFlags::FIXED;
-    // SAFETY: The caller vouches for the place, and only the kernel looks at it.
-    unsafe {
-        mmap(window, bytes, ProtFlags::READ, flags, memfd, offset as u64)?;
+    fn address(&self, offset: usize) -> *mut c_void {
+        self.room.as_mut_ptr().map_addr(|start| start.next_multiple_of(PAGE_BYTES) + offset).cast()
+    }
+
+    fn ask_for_the_rest(&self) {
+        let next = || {
+            let start = self.asked_for.fetch_add(REQUEST_PAGES, SeqCst);
+            Some(start..self.are_granted.len().min(start + REQUEST_PAGES))
+                .filter(|it| !it.is_empty())
+        };
+        // A page that is on its way to a peer cannot be moved just then.
+        let busy: Vec<_> =
+            std::iter::from_fn(next).filter(|it| !self.ask_for(it.clone())).collect();
+        let refused = busy.into_iter().flatten().filter(|&it| !self.ask_for(it..it + 1)).count();
+        tracing::debug!(refused, "asked for huge pages");
+    }
+
+    fn ask_for(&self, pages: Range<usize>) -> bool {
+        let advise = |page, bytes, advice| {
+            // SAFETY: The pages are mapped, and neither advice changes what they hold.
+            unsafe { libc::madvise(self.address(page * PAGE_BYTES), bytes, advice) == 0 }
+        };
         // The kernel passes over a stretch that has no page yet.
-        for start in (0..bytes).step_by(HUGE_PAGE_BYTES) {
-            libc::madvise(window.byte_add(start), 1, libc::MADV_POPULATE_READ);
+        pages.clone().for_each(|page| _ = advise(page, 1, libc::MADV_POPULATE_READ));
+        let is_granted = advise(pages.start, pages.len() * PAGE_BYTES, MADV_COLLAPSE);
+        self.are_granted[pages].iter().for_each(|page| page.store(is_granted, SeqCst));
+        is_granted
+    }
+
+    /// Writes only to pages that exist, since a lack of memory for another would kill the process.
+    fn write(&self, bytes: &[u8], offset: usize) -> bool {
+        let pages = offset / PAGE_BYTES..offset.saturating_add(bytes.len()).div_ceil(PAGE_BYTES);
+        let exist =
+            self.are_granted.get(pages).is_some_and(|all| all.iter().all(|it| it.load(SeqCst)));
+        if exist {
+            // SAFETY: The pages are mapped, and there is no reference to them.
+            unsafe { self.address(offset).cast::<u8>().copy_from(bytes.as_ptr(), bytes.len()) };
         }
-        match libc::madvise(window, bytes, MADV_COLLAPSE) {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+        exist
     }
 }

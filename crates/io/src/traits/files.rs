@@ -15,6 +15,10 @@ pub type Names = Box<dyn Iterator<Item = io::Result<OsString>> + Send>;
 /// The bytes of a file that cannot change.
 pub type Mapping = Box<dyn AsRef<[u8]> + Send + Sync>;
 
+/// Writes bytes at an offset of a file in memory, or says that it cannot. Unlike calls of `write`, many
+/// can do so at once.
+pub type Filler = std::sync::Arc<dyn Fn(&[u8], u64) -> bool + Send + Sync>;
+
 /// The calls that take a path.
 ///
 /// Any call may block for ever, or fail though it took effect. What it says of a name, a listing or
@@ -200,6 +204,11 @@ pub trait OpenFile: Debug + Send + Sync {
 
     /// Tells the client's cache how some bytes will be used, or all of them.
     fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) -> io::Result<()>;
+
+    /// Starts to give a file from [`FileSystem::create_in_memory`] huge pages.
+    fn request_huge_pages(&self) -> Option<Filler> {
+        None
+    }
 
     /// Makes a file from [`FileSystem::create_in_memory`] unchangeable.
     fn seal(&self) -> io::Result<()>;

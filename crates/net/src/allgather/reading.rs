@@ -9,8 +9,8 @@ use super::{CHUNK_BYTES, Context, Event, Replica, replica};
 
 /// A host that is alone reads everything, and one thread copies more slowly than a fast file system
 /// serves. So its leases are shared out. Among several hosts, one thread each is enough.
-const MOST_THREADS: usize = 8;
-const SHARE_CHUNKS: usize = 4;
+const MOST_THREADS: usize = 16;
+const SHARE_CHUNKS: usize = 2;
 
 /// Where the originals lie. Calls may block. Each thread has a clone.
 pub trait Storage: Clone + Send + 'static {

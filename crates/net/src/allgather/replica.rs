@@ -10,15 +10,19 @@ use std::{
 
 use crc32fast::Hasher;
 use logstep_collective::swarm::Chunk;
-use logstep_io::fs::File;
+use logstep_io::{
+    fs::{File, Filler},
+    sync::Mutex,
+};
 
 /// The size of every chunk but a file's last.
 pub const CHUNK_BYTES: usize = 512 << 10;
 
 /// Files that fill up in any order. Chunks are numbered through the files, one after another.
-#[derive(Debug)]
 pub struct Replica {
     files: Vec<File>,
+    /// For each file, until all are whole.
+    fillers: Mutex<Vec<Option<Filler>>>,
     places: Vec<Place>,
     /// Set once the chunk is stored.
     checksums: Vec<OnceLock<u32>>,
@@ -46,7 +50,8 @@ impl Replica {
             }));
         }
         let checksums = vec![OnceLock::new(); places.len()];
-        Ok(Self { files, places, checksums, stored_chunks: AtomicUsize::new(0) })
+        let fillers = Mutex::new(files.iter().map(File::request_huge_pages).collect());
+        Ok(Self { files, fillers, places, checksums, stored_chunks: AtomicUsize::new(0) })
     }
 
     /// How much of it is stored.
@@ -89,16 +94,19 @@ impl Replica {
     }
 
     /// Stores a chunk that has a place, unless it is stored already.
-    ///
-    /// It writes to the file instead of mapping it, so that the pages are neither zeroed nor
-    /// faulted in.
     pub(super) fn store(&self, chunk: Chunk, bytes: &[u8], checksum: u32) -> io::Result<()> {
         let (place, stored) = (self.places[chunk.index()], &self.checksums[chunk.index()]);
         if stored.get().is_none() {
-            self.files[place.file].write_all_at(bytes, place.offset).map_err(|error| {
-                io::Error::other(format!("cannot hold the shared files in memory: {error}"))
-            })?;
-            self.stored_chunks.fetch_add(stored.set(checksum).is_ok().into(), Relaxed);
+            let filler = self.fillers.lock().get(place.file).cloned().flatten();
+            if !filler.is_some_and(|fill| fill(bytes, place.offset)) {
+                self.files[place.file].write_all_at(bytes, place.offset).map_err(|error| {
+                    io::Error::other(format!("cannot hold the shared files in memory: {error}"))
+                })?;
+            }
+            let is_new = stored.set(checksum).is_ok();
+            if is_new && self.stored_chunks.fetch_add(1, Relaxed) + 1 == self.places.len() {
+                self.fillers.lock().clear();
+            }
         }
         Ok(())
     }

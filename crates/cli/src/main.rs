@@ -25,6 +25,9 @@ use clap::{Parser, Subcommand};
 use logstep_engine::job::print_line;
 use logstep_genomics::digests;
 
+#[global_allocator]
+static ALLOCATOR: logstep_engine::Allocator = logstep_engine::Allocator;
+
 /// MapReduce for clusters without local disks.
 ///
 /// Run the same command on every host, or under srun or mpirun. Run it again to resume.

@@ -57,6 +57,7 @@ pub mod internals {
     };
 }
 
+pub use allocator::Allocator;
 pub use job_spec::JobSpec;
 pub use launch::undo::undo;
 pub use logstep_api::{self as job, Job};

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use logstep_align::Genome;
+use logstep_api::parallel;
 use rustc_hash::FxHashMap;
 
 use super::Intervals;
@@ -94,6 +95,7 @@ struct Chain {
 fn copies(genome: &Genome, on_x: &Intervals, y: &Range<u64>, share: f64) -> Par {
     let step = (on_x.overlap(0..u64::MAX) / MOST_WORDS).max(WORD as u64);
     let (mut places, mut bases) = (FxHashMap::default(), Vec::new());
+    places.reserve((on_x.overlap(0..u64::MAX) / step) as usize);
     for span in on_x.iter() {
         for at in (span.start..span.end.saturating_sub(WORD as u64 - 1)).step_by(step as usize) {
             genome.fetch(at..at + WORD as u64, &mut bases);
@@ -105,13 +107,16 @@ fn copies(genome: &Genome, on_x: &Intervals, y: &Range<u64>, share: f64) -> Par 
     let mut unique = Vec::from_iter(places.values().flatten().copied());
     unique.sort_unstable();
 
-    let (mut open, mut chains) = (Vec::<Chain>::new(), Vec::new());
-    const PIECE: u64 = 1 << 20;
-    for start in y.clone().step_by(PIECE as usize) {
+    const PIECE: u64 = 1 << 18;
+    let shared_words = |&start: &u64| {
+        let mut bases = Vec::new();
         genome.fetch(start..y.end.min(start + PIECE + WORD as u64 - 1), &mut bases);
-        for (offset, word) in words(&bases) {
-            let Some(&Some(at_x)) = places.get(&word) else { continue };
-            let at_y = start + offset as u64;
+        let find = |(offset, word)| Some(((*places.get(&word)?)?, start + offset as u64));
+        Vec::from_iter(words(&bases).filter_map(find))
+    };
+    let (mut open, mut chains) = (Vec::<Chain>::new(), Vec::new());
+    for starts in Vec::from_iter(y.clone().step_by(PIECE as usize)).chunks(32) {
+        for (at_x, at_y) in parallel::map(starts, shared_words).into_iter().flatten() {
             let ended = open.extract_if(.., |chain| chain.y.end + RUN * step < at_y);
             chains.extend(ended.filter(|chain| chain.words >= RUN));
             let goes_on = |chain: &&mut Chain| {

@@ -341,6 +341,7 @@ impl Context {
 
     /// Whether the call's result is no longer wanted. Emitting and reading pairs then fail, so only
     /// a call that can run long without doing either needs to check this.
+    #[inline]
     pub fn is_cancelled(&self) -> bool {
         self.call.cancelled.load(Ordering::Relaxed)
     }

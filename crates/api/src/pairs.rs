@@ -42,6 +42,12 @@ pub trait PairSource: Send {
     /// The pair moved to, or nothing at the end.
     fn current(&self) -> Option<Pair<'_>>;
 
+    /// Both in one call.
+    fn next_pair(&mut self) -> Result<Option<Pair<'_>>> {
+        self.advance()?;
+        Ok(self.current())
+    }
+
     /// If the current key is too long to be copied, whether the next pair has the same key.
     /// Otherwise `None`.
     fn long_key_recurs(&mut self) -> Result<Option<bool>> {
@@ -138,8 +144,15 @@ impl Values<'_, '_> {
     }
 
     /// The key's next pair.
+    #[inline]
     pub fn next_pair(&mut self) -> Result<Option<Pair<'_>>> {
-        if self.0.key_goes_on()? { self.0.next_pair() } else { Ok(None) }
+        if self.0.unread || self.0.long_key_recurs.is_some() {
+            return if self.0.key_goes_on()? { self.0.next_pair() } else { Ok(None) };
+        }
+        let Pairs { source, unread, key, .. } = self.0;
+        let pair = source.next_pair()?.filter(|pair| Some(pair.key) == key.as_deref());
+        *unread = pair.is_none();
+        Ok(pair)
     }
 
     /// The key's next value.

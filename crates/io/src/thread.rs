@@ -27,6 +27,18 @@ pub fn each<T: Send, R: Send>(
     results.into_iter().map(|result| result.expect("every routine has run")).collect()
 }
 
+/// The same for two kinds of work. Without threads, the `first` is done first.
+pub fn join<A: Send, B: Send>(
+    first: impl FnOnce() -> A + Send,
+    second: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    let (mut a, mut b) = (None, None);
+    let both: Vec<Routine<'_>> =
+        vec![Box::new(|| a = Some(first())), Box::new(|| b = Some(second()))];
+    machine::current().threads.run_all(both);
+    a.zip(b).expect("every routine has run")
+}
+
 /// Blocks the calling thread for some time.
 pub fn sleep(time: Duration) {
     machine::current().clock.sleep(time);

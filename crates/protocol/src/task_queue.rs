@@ -174,6 +174,11 @@ impl TaskQueue {
         !self.has_queue() && self.running.is_empty()
     }
 
+    /// Whether a thread has finished a task since the last report, and has found no other.
+    pub fn has_run_dry(&self) -> bool {
+        !self.finished.is_empty() && !self.has_queue() && self.free_threads() > 0
+    }
+
     /// Whether a task waits for a thread.
     pub fn has_queue(&self) -> bool {
         !self.queue.is_empty() || !self.retries.is_empty() || self.may_use_reserve()

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use logstep_api::{Context, Emit, chained_sequence, size::format_size};
+use logstep_io::sync::mpsc::Sender;
 use logstep_protocol::{file_names::Own, shape::GroupPrefix};
 use logstep_store::{
     ranges::RangeSet,
@@ -32,6 +33,8 @@ pub struct Collector<'a> {
     prefix_len: usize,
     /// Whether emitting a pair has failed.
     refused: bool,
+    /// Is sent each run as it is made.
+    pub saver: Option<Sender<Piece>>,
 }
 
 impl<'a> Collector<'a> {
@@ -50,6 +53,7 @@ impl<'a> Collector<'a> {
             key,
             prefix_len: 0,
             refused: false,
+            saver: None,
         }
     }
 
@@ -103,6 +107,9 @@ impl<'a> Collector<'a> {
         // Keep the run even after an error, since it may hold pairs of earlier tasks of the batch.
         let run =
             run.share(reservation.unwrap_or_else(|| map_output.memory.overdraw(bytes, purpose)));
+        if let Some(saver) = &self.saver {
+            _ = saver.send(Piece::whole(run.clone()));
+        }
         self.local_runs.pieces.push(Piece::whole(run));
         room?;
         if no_room {

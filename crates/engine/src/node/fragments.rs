@@ -17,7 +17,7 @@ use logstep_protocol::{
     saved::files::Content,
 };
 use logstep_store::{
-    run::{Appender, Error, Extent, OwnedFile, Reservation},
+    run::{Error, Extent, OwnedFile, Reservation},
     sum::Sum,
 };
 pub use stripes::Stripes;
@@ -45,13 +45,11 @@ enum Chunk {
     Spilled(Arc<OwnedFile>, Extent),
 }
 
-/// Where all of a node's reducers spill their fragments. It is made when it is first needed.
-pub type SpillFile = Arc<Mutex<Option<(Appender, Arc<OwnedFile>)>>>;
-
 /// Takes what one attempt at a range of keys appends. What does not fit in memory is spilled.
 pub struct Gatherer {
-    runtime: Arc<JobRuntime>,
-    spill: SpillFile,
+    heads: Arc<Heads>,
+    /// Of its subrange.
+    index: usize,
     state: Mutex<Gathered>,
 }
 
@@ -62,6 +60,7 @@ struct Gathered {
     latest: Option<OutputName>,
     pending: Vec<u8>,
     group: u64,
+    first_group: Option<u64>,
     has_failed: bool,
 }
 
@@ -100,13 +99,14 @@ impl Chunk {
 }
 
 impl Gatherer {
-    pub fn new(runtime: Arc<JobRuntime>, spill: SpillFile) -> Arc<Self> {
-        Arc::new(Self { runtime, spill, state: Mutex::default() })
+    pub fn new(heads: Arc<Heads>, index: usize) -> Arc<Self> {
+        Arc::new(Self { heads, index, state: Mutex::default() })
     }
 
     /// Appends from now on are this group's.
     pub fn begin_group(&self, group: u64) {
-        self.state.lock().group = group;
+        let state = &mut *self.state.lock();
+        (state.group, state.first_group) = (group, state.first_group.or(Some(group)));
     }
 
     /// Takes files of the group's that a call has made whole, and durable.
@@ -141,17 +141,17 @@ impl Gatherer {
     }
 
     fn make_chunk(&self, state: &mut Gathered) -> Result<(), Error> {
-        let Gathered { fragments, latest: Some(name), pending, .. } = state else {
+        let Gathered { fragments, latest: Some(name), pending, first_group, .. } = state else {
             return Ok(());
         };
-        let JobRuntime { node_state, folders, .. } = &*self.runtime;
+        let JobRuntime { node_state, folders, .. } = &*self.heads.runtime;
         let chunks = fragments.0.entry(name.clone()).or_default();
         chunks.sum = chunks.sum.followed_by(Sum::of(pending));
         let bytes = size_of::<Chunk>() + pending.len();
         chunks.list.push(match node_state.map_output.reserve(bytes, Purpose::Wave) {
             Some(reservation) => Chunk::InMemory(pending.as_slice().into(), reservation),
             None => {
-                let spill = &mut *self.spill.lock();
+                let spill = &mut *self.heads.spill.lock();
                 let (file, owner) = match spill {
                     Some(spill) => spill,
                     none => {
@@ -163,6 +163,9 @@ impl Gatherer {
             }
         });
         pending.clear();
+        if chunks.list.len() * CHUNK_BYTES > node_state.budget.sorter / 2 {
+            self.heads.write_ahead((self.index, *first_group != Some(name.0)), name, chunks);
+        }
         Ok(())
     }
 }

@@ -101,7 +101,7 @@ impl<'a> Worker<'a> {
             );
             self.runtime.receipt_book.add(&kept, receipts);
             node_state.map_output.add(&kept, local_runs, counters);
-            if state.task_queue.is_idle() || failed {
+            if !state.task_queue.has_queue() || failed {
                 node_state.uplink.news.notify_one();
             }
             if batch.mode == Mode::Alone {

@@ -241,9 +241,12 @@ impl Member<'_> {
         let answered = self.steps.is_answered() || self.save.is_answered();
         let at_work = self.steps.is_at_work() || self.save.is_at_work();
         let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
+        // A lone node's tick waits for no other, so it is worth making for one thread.
+        let is_alone = self.view.hosts.len() == 1 && self.view.node_count() == 1;
         let idle = || {
+            let mapper = &self.node_state.mapper;
             self.runtime.initialized()
-                && self.node_state.mapper.with_task_queue(|task_queue, _| task_queue.is_idle())
+                && mapper.with_task_queue(|it, _| it.is_idle() || is_alone && it.has_run_dry())
         };
         !at_work && !committing && (answered || idle())
     }
@@ -380,8 +383,8 @@ impl Member<'_> {
         drop(blocking(move || {
             // A node without the plan has run no task.
             let saved = runtime.get().map(|runtime| {
-                let saved_runs =
-                    local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)?;
+                let saved_runs = local_runs::Saver::new(Stage::FIRST, epoch, write_id, runtime)
+                    .finish(local_runs)?;
                 anyhow::Ok((runtime.used(tasks.clone())?, saved_runs))
             });
             let saved = match saved.transpose() {

@@ -32,6 +32,9 @@ use super::{
 const NO_REDUCER: &str =
     "it was told of no reducer for one of its keys; run the same command again, and report this";
 
+/// Fewer are not worth a thread to weigh them.
+const PIECES_A_THREAD: usize = 64;
+
 /// The pairs that one node brings to a wave.
 pub struct Outbox {
     pieces: Vec<Piece>,
@@ -177,7 +180,9 @@ impl Outbox {
         self.pieces.truncate(in_place);
         let weigh =
             |piece: &Piece| own.as_ref().map_or(Ok(0), |it| bytes_within(it, piece, runtime));
-        let weights = self.pieces.iter().map(weigh).collect::<Result<Vec<_>, _>>()?;
+        let threads = runtime.node_state.budget.threads.min(in_place / PIECES_A_THREAD);
+        let weights = parallel::map_on(threads, &self.pieces, weigh);
+        let weights = weights.into_iter().collect::<Result<Vec<_>, _>>()?;
         let needed = self.pieces.into_iter().zip(&weights).filter(|(_, bytes)| **bytes > 0);
         let in_place = needed.map(|(piece, _)| piece).collect();
         Ok(Sent { in_place, bytes_in_place: weights.iter().sum(), parked })

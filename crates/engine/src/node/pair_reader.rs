@@ -92,7 +92,7 @@ impl<'a> PairReader<'a> {
         self.failure.map_or(reader, |failure| Err(failure.into()))
     }
 
-    #[inline]
+    #[inline(always)]
     fn step(&mut self) -> Result<()> {
         let Self { records, cx, takes_turns, turn, failure, .. } = self;
         if failure.is_none() {
@@ -124,6 +124,7 @@ fn turn_for(pair_bytes: usize, cx: &Context) -> Option<LargePair> {
 }
 
 impl PairSource for PairReader<'_> {
+    #[inline(always)]
     fn advance(&mut self) -> Result<()> {
         self.cx.check_wanted()?;
         if let Some(monitor) = &self.monitor {
@@ -144,6 +145,7 @@ impl PairSource for PairReader<'_> {
         Ok(())
     }
 
+    #[inline(always)]
     fn current(&self) -> Option<Pair<'_>> {
         let record = self.records.current().filter(|_| self.place == Place::Within)?;
         let key = record.key.get(if self.prefixed { self.prefix.len() } else { 0 }..)?;

@@ -11,12 +11,22 @@ use std::{
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Layout, Pairs, Part, Stage, parallel};
 use logstep_collective::view::Epoch;
-use logstep_io::time::Instant;
+use logstep_io::{
+    sync::mpsc::{Sender, channel},
+    thread,
+    time::Instant,
+};
 use logstep_protocol::{
     file_names::Own,
-    message::{answer::Answer, health::Work, orders::WriteId, usage::Usage},
+    message::{
+        answer::Answer,
+        health::Work,
+        orders::{Supply, WriteId},
+        usage::Usage,
+    },
     saved::files::{Body, Content, SavedPart, SavedRuns},
     shape::prefix,
+    task_queue::TaskQueue,
 };
 use logstep_store::{
     run::{Appender, Extent, KeyRange, MergeLimits, OwnedFile, Piece, Reservation, Sorter, Ties},
@@ -25,8 +35,8 @@ use logstep_store::{
 
 use super::{
     collector::Collector,
-    fragments::{Fragments, Gatherer, Heads, SpillFile, Starting},
-    local_runs,
+    fragments::{Fragments, Gatherer, Heads, Starting},
+    local_runs::Saver,
     map_output::LocalRuns,
     monitor::Call,
     pair_memory::{Claim, Purpose},
@@ -157,20 +167,28 @@ impl Reduction<'_> {
 
     /// Calls `Job::chain` on a delivery of a stage that is not the last, and saves the next stage's pairs.
     fn chain_all(&self, input: Input, starting: Starting) -> Result<(SavedRuns, Fragments)> {
-        let (stage, spill) = (input.delivery.stage, SpillFile::default());
-        Heads::write_during(starting, self.runtime, self.cx, |heads| {
-            let chain = |pairs: &mut PairReader, cx: &Context| self.chain(stage, pairs, &spill, cx);
-            let pass_on = |index, (runs, fragments)| {
-                heads.add(index, fragments);
-                runs
+        let (stage, runtime) = (input.delivery.stage, self.runtime);
+        Heads::write_during(starting, runtime, self.cx, |heads| {
+            // While there is mapping to do, a save leaves no core idle, and is best made in one run.
+            let is_idle =
+                |it: &mut TaskQueue, _| it.is_idle() && it.pace().supply != Supply::Plenty;
+            let (to_saver, made) = channel();
+            let to_saver = runtime.node_state.mapper.with_task_queue(is_idle).then_some(to_saver);
+            let reduce = move || {
+                let chain = |index, pairs: &mut PairReader, cx: &Context| {
+                    let gatherer = Gatherer::new(heads.clone(), index);
+                    self.chain(stage, pairs, (gatherer, to_saver.clone()), cx)
+                };
+                self.on_each_range(&input, chain, |index, (runs, fragments)| {
+                    heads.add(index, fragments);
+                    runs
+                })
             };
+            let mut saver = Saver::new(stage.next(), self.epoch, self.write_id, runtime);
+            let (reduced, written) = thread::join(reduce, || saver.write_ahead(made));
             let mut chained = LocalRuns::default();
-            self.on_each_range(&input, chain, pass_on)?
-                .into_iter()
-                .for_each(|it| chained.append(it));
-            timeline::mark(&"Save");
-            drop(input);
-            Ok(local_runs::save(chained, stage.next(), self.epoch, self.write_id, self.runtime)?)
+            reduced?.into_iter().for_each(|it| chained.append(it));
+            Ok(written.and_then(|()| saver.finish(chained))?)
         })
     }
 
@@ -180,13 +198,14 @@ impl Reduction<'_> {
     fn on_each_range<T, U: Send>(
         &self,
         Input { delivery, subranges, threads, limits, .. }: &Input,
-        work: impl Fn(&mut PairReader, &Context) -> Result<T> + Sync,
+        work: impl Fn(usize, &mut PairReader, &Context) -> Result<T> + Sync,
         pass_on: impl Fn(usize, T) -> U + Sync,
     ) -> Result<Vec<U>> {
         let runtime = self.runtime;
         let (prefixed, limits) = (runtime.plan.shape.has_prefix(delivery.stage), *limits);
         timeline::mark(&"Calls");
-        let reduce = |keys: &KeyRange| {
+        let reduce = |index: usize| {
+            let keys = &subranges[index].keys;
             let (cx, started) = (self.cx.fork(), Instant::now());
             let named = Work::Reduce(abridged(keys));
             let done = attempt::retry(&cx, || {
@@ -200,7 +219,7 @@ impl Reduction<'_> {
                     runtime,
                     &cx,
                 )?;
-                let done = work(&mut pair_reader, &cx);
+                let done = work(index, &mut pair_reader, &cx);
                 pair_reader.conclude(done)
             });
             let usage = Usage {
@@ -214,11 +233,12 @@ impl Reduction<'_> {
         let (mut order, has_failed) = (Vec::from_iter(0..subranges.len()), AtomicBool::new(false));
         order.sort_by_key(|&index| !subranges[index].is_urgent);
         let mut results = parallel::map_on(*threads, &order, |&index| {
-            let result = (!has_failed.load(Relaxed))
-                .then(|| reduce(&subranges[index].keys).map(|made| pass_on(index, made)));
+            let result =
+                (!has_failed.load(Relaxed)).then(|| reduce(index).map(|made| pass_on(index, made)));
             has_failed.fetch_or(matches!(result, Some(Err(_))), Relaxed);
             (index, result)
         });
+        timeline::mark(&"Save");
         runtime.node_state.uplink.measure_memory();
         results.sort_by_key(|&(index, _)| index);
         results.into_iter().filter_map(|(_, result)| result).collect()
@@ -228,15 +248,15 @@ impl Reduction<'_> {
         &self,
         stage: Stage,
         pair_reader: &mut PairReader,
-        spill: &SpillFile,
+        (gatherer, saver): (Arc<Gatherer>, Option<Sender<Piece>>),
         cx: &Context,
     ) -> Result<(LocalRuns, Fragments)> {
-        let gatherer = Gatherer::new(self.runtime.clone(), spill.clone());
         let shape = &self.runtime.plan.shape;
         let may_append = shape.may_append(stage);
         let cx = &if may_append { cx.with_append_sink(gatherer.clone()) } else { cx.clone() };
         let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter, Ties::ByContent);
         let (mut out, mut groups) = (Collector::new(self.runtime, cx, &mut sorter), Vec::new());
+        out.saver = saver;
         while let Some(group) = pair_reader.next_group()? {
             out.begin_unit(group, shape.has_prefix(stage.next()).then(|| prefix(group)));
             gatherer.begin_group(group);
@@ -259,7 +279,7 @@ impl Reduction<'_> {
         // Past so many parts the output's files are joined, so a file for each would gain nothing.
         let has_own_files = runtime.plan.layout == Layout::Parts
             && place as usize * input.subranges.len() < MOST_PART_FILES;
-        let reduce = |pair_reader: &mut PairReader, cx: &Context| {
+        let reduce = |_, pair_reader: &mut PairReader, cx: &Context| {
             if pair_reader.next_group()?.is_none() && !self.even_if_empty {
                 return Ok(None);
             }

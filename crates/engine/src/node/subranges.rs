@@ -26,8 +26,11 @@ const STORED_SEEK_BYTES: u64 = 4 << 20;
 /// A call of a reducer is not worth making for less, unless a thread would be idle.
 const LEAST_BYTES: u64 = 64 << 10;
 
-/// Sketches of fewer bytes are not worth a thread.
-const SKETCHED_BYTES: u64 = 4 << 20;
+/// Smaller sketches are not worth a thread.
+const SKETCH_BYTES: usize = 32 << 10;
+
+/// A sketch that has to be read or drawn first counts as one byte for so many of its run's.
+const BYTES_A_SKETCHED_BYTE: usize = 128;
 
 /// How many calls of a reducer a node makes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,34 +83,32 @@ pub fn sum_sketches(
     resolution: Option<Resolution>,
     runtime: &JobRuntime,
 ) -> Result<Sketch, Error> {
-    let bytes: u64 = pieces.iter().map(|piece| piece.run.bytes().min(SKETCHED_BYTES)).sum();
-    let threads = runtime.node_state.budget.threads.min((bytes / SKETCHED_BYTES) as usize);
-    if threads < 2 {
-        return sum_as_tree(pieces, sketch_one, resolution);
-    }
-    let each = resolution.map(|it| Resolution { max_bytes: it.max_bytes / threads as u32, ..it });
-    let shares = pieces.chunks(pieces.len().div_ceil(threads));
-    let sums = parallel::each(shares, |share| sum_as_tree(share, sketch_one, each));
-    let sums = sums.into_iter().collect::<Result<Vec<_>, _>>()?;
-    sum_as_tree(&sums, &|sum| Ok(sum.clone()), resolution)
+    let size = |Piece { run, .. }: &Piece| match run.in_memory() && run.has_sketch() {
+        true => run.sketch(&runtime.folders.runs).map_or(0, |sketch| sketch.bytes()),
+        false => (run.bytes() as usize / BYTES_A_SKETCHED_BYTE).min(SKETCH_BYTES),
+    };
+    let threads = pieces.iter().map(size).sum::<usize>() / SKETCH_BYTES;
+    sum_as_tree(pieces, sketch_one, resolution, threads.min(runtime.node_state.budget.threads))
 }
 
 /// A binary tree copies no sample more than a few times.
-fn sum_as_tree<T>(
-    items: &[T],
-    sketch_one: &dyn Fn(&T) -> Result<Sketch, Error>,
+fn sum_as_tree(
+    pieces: &[Piece],
+    sketch_one: &(dyn Fn(&Piece) -> Result<Sketch, Error> + Sync),
     resolution: Option<Resolution>,
+    threads: usize,
 ) -> Result<Sketch, Error> {
-    match items {
-        [] => Ok(Sketch::default()),
-        [item] => sketch_one(item),
-        _ => {
-            let (early, late) = items.split_at(items.len() / 2);
-            let early = sum_as_tree(early, sketch_one, resolution)?;
-            let late = sum_as_tree(late, sketch_one, resolution)?;
-            Ok(add_sketches(&early, &late, resolution, fastrand::u64(..)))
-        }
+    if pieces.len() < 2 {
+        return pieces.first().map_or(Ok(Sketch::default()), sketch_one);
     }
+    // Sums that are made side by side share the memory.
+    let ways = threads.clamp(1, 2);
+    let each = resolution.map(|it| Resolution { max_bytes: it.max_bytes / ways as u32, ..it });
+    let halves: [_; 2] = pieces.split_at(pieces.len() / 2).into();
+    let sums =
+        parallel::map_on(ways, &halves, |half| sum_as_tree(half, sketch_one, each, threads / 2));
+    let sums = sums.into_iter().collect::<Result<Vec<_>, _>>()?;
+    Ok(add_sketches(&sums[0], &sums[1], resolution, fastrand::u64(..)))
 }
 
 fn sketch(

@@ -29,6 +29,9 @@ use crate::node::runtime::JobRuntime;
 const WRITERS_A_THREAD: usize = 2;
 const MOST_WRITERS: usize = 32;
 
+/// The files that one writer keeps open.
+const MOST_UNSYNCED: usize = 16;
+
 /// The kernel is told to start writing out a file whenever it has grown by this much.
 const WRITEBACK_BYTES: u64 = 8 << 20;
 
@@ -80,13 +83,14 @@ impl Heads {
         reduce: impl FnOnce(&Arc<Self>) -> Result<T> + Send,
     ) -> Result<(T, Fragments)> {
         let count = (WRITERS_A_THREAD * runtime.node_state.budget.threads).min(MOST_WRITERS);
+        let batch = (runtime.node_state.budget.open_runs / count).min(MOST_UNSYNCED);
         let (writers, queues): (_, Vec<_>) = (0..count).map(|_| channel()).unzip();
         let state = Mutex::new(State { writers, ..State::default() });
         let heads =
             Arc::new(Self { runtime: runtime.clone(), spill: Mutex::default(), starting, state });
         let ((reduced, fragments), written) = thread::join(
             || (reduce(&heads), mem::take(&mut *heads.state.lock()).in_order),
-            || parallel::each(queues, |queue| write(&queue, runtime, cx)),
+            || parallel::each(queues, |queue| write(&queue, batch, runtime, cx)),
         );
         let reduced = reduced?;
         written.into_iter().collect::<Result<()>>().map(|()| (reduced, fragments))
@@ -138,12 +142,13 @@ impl Heads {
     }
 }
 
-/// Writes and syncs the files of one group after another.
-fn write(queue: &Receiver<Append>, runtime: &JobRuntime, cx: &Context) -> Result<()> {
+/// Writes and syncs the files of one group after another. They are synced a `batch` at a time, since one
+/// commit of a file system's journal then does for all.
+fn write(queue: &Receiver<Append>, batch: usize, runtime: &JobRuntime, cx: &Context) -> Result<()> {
     let (mut open, mut open_group) = (BTreeMap::new(), None);
     while let Ok(Append { group, file, offset, chunks }) = queue.recv() {
-        if open_group.replace(group) != Some(group) {
-            mem::take(&mut open).values().try_for_each(Appender::sync)?;
+        if open_group.replace(group) != Some(group) && open.len() >= batch {
+            sync(mem::take(&mut open))?;
         }
         cx.check_wanted()?;
         let file = match open.entry(file.clone()) {
@@ -163,5 +168,10 @@ fn write(queue: &Receiver<Append>, runtime: &JobRuntime, cx: &Context) -> Result
             runtime.node_state.monitor.note_progress();
         }
     }
-    Ok(open.values().try_for_each(Appender::sync)?)
+    sync(open)
+}
+
+fn sync(files: BTreeMap<String, Appender>) -> Result<()> {
+    files.values().for_each(|file| file.start_writeback(0..WRITEBACK_BYTES));
+    Ok(files.values().try_for_each(Appender::sync)?)
 }

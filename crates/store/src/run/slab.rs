@@ -11,7 +11,7 @@ use memmap2::{Advice, MmapMut, MmapOptions};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Anything smaller is not worth a mapping of its own.
+/// Anything smaller is not worth a mapping of its own. Making one holds up all threads of the process.
 const MAPPED_BYTES: usize = 256 << 10;
 
 /// Room for a bounded number of bytes. Pages cost nothing until they are filled.
@@ -29,8 +29,10 @@ impl Slab {
     /// A slab with room for `most` bytes. Only the `least` that are sure to be filled take huge
     /// pages, since nobody has accounted for the rest of a page that is partly filled.
     pub fn new(least: usize, most: usize) -> Self {
-        let mapped = (most >= MAPPED_BYTES).then(|| map(least, most)).flatten();
-        let memory = mapped.map_or_else(|| Memory::Heap(vec![0; most]), Memory::Mapped);
+        let mapped = (least >= MAPPED_BYTES || most > 2 * HUGE_PAGE_BYTES)
+            .then(|| map(least, most))
+            .flatten();
+        let memory = mapped.map_or_else(|| Memory::Heap(Vec::with_capacity(most)), Memory::Mapped);
         Self { memory, filled: 0 }
     }
 
@@ -39,7 +41,7 @@ impl Slab {
     pub fn push(&mut self, bytes: &[u8]) -> Range<usize> {
         let span = self.filled..self.filled + bytes.len();
         match &mut self.memory {
-            Memory::Heap(memory) => memory[span.clone()].copy_from_slice(bytes),
+            Memory::Heap(memory) => memory.extend_from_slice(bytes),
             Memory::Mapped(memory) => memory[span.clone()].copy_from_slice(bytes),
         }
         self.filled = span.end;
@@ -55,7 +57,7 @@ impl Slab {
     /// Its bytes, which are freed with the last slice of them.
     pub fn freeze(self) -> Bytes {
         match self.memory {
-            Memory::Heap(memory) => Bytes::copy_from_slice(&memory[..self.filled]),
+            Memory::Heap(memory) => Bytes::copy_from_slice(&memory),
             Memory::Mapped(memory) if self.filled < MAPPED_BYTES => {
                 Bytes::copy_from_slice(&memory[..self.filled])
             }

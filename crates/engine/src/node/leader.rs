@@ -187,7 +187,10 @@ impl Leader {
 
     fn lead(&mut self, vigil: Vigil, committer: Committer, ledger: Ledger) -> State {
         let spec = &self.node_state.spec;
-        let task_bytes = self.runtime.get().map_or(0, |runtime| runtime.plan.task_bytes);
+        let reads_storage = self.runtime.get().is_some_and(|runtime| runtime.plan.task_bytes > 0);
+        // A local disk has no server that the first tasks could swamp.
+        let served = self.runtime.get().filter(|runtime| !runtime.is_storage_local);
+        let task_bytes = served.map_or(0, |runtime| runtime.plan.task_bytes);
         let [groups, tasks] = spec.options.save_every.limits(ledger.shape().has_named_groups());
         let follows_a_crash = self.node_state.memory.lock().follows_a_crash;
         let since_crash = follows_a_crash.then(|| self.node_state.mapper.started.elapsed());
@@ -201,7 +204,7 @@ impl Leader {
             coordinator,
             log_len: committer.log_len(),
             committer: Whereabouts::Here(Box::new(committer)),
-            latency_probe: (task_bytes > 0).then(|| LatencyProbe::start(spec.state.join("log"))),
+            latency_probe: reads_storage.then(|| LatencyProbe::start(spec.state.join("log"))),
             told_host: None,
         }))
     }

@@ -12,6 +12,7 @@ use logstep_protocol::{
 use logstep_store::{
     ranges::RangeSet,
     run::{Appender, Error, KeyRange, MergeLimits, Piece, Run, Slices, StoredRun},
+    storage::is_local,
 };
 use tokio::sync::SetOnce;
 
@@ -35,6 +36,8 @@ pub struct JobRuntime {
     pub plan: NodePlan,
     pub node_context: Arc<logstep_api::NodeContext>,
     pub folders: Folders,
+    /// Whether the state folder is on this machine's own disk.
+    pub is_storage_local: bool,
     pub linker: Linker,
     /// The plan's sources.
     pub sources: Section,
@@ -178,6 +181,7 @@ impl JobRuntime {
                 Box::new(node_state.handovers.clone()),
             ),
             folders,
+            is_storage_local: is_local(&node_state.spec.state),
             linker: Linker::default(),
             plan,
             sources,

@@ -33,6 +33,8 @@ pub struct Scheduler {
     done: RangeSet,
     /// How long the held tasks have waited to be saved.
     ages: Ages,
+    /// All tasks of the groups of which some have been run in this epoch.
+    begun: RangeSet,
     /// To be dealt.
     pending: RangeSet,
     /// Failed tasks that no node has. They wait for [`Self::take_withheld`].
@@ -55,6 +57,7 @@ impl Scheduler {
     pub fn new(saved: RangeSet, members: &Members, second_attempts: SecondAttempts) -> Self {
         Self {
             tasks: RangeSet::default(),
+            begun: RangeSet::default(),
             pending: RangeSet::default(),
             done: saved.clone(),
             saved,
@@ -170,16 +173,15 @@ impl Scheduler {
             _ => Supply::Plenty,
         };
         let demand = if closed { Demand::default() } else { self.demand };
-        let [held, contested] =
-            [&self.held, &self.contested].map(|tasks| shape.groups_fed_by(Stage::FIRST, tasks));
-        let begun = shape.units_of(Stage::FIRST, &held.plus(&contested));
-        let now = sequences.choose(&self.pending, &begun, &self.done, demand.now);
+        let groups = shape.groups_fed_by(Stage::FIRST, &self.accepted.plus(&self.contested));
+        self.begun.add(&shape.units_of(Stage::FIRST, &groups));
+        let now = sequences.choose(&self.pending, &self.begun, &self.done, demand.now);
         self.pending.remove(&now);
         // If tasks are long, keep the last ones out of the queues, so that they go to whichever
         // threads come free first. That costs each a tick's delay.
         let kept = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
         let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
-        let ahead = lowest(&sequences.queueable(&self.pending), ahead, &begun);
+        let ahead = lowest(&sequences.queueable(&self.pending), ahead, &self.begun);
         self.pending.remove(&ahead);
         // Keep the next deal's tasks out of the reserve. A leader that was held up for a moment
         // deals once more before it hears what nodes took from their reserves.

@@ -133,7 +133,7 @@ impl Router {
         self.current.as_mut()?.poll_transmit()
     }
 
-    /// Whether [`Self::poll_blocks`] would yield any.
+    /// Whether it is time for [`Self::poll_blocks`]: many have arrived, or the last.
     pub fn has_blocks(&self) -> bool {
         self.current.as_ref().is_some_and(Exchange::has_blocks)
     }

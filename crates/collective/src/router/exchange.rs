@@ -129,7 +129,8 @@ impl Exchange {
     }
 
     pub fn has_blocks(&self) -> bool {
-        self.switch.sink.has_blocks()
+        // Each poll may wake a thread, which costs more than moving a block.
+        self.switch.sink.has_blocks() && (self.switch.sink.is_filling_up() || self.is_drained())
     }
 
     pub fn poll_blocks(&mut self) -> Vec<Block> {
@@ -138,11 +139,12 @@ impl Exchange {
         blocks
     }
 
+    fn is_drained(&self) -> bool {
+        self.ended_stages == self.undrained.len() && self.undrained.last() == Some(&0)
+    }
+
     pub fn is_finished(&self) -> bool {
-        self.ended_stages == self.undrained.len()
-            && self.undrained.last() == Some(&0)
-            && !self.has_blocks()
-            && self.switch.outlets.iter().all(Outlet::has_ended)
+        self.is_drained() && !self.has_blocks() && self.switch.outlets.iter().all(Outlet::has_ended)
     }
 
     pub fn tally(&self) -> Tally {

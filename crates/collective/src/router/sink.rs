@@ -53,6 +53,11 @@ impl Sink {
         !self.finished.is_empty()
     }
 
+    /// Whether more blocks would soon have to wait.
+    pub fn is_filling_up(&self) -> bool {
+        self.held_bytes >= self.limit_bytes / 2 || !self.waiting.is_empty()
+    }
+
     pub fn take_blocks(&mut self) -> Vec<Block> {
         let sizes = self.finished.iter().map(|block| block.bytes.len() + BLOCK_OVERHEAD_BYTES);
         self.held_bytes -= sizes.sum::<usize>();

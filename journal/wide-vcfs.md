@@ -13,7 +13,7 @@ Figures are for a column, at the records of 10,000 simulated samples at 30x that
 | **Repeats from the genotyper's classes** | 29 to 33, which includes making the text | 2.05 | Chosen |
 
 A column is copied from the last of its class in the block, or from the last that had the same neighbour, and the repeat grows for as long as the classes agree. Only new columns are searched.
-No library takes a list of repeats, so `vcf/deflate.rs` codes them. The text must still be made, for the block's CRC.
+No library takes a list of repeats, so `compressed/src/deflater.rs` codes them. The text must still be made, for the block's CRC.
 
 **Wrong guesses.** We expected 6 ns. Copying, coding, and searching the new columns each take 5 to 10. And one coder does not do for all: for a single patient ours was 12% larger, and hardly faster.
 So a block goes to libdeflate unless known repeats are two thirds of it, which leaves it small cohorts and common variants.

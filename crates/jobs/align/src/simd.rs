@@ -72,7 +72,7 @@ impl Simd {
     /// As [`run`](Self::run). `work` gets `self` back as a constant, so that the methods below
     /// need not choose again.
     #[inline(always)]
-    pub(crate) fn specialize<T>(self, work: impl FnOnce(Self) -> T) -> T {
+    pub fn specialize<T>(self, work: impl FnOnce(Self) -> T) -> T {
         match self.0 {
             Level::Portable => work(Self(Level::Portable)),
             // SAFETY: A `Simd` is made only for a level that the processor has.
@@ -153,9 +153,26 @@ impl Simd {
         }
     }
 
+    /// Whether it includes AVX2, BMI and `popcnt`.
+    #[inline(always)]
+    pub fn has_avx2(self) -> bool {
+        self.0 != Level::Portable
+    }
+
+    /// The `bytes` at these `places`, each of which is under 16.
+    #[inline(always)]
+    pub fn pick(self, bytes: &[u8; 16], places: [u8; 8]) -> [u8; 8] {
+        #[cfg(target_arch = "x86_64")]
+        if self.has_avx2() {
+            // SAFETY: As in `specialize`.
+            return unsafe { x86::pick_with_avx2(bytes, places) };
+        }
+        places.map(|place| bytes[usize::from(place % 16)])
+    }
+
     /// A bit for each byte that is the same in both.
     #[inline(always)]
-    pub(crate) fn equal(self, one: &[u8; 64], two: &[u8; 64]) -> u64 {
+    pub fn equal(self, one: &[u8; 64], two: &[u8; 64]) -> u64 {
         match self.0 {
             Level::Portable => equal_portably(one, two),
             // SAFETY: As in `specialize`.

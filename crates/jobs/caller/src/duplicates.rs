@@ -6,47 +6,61 @@ use crate::read::Molecule;
 ///
 /// It is a hash table with chains, as in deflate. Entries are numbered as they come, so the oldest are
 /// forgotten without a touch to the table.
-pub struct Duplicates {
+pub struct Duplicates<Note = ()> {
     /// The number of the latest entry with each hash.
     latest: Box<[u16; 1 << HASH_BITS]>,
-    /// Each molecule, and the number of the one before it with the same hash.
-    entries: Vec<(u64, u16)>,
+    /// Each molecule, the number of the one before it with the same hash, and what is noted of it.
+    entries: Vec<(u64, u16, Note)>,
     /// The number of the first of those.
     first: u16,
     /// So many are from before position `since`, and go next.
     older: usize,
     since: Option<i32>,
+    memory: Memory,
 }
 
-/// Duplicates start apart by what was trimmed or clipped from them, which is less than this.
-const MEMORY_BASES: i32 = 300;
-const MEMORY_READS: usize = 14_000;
+/// A molecule is remembered for so many bases after its last read, or until so many others have come.
+#[derive(Clone, Copy)]
+pub struct Memory {
+    /// The bases.
+    pub bases: i32,
+    /// The others, of which twice as many must fit 16 bits.
+    pub molecules: usize,
+}
 
 const HASH_BITS: u32 = 14;
 
 impl Default for Duplicates {
     fn default() -> Self {
-        Self { latest: Box::new([0; _]), entries: Vec::new(), first: 1, older: 0, since: None }
+        // Duplicates start apart by what was trimmed or clipped from them, which is less than this.
+        Self::new(Memory { bases: 300, molecules: 14_000 })
     }
 }
 
-impl Duplicates {
+impl<Note: Copy + Default> Duplicates<Note> {
+    /// One that has met no molecule.
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            latest: Box::new([0; _]),
+            entries: Vec::new(),
+            first: 1,
+            older: 0,
+            since: None,
+            memory,
+        }
+    }
+
     /// Whether no earlier read was of `molecule`. Starts must ascend.
     #[inline(always)]
     pub fn is_new(&mut self, start: i32, molecule: Molecule) -> bool {
-        self.is_new_id(start, molecule.id())
+        self.meet(start, molecule.id()).0
     }
 
-    /// Makes ready for the next region.
-    pub fn clear(&mut self) {
-        self.forget(self.entries.len());
-        self.since = None;
-    }
-
+    /// The same for the molecule of this `id`, and what its reads have noted of it.
     #[inline(always)]
-    fn is_new_id(&mut self, start: i32, id: u64) -> bool {
-        let since = *self.since.get_or_insert(start);
-        if start > since + MEMORY_BASES || self.entries.len() >= self.older + MEMORY_READS {
+    pub fn meet(&mut self, start: i32, id: u64) -> (bool, &mut Note) {
+        let (since, Memory { bases, molecules }) = (*self.since.get_or_insert(start), self.memory);
+        if start > since + bases || self.entries.len() >= self.older + molecules {
             self.forget(self.older);
             self.since = Some(start);
         }
@@ -56,15 +70,24 @@ impl Duplicates {
         let (mut earlier, mut number, mut is_new) = (&self.entries[..], *latest, true);
         while is_new
             && let index = usize::from(number.wrapping_sub(self.first))
-            && let Some(&(other, previous)) = earlier.get(index)
+            && let Some(&(other, previous, _)) = earlier.get(index)
         {
             (earlier, number, is_new) = (&earlier[..index], previous, other != id);
         }
-        if is_new || earlier.len() < self.older {
-            let number = self.first.wrapping_add(self.entries.len() as u16);
-            self.entries.push((id, std::mem::replace(latest, number)));
+        let mut index = earlier.len();
+        if is_new || index < self.older {
+            let note = if is_new { Note::default() } else { self.entries[index].2 };
+            index = self.entries.len();
+            let number = self.first.wrapping_add(index as u16);
+            self.entries.push((id, std::mem::replace(latest, number), note));
         }
-        is_new
+        (is_new, &mut self.entries[index].2)
+    }
+
+    /// Makes ready for the next region.
+    pub fn clear(&mut self) {
+        self.forget(self.entries.len());
+        self.since = None;
     }
 
     /// Drops so many `entries`. The others then count as older.
@@ -84,11 +107,12 @@ mod tests {
     fn a_copy_nearby_is_found_and_one_far_back_is_forgotten_even_as_numbers_wrap() {
         let mut duplicates = Duplicates { first: u16::MAX - 5000, ..Duplicates::default() };
         let (mut rng, mut seen) = (fastrand::Rng::with_seed(1), HashMap::new());
+        let bases = duplicates.memory.bases;
         for start in (0..100_000).map(|read| read / 20) {
             let id = rng.u64(..20_000);
-            let is_new = duplicates.is_new_id(start, id);
+            let is_new = duplicates.meet(start, id).0;
             let distance = seen.insert(id, start).map_or(i32::MAX, |last| start - last);
-            assert!(if is_new { distance > MEMORY_BASES } else { distance < 2 * MEMORY_BASES + 2 });
+            assert!(if is_new { distance > bases } else { distance < 2 * bases + 2 });
         }
     }
 }

@@ -11,6 +11,7 @@ mod blind;
 mod bookmark;
 mod decoder;
 mod deflate;
+pub mod deflater;
 mod format;
 mod gzip;
 mod input;

@@ -6,7 +6,11 @@ mod columns;
 mod container;
 mod htscodecs;
 mod names;
-mod qualities;
+mod rans;
+#[cfg(test)]
+mod tests;
+
+use std::hint::select_unpredictable;
 
 use anyhow::{Context, Result};
 
@@ -14,20 +18,25 @@ use self::{
     codecs::Codecs,
     columns::{Columns, Series, tags},
     container::Slice,
-    names::Names,
+    names::Name,
+    rans::BLOCKS,
 };
-use crate::{Feature, IndexEntry, Mate, Position, Record, Version, flags};
+use crate::{Feature, IndexEntry, Mate, Position, Record, Version, flags, layout::write_itf8};
 
-/// Encodes one container after another. The bytes of each depend on its own reads alone.
+/// Encodes a few neighbouring containers at a time. Their bytes depend on their own reads alone.
 pub struct Encoder {
     columns: Columns,
-    names: Names,
+    names: Vec<Name>,
     codecs: Codecs,
+    /// The reference's letters, from the offset `origin` on.
+    reference: Vec<u8>,
+    origin: u64,
+    ended: Vec<Slice>,
     slice: Slice,
     /// Where the last read starts in its contig.
     last_start: u64,
     read: OpenRead,
-    blocks: Vec<u8>,
+    blocks: [Vec<u8>; BLOCKS],
 }
 
 /// The read that has been begun.
@@ -44,6 +53,12 @@ struct OpenRead {
     /// The index of each base that is stored together with its quality.
     spelt_out: Vec<u32>,
 }
+
+/// htslib's default. To find one read, a reader decodes all of its container.
+const MOST_READS: usize = 10_000;
+
+/// The heads and tables of a container take about 3% of the bytes of so many reads.
+const FEW_READS: usize = 2500;
 
 /// The bits of [`Series::CramFlags`].
 const HAS_QUALITIES: u8 = 1;
@@ -62,21 +77,32 @@ const SUBSTITUTES: [Option<u8>; 256] = {
 };
 
 impl Encoder {
+    /// The most reads that it can [begin](Self::begin) on.
+    pub const CAPACITY: usize = BLOCKS * MOST_READS;
+
     /// For a file of this `version`.
     pub fn new(version: Version) -> Self {
-        let (columns, names, slice, read, blocks) = Default::default();
-        Self { columns, names, codecs: Codecs::new(version), slice, last_start: 0, read, blocks }
+        let (columns, names, reference, ended, slice, read, blocks) = Default::default();
+        let (codecs, origin, last_start) = (Codecs::new(version), 0, 0);
+        Self { columns, names, codecs, reference, origin, ended, slice, last_start, read, blocks }
     }
 
-    /// Begins a container whose first read lies at `start`, or one of reads that lie nowhere. `fetch`
-    /// gives the reference's letters from there on, which must reach under all the reads.
-    pub fn begin(&mut self, start: Option<Position>, fetch: impl FnOnce(&mut Vec<u8>)) {
+    /// Begins on so many `reads`, which must be some, and says how many a container should have.
+    /// `fetch` gives the reference's letters from the offset `origin` on, which must reach under them all.
+    pub fn begin(&mut self, reads: usize, origin: u64, fetch: impl FnOnce(&mut Vec<u8>)) -> usize {
         self.columns.clear();
         self.names.clear();
+        self.ended.clear();
+        self.origin = origin;
+        fetch(&mut self.reference);
+        let side_by_side = if self.codecs.version == Version::V3_0 { reads / FEW_READS } else { 1 };
+        reads.div_ceil(side_by_side.clamp(reads.div_ceil(MOST_READS), BLOCKS))
+    }
+
+    /// Begins a container whose first read lies at `start`, or one of reads that lie nowhere.
+    pub fn begin_container(&mut self, start: Option<Position>) {
         self.last_start = start.map_or(0, |start| start.offset);
-        let reference = std::mem::take(&mut self.slice.reference);
-        self.slice = Slice { start, end: self.last_start, records: 0, bases: 0, reference };
-        fetch(&mut self.slice.reference);
+        self.slice = Slice { start, end: self.last_start, ..Slice::default() };
     }
 
     /// Begins the next read. Its [features](Self::add) follow, and then its [end](Self::end_read).
@@ -87,7 +113,9 @@ impl Encoder {
         slice.records += 1;
         slice.bases += u64::from(length);
         slice.end = slice.end.max(span.end).max(span.start + 1);
-        self.names.push(record.name, (-mate.distance).max(0) as u32);
+        let (start, repeats) = (columns[Series::Name].len() as u32, (-mate.distance).max(0) as u32);
+        self.names.push(Name { start, length: record.name.len() as u32, repeats });
+        columns.text(Series::Name, record.name);
         columns.number(Series::Flags, flags.into());
         columns.number(Series::Length, length);
         columns.number(Series::Step, (span.start - self.last_start) as u32);
@@ -98,7 +126,7 @@ impl Encoder {
 
         self.last_start = span.start;
         read.is_mapped = flags & flags::UNMAPPED == 0;
-        read.diagonal = (span.start - slice.start.map_or(0, |start| start.offset)) as usize;
+        read.diagonal = (span.start - self.origin) as usize;
         (read.tags, read.features, read.last_feature, read.edits) = (0, 0, 0, 0);
         if read.is_mapped {
             columns.number(Series::MappingQuality, record.mapping_quality.into());
@@ -117,7 +145,7 @@ impl Encoder {
     /// Adds the feature that starts at the read's base of this `index`. Indexes must not descend.
     #[inline(always)]
     pub fn add(&mut self, index: u32, feature: Feature) -> Result<()> {
-        let Self { columns, slice, read, .. } = self;
+        let Self { columns, reference, read, .. } = self;
         let code = match feature {
             Feature::Clip(bases) if !read.is_mapped => {
                 columns[Series::Bases].extend_from_slice(bases);
@@ -141,7 +169,7 @@ impl Encoder {
                 b'D'
             }
             Feature::Base(base) => {
-                let under = slice.reference.get(read.diagonal.wrapping_add(index as usize));
+                let under = reference.get(read.diagonal.wrapping_add(index as usize));
                 let under = *under.context("a read reaches past its reference")?;
                 if base == under {
                     return Ok(());
@@ -190,42 +218,56 @@ impl Encoder {
         Ok(())
     }
 
-    /// Appends the container to `out`. It must have a read.
-    pub fn finish(&mut self, out: &mut Vec<u8>) -> Result<IndexEntry> {
-        let Self { columns, names, codecs, slice, blocks, .. } = self;
+    /// Ends the container. It must have a read.
+    pub fn end_container(&mut self) {
+        self.ended.push(Slice { ends: self.columns.ends(), ..self.slice });
+    }
+
+    /// Appends the containers to `out`, and their entries to `index`.
+    pub fn finish(&mut self, out: &mut Vec<u8>, index: &mut Vec<IndexEntry>) -> Result<()> {
+        let Self { columns, codecs, ended, blocks, .. } = self;
+        let (mut names, mut rest) = ([&[][..]; BLOCKS], &self.names[..]);
+        for (names, slice) in names.iter_mut().zip(&*ended) {
+            (*names, rest) = rest.split_at(slice.records as usize);
+        }
         let (scheme, stored) = columns.scheme();
-        blocks.clear();
+        blocks.iter_mut().for_each(Vec::clear);
         for &series in &stored {
-            let bytes = if series == Series::Name { names.text() } else { &columns[series] };
-            let (method, packed) = match series {
-                Series::Name => codecs.pack_names(names)?,
-                _ => codecs.pack(bytes, series.model())?,
-            };
-            container::write_column(series.id(), method, packed, bytes.len(), blocks);
+            let (mut parts, mut start) = ([&[][..]; BLOCKS], 0);
+            for (part, end) in parts.iter_mut().zip(ended.iter().map(|it| it.ends[series as usize]))
+            {
+                (*part, start) = (&columns[series][start..end], end);
+            }
+            let packed = codecs.pack(series, parts, names)?;
+            for (((method, packed), part), out) in packed.into_iter().zip(parts).zip(&mut *blocks) {
+                container::write_column(series.id(), method, packed, part.len(), out);
+            }
         }
         let ids = Vec::from_iter(stored.into_iter().map(Series::id));
-        Ok(slice.write(&scheme, &ids, blocks, out))
+        for (slice, blocks) in ended.iter().zip(blocks) {
+            let skipped = slice.start.map_or(0, |start| start.offset - self.origin) as usize;
+            index.push(slice.write((&scheme, &ids), blocks, &self.reference[skipped..], out));
+        }
+        Ok(())
     }
 }
 
 /// Gives the bits that say how a reader finds the read's mate.
 #[inline(always)]
 fn store_mate(mate: &Mate, flags: u16, columns: &mut Columns) -> u8 {
-    match mate.distance {
-        ..=-1 if mate.is_implied => 0,
-        ahead @ 1.. if mate.is_implied => {
-            columns.number(Series::ReadsToMate, ahead as u32 - 1);
-            MATE_FOLLOWS
-        }
-        _ => {
-            let has = |flag| u8::from(flags & flag != 0);
-            let bits = has(flags::MATE_REVERSE) | has(flags::MATE_UNMAPPED) << 1;
-            columns[Series::MateFlags].push(bits);
-            let [contig, start] = container::coordinates(mate.position);
-            columns.number(Series::MateContig, contig);
-            columns.number(Series::MateStart, start);
-            columns.number(Series::TemplateLength, mate.template_length as u32);
-            STORES_MATE
-        }
+    if mate.is_implied && mate.distance != 0 {
+        // Half of the reads come first, and no branch could foresee which.
+        let (is_first, column) = (mate.distance > 0, &mut columns[Series::ReadsToMate]);
+        let before = column.len();
+        write_itf8(mate.distance.unsigned_abs() - 1, column);
+        column.truncate(select_unpredictable(is_first, column.len(), before));
+        return MATE_FOLLOWS * u8::from(is_first);
     }
+    let has = |flag| u8::from(flags & flag != 0);
+    columns[Series::MateFlags].push(has(flags::MATE_REVERSE) | has(flags::MATE_UNMAPPED) << 1);
+    let [contig, start] = container::coordinates(mate.position);
+    columns.number(Series::MateContig, contig);
+    columns.number(Series::MateStart, start);
+    columns.number(Series::TemplateLength, mate.template_length as u32);
+    STORES_MATE
 }

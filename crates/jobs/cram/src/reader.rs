@@ -7,7 +7,7 @@
 mod allowance;
 mod bam;
 mod bgzf;
-mod cram;
+pub mod cram;
 mod header;
 mod input;
 

@@ -3,7 +3,6 @@
 mod bgzf;
 pub mod cohort;
 pub mod copies;
-mod deflate;
 mod fields;
 pub mod gvcf;
 mod index;

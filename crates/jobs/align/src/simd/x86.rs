@@ -128,3 +128,12 @@ pub fn equal_halved_with_avx2(bytes: &[u8; 64], half: u16) -> u32 {
     let packed = _mm256_packs_epi16(equal(low), equal(high));
     _mm256_movemask_epi8(_mm256_permute4x64_epi64::<0b11_01_10_00>(packed)).cast_unsigned()
 }
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn pick_with_avx2(bytes: &[u8; 16], places: [u8; 8]) -> [u8; 8] {
+    // SAFETY: Both types are 16 bytes of integers.
+    let bytes = unsafe { transmute::<[u8; 16], __m128i>(*bytes) };
+    let places = _mm_cvtsi64_si128(i64::from_le_bytes(places));
+    _mm_cvtsi128_si64(_mm_shuffle_epi8(bytes, places)).to_le_bytes()
+}

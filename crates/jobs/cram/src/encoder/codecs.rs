@@ -1,26 +1,15 @@
 //! Which codec packs which column, in each version of CRAM. None is tried in vain.
 
 use anyhow::Result;
-use libdeflater::{CompressionLvl, Compressor};
+use logstep_align::Simd;
 
 use super::{
-    htscodecs::{ORDER_1, PACKED, rans},
-    names::{Names, Tokeniser},
-    qualities::QualityCoder,
+    columns::Series,
+    htscodecs::{self, ORDER_1, PACKED},
+    names::{self, Name, Tokeniser},
+    rans::{BLOCKS, Order, Rans},
 };
 use crate::Version;
-
-/// What a column's bytes are like.
-#[derive(Clone, Copy)]
-pub enum Model {
-    /// Each stands alone.
-    Order0,
-    /// Each depends on the one before.
-    Order1,
-    /// Text, in which whole words recur.
-    Repeats,
-    Qualities,
-}
 
 /// A block's codec, by the specification's number.
 #[derive(Clone, Copy)]
@@ -34,72 +23,64 @@ pub enum Method {
 
 /// Packs one column after another.
 pub struct Codecs {
-    version: Version,
-    deflater: Compressor,
+    pub version: Version,
     tokeniser: Tokeniser,
-    qualities: QualityCoder,
-    packed: Vec<u8>,
+    rans: Rans,
+    packed: [Vec<u8>; BLOCKS],
 }
 
 /// No codec makes fewer bytes than these any shorter.
 const LEAST_BYTES: usize = 32;
 
-/// Level 1 saves 0.1 µs a pair, but makes files of real names and binned qualities 7% larger.
-const DEFLATE_LEVEL: i32 = 2;
+/// Each of the tokeniser's streams has a head and a table, which outweigh fewer names than these.
+const LEAST_TOKENISED: usize = 200;
 
 impl Codecs {
     pub fn new(version: Version) -> Self {
         let (tokeniser, packed) = Default::default();
-        Self {
-            version,
-            deflater: Compressor::new(CompressionLvl::new(DEFLATE_LEVEL).unwrap_or_default()),
-            tokeniser,
-            qualities: QualityCoder::new(),
-            packed,
-        }
+        Self { version, tokeniser, rans: Rans::new(Simd::detect()), packed }
     }
 
-    pub fn pack<'a>(&'a mut self, bytes: &'a [u8], model: Model) -> Result<(Method, &'a [u8])> {
-        if bytes.len() < LEAST_BYTES {
-            return Ok((Method::Raw, bytes));
-        }
-        self.packed.clear();
-        let method = match (model, self.version) {
-            (Model::Repeats, _) => self.gzip(bytes)?,
-            (Model::Order0, _) => self.rans(0, bytes)?,
-            (Model::Qualities, Version::V3_1) if seem_binned(bytes) => self.rans(PACKED, bytes)?,
-            (Model::Qualities, Version::V3_1) => self.rans(PACKED | ORDER_1, bytes)?,
-            (Model::Qualities, _) if self.qualities.encode(bytes, &mut self.packed) => {
+    /// Packs the `blocks` of one series, which belong to containers with these `names`.
+    pub fn pack<'a>(
+        &'a mut self,
+        series: Series,
+        blocks: [&'a [u8]; BLOCKS],
+        names: [&[Name]; BLOCKS],
+    ) -> Result<[(Method, &'a [u8]); BLOCKS]> {
+        let Self { version, tokeniser, rans, packed } = self;
+        let long = blocks.map(|block| if block.len() < LEAST_BYTES { &[] } else { block });
+        packed.iter_mut().for_each(Vec::clear);
+        let each = long.into_iter().zip(names).zip(&mut *packed);
+        let mut each = each.filter(|((block, _), _)| !block.is_empty());
+        let method = match (series, version) {
+            (Series::Name, Version::V3_1) if names[0].len() >= LEAST_TOKENISED => {
+                each.try_for_each(|((text, names), out)| tokeniser.encode(text, names, out))?;
+                Method::Tokeniser
+            }
+            (Series::Name, _) => {
+                each.for_each(|((text, names), out)| names::gzip(text, names, out));
+                Method::Gzip
+            }
+            (_, Version::V3_0) => {
+                rans.encode(series.order(), long, packed);
                 Method::Rans4x8
             }
-            (Model::Order1 | Model::Qualities, _) => self.rans(ORDER_1, bytes)?,
+            (_, Version::V3_1) => {
+                let order = match series.order() {
+                    _ if series == Series::Qualities && seem_binned(blocks[0]) => PACKED,
+                    _ if series == Series::Qualities => PACKED | ORDER_1,
+                    Order::Zero => 0,
+                    Order::One => ORDER_1,
+                };
+                each.try_for_each(|((block, _), out)| htscodecs::rans(order, block, out))?;
+                Method::RansNx16
+            }
         };
-        let gains = self.packed.len() < bytes.len();
-        Ok(if gains { (method, &self.packed) } else { (Method::Raw, bytes) })
-    }
-
-    pub fn pack_names<'a>(&'a mut self, names: &'a Names) -> Result<(Method, &'a [u8])> {
-        if self.version == Version::V3_0 || !names.are_worth_tokenising() {
-            return self.pack(names.text(), Model::Repeats);
-        }
-        self.packed.clear();
-        self.tokeniser.encode(names, &mut self.packed)?;
-        Ok((Method::Tokeniser, &self.packed))
-    }
-
-    fn rans(&mut self, order: u8, bytes: &[u8]) -> Result<Method> {
-        rans(self.version, order, bytes, &mut self.packed)?;
-        Ok(match self.version {
-            Version::V3_0 => Method::Rans4x8,
-            Version::V3_1 => Method::RansNx16,
-        })
-    }
-
-    fn gzip(&mut self, bytes: &[u8]) -> Result<Method> {
-        self.packed.resize(self.deflater.gzip_compress_bound(bytes.len()), 0);
-        let size = self.deflater.gzip_compress(bytes, &mut self.packed)?;
-        self.packed.truncate(size);
-        Ok(Method::Gzip)
+        Ok(std::array::from_fn(|it| match packed[it].len() < long[it].len() {
+            true => (method, &packed[it][..]),
+            false => (Method::Raw, blocks[it]),
+        }))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use super::codecs::Model;
+use super::rans::Order;
 use crate::layout::write_itf8;
 
 /// One field of all reads.
@@ -96,9 +96,12 @@ const HUFFMAN: u8 = 3;
 const BYTE_ARRAY_LEN: u8 = 4;
 const BYTE_ARRAY_STOP: u8 = 5;
 
-/// The bytes of each series but the names.
+/// The bytes of each series.
 #[derive(Default)]
 pub struct Columns([Vec<u8>; ALL.len()]);
+
+/// A place in each column.
+pub type Offsets = [usize; ALL.len()];
 
 impl Series {
     /// That of its block.
@@ -106,12 +109,11 @@ impl Series {
         self as u8 + 1
     }
 
-    pub fn model(self) -> Model {
+    pub fn order(self) -> Order {
         match self {
-            Self::Qualities => Model::Qualities,
-            Self::Flags | Self::Length | Self::Bases | Self::Clipped => Model::Order1,
-            Self::MateCigar | Self::Splits => Model::Repeats,
-            _ => Model::Order0,
+            Self::Qualities | Self::Flags | Self::Length => Order::One,
+            Self::Bases | Self::Clipped | Self::MateCigar => Order::One,
+            _ => Order::Zero,
         }
     }
 }
@@ -121,11 +123,16 @@ impl Columns {
         self.0.iter_mut().for_each(Vec::clear);
     }
 
+    pub fn ends(&self) -> Offsets {
+        self.0.each_ref().map(Vec::len)
+    }
+
     #[inline(always)]
     pub fn number(&mut self, series: Series, number: u32) {
         write_itf8(number, &mut self[series]);
     }
 
+    #[inline(always)]
     pub fn text(&mut self, series: Series, text: &[u8]) {
         self[series].extend_from_slice(text);
         self[series].push(0);
@@ -138,13 +145,13 @@ impl Columns {
         self[series].extend_from_slice(b"\0\t");
     }
 
-    /// The container's compression header, and the series that need a block. One whose numbers are all
+    /// The containers' compression header, and the series that need a block. One whose numbers are all
     /// the same needs none.
     pub fn scheme(&self) -> (Vec<u8>, Vec<Series>) {
         let (mut fields, mut tags, mut stored) = (Vec::new(), Vec::new(), Vec::new());
         // htslib asks for the qualities even of reads that have no bases.
         let is_used = |&(series, ..): &(Series, _, _)| {
-            matches!(series, Series::Name | Series::Qualities) || !self[series].is_empty()
+            series == Series::Qualities || !self[series].is_empty()
         };
         for (series, name, shape) in ALL.into_iter().filter(is_used) {
             let external = encoding(EXTERNAL, &[series.id()]);

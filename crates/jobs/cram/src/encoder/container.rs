@@ -2,7 +2,7 @@
 
 use md5::{Digest, Md5};
 
-use super::codecs::Method;
+use super::{codecs::Method, columns::Offsets};
 use crate::{IndexEntry, Position, layout::write_itf8};
 
 /// Where a container's reads lie, and how many they are.
@@ -13,8 +13,8 @@ pub struct Slice {
     pub end: u64,
     pub records: u32,
     pub bases: u64,
-    /// The letters from `start` on.
-    pub reference: Vec<u8>,
+    /// Where its blocks end.
+    pub ends: Offsets,
 }
 
 /// The kinds of block.
@@ -27,15 +27,21 @@ const CORE: u8 = 5;
 const NONE: u32 = u32::MAX;
 
 impl Slice {
-    /// Appends its container, given the `blocks` of its columns and their `ids`.
-    pub fn write(&self, scheme: &[u8], ids: &[u8], blocks: &[u8], out: &mut Vec<u8>) -> IndexEntry {
+    /// Appends its container, given the `blocks` of its columns, their `ids`, and the reference from its start on.
+    pub fn write(
+        &self,
+        (scheme, ids): (&[u8], &[u8]),
+        blocks: &[u8],
+        reference: &[u8],
+        out: &mut Vec<u8>,
+    ) -> IndexEntry {
         let [contig, start] = coordinates(self.start);
         let span = self.start.map_or(0, |start| (self.end - start.offset) as u32);
         // The last is the count of the file's earlier reads, which is not known here.
         let place = numbers([contig, start, span, self.records, 0]);
         let columns = ids.len() as u32;
 
-        let md5 = self.start.map(|_| Md5::digest(&self.reference[..span as usize]));
+        let md5 = self.start.map(|_| Md5::digest(&reference[..span as usize]));
         let (counts, embedded_reference) = (numbers([1 + columns, columns]), numbers([NONE]));
         let head = [&place, &counts, ids, &embedded_reference, &md5.unwrap_or_default()].concat();
         let mut first_blocks = Vec::new();

@@ -1,176 +1,121 @@
-//! The names of a container's reads, and CRAM 3.1's tokeniser for them.
+//! The codecs for a column of names, each of which ends with a zero.
 //!
-//! A name is cut into numbers and the text between them. Each place in a name has a stream of the
-//! tokens' kinds, and a stream of data for each kind. htscodecs would also search for a like name to tell
-//! each by. That takes most of its time, and gains little once reads are sorted by position.
+//! CRAM 3.0 has only gzip for them. A library would search every byte for repeats, but we know where
+//! those are: a name is its mate's, or else starts like the last one from the same part of a flowcell.
 
-use anyhow::Result;
+mod tokeniser;
 
-use super::htscodecs::{ORDER_1, PACKED, STRIPED, rans};
-use crate::Version;
+use std::ops::Range;
 
-/// A column of names.
-#[derive(Default)]
-pub struct Names {
-    /// Each ends with a zero.
-    text: Vec<u8>,
-    /// The length of each, and how many names back it is known to have come before, or else 0.
-    entries: Vec<(u32, u32)>,
+use logstep_align::Simd;
+use logstep_compressed::deflater::{self, Repeat};
+
+pub use self::tokeniser::Tokeniser;
+
+/// One name of the column.
+#[derive(Clone, Copy)]
+pub struct Name {
+    pub start: u32,
+    pub length: u32,
+    /// How many names back it is known to have come before, or else 0.
+    pub repeats: u32,
 }
 
-/// The streams of each place, by the kind of token.
-#[derive(Default)]
-pub struct Tokeniser {
-    places: Vec<[Vec<u8>; KINDS_WITH_DATA]>,
-    packed: Vec<u8>,
-}
+/// Where the last name started that had some beginning, by a hash of that.
+struct Beginnings([u32; 1 << HASH_BITS]);
 
-/// The kinds of token, which also number the streams of a place.
-const KIND: u8 = 0;
-const TEXT: u8 = 1;
-const LETTER: u8 = 2;
-const PADDED_NUMBER: u8 = 3;
-const WIDTH: u8 = 4;
-const SAME_NAME: u8 = 5;
-const OTHER_NAME: u8 = 6;
-const NUMBER: u8 = 7;
-const KINDS_WITH_DATA: usize = 8;
-const END: u8 = 12;
+const HASH_BITS: u32 = 11;
 
-const STARTS_PLACE: u8 = 0x80;
+/// It says deflate, and gives no date, name or system.
+const GZIP_HEAD: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 
-/// Readers allow 128. What is left of a name by then is one token.
-const MOST_PLACES: usize = 64;
-
-/// So many always fit 32 bits.
-const MOST_DIGITS: usize = 9;
-
-impl Names {
-    pub fn clear(&mut self) {
-        self.text.clear();
-        self.entries.clear();
-    }
-
-    /// Adds a name. Unless `repeats` is 0, it is the same as the one so many before it.
+impl Name {
+    /// Where it lies in the text of a container whose `first` name is given.
     #[inline(always)]
-    pub fn push(&mut self, name: &[u8], repeats: u32) {
-        self.text.extend_from_slice(name);
-        self.text.push(0);
-        self.entries.push((name.len() as u32, repeats));
-    }
-
-    pub fn text(&self) -> &[u8] {
-        &self.text
-    }
-
-    /// Each stream has a head and a table, which outweigh a few names.
-    pub fn are_worth_tokenising(&self) -> bool {
-        self.entries.len() >= 200
-    }
-
-    fn iter(&self) -> impl Iterator<Item = (&[u8], u32)> {
-        self.entries.iter().scan(0, |start, &(length, repeats)| {
-            let name = &self.text[*start..][..length as usize];
-            *start += name.len() + 1;
-            Some((name, repeats))
-        })
-    }
-
-    /// What all start with, less any digits at its end.
-    fn prefix(&self) -> &[u8] {
-        let mut names = self.iter().filter(|&(_, repeats)| repeats == 0).map(|(name, _)| name);
-        let mut prefix = names.next().unwrap_or_default();
-        for name in names {
-            while !name.starts_with(prefix) {
-                prefix = &prefix[..prefix.len() - 1];
-            }
-        }
-        &prefix[..prefix.iter().rposition(|it| !it.is_ascii_digit()).map_or(0, |last| last + 1)]
+    fn place_after(&self, first: &Self) -> Range<usize> {
+        let start = (self.start - first.start) as usize;
+        start..start + self.length as usize
     }
 }
 
-impl Tokeniser {
-    pub fn encode(&mut self, names: &Names, out: &mut Vec<u8>) -> Result<()> {
-        self.places.resize_with(MOST_PLACES, Default::default);
-        self.places.iter_mut().flatten().for_each(Vec::clear);
-        let prefix = names.prefix();
-        // A place without a stream of kinds has the first name's token in all names.
-        if !prefix.is_empty() {
-            self.places[1][usize::from(TEXT)].extend(prefix.iter().chain(&[0]));
-        }
-        for (index, (name, repeats)) in names.iter().enumerate() {
-            if repeats > 0 {
-                self.token(0, SAME_NAME).extend(repeats.to_le_bytes());
-            } else {
-                self.token(0, OTHER_NAME).extend(u32::from(index > 0).to_le_bytes());
-                self.cut(&name[prefix.len()..], 1 + usize::from(!prefix.is_empty()));
+/// Appends the `text` of some `names`.
+pub fn gzip(text: &[u8], names: &[Name], out: &mut Vec<u8>) {
+    out.extend(GZIP_HEAD);
+    Simd::detect().specialize(
+        #[inline(always)]
+        |simd| deflate(simd, text, names, out),
+    );
+    out.extend([crc32fast::hash(text), text.len() as u32].map(u32::to_le_bytes).as_flattened());
+}
+
+/// Each name gets one repeat at most. It starts with the zero before the name, so the first serves none.
+#[inline(always)]
+fn deflate(simd: Simd, text: &[u8], names: &[Name], out: &mut Vec<u8>) {
+    let (mut repeats, mut beginnings) = (Vec::with_capacity(names.len()), Beginnings([0; _]));
+    let (mut done, mut index) = (0, 2);
+    while done < text.len() {
+        let piece = done..text.len().min(done + usize::from(u16::MAX));
+        repeats.clear();
+        while let Some(name) = names.get(index)
+            && let Range { start, end } = name.place_after(&names[0])
+            && end <= piece.end
+        {
+            let (own, back) = (start - 1..end, name.repeats as usize);
+            let distance_to = |back: usize| (name.start - names[index - back].start) as usize;
+            let (length, distance) = match distance_to(back) {
+                distance @ 1..=Repeat::FARTHEST if back < index => (own.len(), distance),
+                _ => beginnings.search(simd, text, own.clone(), distance_to(1)),
+            };
+            if length >= Repeat::SHORTEST && own.start >= done {
+                let [start, length, distance] =
+                    [own.start - done, length, distance].map(|it| it as u16);
+                repeats.push(Repeat { start, length, distance });
             }
+            index += 1;
         }
-
-        let uses_arithmetic_coder = false;
-        out.extend((names.text.len() as u32).to_le_bytes());
-        out.extend((names.entries.len() as u32).to_le_bytes());
-        out.push(uses_arithmetic_coder.into());
-        self.write_streams(out)
+        done = piece.end;
+        deflater::encode(&text[piece], &repeats, done == text.len(), out);
     }
+}
 
-    /// Adds the tokens of the `rest` of a name, from this `place` on.
-    fn cut(&mut self, mut rest: &[u8], mut place: usize) {
-        while let Some(first) = rest.first() {
-            let digits = rest.iter().take(MOST_DIGITS).take_while(|it| it.is_ascii_digit());
-            let (mut length, number) = digits.fold((0, 0), |(count, number), digit| {
-                (count + 1, 10 * number + u32::from(digit - b'0'))
-            });
-            let is_last = place + 2 == MOST_PLACES;
-            if length == 0 || is_last {
-                let next_number = rest.iter().position(|it| it.is_ascii_digit() && !is_last);
-                length = next_number.unwrap_or(rest.len());
-                match length {
-                    1 => self.token(place, LETTER).push(*first),
-                    _ => self.token(place, TEXT).extend(rest[..length].iter().chain(&[0])),
-                }
-            } else if *first == b'0' {
-                self.token(place, PADDED_NUMBER).extend(number.to_le_bytes());
-                self.places[place][usize::from(WIDTH)].push(length as u8);
-            } else {
-                self.token(place, NUMBER).extend(number.to_le_bytes());
-            }
-            (rest, place) = (&rest[length..], place + 1);
-        }
-        self.places[place][usize::from(KIND)].push(END);
-    }
-
-    /// Adds a token, and gives the stream for its data.
+impl Beginnings {
+    /// The length and the distance of a repeat with which a `name` starts. The one before it is a `step` away.
     #[inline(always)]
-    fn token(&mut self, place: usize, kind: u8) -> &mut Vec<u8> {
-        let streams = &mut self.places[place];
-        streams[usize::from(KIND)].push(kind);
-        &mut streams[usize::from(kind)]
-    }
+    fn search(
+        &mut self,
+        simd: Simd,
+        text: &[u8],
+        name: Range<usize>,
+        step: usize,
+    ) -> (usize, usize) {
+        let Some(own) = text[name.start..].first_chunk() else { return (0, 0) };
+        let valid = u64::MAX >> own.len().saturating_sub(name.len());
+        // Illumina's names end in a tile and two coordinates. Most others end in a serial number.
+        let colons = simd.equal(own, &[b':'; _]) & valid | 1;
+        let tile_end = (colons ^ 1 << colons.ilog2()).checked_ilog2();
+        let tile_end = tile_end.unwrap_or(valid.count_ones().saturating_sub(4)) as usize;
 
-    fn write_streams(&mut self, out: &mut Vec<u8>) -> Result<()> {
-        for streams in &self.places {
-            let used = (0..).zip(streams).filter(|(_, stream)| !stream.is_empty());
-            for (index, (kind, stream)) in used.enumerate() {
-                let order = match kind {
-                    TEXT => ORDER_1,
-                    KIND | LETTER | WIDTH => PACKED,
-                    _ => STRIPED,
-                };
-                self.packed.clear();
-                rans(Version::V3_1, order, stream, &mut self.packed)?;
-                out.push(kind | if index == 0 { STARTS_PLACE } else { 0 });
-                write_uint7(self.packed.len(), out);
-                out.extend_from_slice(&self.packed);
-            }
+        let mut distances = [step; 3];
+        for (distance, end) in distances[1..].iter_mut().zip([tile_end.saturating_sub(2), tile_end])
+        {
+            let last =
+                text[..name.start + end].last_chunk().map_or(0, |&it| u128::from_le_bytes(it));
+            let last = last.unbounded_shr(8 * 16usize.saturating_sub(end) as u32);
+            let hash = (last as u64 ^ (last >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let latest = &mut self.0[(hash >> (64 - HASH_BITS)) as usize];
+            *distance = name.start - std::mem::replace(latest, name.start as u32) as usize;
         }
-        Ok(())
+        let mut best = (0, 0);
+        for distance in distances {
+            let distance = distance.clamp(1, Repeat::FARTHEST);
+            let Some(other) = text[name.start - distance..].first_chunk() else { continue };
+            let length = (simd.equal(own, other) & valid).trailing_ones() as usize;
+            best = std::hint::select_unpredictable(length > best.0, (length, distance), best);
+        }
+        if best.0 == own.len() {
+            let rest = text[name.start - best.1..].iter().zip(&text[name]);
+            best.0 = rest.take_while(|(other, own)| other == own).count();
+        }
+        best
     }
-}
-
-/// Seven bits a byte, the highest first.
-fn write_uint7(number: usize, out: &mut Vec<u8>) {
-    let more = number.max(1).ilog2() / 7;
-    out.extend((1..=more).rev().map(|place| (number >> (7 * place)) as u8 | 0x80));
-    out.push(number as u8 & 0x7f);
 }

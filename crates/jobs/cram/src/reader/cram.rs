@@ -3,7 +3,7 @@
 //! A file is a row of containers. Each has a *scheme*, which says how its reads are encoded, and
 //! some slices. A slice is a set of compressed blocks, over which the fields of its reads are spread.
 
-mod codecs;
+pub mod codecs;
 mod encoding;
 pub mod genome;
 mod records;

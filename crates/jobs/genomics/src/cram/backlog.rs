@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 use super::{
     batch::{Batch, Entry, Slot},
-    duplicates::{self, Bid, Candidate, Duplicates},
+    duplicates::{self, Candidate, Rivals},
     value::{self, DAMAGED, Records},
 };
 
@@ -18,11 +18,9 @@ const MOST: Load = Load { records: 20_000, bases: 3 << 20, bytes: 2 << 20 };
 #[derive(Default)]
 pub struct Backlog {
     held: Batch,
-    duplicates: Duplicates,
+    rivals: Rivals,
     /// The entries that have yet to be judged, in order.
-    unjudged: std::collections::VecDeque<(usize, Bid)>,
-    /// No value that is still to come starts before this.
-    position: u64,
+    unjudged: std::collections::VecDeque<(usize, Candidate)>,
     added: Load,
 }
 
@@ -37,30 +35,29 @@ impl Backlog {
     /// Starts on a bin whose records start from `origin` on.
     pub fn begin(&mut self, origin: u64) {
         self.held.clear(origin);
-        self.duplicates.clear();
+        self.rivals.clear();
         self.unjudged.clear();
-        (self.position, self.added) = (origin, Load::default());
+        self.added = Load::default();
     }
 
     /// Takes the file's `part` of a value whose order has this `start`.
     #[inline(always)]
     pub fn add(&mut self, part: &[u8], start: u64, flags_duplicates: bool) -> Result<()> {
         if let Some(candidate) = value::candidate(part) {
-            self.duplicates.add(candidate?);
+            self.rivals.add(candidate?, false);
             return Ok(());
         }
-        self.position = start;
-        self.judge_while(|_, entry| entry.start + duplicates::LONGEST_WAIT < start);
+        // In a deep pile an entry is judged before it can be forgotten.
+        let oldest = self.held.entries.len().saturating_sub(duplicates::MEMORY.molecules / 3);
+        self.judge_while(|number, it| {
+            number < oldest || it.start + duplicates::LONGEST_WAIT < start
+        });
+        self.rivals.offset = (start - self.held.origin) as i32;
 
         let records = Records::read(part, start).context(DAMAGED)?;
         if flags_duplicates && let Some(candidate) = Candidate::of(&records, 0) {
-            self.unjudged.push_back((self.held.entries.len(), candidate.bid));
-            self.duplicates.add(candidate);
-            if records.has_both()
-                && let Some(candidate) = candidate.of_mate(&records.placements[1])
-            {
-                self.duplicates.add(candidate);
-            }
+            self.unjudged.push_back((self.held.entries.len(), candidate));
+            self.rivals.add(candidate, records.has_both());
         }
         let entry = self.held.push(part, start, false);
         for which in 0..1 + usize::from(records.has_both()) {
@@ -85,13 +82,14 @@ impl Backlog {
     /// In a pile of over 10,000 reads or so, some go before their last rivals can have come. So some
     /// duplicates are left unflagged there, and the memory is bounded.
     pub fn cut(&mut self, is_last: bool, batch: &mut Batch) {
-        let Batch { slots, origin, .. } = &mut self.held;
-        slots.sort_unstable();
-        let before = |end: u64| slots.partition_point(|slot| *origin + slot.offset() < end);
-        let settled = before(self.position.saturating_sub(duplicates::LONGEST_WAIT));
+        // No value that is still to come starts before this offset.
+        let (slots, offset) = (&mut self.held.slots, self.rivals.offset as u64);
+        radsort::sort_by_key(slots, |slot| slot.offset() as u32);
+        let before = |end: u64| slots.partition_point(|slot| slot.offset() < end);
+        let settled = before(offset.saturating_sub(duplicates::LONGEST_WAIT));
         let count = match is_last {
             true => slots.len(),
-            false => settled.max(before(self.position + 1) * 2 / 3),
+            false => settled.max(before(offset + 1) * 2 / 3),
         };
         let last_entry = slots[..count].iter().map(|slot| slot.entry()).max();
         self.judge_while(|number, _| Some(number) <= last_entry);
@@ -105,7 +103,7 @@ impl Backlog {
     /// Takes back all but the first `count` records of `batch`.
     fn keep_rest(&mut self, batch: &mut Batch, count: usize) {
         let rest = &mut batch.slots[count..];
-        rest.sort_unstable_by_key(|slot| slot.entry());
+        rest.sort_unstable_by_key(|slot| (slot.entry(), slot.which()));
         let mut unjudged = self.unjudged.iter_mut().map(|(entry, _)| entry).peekable();
         for slots in batch.slots[count..].chunk_by(|a, b| a.entry() == b.entry()) {
             let old = slots[0].entry();
@@ -126,8 +124,7 @@ impl Backlog {
         while let Some((number, bid)) =
             self.unjudged.pop_front_if(|(number, _)| is_due(*number, &entries[*number]))
         {
-            self.duplicates.forget_before(entries[number].start);
-            entries[number].is_duplicate = self.duplicates.is_duplicate(bid);
+            entries[number].is_duplicate = self.rivals.have_beaten(bid);
         }
     }
 }

@@ -8,14 +8,14 @@
 //! does, and a duplicate's unmapped mate and supplementary records are flagged with it. Those records
 //! meet their own rivals, so a split pair goes before all that are not, whatever its qualities.
 
-use std::ops::RangeInclusive;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
-use rustc_hash::FxHashMap;
+use logstep_caller::duplicates::{Duplicates, Memory};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::value::{Placement, Records};
-use crate::{fastq, sheet::Library};
+use crate::sheet::Library;
 
 /// A read that starts further than this from its 5' end is never flagged.
 const REACH: u64 = 1000;
@@ -26,25 +26,30 @@ const USUAL_CLIP: u64 = 32;
 /// No read waits for a rival that starts more than this after it.
 pub const LONGEST_WAIT: u64 = REACH + USUAL_CLIP;
 
-/// Bounds the memory in a pile of satellite reads. Molecules beyond it are left unflagged.
-const MOST_MOLECULES: usize = 100_000;
+/// A pair that travels whole bids from its first mate's start, and that may be far from the second's end.
+pub const MEMORY: Memory = Memory { bases: (REACH + LONGEST_WAIT) as i32, molecules: 30_000 };
+
+/// Bids are forgotten so many at a time.
+const BULK: usize = 64;
 
 /// One read's bid to stand for its molecule.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Candidate {
-    end: End,
-    pub bid: Bid,
-    /// If it has a mate, the molecule of the reads that have its end and no mate. It beats them all.
-    beaten: Option<u64>,
-}
-
-/// All that it takes to judge a read.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Bid {
     /// A hash of its library and its ends. Among the few thousand that are near, none is alike by chance.
     molecule: u64,
+    /// What that would be if it had no mate.
+    alone: u64,
     /// The highest wins.
     score: u64,
+}
+
+/// The bids of the last few thousand bases.
+pub struct Rivals {
+    best_scores: Duplicates<u64>,
+    /// The offset of each that has a mate, and its molecule without that. Few reads have to search these.
+    mated: VecDeque<(i32, u64)>,
+    /// How far into its bin the last read starts.
+    pub offset: i32,
 }
 
 /// Where the sequencer began a read.
@@ -55,43 +60,11 @@ pub struct End {
     is_reverse: bool,
 }
 
-/// The molecules whose reads may still come.
-#[derive(Default)]
-pub struct Duplicates {
-    molecules: FxHashMap<u64, Rivals>,
-    /// How many were left when some were last forgotten, and where that was.
-    kept: (usize, u64),
-}
-
-#[derive(Default)]
-struct Rivals {
-    best_score: u64,
-    last_end: u64,
-}
-
-/// Picard's sum of a fragment's qualities from 15 up, after the number of its `splits`. Its `index` in
-/// its batch breaks ties between fragments of the same name.
+/// The number of a fragment's `splits`, and then the `sum` of its good qualities. Its `number` in its batch
+/// breaks ties between fragments of the same name.
 #[inline(always)]
-pub fn merit(fragment: &[fastq::Read], splits: usize, index: usize) -> u32 {
-    let mut sum = 0;
-    for read in fragment {
-        sum += sum_of_good(read.qualities);
-    }
-    (splits.min(3) as u32) << 30
-        | sum.min((1 << 22) - 1) << 8
-        | (index / fragment.len()) as u32 & 255
-}
-
-/// Each 16 letters compile to one sum of absolute differences.
-#[inline(always)]
-fn sum_of_good(letters: &[u8]) -> u32 {
-    let good = |&letter: &u8| u32::from(if letter >= b'!' + 15 { letter - b'!' } else { 0 });
-    let (vectors, rest) = letters.as_chunks::<16>();
-    let mut sum = rest.iter().map(good).sum();
-    for vector in vectors {
-        sum += vector.iter().map(good).sum::<u32>();
-    }
-    sum
+pub fn merit(splits: usize, sum: u32, number: usize) -> u32 {
+    (splits.min(3) as u32) << 30 | sum.min((1 << 22) - 1) << 8 | number as u32 & 255
 }
 
 impl Candidate {
@@ -105,60 +78,49 @@ impl Candidate {
         if split.is_supplementary {
             alone = alone.rotate_left(1) ^ split.primary_end?.hash(template.library);
         }
-        let (molecule, beaten) = match own.is_mapped() && mate.is_mapped() {
-            true => (alone.wrapping_add(End::of(mate)?.hash(template.library)), Some(alone)),
-            false => (alone, None),
+        let molecule = match own.is_mapped() && mate.is_mapped() {
+            true => alone.wrapping_add(End::of(mate)?.hash(template.library)),
+            false => alone,
         };
         let hash = xxh3_64_with_seed(template.name, template.read_group.into());
-        let score = u64::from(template.merit) << 32 | hash >> 33;
-        Some(Self { end, bid: Bid { molecule, score }, beaten })
-    }
-
-    /// That of its mate, which has this `placement`, unless that is the same.
-    #[inline(always)]
-    pub fn of_mate(self, placement: &Placement) -> Option<Self> {
-        let beaten = Some(self.bid.molecule.wrapping_sub(self.beaten?));
-        Some(Self { end: End::of(placement)?, bid: self.bid, beaten })
+        Some(Self { molecule, alone, score: u64::from(template.merit) << 32 | hash >> 33 })
     }
 }
 
-impl Duplicates {
+impl Default for Rivals {
+    fn default() -> Self {
+        Self { best_scores: Duplicates::new(MEMORY), mated: VecDeque::new(), offset: 0 }
+    }
+}
+
+impl Rivals {
     pub fn clear(&mut self) {
-        self.molecules.clear();
-        self.molecules.shrink_to(2048);
-        self.kept = (0, 0);
+        self.best_scores.clear();
+        self.mated.clear();
+        self.offset = 0;
     }
 
-    /// Now and then drops the molecules that have no read from this `start` on.
+    /// Takes the bid of a read, which is also its mate's if its value `has_both`.
     #[inline(always)]
-    pub fn forget_before(&mut self, start: u64) {
-        let (count, since) = self.kept;
-        if self.molecules.len() >= (count + 1024).min(MOST_MOLECULES) && start > since + REACH / 4 {
-            self.molecules.retain(|_, rivals| rivals.last_end >= start);
-            self.kept = (self.molecules.len(), start);
+    pub fn add(&mut self, Candidate { molecule, alone, score }: Candidate, has_both: bool) {
+        let (_, best) = self.best_scores.meet(self.offset, molecule);
+        *best = score.max(*best);
+        if molecule != alone {
+            self.mated.push_back((self.offset, alone));
+            self.mated.extend(has_both.then_some((self.offset, molecule.wrapping_sub(alone))));
         }
-    }
-
-    #[inline(always)]
-    pub fn add(&mut self, Candidate { end, bid, beaten }: Candidate) {
-        self.raise(bid, end);
-        if let Some(molecule) = beaten {
-            self.raise(Bid { molecule, score: u64::MAX }, end);
+        if self.mated.get(BULK).is_some_and(|&(offset, _)| offset + MEMORY.bases < self.offset)
+            || self.mated.len() > MEMORY.molecules
+        {
+            self.mated.drain(..BULK);
         }
     }
 
     /// Whether another read of its molecule has a better score, or has a mate where it has none.
     #[inline(always)]
-    pub fn is_duplicate(&self, Bid { molecule, score }: Bid) -> bool {
-        self.molecules.get(&molecule).is_some_and(|rivals| rivals.best_score > score)
-    }
-
-    #[inline(always)]
-    fn raise(&mut self, Bid { molecule, score }: Bid, end: End) {
-        if self.molecules.len() < MOST_MOLECULES || self.molecules.contains_key(&molecule) {
-            let Rivals { best_score, last_end } = self.molecules.entry(molecule).or_default();
-            (*best_score, *last_end) = (score.max(*best_score), end.position.max(*last_end));
-        }
+    pub fn have_beaten(&mut self, Candidate { molecule, alone, score }: Candidate) -> bool {
+        *self.best_scores.meet(self.offset, molecule).1 > score
+            || molecule == alone && self.mated.iter().any(|&(_, other)| other == alone)
     }
 }
 

@@ -53,13 +53,12 @@ pub struct Row {
 struct Coder<'a> {
     lister: Lister<'a>,
     code: Code,
-    scratch: Vec<u8>,
 }
 
 impl<'a> Emitter<'a> {
     pub fn new(genome: &'a Genome, sample: u32, row: Row, options: &Options) -> Self {
-        let (code, scratch, bodies, cigars) = Default::default();
-        let coder = Coder { lister: Lister::new(genome), code, scratch };
+        let (code, bodies, cigars) = Default::default();
+        let coder = Coder { lister: Lister::new(genome), code };
         Self { genome, row, coder, outlet: Outlet::new(sample, options), bodies, cigars }
     }
 
@@ -81,10 +80,10 @@ impl<'a> Emitter<'a> {
         let reads = [batch.get(index), batch.get(index + usize::from(paired))];
         let reads = &reads[..1 + usize::from(paired)];
         let found = [hits.get(index), if paired { hits.get(index + 1) } else { None }];
-        let (mut placements, mut split_count) = ([Placement::default(); 2], 0);
+        let (mut placements, mut split_count, mut sum) = ([Placement::default(); 2], 0, 0);
         for (number, (read, cigar)) in reads.iter().zip(cigars).enumerate() {
             let (hit, length) = (found[number].as_ref(), read.bases.len() as u32);
-            coder.write(read, hit, hits.mismatches(index + number), &mut bodies[number]);
+            sum += coder.write(read, hit, hits.mismatches(index + number), &mut bodies[number]);
             placements[number] = match hit {
                 Some(hit) => Placement::of(hit, length, cigar),
                 None => Placement::unmapped(found[number ^ 1].map_or(0, |it| it.start), length),
@@ -98,7 +97,7 @@ impl<'a> Emitter<'a> {
             name: shared_name(reads)?,
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
-            merit: duplicates::merit(reads, split_count, index),
+            merit: duplicates::merit(split_count, sum, index >> usize::from(paired)),
             code: coder.code,
         };
         let led_by = |number: usize| Records {
@@ -163,7 +162,7 @@ impl Row {
 }
 
 impl Coder<'_> {
-    /// Replaces `body`.
+    /// Replaces `body`, and gives the sum of the read's good qualities.
     #[inline(always)]
     fn write(
         &mut self,
@@ -171,10 +170,10 @@ impl Coder<'_> {
         hit: Option<&Hit>,
         mismatches: Option<&[u64; 4]>,
         body: &mut Vec<u8>,
-    ) {
+    ) -> u32 {
         body.clear();
         self.lister.write(read.bases, hit, mismatches, body);
-        self.code.write(read.qualities, &mut self.scratch, body);
+        self.code.write(read.qualities, body)
     }
 
     /// Gives `send` a record for each of `all` the alignments of a split read. The first is `primary`'s.

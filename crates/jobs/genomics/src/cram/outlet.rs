@@ -38,8 +38,9 @@ struct Waiting {
 /// The reducer holds each second mate from its pair's start to its own. At an amplicon that would be
 /// all of them, so where a task has many pairs, the rest travel apart.
 struct Crowding {
-    /// Places share counters, which are cleared long before they could fill by that.
-    counts: Box<[u8; 1 << 16]>,
+    /// Places share counters, which are cleared long before they could fill by that. They are few, since
+    /// aligning a batch drives them from the cache.
+    counts: Box<[u8; 1 << 12]>,
     pairs: u32,
 }
 
@@ -171,7 +172,7 @@ impl Crowding {
     /// So many pairs may start in each [`Self::BASES`] positions, of every [`Self::PAIRS`].
     const MOST: u8 = 64;
     const BASES: u64 = 128;
-    const PAIRS: u32 = 1 << 20;
+    const PAIRS: u32 = 1 << 17;
 
     /// Counts a pair, unless there are too many like it.
     #[inline(always)]
@@ -180,7 +181,7 @@ impl Crowding {
         if self.pairs == 0 {
             self.counts.fill(0);
         }
-        let count = &mut self.counts[usize::from((start / Self::BASES) as u16)];
+        let count = &mut self.counts[(start / Self::BASES) as usize % self.counts.len()];
         *count = count.saturating_add(1);
         *count <= Self::MOST
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use logstep_align::{Genome, Simd};
+use logstep_align::{Genome, Simd, prefetch};
 use logstep_cram::{Encoder, IndexEntry, Mate, Position, Record, Version, flags};
 
 use super::{
@@ -12,8 +12,8 @@ use super::{
     value::{DAMAGED, Placement, Records, features},
 };
 
-/// htslib's default. To find one read, a reader decodes all of its container.
-const READS_PER_CONTAINER: usize = 10_000;
+/// A value is asked for so many records before it is needed.
+const AHEAD: usize = 6;
 
 /// Encodes one batch after another.
 pub struct Writer {
@@ -26,7 +26,6 @@ pub struct Writer {
     /// The CIGAR of the last read that matched as a whole, after its length.
     plain_cigar: (u32, String),
     letters: Vec<u8>,
-    scratch: Vec<u8>,
 }
 
 /// The contig of a container.
@@ -38,9 +37,9 @@ struct Home<'a> {
 
 impl Writer {
     pub fn new(version: Version) -> Self {
-        let (bytes, containers, places, plain_cigar, letters, scratch) = Default::default();
+        let (bytes, containers, places, plain_cigar, letters) = Default::default();
         let encoder = Encoder::new(version);
-        Self { encoder, bytes, containers, places, plain_cigar, letters, scratch }
+        Self { encoder, bytes, containers, places, plain_cigar, letters }
     }
 
     /// Encodes a batch, all of whose reads have a position if it `is_placed`, or else none.
@@ -59,19 +58,24 @@ impl Writer {
             let contig = genome.contig_at(start);
             let home = Home { genome, number: contig.number as u32, span: contig.span };
             let left = batch.slots[first..].partition_point(|it| start_of(it) < home.span.end);
-            let slots = first..first + left.div_ceil(left.div_ceil(READS_PER_CONTAINER));
-            let end = start_of(&batch.slots[slots.end - 1]) + u64::from(batch.longest_span.max(1));
-            self.encoder.begin(is_placed.then(|| home.locate(start)), |letters| {
+            let all = first..first + left.min(Encoder::CAPACITY);
+            let end = start_of(&batch.slots[all.end - 1]) + u64::from(batch.longest_span.max(1));
+            let each = self.encoder.begin(all.len(), start - home.span.start, |letters| {
                 let span = start..end.min(home.span.end);
                 genome.fetch(span.clone(), letters);
                 dictionary.restore(&span, letters);
             });
-            Simd::detect().run(
-                #[inline(always)]
-                || self.write_records(batch, slots.clone(), &home),
-            )?;
-            self.containers.push(self.encoder.finish(&mut self.bytes)?);
-            first = slots.end;
+            for first in all.clone().step_by(each) {
+                let start = home.locate(start_of(&batch.slots[first]));
+                self.encoder.begin_container(is_placed.then_some(start));
+                Simd::detect().run(
+                    #[inline(always)]
+                    || self.write_records(batch, first..all.end.min(first + each), &home),
+                )?;
+                self.encoder.end_container();
+            }
+            self.encoder.finish(&mut self.bytes, &mut self.containers)?;
+            first = all.end;
         }
         Ok(())
     }
@@ -79,6 +83,9 @@ impl Writer {
     #[inline(always)]
     fn write_records(&mut self, batch: &Batch, slots: Range<usize>, home: &Home) -> Result<()> {
         for place in slots.clone() {
+            if let Some(later) = batch.slots.get(place + AHEAD).map(|it| batch.part(it.entry())) {
+                [0, later.len() / 2, later.len()].into_iter().for_each(|at| prefetch(later, at));
+            }
             let (number, which) = (batch.slots[place].entry(), batch.slots[place].which());
             let entry = &batch.entries[number];
             let records = Records::read(batch.part(number), entry.start).context(DAMAGED)?;
@@ -97,7 +104,7 @@ impl Writer {
         distance: i32,
         home: &Home,
     ) -> Result<()> {
-        let Self { encoder, plain_cigar, letters, scratch, .. } = self;
+        let Self { encoder, plain_cigar, letters, .. } = self;
         let Records { template, split, placements, bodies, .. } = records;
         let (own, mate) = (&placements[which], &placements[which ^ 1]);
         let number = records.number.map(|number| number ^ which);
@@ -138,10 +145,10 @@ impl Writer {
             #[inline(always)]
             |index, feature| encoder.add(index, feature),
         )?;
-        let shape = (own.length as usize, own.is_reverse());
+        let (length, is_reverse) = (own.length as usize, own.is_reverse());
         encoder.end_read(
             #[inline(always)]
-            |scores| template.code.read(qualities, shape, scratch, scores).context(DAMAGED),
+            |scores| template.code.read(qualities, length, is_reverse, scores).context(DAMAGED),
         )
     }
 }

@@ -12,11 +12,9 @@ use std::{
 
 use libdeflater::{CompressionLvl, Compressor};
 use logstep_align::Simd;
+use logstep_compressed::deflater::{self, Repeat};
 
-use super::{
-    deflate::{self, Repeat},
-    fields::Fields,
-};
+use super::fields::Fields;
 use crate::lanes::{self, LANES};
 
 /// The most text in a block. So much fits even if it cannot be compressed.
@@ -240,7 +238,7 @@ impl<W: Write> Write for Bgzf<W> {
             let repeats = with_further_repeats(text, repeats, shortest_gap);
             Simd::detect().run(
                 #[inline(always)]
-                || deflate::encode(text, &repeats, deflated),
+                || deflater::encode(text, &repeats, true, deflated),
             );
         } else {
             deflated.resize(library.deflate_compress_bound(text.len()), 0);

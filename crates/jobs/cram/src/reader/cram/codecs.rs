@@ -5,7 +5,7 @@
 mod arithmetic;
 mod names;
 mod qualities;
-mod rans;
+pub mod rans;
 mod transforms;
 
 use std::io::Read;

@@ -3,7 +3,9 @@
 //! Today's sequencers give a few values, and mostly the same one, so only the *exceptions* are listed.
 //! Older ones give forty, so a bit for each base tells of the *changes*, and each takes half a byte.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, hint::select_unpredictable};
+
+use logstep_align::Simd;
 
 use crate::lanes::{self, LANES, mask, pop_lowest};
 
@@ -23,16 +25,27 @@ const SKIP: u8 = LONGEST_STEP as u8;
 /// A change is its distance from the read's best quality. This one says that its letter follows.
 const FAR: u8 = 15;
 
-/// For each eight bits of changes, how many of them there have been by each base.
-const CHANGES_SO_FAR: [[u8; 8]; 256] = {
-    let (mut table, mut index) = ([[0; 8]; 256], 0);
-    while index < 8 * 256 {
+/// For each eight bits of changes, how many of them there have been by each base, and the base of each.
+const CHANGES: [[[u8; 8]; 2]; 256] = {
+    let (mut table, mut index) = ([[[0; 8]; 2]; 256], 8 * 256);
+    while index > 0 {
+        index -= 1;
         let (bits, base) = (index / 8, index % 8);
-        table[bits][base] = (bits & ((2 << base) - 1)).count_ones() as u8;
-        index += 1;
+        let so_far = (bits & ((2usize << base) - 1)).count_ones() as usize;
+        table[bits][0][base] = so_far as u8;
+        table[bits][1][so_far.wrapping_sub(1) % 8] = base as u8;
     }
     table
 };
+
+/// A read is coded in stretches of so many qualities. Most reads have only one.
+const STRETCH: usize = 4 * LANES;
+
+/// Some of a stretch's letters or scores, and room for a vector from any place among them.
+type Padded = [u8; STRETCH + LANES];
+
+/// A bit for each of those.
+type Bits = [[u8; 8]; STRETCH / LANES];
 
 impl Code {
     /// The one that suits reads like those which have these qualities.
@@ -46,22 +59,29 @@ impl Code {
         if is_usual { Self(commonest) } else { Self::default() }
     }
 
-    /// Appends the `letters` of a FASTQ record. `scratch` is memory to work in.
+    /// Appends the `letters` of a FASTQ record. Gives the sum of their scores from 15 up, as Picard does.
     #[inline(always)]
-    pub fn write(self, letters: &[u8], scratch: &mut Vec<u8>, out: &mut Vec<u8>) {
-        match self.0[0] {
-            0 => write_changes(letters, scratch, out),
-            _ => self.write_exceptions(letters, out),
+    pub fn write(self, letters: &[u8], out: &mut Vec<u8>) -> u32 {
+        if self.0[0] != 0 {
+            return self.write_exceptions(letters, out);
         }
+        let mut sum = 0;
+        for stretch in letters.chunks(STRETCH) {
+            sum += Simd::detect().specialize(
+                #[inline(always)]
+                |simd| write_changes(simd, stretch, out),
+            );
+        }
+        sum
     }
 
     /// Appends the Phred scores of a read of this `length`, last first if it `is_reverse`.
     #[inline(always)]
     pub fn read(
         self,
-        bytes: &[u8],
-        (length, is_reverse): (usize, bool),
-        scratch: &mut Vec<u8>,
+        mut bytes: &[u8],
+        length: usize,
+        is_reverse: bool,
         out: &mut Vec<u8>,
     ) -> Option<()> {
         let first = out.len();
@@ -69,7 +89,12 @@ impl Code {
             out.resize(first + length, score(self.0[0]));
             return self.read_exceptions(bytes, is_reverse, &mut out[first..]);
         }
-        read_changes(bytes, length, scratch, out)?;
+        for done in (0..length).step_by(STRETCH) {
+            Simd::detect().specialize(
+                #[inline(always)]
+                |simd| read_changes(simd, &mut bytes, STRETCH.min(length - done), out),
+            )?;
+        }
         if is_reverse {
             out[first..].reverse();
         }
@@ -77,31 +102,43 @@ impl Code {
     }
 
     #[inline(always)]
-    fn write_exceptions(self, letters: &[u8], out: &mut Vec<u8>) {
-        let ([usual, second, third, fourth], mut done) = (self.0, 0);
+    fn write_exceptions(self, letters: &[u8], out: &mut Vec<u8>) -> u32 {
+        let ([usual, second, third, fourth], mut end, mut done) = (self.0, out.len(), 0);
+        let mut sum = u32::from(good(usual)) * letters.len() as u32;
+        out.resize(end + 2 * letters.len() + 1, SKIP);
+        let bytes = &mut out[..];
         for at in (0..letters.len()).step_by(LANES) {
             let (vector, first, valid) = lanes::load(letters, at);
             let mut others = valid & mask(|lane| vector[lane] != usual);
+            let (mut places, mut goods) = ([0; LANES], [0; LANES]);
+            for lane in 0..LANES {
+                let place =
+                    |letter, place: u8| if vector[lane] == letter { place << STEP_BITS } else { 0 };
+                places[lane] = place(second, 1) | place(third, 2) | place(fourth, 3);
+                goods[lane] = good(vector[lane]);
+            }
+            // Only a vector's first exception can need skips, and those lie ready.
+            let gap = first + others.trailing_zeros() as usize - done;
+            let skips = select_unpredictable(others == 0, 0, gap / LONGEST_STEP);
+            (end, done) = (end + skips, done + skips * LONGEST_STEP);
+            sum -= others.count_ones() * u32::from(good(usual));
             while let Some(lane) = pop_lowest(&mut others) {
-                let (letter, mut step) = (letters[first + lane], first + lane - done);
-                while step >= LONGEST_STEP {
-                    out.push(SKIP);
-                    step -= LONGEST_STEP;
+                bytes[end] = places[lane] | (first + lane - done) as u8;
+                if places[lane] == 0 {
+                    end += 1;
+                    bytes[end] = letters[first + lane];
                 }
-                let is = |other| u8::from(letter == other);
-                let place = is(second) + 2 * is(third) + 3 * is(fourth);
-                out.push(place << STEP_BITS | step as u8);
-                if place == 0 {
-                    out.push(letter);
-                }
-                done = first + lane + 1;
+                (end, done, sum) = (end + 1, first + lane + 1, sum + u32::from(goods[lane]));
             }
         }
+        out.truncate(end);
+        sum
     }
 
     #[inline(always)]
     fn read_exceptions(self, mut bytes: &[u8], is_reverse: bool, scores: &mut [u8]) -> Option<()> {
-        let (mut index, direction) = if is_reverse { (scores.len() as isize, -1) } else { (-1, 1) };
+        let (mut index, direction) =
+            select_unpredictable(is_reverse, (scores.len() as isize, -1), (-1, 1));
         while let Some(&byte) = bytes.split_off_first() {
             let (place, step) = (byte >> STEP_BITS, byte & SKIP);
             index += direction * isize::from(step + u8::from(byte != SKIP));
@@ -116,86 +153,112 @@ impl Code {
 }
 
 /// Writes the bits, the best letter, the distances, and the letters that are far from the best. The first
-/// half of the distances lies in the low halves of their bytes.
+/// half of the distances lies in the low halves of their bytes. Gives the sum of the [`good`] scores.
 #[inline(always)]
-fn write_changes(letters: &[u8], changes: &mut Vec<u8>, out: &mut Vec<u8>) {
+fn write_changes(simd: Simd, letters: &[u8], out: &mut Vec<u8>) -> u32 {
     // Each letter is compared with the one before, which is a zero for the first.
-    changes.clear();
-    changes.push(0);
-    changes.extend_from_slice(letters);
-    changes.extend_from_slice(&[0; 2 * LANES]);
-    let (first, mut count) = (out.len(), 0);
-    for at in (0..letters.len()).step_by(LANES) {
-        let (before, own) = (vector(changes, at), vector(changes, at + 1));
-        let mut bits = first_lanes(letters.len() - at) & mask(|lane| own[lane] != before[lane]);
-        out.extend_from_slice(&bits.to_le_bytes());
-        while let Some(lane) = pop_lowest(&mut bits) {
-            changes[count] = own[lane % LANES];
-            count += 1;
-        }
+    let (mut padded, mut changes): (Padded, Padded) = ([0; _], [0; _]);
+    padded[1..][..letters.len()].copy_from_slice(letters);
+    let mut bits = Bits::default();
+    for (at, bits) in (0..letters.len()).step_by(LANES).zip(&mut bits) {
+        let (before, own) = (lanes::padded(&padded, at), lanes::padded(&padded, at + 1));
+        *bits = (first_lanes(letters.len() - at) & mask(|lane| own[lane] != before[lane]))
+            .to_le_bytes();
     }
-    out.truncate(first + letters.len().div_ceil(8));
-    let best = letters.iter().copied().fold(0, u8::max);
+    let bits = &bits.as_flattened()[..letters.len().div_ceil(8)];
+    let count = gather(simd, &padded[1..], bits, &mut changes);
+    let mut best = 0;
+    for letter in &mut padded[1..][..STRETCH] {
+        (best, *letter) = (best.max(*letter), good(*letter));
+    }
+    let sum = lanes::sum(&padded[1..][..STRETCH]);
+    out.extend_from_slice(bits);
     out.push(best);
 
-    changes[count..][..LANES].fill(best);
-    let (first, half) = (out.len(), count.div_ceil(2));
-    let distance = |letter: u8| best.wrapping_sub(letter).min(FAR);
-    for at in (0..half).step_by(LANES) {
-        let (mut both, high) = (vector(changes, at), vector(changes, half + at));
-        for (both, high) in both.iter_mut().zip(high) {
-            *both = distance(*both) | distance(high) << 4;
-        }
-        out.extend_from_slice(&both);
+    let (half, distance) = (count.div_ceil(2), |letter: u8| best.wrapping_sub(letter).min(FAR));
+    for ((both, &low), &high) in
+        padded[..STRETCH / 2].iter_mut().zip(&changes).zip(&changes[half..][..STRETCH / 2])
+    {
+        *both = distance(low) | distance(high) << 4;
     }
-    out.truncate(first + half);
-    for at in (0..count).step_by(LANES) {
-        let letters = vector(changes, at);
-        let mut far = mask(|lane| distance(letters[lane]) == FAR);
-        while let Some(lane) = pop_lowest(&mut far) {
-            out.push(letters[lane % LANES]);
-        }
-    }
+    out.extend_from_slice(&padded[..half]);
+    let far = bits_where(&changes, count, |letter| distance(letter) == FAR);
+    let far_count = gather(simd, &changes, &far.as_flattened()[..count.div_ceil(8)], &mut padded);
+    out.extend_from_slice(&padded[..far_count]);
+    sum
 }
 
 #[inline(always)]
-fn read_changes(
-    mut bytes: &[u8],
-    length: usize,
-    changes: &mut Vec<u8>,
-    out: &mut Vec<u8>,
-) -> Option<()> {
-    let bits = bytes.split_off(..length.div_ceil(8))?;
-    let count: usize = bits.iter().map(|&bits| usize::from(CHANGES_SO_FAR[bits as usize][7])).sum();
-    let best = score(*bytes.split_off_first()?);
-    let distances = bytes.split_off(..count.div_ceil(2))?;
+fn read_changes(simd: Simd, bytes: &mut &[u8], length: usize, out: &mut Vec<u8>) -> Option<()> {
+    let (bits, mut count) = (bytes.split_off(..length.div_ceil(8))?, 0);
+    for bits in bits {
+        count += usize::from(CHANGES[usize::from(*bits)][0][7]);
+    }
+    let (best, half) = (*bytes.split_off_first()?, count.div_ceil(2));
+    let (mut rest, at_hand) = ([0; 2 * STRETCH], bytes.len().min(2 * STRETCH));
+    rest[..at_hand].copy_from_slice(&bytes[..at_hand]);
 
-    // The score of the nth change goes to place n.
-    if changes.len() < count + 2 * LANES {
-        changes.resize(count + 2 * LANES, 0);
-    }
-    let (low, high) = changes[1..].split_at_mut(distances.len());
-    for ((low, high), both) in low.iter_mut().zip(high).zip(distances) {
-        (*low, *high) = (best.wrapping_sub(both & 15), best.wrapping_sub(both >> 4));
-    }
-    for at in (0..count).step_by(LANES) {
-        let scores = vector(changes, 1 + at);
-        let mut far = first_lanes(count - at) & mask(|it| scores[it] == best.wrapping_sub(FAR));
-        while let Some(lane) = pop_lowest(&mut far) {
-            changes[1 + at + lane] = score(*bytes.split_off_first()?);
+    // The nth change goes to place n.
+    let (mut changes, mut spread_out): (Padded, Padded) = ([0; _], [0; _]);
+    for (shift, first) in [(0, 1), (4, 1 + half)] {
+        for (distance, both) in changes[first..][..STRETCH / 2].iter_mut().zip(&rest) {
+            *distance = both >> shift & 15;
         }
     }
-
-    let (first, mut done) = (out.len(), 0);
-    out.resize(first + 8 * bits.len(), 0);
-    for (eight, &bits) in out[first..].as_chunks_mut().0.iter_mut().zip(bits) {
-        let (places, scores) =
-            (&CHANGES_SO_FAR[bits as usize], changes[done..].first_chunk::<16>()?);
-        *eight = places.map(|place| scores[usize::from(place & 15)]);
-        done += usize::from(places[7]);
+    let far = bits_where(&changes[1..], count, |distance| distance == FAR);
+    let far = &far.as_flattened()[..count.div_ceil(8)];
+    bytes.split_off(..half + spread(simd, &rest[half.checked_sub(1)?..], far, &mut spread_out))?;
+    for (change, &letter) in changes[1..][..STRETCH].iter_mut().zip(&spread_out) {
+        *change = score(if *change == FAR { letter } else { best.wrapping_sub(*change) });
     }
-    out.truncate(first + length);
+    spread(simd, &changes, bits, &mut spread_out);
+    out.extend_from_slice(&spread_out[..length]);
     Some(())
+}
+
+/// Puts those of the `letters` side by side whose `bits` are set, and says how many they are.
+#[inline(always)]
+fn gather(simd: Simd, letters: &[u8], bits: &[u8], out: &mut Padded) -> usize {
+    let mut count = 0;
+    for (&bits, at) in bits.iter().zip((0..STRETCH).step_by(8)) {
+        let picked = simd.pick(sixteen(letters, at), CHANGES[usize::from(bits)][1]);
+        out[count % STRETCH..][..8].copy_from_slice(&picked);
+        count += bits.count_ones() as usize;
+    }
+    count
+}
+
+/// The inverse, in which each letter lasts until the next. The first of the `letters` lies before them all.
+#[inline(always)]
+fn spread(simd: Simd, letters: &[u8], bits: &[u8], out: &mut Padded) -> usize {
+    let mut count = 0;
+    for (eight, &bits) in out.as_chunks_mut().0.iter_mut().zip(bits) {
+        *eight = simd.pick(sixteen(letters, count), CHANGES[usize::from(bits)][0]);
+        count += bits.count_ones() as usize;
+    }
+    count
+}
+
+#[inline(always)]
+fn sixteen(letters: &[u8], at: usize) -> &[u8; 16] {
+    letters[at % STRETCH..].first_chunk().expect("they are padded")
+}
+
+/// A bit for each of the first `count` of some `letters` that passes a test.
+#[inline(always)]
+fn bits_where(letters: &[u8], count: usize, test: impl Fn(u8) -> bool) -> Bits {
+    let mut bits = Bits::default();
+    for (at, bits) in (0..count).step_by(LANES).zip(&mut bits) {
+        let vector = lanes::padded(letters, at);
+        *bits = (mask(|lane| test(vector[lane])) & first_lanes(count - at)).to_le_bytes();
+    }
+    bits
+}
+
+/// The score of a `letter`, or 0 if that is under 15.
+#[inline(always)]
+fn good(letter: u8) -> u8 {
+    if letter >= b'!' + 15 { score(letter) } else { 0 }
 }
 
 #[inline(always)]
@@ -207,9 +270,4 @@ fn score(letter: u8) -> u8 {
 #[inline(always)]
 fn first_lanes(count: usize) -> u64 {
     u64::MAX >> LANES.saturating_sub(count)
-}
-
-#[inline(always)]
-fn vector(text: &[u8], at: usize) -> [u8; LANES] {
-    *text[at..].first_chunk().expect("the text is padded")
 }

@@ -7,8 +7,11 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 /// A stretch of the text that also lies `distance` bytes earlier.
 #[derive(Clone, Copy, Default)]
 pub struct Repeat {
+    /// Its place in the text.
     pub start: u16,
+    /// Its bytes.
     pub length: u16,
+    /// It may reach into the stream's earlier pieces.
     pub distance: u16,
 }
 
@@ -23,10 +26,14 @@ const SYMBOLS: usize = 286;
 const DISTANCES: usize = 30;
 
 impl Repeat {
+    /// The least length.
     pub const SHORTEST: usize = 3;
+    /// The greatest length.
     pub const LONGEST: usize = 257;
+    /// The greatest distance.
     pub const FARTHEST: usize = 1 << 15;
 
+    /// The place past its last byte.
     #[inline]
     pub fn end(self) -> usize {
         usize::from(self.start + self.length)
@@ -46,9 +53,9 @@ impl Repeat {
     }
 }
 
-/// Adds a whole stream to `out`. The `repeats` ascend, and do not overlap.
+/// Adds a piece of a stream to `out`. The `repeats` ascend, and do not overlap.
 #[inline(always)]
-pub fn encode(text: &[u8], repeats: &[Repeat], out: &mut Vec<u8>) {
+pub fn encode(text: &[u8], repeats: &[Repeat], is_last: bool, out: &mut Vec<u8>) {
     // The bytes before each repeat, and those after the last.
     let pieces = repeats.iter().scan(0, |done, repeat| {
         let start = std::mem::replace(done, repeat.end());
@@ -69,15 +76,20 @@ pub fn encode(text: &[u8], repeats: &[Repeat], out: &mut Vec<u8>) {
     let (start, tokens) = (out.len(), counts.iter().sum::<u32>() as usize);
     out.resize(start + SYMBOLS + 2 * tokens + 4 * repeats.len(), 0);
     let mut bits = BitWriter { bytes: out, end: start, pending: 0, filled: 0 };
+    bits.put([(is_last.into(), 1)]);
     bits.describe(codes.iter().chain(&distances).map(|&(_, length)| length));
     for (bytes, [length, distance]) in pieces {
         bytes.iter().for_each(|&byte| bits.put([codes[usize::from(byte)]]));
         bits.put([codes[length.0], length.1, distances[distance.0], distance.1]);
     }
     rest.iter().for_each(|&byte| bits.put([codes[usize::from(byte)]]));
-    bits.put([codes[END_OF_BLOCK], (0, 7)]);
+    // An empty stored block lets the next piece start with a whole byte.
+    bits.put([codes[END_OF_BLOCK], (0, if is_last { 7 } else { 3 + 7 })]);
     let end = bits.end;
     out.truncate(end);
+    if !is_last {
+        out.extend([0, 0, u8::MAX, u8::MAX]);
+    }
 }
 
 /// The length of each symbol's code.
@@ -138,7 +150,7 @@ impl BitWriter<'_> {
         (self.pending, self.filled) = (self.pending >> (self.filled & !7), self.filled % 8);
     }
 
-    /// Starts a final block whose codes have these `lengths`.
+    /// Describes a block whose codes have these `lengths`.
     fn describe(&mut self, lengths: impl Iterator<Item = u32>) {
         // The lengths have a code of their own. Most are 0, so that gets one bit.
         const OWN: [u32; 19] = [1, 5, 5, 5, 4, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 0, 0, 0];
@@ -146,7 +158,7 @@ impl BitWriter<'_> {
             [16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15];
         let [symbols, distances, own] =
             [SYMBOLS - 257, DISTANCES - 1, OWN.len() - 4].map(|it| it as u32);
-        self.put([(1, 1), (2, 2), (symbols, 5), (distances, 5), (own, 4)]);
+        self.put([(2, 2), (symbols, 5), (distances, 5), (own, 4)]);
         ORDER.into_iter().for_each(|length| self.put([(OWN[length], 3)]));
         let codes = codes(OWN);
         lengths.for_each(|length| self.put([codes[length as usize]]));

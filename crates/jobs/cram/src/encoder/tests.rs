@@ -1,0 +1,60 @@
+use fastrand::Rng;
+use logstep_align::Simd;
+
+use super::{
+    names::{self, Name},
+    rans::{BLOCKS, Order, Rans},
+};
+use crate::reader::cram::codecs::rans::decode_4x8;
+
+#[test]
+fn any_blocks_come_back_from_rans_and_are_the_same_on_any_processor() {
+    let mut rng = Rng::with_seed(1);
+    let mut coders = Vec::from_iter(Simd::available().into_iter().map(Rans::new));
+    for _ in 0..150 {
+        let (usual, rarity, longest) = (rng.u8(..), 1 << rng.u8(..14), 64 << rng.u8(..13));
+        let (order, others) =
+            ([Order::Zero, Order::One][rng.usize(..2)], ..=u8::MAX >> rng.u8(..8));
+        let blocks: [Vec<u8>; BLOCKS] = std::array::from_fn(|_| {
+            let length = if rng.u8(..5) == 0 { 0 } else { rng.usize(32..longest) };
+            (0..length)
+                .map(|_| if rng.u32(..rarity) == 0 { rng.u8(others) } else { usual })
+                .collect()
+        });
+        let mut packed = vec![Default::default(); coders.len()];
+        for (coder, packed) in coders.iter_mut().zip(&mut packed) {
+            coder.encode(order, blocks.each_ref().map(Vec::as_slice), packed);
+        }
+        assert!(packed.iter().all(|it| *it == packed[0]));
+        for (block, packed) in blocks.iter().zip(&packed[0]).filter(|(it, _)| !it.is_empty()) {
+            let mut unpacked = vec![0; block.len()];
+            decode_4x8(packed, &mut unpacked).unwrap();
+            assert!(unpacked == *block);
+        }
+    }
+}
+
+#[test]
+fn any_names_come_back_from_gzip() {
+    let mut rng = Rng::with_seed(1);
+    for _ in 0..100 {
+        let (prefix, longest) = ("A0:".repeat(rng.usize(..40) >> rng.u8(..6)), 1 << rng.u8(..8));
+        let (mut text, mut names) = (Vec::new(), Vec::<Name>::new());
+        for index in 0..1 + (rng.u32(..8000) >> rng.u8(..12)) {
+            let (start, repeats) =
+                (text.len() as u32, if rng.bool() { rng.u32(..=index) } else { 0 });
+            if let Some(&Name { start, length, .. }) = names.get((index - repeats) as usize) {
+                text.extend_from_within(start as usize..(start + length) as usize);
+            } else {
+                text.extend(prefix.bytes());
+                text.extend((0..rng.usize(1..=longest)).filter_map(|_| rng.choice(b"01:~")));
+            }
+            names.push(Name { start, length: text.len() as u32 - start, repeats });
+            text.push(0);
+        }
+        let (mut packed, mut unpacked) = (Vec::new(), vec![0; text.len()]);
+        names::gzip(&text, &names, &mut packed);
+        libdeflater::Decompressor::new().gzip_decompress(&packed, &mut unpacked).unwrap();
+        assert!(unpacked == text);
+    }
+}

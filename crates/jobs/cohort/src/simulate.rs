@@ -52,7 +52,7 @@ pub fn run(options: &Options) -> Result<Cohort> {
         genome::write(&reference, options.genome_size, options.reference_seed)?;
     }
     let territory = Territory::load(&reference, options.targets)?;
-    let population = Population::new(&territory, options.patients, options.seed);
+    let population = Population::new(&territory, options);
     let coverage = Coverage::new(territory.len(), options);
     let sequencer = Sequencer::new(&territory, &population, &coverage, options);
 

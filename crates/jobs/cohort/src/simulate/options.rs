@@ -41,6 +41,13 @@ pub struct Options {
     #[arg(long)]
     pub same_total: bool,
 
+    // Gains a biobank's number of variants: at one base in eight for 100,000 patients, and not one in 80.
+    // Off, so that a seed gives the cohort that it always has. Turn it on to time large cohorts, as
+    // bench/release does. See journal/release.md.
+    /// Add the rare variants of a population that has grown quickly, as people have
+    #[arg(long)]
+    pub rare_variants: bool,
+
     /// Decides the variants and the reads
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub seed: u64,

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use rayon::prelude::*;
 
 use super::territory::{Segment, Territory};
-use super::{BASES, dice, random_bases, substitute};
+use super::{BASES, Options, dice, random_bases, substitute};
 use crate::allele::Allele;
 
 /// Every variant site. Genotypes are not stored: they are drawn again when asked for.
@@ -35,10 +35,13 @@ pub fn name(patient: u32) -> String {
 }
 
 impl Population {
-    pub fn new(territory: &Territory, patients: u32, seed: u64) -> Self {
+    pub fn new(territory: &Territory, options: &Options) -> Self {
+        let &Options { patients, seed, rare_variants, .. } = options;
+        let singletons =
+            if rare_variants { SINGLETONS * f64::from(patients).powf(0.8) } else { 0.0 };
         let spectrum: Vec<f64> = (1..=2 * patients)
             .scan(0.0, |sum, copies| {
-                *sum += DIVERSITY / f64::from(copies);
+                *sum += DIVERSITY / f64::from(copies) + singletons * f64::from(copies).powf(-1.7);
                 Some(*sum)
             })
             .collect();
@@ -62,6 +65,10 @@ impl Site {
 
 /// The share of bases at which two chromosomes differ, as in humans.
 const DIVERSITY: f64 = 0.001;
+
+/// Scales `--rare-variants`, about half of which are singletons, to one base in 20 for 10,000 people.
+const SINGLETONS: f64 = 2e-5;
+
 const INDEL_SHARE: f64 = 0.15;
 const LONGEST_INDEL: usize = 20;
 

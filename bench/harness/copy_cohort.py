@@ -1,24 +1,27 @@
 """A cohort with known deletions and duplications, on real human sequence.
 
 Each library has its own GC bias and its own slow waves of depth, and all share a local bias. One
-pair in a hundred is a chimera. Those biases are made up, as are the events and the reads.
+pair in a hundred is a chimera. Inversions and mobile elements make breakpoints where no copy changes.
+Those biases are made up, as are the events and the reads.
 """
 
 import random
 import subprocess
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from . import human, tools
+from . import human
 
 READ, FRAGMENT, SPREAD = 150, 400, 70
 ERRORS, CHIMERAS = 0.003, 0.01
-# A hidden event lies between two copies of a repeat of this length, which no fragment crosses.
-REPEAT = 1000
+# A hidden event lies between two copies of a repeat. No fragment crosses that of a long event, and no
+# read crosses that of a short one, which is as long as an Alu.
+REPEAT, ELEMENT = 1000, 300
+LETTERS = np.frombuffer(b"ACGT", np.uint8)
+COMPLEMENT = np.frombuffer(bytes.maketrans(b"ACGT", b"TGCA"), np.uint8)
 SAMPLES = [f"S{number:02}" for number in range(12)]
 
 
@@ -27,14 +30,15 @@ class Locus:
     contig: str
     start: int
     end: int
-    is_gain: bool
+    # DEL or DUP, or else a decoy: INV, or INS for a mobile element.
+    kind: str
     is_hidden: bool
     # Each a sample, and one of its chromosomes.
     carriers: set[tuple[str, int]]
 
     def copies(self, sample: str) -> int:
         change = sum(name == sample for name, _ in self.carriers)
-        return ploidy(sample, self.contig) + (change if self.is_gain else -change)
+        return ploidy(sample, self.contig) + change * {"DEL": -1, "DUP": 1}.get(self.kind, 0)
 
 
 def sex(sample: str) -> str:
@@ -46,17 +50,15 @@ def ploidy(sample: str, contig: str) -> int:
 
 
 def make(work: Path, megabases: int, spacing: int, seed: int) -> list[Locus]:
-    """Writes ref.fa, samples.csv and the reads. Loci lie about `spacing` bases apart."""
+    """Writes ref.fa, samples.csv, and a sheet for each sample. Loci lie about `spacing` bases apart."""
     dice = random.Random(seed)
     contigs = _contigs(work, megabases * 10**6, dice)
     loci = [locus for name in contigs for locus in _plant(name, contigs[name], spacing, dice)]
     entries = (b">%s\n%s\n" % (name.encode(), bases) for name, bases in contigs.items())
     (work / "ref.fa").write_bytes(b"".join(entries))
-    rows = (f"{it},{sex(it)},{it},1,{it}_1.fq.gz,{it}_2.fq.gz\n" for it in SAMPLES)
-    (work / "samples.csv").write_text("patient,sex,sample,lane,fastq_1,fastq_2\n" + "".join(rows))
-    with ProcessPoolExecutor(tools.CORES) as pool:
-        for job in [pool.submit(_sequence, work, it, contigs, loci, seed) for it in SAMPLES]:
-            job.result()
+    rows = {it: f"{it},{sex(it)},{it},1,{it}_1.fq.gz,{it}_2.fq.gz\n" for it in SAMPLES}
+    for name, text in (rows | {"samples": "".join(rows.values())}).items():
+        (work / f"{name}.csv").write_text("patient,sex,sample,lane,fastq_1,fastq_2\n" + text)
     return loci
 
 
@@ -70,35 +72,48 @@ def _contigs(work: Path, size: int, dice: random.Random) -> dict[str, bytearray]
 
     autosome, x = human.chr20(work / "20.fa"), human.chr_x(work / "X.fa")
     return {
-        "20": stretch(autosome, (1, 26), size * 8 // 10),
+        "20": stretch(autosome, (0, 63), size * 8 // 10),
         "X": stretch(x, (10, 30), size * 3 // 20),
         "Y": stretch(x, (38, 48), size // 20),
     }
 
 
 def _plant(contig: str, bases: bytearray, spacing: int, dice: random.Random) -> list[Locus]:
-    """Half of the loci are one person's. Short ones are the commonest, and losses more than gains."""
+    """Half of the loci are one person's. Short ones are the commonest, and losses more than gains.
+
+    A third are decoys. One event in ten overlaps another person's, which has other ends.
+    """
     chromosomes = [(sample, it) for sample in SAMPLES for it in range(ploidy(sample, contig))]
     loci: list[Locus] = []
     end = 0
     while True:
         start = end + 5000 + int(dice.expovariate(1 / spacing))
-        end = start + int(1000 * 200 ** (dice.random() ** 2))
-        if end + 5000 > len(bases):
+        (kind,) = dice.choices(["DEL", "DUP", "INS", "INV"], [4, 2, 2, 1])
+        length = 0 if kind == "INS" else int(1000 * 200 ** (dice.random() ** 2))
+        end = start + length
+        if end + 2 * length + 5000 > len(bases):
             return loci
-        if b"N" in bases[start - REPEAT : end + REPEAT]:
+        if b"N" in bases[start - REPEAT : end + 2 * length + REPEAT]:
             continue
         share = dice.choice([0, dice.uniform(0.05, 0.6)])
         carriers = {dice.choice(chromosomes), *(it for it in chromosomes if dice.random() < share)}
-        is_hidden = end - start > 5000 and dice.random() < 1 / 3
+        repeat, odds = (REPEAT, 1 / 3) if length > 5000 else (ELEMENT, 1 / 5)
+        is_hidden = kind in ("DEL", "DUP") and dice.random() < odds
         if is_hidden:
-            bases[end : end + REPEAT] = bases[start : start + REPEAT]
-        loci.append(Locus(contig, start, end, dice.random() < 1 / 3, is_hidden, carriers))
+            bases[end : end + repeat] = bases[start : start + repeat]
+        loci.append(Locus(contig, start, end, kind, is_hidden, carriers))
+        others = [it for it in chromosomes if it[0] not in dict(carriers)]
+        if length and others and dice.random() < 0.1:
+            start, end = dice.randrange(start, end), end + int(length * dice.uniform(1, 2))
+            loci.append(Locus(contig, start, end, kind, False, {dice.choice(others)}))
 
 
-def _sequence(
-    work: Path, sample: str, contigs: dict[str, bytearray], loci: list[Locus], seed: int
-) -> None:
+def sequence(work: Path, sample: str, loci: list[Locus], seed: int) -> list[Path]:
+    """Writes a sample's two files of reads."""
+    words = (work / "ref.fa").read_bytes().split()
+    contigs = {
+        name[1:].decode(): bases for name, bases in zip(words[::2], words[1::2], strict=True)
+    }
     number = SAMPLES.index(sample)
     dice = np.random.default_rng([seed, number])
     depth = 15 + 30 * number / (len(SAMPLES) - 1)
@@ -109,18 +124,19 @@ def _sequence(
         bias = shared * _waves(dice, len(reference), 100_000, 0.03)
         for chromosome in range(ploidy(sample, contig)):
             own = [it for it in loci if it.contig == contig and (sample, chromosome) in it.carriers]
-            origins = _origins(len(reference), own)
-            bases = np.frombuffer(reference, np.uint8)[origins]
+            bases, origins = _chromosome(np.frombuffer(reference, np.uint8), own)
             gc = np.cumsum(np.isin(bases, list(b"GC")))
             gc = (gc[FRAGMENT:] - gc[:-FRAGMENT]) / FRAGMENT
             rates = bias[origins[:-FRAGMENT]] * np.exp(-(((gc - best_gc) / width) ** 2) / 2)
             counts = dice.poisson(rates / rates.mean() * depth / 2 / (2 * READ))
             starts = dice.permutation(np.repeat(np.arange(len(rates)), counts))
-            for path, reads in zip(paths, _mates(bases, starts, dice), strict=True):
-                with open(path, "ab") as file:
-                    text = _fastq(reads, pairs)
-                    subprocess.run(["bgzip", "-l", "1"], input=text, stdout=file, check=True)
-            pairs += len(starts)
+            for batch in np.array_split(starts, 1 + len(starts) // 100_000):
+                for path, reads in zip(paths, _mates(bases, batch, dice), strict=True):
+                    with open(path, "ab") as file:
+                        text = _fastq(reads, pairs)
+                        subprocess.run(["bgzip", "-l", "1"], input=text, stdout=file, check=True)
+                pairs += len(batch)
+    return paths
 
 
 def _waves(dice: Any, length: int, period: int, deviation: float) -> Any:
@@ -128,28 +144,34 @@ def _waves(dice: Any, length: int, period: int, deviation: float) -> Any:
     return np.interp(np.arange(length), knots, dice.lognormal(0, deviation, len(knots)))
 
 
-def _origins(length: int, loci: list[Locus]) -> Any:
-    """The position in the reference of each base of a chromosome that has these loci."""
-    pieces, start = [], 0
+def _chromosome(reference: Any, loci: list[Locus]) -> tuple[Any, Any]:
+    """The bases of a chromosome that has these loci, and the position of each in the reference."""
+    pieces, done = [], 0
     for locus in loci:
-        leaves, returns = (locus.end, locus.start) if locus.is_gain else (locus.start, locus.end)
-        pieces.append(np.arange(start, leaves))
-        start = returns
-    return np.concatenate([*pieces, np.arange(start, length)])
+        span = np.arange(locus.start, locus.end)
+        element = np.arange(ELEMENT) + locus.start // 2
+        within = {"DEL": [], "DUP": [span, span], "INV": [~span[::-1]], "INS": [element]}
+        pieces += [np.arange(done, locus.start), *within[locus.kind]]
+        done = locus.end
+    # Those of the other strand are negative at first.
+    origins = np.concatenate([*pieces, np.arange(done, len(reference))])
+    inverted = np.flatnonzero(origins < 0)
+    origins[inverted] = ~origins[inverted]
+    bases = reference[origins]
+    bases[inverted] = COMPLEMENT[bases[inverted]]
+    known = bases != ord("N")
+    return bases[known], origins[known]
 
 
 def _mates(bases: Any, starts: Any, dice: Any) -> list[Any]:
-    letters = np.frombuffer(b"ACGT", np.uint8)
-    complement = np.arange(256, dtype=np.uint8)
-    complement[letters] = letters[::-1]
     reads = np.lib.stride_tricks.sliding_window_view(bases, READ)
     seconds = starts + dice.normal(FRAGMENT - READ, SPREAD, len(starts)).astype(int).clip(0)
     chimeras = dice.random(len(starts)) < CHIMERAS
     seconds[chimeras] = dice.integers(len(reads), size=chimeras.sum())
-    both = [reads[starts], complement[reads[seconds.clip(max=len(reads) - 1), ::-1]]]
+    both = [reads[starts], COMPLEMENT[reads[seconds.clip(max=len(reads) - 1), ::-1]]]
     for mate in both:
         wrong = dice.integers(mate.size, size=int(mate.size * ERRORS))
-        mate.flat[wrong] = dice.choice(letters, len(wrong))
+        mate.flat[wrong] = dice.choice(LETTERS, len(wrong))
     swapped = dice.random((len(starts), 1)) < 0.5
     return [np.where(swapped, both[1], both[0]), np.where(swapped, both[0], both[1])]
 

@@ -1,7 +1,7 @@
 //! Gathers all samples' events into loci, and measures every sample at each.
 //!
-//! An event is a locus unless a better one is much like it. That rule looks only at an event's
-//! neighbours, so every tract that sees it decides alike, and the one in which it starts calls it.
+//! From the best event down, each is a locus unless one is much like it already. A tract sees the events
+//! around it too, and calls those loci that start in it.
 
 use std::ops::Range;
 
@@ -18,6 +18,9 @@ use crate::study::Study;
 /// A sample's breakpoint is taken for that of a locus if it is this near.
 const NEAR: u64 = 250;
 
+/// An event covers a locus if it has this share of it. The rest would be too little to measure.
+const COVERING: f64 = 0.75;
+
 /// One record of the output.
 pub struct Locus {
     pub span: Range<u64>,
@@ -33,7 +36,8 @@ pub struct Locus {
 /// A locus, while the samples are measured.
 struct Candidate {
     event: Event,
-    measures: Vec<(usize, Measure)>,
+    /// By column.
+    measures: Vec<Option<Measure>>,
     /// The bins of all samples that lie in it or beside it, and how many of them are unusable.
     bins: usize,
     unusable: usize,
@@ -64,24 +68,29 @@ pub fn call_tract(tract: u32, values: &mut Values, study: &Study) -> Result<Vec<
 fn choose(events: &[(usize, Event)], origin: u64) -> Vec<Candidate> {
     let mut ranked = Vec::from_iter(events.iter().map(|(_, event)| event));
     ranked.sort_by(|a, b| b.sharp_ends.cmp(&a.sharp_ends).then(b.score.total_cmp(&a.score)));
-    let mut chosen = Vec::new();
-    for (rank, &event) in ranked.iter().enumerate() {
-        let is_alike = |other: &&Event| {
-            other.is_gain == event.is_gain
-                && covers_half(&other.span, &event.span)
-                && covers_half(&event.span, &other.span)
-        };
-        if event.span.start / TRACT == origin / TRACT && !ranked[..rank].iter().any(is_alike) {
+    let mut chosen = Vec::<Candidate>::new();
+    for event in ranked {
+        if !chosen.iter().any(|it| it.event.is_like(event)) {
             let (event, measures) = (event.clone(), Vec::new());
             chosen.push(Candidate { event, measures, bins: 0, unusable: 0 });
         }
     }
+    chosen.retain(|it| it.event.span.start / TRACT == origin / TRACT);
     chosen.sort_by_key(|it| (it.event.span.start, it.event.span.end));
     chosen
 }
 
-fn covers_half(cover: &Range<u64>, span: &Range<u64>) -> bool {
-    2 * cover.end.min(span.end).saturating_sub(cover.start.max(span.start)) >= span.end - span.start
+impl Event {
+    /// The share of `span` that it covers.
+    fn share_of(&self, span: &Range<u64>) -> f64 {
+        let shared = self.span.end.min(span.end).saturating_sub(self.span.start.max(span.start));
+        shared as f64 / (span.end - span.start) as f64
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        self.is_gain == other.is_gain
+            && self.share_of(&other.span).min(other.share_of(&self.span)) >= 0.5
+    }
 }
 
 impl Candidate {
@@ -95,24 +104,43 @@ impl Candidate {
     ) {
         let Event { ref span, is_gain, sharp_ends, .. } = self.event;
         let Some(ploidy) = ploidy(study, study.samples[column].sex, span.start) else { return };
+        // Each with its middle.
         let bins_of = |span: Range<u64>| {
-            let bin = |it: u64| ((it.saturating_sub(origin) + BIN / 2) / BIN) as usize;
-            &depths.bins
-                [bin(span.start).min(depths.bins.len())..bin(span.end).min(depths.bins.len())]
+            let bin = |it: u64| (it.saturating_sub(origin) + BIN / 2) / BIN;
+            let with_middle =
+                |bin| Some((origin + bin * BIN + BIN / 2, *depths.bins.get(bin as usize)?));
+            (bin(span.start)..bin(span.end)).map_while(with_middle)
         };
         let flank = (span.end - span.start) / 2;
-        let around = bins_of(span.start.saturating_sub(flank)..span.end + flank);
-        self.bins += around.len();
-        self.unusable += around.iter().filter(|&&it| it == Depths::UNUSABLE).count();
+        for (_, depth) in bins_of(span.start.saturating_sub(flank)..span.end + flank) {
+            self.bins += 1;
+            self.unusable += usize::from(depth == Depths::UNUSABLE);
+        }
+
+        // An event that mostly lies outside the locus is another allele. If it covers the locus, changes count
+        // from its copies. Otherwise its bins are left out.
+        let own = own.iter().map(|(_, event)| event);
+        let others =
+            own.clone().filter(|it| it.share_of(span) > 0.0 && self.event.share_of(&it.span) < 0.5);
+        let (around, beside): (Vec<_>, Vec<_>) =
+            others.partition(|it| it.share_of(span) >= COVERING);
+        let length = |it: &&Event| it.span.end - it.span.start;
+        let background = around.into_iter().min_by_key(length).map_or(ploidy, |it| it.copies);
 
         let (copies, bins) = if span.end - span.start > MARGIN {
             // The tract lacks most of its depths. But no sample misses an event of this length by itself.
-            let event = own.iter().find(|(_, it)| covers_half(&it.span, span));
-            (event.map_or(ploidy, |(_, it)| it.copies).into(), (MARGIN / BIN) as f64)
+            let event =
+                own.filter(|it| it.share_of(span).min(self.event.share_of(&it.span)) >= 0.5);
+            (
+                event.max_by_key(length).map_or(background, |it| it.copies).into(),
+                (MARGIN / BIN) as f32,
+            )
         } else {
-            let usable = bins_of(span.clone()).iter().filter(|&&it| it != Depths::UNUSABLE);
-            let bins = usable.clone().count() as f64;
-            (usable.map(|&it| f64::from(it)).sum::<f64>() / Depths::UNITS / bins, bins)
+            let usable = bins_of(span.clone()).filter(|(middle, depth)| {
+                *depth != Depths::UNUSABLE && !beside.iter().any(|it| it.span.contains(middle))
+            });
+            let bins = usable.clone().count() as f32;
+            (usable.map(|(_, it)| f32::from(it)).sum::<f32>() / Depths::UNITS as f32 / bins, bins)
         };
         let has_border = |position: u64, rises: bool| {
             depths
@@ -122,20 +150,19 @@ impl Candidate {
         };
         let borders =
             u8::from(has_border(span.start, is_gain)) + u8::from(has_border(span.end, !is_gain));
-        let (weight, missing_borders) = (depths.weight * bins, sharp_ends.saturating_sub(borders));
-        let measure = Measure { ploidy, copies, weight, borders, missing_borders };
-        self.measures.extend((bins > 0.0).then_some((column, measure)));
+        let (weight, missing_borders) =
+            (depths.weight as f32 * bins, sharp_ends.saturating_sub(borders));
+        let measure = Measure { ploidy, background, copies, weight, borders, missing_borders };
+        self.measures.resize(column, None);
+        self.measures.push((bins > 0.0).then_some(measure));
     }
 
     /// It is no locus if nobody turns out to carry it.
-    fn call(self, samples: usize) -> Option<Locus> {
+    fn call(mut self, samples: usize) -> Option<Locus> {
         let Event { span, is_gain, sharp_ends, .. } = self.event;
-        let (columns, measures): (Vec<_>, Vec<_>) = self.measures.into_iter().unzip();
-        let found = mixture::genotype(&measures, is_gain);
-        let is_carrier = |(it, call): (&Measure, &Call)| it.is_carrier(call.copies, is_gain);
-        measures.iter().zip(&found).any(is_carrier).then_some(())?;
-        let mut calls = vec![None; samples];
-        columns.into_iter().zip(found).for_each(|(column, call)| calls[column] = Some(call));
+        self.measures.resize(samples, None);
+        let calls = mixture::genotype(&self.measures, is_gain);
+        calls.iter().flatten().find(|call| call.alleles > 0)?;
         let is_precise = sharp_ends == 2;
         let is_unreliable = !is_precise && 4 * self.unusable > self.bins;
         Some(Locus { span, is_gain, is_precise, is_unreliable, calls })

@@ -18,6 +18,7 @@ pub const DEFINITIONS: &str = r#"##source=logstep call --cnv
 ##INFO=<ID=SVLEN,Number=.,Type=Integer,Description="Its length, which is negative for a deletion">
 ##INFO=<ID=SVTYPE,Number=1,Type=String,Description="DEL or DUP">
 ##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="One end or both are known from depth alone">
+##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype, as CN implies it. Another event that covers the locus changes CN, and not GT">
 ##FORMAT=<ID=CN,Number=1,Type=Integer,Description="The sample's total copy number, up to 15">
 ##FORMAT=<ID=CNQ,Number=1,Type=Float,Description="The Phred-scaled chance that CN is wrong, up to 99">"#;
 
@@ -33,14 +34,17 @@ pub fn write(locus: &Locus, genome: &Genome, out: &mut Writer<impl Write>) -> io
     let flag = if locus.is_precise { "" } else { ";IMPRECISE" };
     let mut columns = Fields::default();
     for call in &locus.calls {
-        match call {
-            Some(call) => columns.text("\t").number(call.copies).text(":").number(call.quality),
-            None => columns.text("\t.:."),
+        let Some(call) = call else {
+            columns.text("\t.:.:.");
+            continue;
         };
+        let genotypes = if call.ploidy == 1 { &["0", "1"][..] } else { &["0/0", "0/1", "1/1"] };
+        columns.text("\t").text(genotypes[usize::from(call.alleles)]);
+        columns.text(":").number(call.copies).text(":").number(call.quality);
     }
     out.record(genome, anchor..span.end, |out| {
         write!(out, "{base}\t<{kind}>\t.\t{filter}\t")?;
-        write!(out, "END={end};SVLEN={sign}{length};SVTYPE={kind}{flag}\tCN:CNQ")?;
+        write!(out, "END={end};SVLEN={sign}{length};SVTYPE={kind}{flag}\tGT:CN:CNQ")?;
         out.write_all(&columns.0)
     })
 }

@@ -45,6 +45,26 @@ fn short_and_long_events_have_one_record_each_even_across_a_tracts_border() {
 }
 
 #[test]
+fn nobody_is_a_carrier_of_another_persons_event_that_overlaps_their_own() {
+    let mut cohort = Cohort::new(&[120_000], &[]);
+    for (sample, start, length) in
+        [("long", 20_000, 20_000), ("in", 25_000, 3000), ("over", 37_000, 5000)]
+    {
+        cohort.shear(sample, &cohort.chromosome(0..120_000, &[(start, length, "")]), 15);
+        cohort.shear(sample, &cohort.chromosome(0..120_000, &[]), 15);
+    }
+    let expected =
+        ["c0 20 40 <DEL> PASS 1 2 2", "c0 25 28 <DEL> PASS 1 1 2", "c0 37 42 <DEL> PASS 2 2 1"];
+    assert_eq!(loci(&cohort), expected);
+    for (carrier, record) in cohort.records("out/cnv.vcf.gz").iter().enumerate() {
+        assert!(
+            (0..3).all(|it| (value(record, it, "GT") == "0/1") == (it == carrier)),
+            "{record:?}"
+        );
+    }
+}
+
+#[test]
 fn sex_chromosomes_go_by_each_samples_ploidy() {
     let mut cohort = Cohort::with_names(&["1", "X", "Y"], &[100_000, 140_000, 170_000], &[]);
     let [autosome, x] = [0..100_000, 100_000..140_000].map(|it| cohort.chromosome(it, &[]));

@@ -46,6 +46,9 @@ impl fmt::Display for WriteId {
     }
 }
 
+/// A name's first field is its folder. A node moves on to another after so many files.
+const FILES_A_FOLDER: u32 = 2048;
+
 /// The file that a node numbers `serial`.
 pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
     let extension = match kind {
@@ -55,7 +58,10 @@ pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
         Own::Linked => "linked.part",
         Own::Section => "section",
     };
-    format!("{epoch}-{node}-{serial}.{extension}")
+    match serial as u32 / FILES_A_FOLDER {
+        0 => format!("{epoch}-{node}-{serial}.{extension}"),
+        later => format!("{epoch}+{later}-{node}-{serial}.{extension}"),
+    }
 }
 
 /// The node in a name that [`own_name`] gave.

@@ -49,9 +49,7 @@ use crate::{
     output::{
         assembly::MOST_PART_FILES,
         linked::Linked,
-        named,
-        notes::Merger,
-        packs,
+        named, notes, packs,
         read_back::{Bookmarks, Reading},
         writer::{Checksums, Writer},
     },
@@ -294,15 +292,15 @@ impl Reduction<'_> {
         }
 
         let mut part = SavedPart { place, ..SavedPart::default() };
-        let (mut notes, mut packed) = (Merger::new(runtime.job(), self.cx), Vec::new());
+        let (mut notes, mut packed) = (Vec::new(), Vec::new());
         for Written { bytes, note, named } in reduced.into_iter().flatten() {
             match bytes {
                 Bytes::OwnFile(content) => {
-                    notes.push(content.sum.bytes, note)?;
+                    notes.push((content.sum.bytes, note));
                     part.bodies.push(Body::File(content));
                 }
                 Bytes::InPack(extents) => {
-                    notes.push(extents.iter().map(|extent| extent.bytes).sum(), note)?;
+                    notes.push((extents.iter().map(|extent| extent.bytes).sum(), note));
                     packed.extend(extents);
                 }
             }
@@ -311,7 +309,7 @@ impl Reduction<'_> {
         if !has_own_files {
             part.bodies.push(packs::append_table(&pack, &packed)?);
         }
-        let note = notes.finish()?.note;
+        let note = notes::merge_own(&notes, runtime.job(), self.cx)?;
         part.note = (!note.is_empty()).then(|| packs::append(&pack, &note)).transpose()?;
         pack.sync()?;
         Ok(Some(part))

@@ -17,7 +17,7 @@ const RUNS: usize = 8;
 const BATCH_BYTES: usize = 1 << 20;
 
 /// Takes the notes of consecutive parts.
-pub struct Merger<'a> {
+struct Merger<'a> {
     job: &'a dyn Job,
     cx: &'a Context,
     parts: Vec<WrittenPart>,
@@ -26,12 +26,12 @@ pub struct Merger<'a> {
 }
 
 impl<'a> Merger<'a> {
-    pub fn new(job: &'a dyn Job, cx: &'a Context) -> Self {
+    fn new(job: &'a dyn Job, cx: &'a Context) -> Self {
         Self { job, cx, parts: Vec::new(), waiting: 0 }
     }
 
     /// Takes the size and the note of the next part.
-    pub fn push(&mut self, bytes: u64, note: Vec<u8>) -> Result<()> {
+    fn push(&mut self, bytes: u64, note: Vec<u8>) -> Result<()> {
         let offset = self.parts.last().map_or(0, |last| last.offset + last.bytes);
         self.waiting +=
             if self.parts.is_empty() { 0 } else { size_of::<WrittenPart>() + note.len() };
@@ -43,7 +43,7 @@ impl<'a> Merger<'a> {
     }
 
     /// All of them as one part, at offset 0.
-    pub fn finish(mut self) -> Result<WrittenPart> {
+    fn finish(mut self) -> Result<WrittenPart> {
         if self.parts.len() > 1 {
             self.merge()?;
         }
@@ -65,17 +65,40 @@ pub fn merge_all(
     job: &dyn Job,
     cx: &Context,
 ) -> Result<WrittenPart> {
-    let merge = |run: &&[SavedPart]| {
-        let (mut merger, mut packs) = (Merger::new(job, cx), PackReader::new(folders));
-        for part in *run {
+    merge_in_runs(parts, RUNS, job, cx, |run, merger| {
+        let mut packs = PackReader::new(folders);
+        run.iter().try_for_each(|part| {
             let note = part.note.as_ref().map(|note| packs.read(&note.pack, note.extent));
-            merger.push(part.bytes(), note.transpose()?.unwrap_or_default())?;
-        }
-        merger.finish()
+            merger.push(part.bytes(), note.transpose()?.unwrap_or_default())
+        })
+    })
+}
+
+/// The note of a node's consecutive calls, given the size and the note of each.
+pub fn merge_own(calls: &[(u64, Vec<u8>)], job: &dyn Job, cx: &Context) -> Result<Vec<u8>> {
+    let bytes: usize = calls.iter().map(|(_, note)| note.len()).sum();
+    let runs = (bytes / BATCH_BYTES).clamp(1, cx.threads());
+    let whole = merge_in_runs(calls, runs, job, cx, |run, merger| {
+        run.iter().try_for_each(|(bytes, note)| merger.push(*bytes, note.clone()))
+    });
+    Ok(whole?.note)
+}
+
+/// Cuts `parts` into at most so many `runs`, each of which a thread of its own gives to a merger.
+fn merge_in_runs<T: Sync>(
+    parts: &[T],
+    runs: usize,
+    job: &dyn Job,
+    cx: &Context,
+    give: impl Fn(&[T], &mut Merger) -> Result<()> + Sync,
+) -> Result<WrittenPart> {
+    let merge = |run: &&[T]| {
+        let mut merger = Merger::new(job, cx);
+        give(run, &mut merger).and_then(|()| merger.finish())
     };
-    let runs: Vec<_> = parts.chunks(parts.len().div_ceil(RUNS).max(RUNS)).collect();
+    let runs: Vec<_> = parts.chunks(parts.len().div_ceil(runs).max(RUNS)).collect();
     let mut merger = Merger::new(job, cx);
-    for run in parallel::map(&runs, merge) {
+    for run in parallel::map_on(runs.len(), &runs, merge) {
         let WrittenPart { bytes, note, .. } = run?;
         merger.push(bytes, note)?;
     }

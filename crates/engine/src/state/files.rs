@@ -421,6 +421,10 @@ mod tests {
         assert_eq!(folder_of("3-5000.manifest"), Path::new("s/manifests/3+2"));
         assert_eq!(folder_of("3-0000000000005000.1-9.part"), Path::new("o/3/0000000000005000"));
         assert_eq!(
+            folder_of("3+2-00000000000000ab.1-5000.part"),
+            Path::new("o/3+2/00000000000000ab")
+        );
+        assert_eq!(
             ["3+2", "3-1.staging", "3.txt"].map(epoch_of),
             [3, 3, 0].map(|it| (it > 0).then_some(Epoch(it)))
         );

@@ -311,7 +311,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A mitochondrial SNP under the commoner molecule's deletion has no record](new-call-minor-allele-under-a-deletion.md).
 - new: [An edit of one sample in the sheet cost the saved work of all](new-call-one-sample-costs-the-campaign.md).
 - new: [A sample that was reused under a new name is not recognised after a move](new-call-renamed-reuse-after-a-move.md).
-- new: [`--overwrite` stops at a damaged file of the old output](new-call-overwrite-stops-at-a-damaged-file.md). **Open.**
+- new: [`--overwrite` stops at a damaged file of the old output](new-call-overwrite-stops-at-a-damaged-file.md).
 - new: [At 300x, one slipped read could hide a true SNP](new-call-one-slipped-read-hides-a-snp.md).
 - new: [With an unmasked Y, a variant near the pseudo-autosomal boundary is called on Y too](new-call-par-edge-called-twice.md).
 - new: [Some reads that overhung the reference's first base were not mapped](new-call-reads-lost-at-the-first-base.md).

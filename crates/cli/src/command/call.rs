@@ -42,7 +42,9 @@ impl Args {
     pub fn run(mut self) -> Result<ExitCode> {
         self.cluster.is_self_contained = self.options.caller == Caller::Builtin;
         let replaces = self.cluster.overwrite.then(|| self.output.clone());
-        let options = Options { replaces, trust: self.cluster.trust(), ..self.options };
+        let state = self.cluster.state.clone().unwrap_or(self.output.with_added_extension("state"));
+        let scratch = self.cluster.overwrite.then(|| state.join("scratch"));
+        let options = Options { replaces, scratch, trust: self.cluster.trust(), ..self.options };
         let job = Campaign::new(self.reference, self.samples, options);
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }

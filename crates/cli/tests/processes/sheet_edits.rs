@@ -245,15 +245,14 @@ fn overwrite_deletes_nothing_that_is_all_that_is_left_of_some_reads() {
 }
 
 #[test]
-fn a_damaged_file_of_the_old_output_is_named_and_its_sample_aligned_once_it_is_deleted() {
+fn a_large_damaged_file_of_the_old_output_is_named_and_its_sample_aligned_by_the_next_run() {
     let campaign = Campaign::finished("--cram");
-    campaign.job.sh("printf damage | dd of=out/samples/P0002.cram bs=1 seek=9000 conv=notrunc
-                     sed -i /P0001/d sheet.csv");
+    campaign.job.sh("cram=out/samples/P0002.cram; tail -c 99 $cram >end
+                     truncate -s 17M $cram; cat end >>$cram; sed -i /P0001/d sheet.csv");
     campaign
         .job
         .run("--overwrite")
         .assert_refused(&["out/samples/P0002.cram is damaged", "delete it"]);
-    campaign.job.sh("rm out/samples/P0002.cram");
     campaign.finish("--overwrite");
     assert_eq!(campaign.tasks_run(), campaign.tasks_of("P0002"));
 }
@@ -277,18 +276,14 @@ fn a_reused_sample_is_known_by_its_evidence_wherever_the_old_output_goes() {
 }
 
 #[test]
-#[should_panic(expected = "the damage had to be removed by hand")]
-fn overwrite_aligns_a_sample_again_whose_old_cram_file_is_damaged() {
+fn overwrite_aligns_a_sample_again_whose_old_cram_file_or_evidence_is_damaged() {
     let campaign = Campaign::finished("--cram");
     let job = &campaign.job;
     job.sh("printf damage | dd of=out/samples/P0002.cram bs=1 seek=9000 conv=notrunc
             cp samples.csv sheet.csv");
-    let exit = job.run("--nodes 2 --threads 1 --overwrite");
-    if !exit.status.success() {
-        exit.assert_refused(&["P0002.cram"]);
-        job.sh("rm out/samples/P0002.cram");
-        campaign.finish("--overwrite");
-        panic!("the damage had to be removed by hand");
-    }
+    campaign.finish("--overwrite");
+    job.sh("for file in out/evidence/*/*; do printf damage | dd of=$file bs=1 seek=900 conv=notrunc; done
+            sed -i /P0001/d sheet.csv");
+    campaign.finish("--overwrite");
     campaign.finish("");
 }

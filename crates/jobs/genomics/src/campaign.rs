@@ -330,8 +330,9 @@ impl Job for Campaign {
                     &archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?,
                     out,
                 )?;
-                let (maker, extent) = (candidates.maker_of(&archived)?, &self.study(cx)?.extent);
-                relay::reload(sample, &archived, maker, extent.as_ref(), out, cx)
+                let (maker, study) = (candidates.maker_of(&archived)?, self.study(cx)?);
+                let taken = relay::reload(sample, &archived, maker, study.extent.as_ref(), out, cx);
+                replaced::Suspects::mark_unless(taken, &study.in_slot(sample, cx)?.name, cx)
             }
         }
     }

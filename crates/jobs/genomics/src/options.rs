@@ -121,6 +121,10 @@ pub struct Options {
     #[arg(skip)]
     pub replaces: Option<PathBuf>,
 
+    /// The job's [scratch folder](logstep_api::Context::scratch_dir), for planning.
+    #[arg(skip)]
+    pub scratch: Option<PathBuf>,
+
     /// What the cluster options vouch for, of the files that `--reuse` compares.
     #[arg(skip)]
     pub trust: Trust,

@@ -172,10 +172,14 @@ impl Archived {
         self.output.join(FOLDER).join(&self.receipt.file)
     }
 
-    /// Fails if its file, or any CRAM file that is wanted for the `sample`, is gone or cut short.
-    pub fn check_is_whole(&self, sample: &str) -> Result<()> {
+    /// Fails if its file, or any CRAM file that is wanted for the `sample`, is gone or cut short. One of
+    /// up to `most_read` bytes must also have its checksum.
+    pub fn check_is_whole(&self, sample: &str, most_read: u64) -> Result<()> {
         pack::read_contents(&self.path(), &self.receipt)?;
-        self.cram.map_or(Ok(()), |_| cram::check_is_whole(&self.output, sample))
+        if self.receipt.bytes <= most_read {
+            pack::check(&self.path(), &self.receipt)?;
+        }
+        self.cram.map_or(Ok(()), |sums| cram::check_is_whole(&self.output, sample, sums, most_read))
     }
 
     /// What its sample's files held.

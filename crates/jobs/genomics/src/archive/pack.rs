@@ -7,7 +7,7 @@
 
 use std::{
     fs::File,
-    io::{BufReader, Read, Seek, SeekFrom, Write},
+    io::{self, BufReader, Read, Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -49,6 +49,12 @@ pub struct Section {
 const MAGIC: &[u8] = b"logstep evidence\n";
 
 impl Receipt {
+    fn check(&self, checksum: &Xxh3, path: &Path) -> Result<()> {
+        let is_sound = format!("{:032x}", checksum.digest128()) == self.xxh128;
+        ensure!(is_sound, damaged(path, "a checksum is wrong"));
+        Ok(())
+    }
+
     /// Whether the two sections have the same windows and the same tally.
     pub fn has_the_evidence_of(&self, other: &Self) -> bool {
         self.xxh128 == other.xxh128
@@ -138,9 +144,19 @@ pub fn read(
         take(&frame)?;
     }
     next(&mut frame)?;
-    let is_sound = format!("{:032x}", checksum.digest128()) == receipt.xxh128;
-    ensure!(is_sound, damaged("a checksum is wrong"));
+    receipt.check(&checksum, path)?;
     Ok(postcard::from_bytes(&frame)?)
+}
+
+/// Fails unless a section of the file at `path` has its checksum.
+pub fn check(path: &Path, receipt: &Receipt) -> Result<()> {
+    let mut checksum = Xxh3::new();
+    let read = File::open(path).and_then(|mut file| {
+        file.seek(SeekFrom::Start(receipt.offset))?;
+        io::copy(&mut BufReader::with_capacity(256 << 10, file.take(receipt.bytes)), &mut checksum)
+    });
+    read.with_context(|| format!("cannot read {}", path.display()))?;
+    receipt.check(&checksum, path)
 }
 
 /// The files that a section of the file at `path` was made from.

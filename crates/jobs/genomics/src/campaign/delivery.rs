@@ -133,7 +133,9 @@ impl Campaign {
         if difference.is_some() && options.replaces.is_some() {
             // This refuses to replace what may be all that is left of some reads.
             let is_named = !options.reuse.is_empty();
-            Replaced { candidates, unfit: None }.choose(
+            let fitting = unless_trouble(Catalogue::open(&[folder], Some(study)))?;
+            let candidates = fitting.map_or(candidates, |it| it.find_by_name(sample, options.cram));
+            Replaced { candidates, ..Replaced::default() }.choose(
                 sets,
                 &self.folders,
                 &options.trust,

@@ -71,9 +71,10 @@ pub fn change_in(
     let output = found.first().map(|it| it.archived.output.clone()).unwrap_or_default();
     // What `--reuse` has let pass, such as files that are gone, is no change.
     let candidates = match options.reuse.is_empty() {
-        true => {
-            Candidates { own: Replaced { candidates: found, unfit: None }, ..Candidates::default() }
-        }
+        true => Candidates {
+            own: Replaced { candidates: found, ..Replaced::default() },
+            ..Candidates::default()
+        },
         false => Candidates { named: found, ..Candidates::default() },
     };
     let changed = format!("sample {} has changed since {} was made", sample.name, output.display());

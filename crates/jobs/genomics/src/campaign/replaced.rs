@@ -4,12 +4,16 @@
 //! such a run would make the same, or could not be made. But the output is about to be deleted, and may
 //! be all that is left of some reads. Whatever would lose those is refused.
 
+use std::{collections::HashSet, ffi::OsString, fs};
+
 use anyhow::{Result, bail, ensure};
-use logstep_api::Trust;
+use logstep_api::{Context, Trust};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::reuse::unless_trouble;
 use crate::{
+    Options,
     archive::{self, Archived, Candidate, Choice},
     sheet::{Folders, RowSet},
 };
@@ -20,6 +24,46 @@ pub struct Replaced {
     pub candidates: Vec<Candidate>,
     /// Why the sample must be aligned again, even if its files are unchanged.
     pub unfit: Option<String>,
+    /// Its files of up to so many bytes are read before they are chosen, in case they are damaged.
+    pub most_read: u64,
+}
+
+/// The samples whose files in that output an earlier launch has failed on.
+///
+/// To read all large files before choosing would triple the traffic, so damage within one fails the launch
+/// that takes it. That leaves a mark, and the next launch reads the sample's files first.
+pub struct Suspects(HashSet<OsString>);
+
+impl Suspects {
+    /// Within the job's scratch folder.
+    const FOLDER: &str = "suspects";
+
+    /// A file of up to this size is read in any case.
+    const SMALL_BYTES: u64 = 16 << 20;
+
+    /// A mark that cannot be read costs only another launch.
+    pub fn read(options: &Options) -> Self {
+        let marks = options.scratch.iter().flat_map(|it| fs::read_dir(it.join(Self::FOLDER)));
+        Self(marks.flatten().flatten().map(|mark| mark.file_name()).collect())
+    }
+
+    /// Marks a `sample`, unless its files have been `taken`, or the failure says nothing of them.
+    pub fn mark_unless<T>(taken: Result<T>, sample: &str, cx: &Context) -> Result<T> {
+        let (taken, folder) = (unless_trouble(taken)?, cx.scratch_dir().join(Self::FOLDER));
+        if taken.is_err() && !cx.is_cancelled() {
+            _ = fs::create_dir_all(&folder).and(fs::write(folder.join(Self::mark_of(sample)), ""));
+        }
+        taken
+    }
+
+    /// See [`Replaced::most_read`].
+    pub fn most_read(&self, sample: &str) -> u64 {
+        if self.0.contains(&Self::mark_of(sample)) { u64::MAX } else { Self::SMALL_BYTES }
+    }
+
+    fn mark_of(sample: &str) -> OsString {
+        format!("{:016x}", xxh3_64(sample.as_bytes())).into()
+    }
 }
 
 impl Replaced {
@@ -39,8 +83,8 @@ impl Replaced {
         };
         for candidate in &self.candidates {
             let Ok(files) = unless_trouble(candidate.archived.inventory())? else { continue };
-            if let Err(loss) = unless_trouble(candidate.archived.check_is_whole(&candidate.sample))?
-            {
+            let whole = candidate.archived.check_is_whole(&candidate.sample, self.most_read);
+            if let Err(loss) = unless_trouble(whole)? {
                 unfit = Some(format!("{loss:#}"));
             }
             // Evidence of format 1 names no file, and has had one at least.

@@ -7,7 +7,10 @@ use anyhow::{Context as _, Result};
 use logstep_api::{Context, Trust, print_line};
 use serde::{Deserialize, Serialize};
 
-use super::{delivery, plan, replaced::Replaced};
+use super::{
+    delivery, plan,
+    replaced::{Replaced, Suspects},
+};
 use crate::{
     Options,
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
@@ -51,6 +54,7 @@ impl<'a> Outputs<'a> {
     pub fn find(&self, samples: &[Sample]) -> Result<Vec<Candidates>> {
         let Options { cram, ref reuse, .. } = *self.options;
         let (mut all, mut unused, mut passed_over) = (Vec::new(), Vec::from_iter(reuse), None);
+        let suspects = Suspects::read(self.options);
         for sample in samples {
             let named = self.named.find(sample, cram);
             for candidate in named.iter().filter(|it| !it.lacks_cram) {
@@ -61,7 +65,8 @@ impl<'a> Outputs<'a> {
             let other_maker = candidates.iter().find_map(|it| self.check_maker(sample, it).err());
             let other_maker = other_maker.map(|why| why.to_string());
             passed_over = passed_over.or(other_maker.clone());
-            let own = Replaced { candidates, unfit: self.misfit.clone().or(other_maker) };
+            let unfit = self.misfit.clone().or(other_maker);
+            let own = Replaced { candidates, unfit, most_read: suspects.most_read(&sample.name) };
             all.push(Candidates { named, own });
         }
         if let Some(why) = passed_over {
@@ -122,7 +127,7 @@ pub fn take_cram(checksums: Checksums, column: u32, sample: &str, cx: &Context) 
     // The project may have moved since the sample was reused.
     let candidates = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
     let output = candidates.output_with(checksums)?.to_owned();
-    ArchivedCram { output, checksums }.take(sample, cx)
+    Suspects::mark_unless(ArchivedCram { output, checksums }.take(sample, cx), sample, cx)
 }
 
 /// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use crc32fast::Hasher;
+use flate2::CrcReader;
 use logstep_api::{Context, OutputFile};
 use logstep_cram::END_MARKER;
 use serde::{Deserialize, Serialize};
@@ -40,8 +41,9 @@ fn path_in(output: &Path, name: &str) -> PathBuf {
     if at_the_top.exists() { at_the_top } else { output.join(name) }
 }
 
-/// Fails if a `sample`'s CRAM file in an `output` is gone or cut short, or has lost its index.
-pub fn check_is_whole(output: &Path, sample: &str) -> Result<()> {
+/// Fails if a `sample`'s CRAM file in an `output` is gone or cut short, or has lost its index. Either must
+/// have its checksum, unless it is over `most_read` bytes.
+pub fn check_is_whole(output: &Path, sample: &str, sums: Checksums, most_read: u64) -> Result<()> {
     let [cram, index] = names(sample).map(|name| path_in(output, &name));
     let ends_well = || {
         let (file, mut end) = (File::open(&cram)?, vec![0; END_MARKER.len()]);
@@ -51,6 +53,15 @@ pub fn check_is_whole(output: &Path, sample: &str) -> Result<()> {
     };
     let ends_well = ends_well().with_context(|| format!("cannot read {}", cram.display()))?;
     ensure!(ends_well, "{} is cut short", cram.display());
+    for (path, sum) in [cram, index].iter().zip(sums) {
+        let is_sound = File::open(path).and_then(|file| {
+            let mut read = CrcReader::new(BufReader::with_capacity(256 << 10, &file));
+            let is_large = file.metadata()?.len() > most_read;
+            Ok(is_large || io::copy(&mut read, &mut io::sink()).map(|_| read.crc().sum() == sum)?)
+        });
+        let is_sound = is_sound.with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(is_sound, "{} is damaged", path.display());
+    }
     Ok(())
 }
 

@@ -331,7 +331,7 @@ fn mean(depths: &[u32]) -> u32 {
 /// The reads that one which stays at this `depth` stands for.
 #[inline]
 fn stands_for(depth: u32) -> f32 {
-    (depth as f32 / DEPTH_LIMIT as f32).max(1.0)
+    depth.max(DEPTH_LIMIT) as f32 / DEPTH_LIMIT as f32
 }
 
 /// The stretches in which a read of this `tolerance` stays, in order and apart, each with its depth.

@@ -17,6 +17,20 @@ impl Chunk {
         Ok(())
     }
 
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self(Vec::with_capacity(bytes))
+    }
+
+    /// Adds the windows of the chunk that has these bytes.
+    pub fn extend(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    /// Keeps so many bytes, with which a window must end.
+    pub fn truncate(&mut self, bytes: usize) {
+        self.0.truncate(bytes);
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }
@@ -26,19 +40,21 @@ impl Chunk {
     }
 
     /// The number of the first window of the chunk that has these bytes.
-    pub fn first_window(bytes: &[u8]) -> Result<u32> {
-        Ok(Self::windows(bytes).next().context("a chunk of evidence is empty")??.0)
+    pub fn first_window(mut bytes: &[u8]) -> Result<u32> {
+        Ok(Self::take_window(&mut bytes)?.0)
     }
 
     /// The windows of the chunk that has these bytes.
     pub fn windows(mut bytes: &[u8]) -> impl Iterator<Item = Result<(u32, &[u8])>> {
-        std::iter::from_fn(move || {
-            let rest = Some(std::mem::take(&mut bytes)).filter(|rest| !rest.is_empty())?;
-            let parsed = postcard::take_from_bytes(rest).context("a chunk of evidence is damaged");
-            Some(parsed.map(|(window, rest)| {
-                bytes = rest;
-                window
-            }))
-        })
+        std::iter::from_fn(move || (!bytes.is_empty()).then(|| Self::take_window(&mut bytes)))
+    }
+
+    /// Gives the first of those, and moves past it. If it is damaged, no bytes are left.
+    #[inline]
+    pub fn take_window<'b>(bytes: &mut &'b [u8]) -> Result<(u32, &'b [u8])> {
+        let window;
+        (window, *bytes) = postcard::take_from_bytes(std::mem::take(bytes))
+            .context("a chunk of evidence is damaged")?;
+        Ok(window)
     }
 }

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Contents, Maker, Section, provenance::Inputs},
+    archive::{Chunk, Contents, Maker, Section, provenance::Inputs},
     cram::{ArchivedCram, Checksums},
     crew::Crew,
     grid::{ArtefactKey, EvidenceKey, Kind},
@@ -97,8 +97,8 @@ impl Finisher<'_> {
         let mut gvcf = gvcf.transpose()?;
         let mut rest = Rest::default();
         let mitochondrion = study.karyotype.mitochondrion();
-        let mut segments =
-            Segments::new(|| rest.until_chunk(values), &mut section, genome.size(), mitochondrion);
+        let fetch = |chunk: &mut Chunk| rest.until_chunk(values, chunk);
+        let mut segments = Segments::new(fetch, &mut section, genome.size(), mitochondrion);
         let mut windows = Windows::new(self, column, gvcf.as_mut());
         pipeline::run(
             crew,
@@ -150,11 +150,14 @@ impl Finisher<'_> {
 }
 
 impl Rest {
-    /// Takes the `values` up to the next chunk of windows, and gives that.
-    fn until_chunk(&mut self, values: &mut Values) -> Result<Option<Vec<u8>>> {
+    /// Takes the `values` up to the next chunk of windows, and adds that to `chunk`. Says whether there was one.
+    fn until_chunk(&mut self, values: &mut Values, chunk: &mut Chunk) -> Result<bool> {
         while let Some(pair) = values.next_pair()? {
             match Piece::of_order(pair.order)? {
-                Piece::Windows => return Ok(Some(pair.value.to_vec())),
+                Piece::Windows => {
+                    chunk.extend(pair.value);
+                    return Ok(true);
+                }
                 Piece::Counts => {
                     let Counts { tally, twins } = postcard::from_bytes(pair.value)?;
                     self.counts.tally += tally;
@@ -165,6 +168,6 @@ impl Rest {
                 Piece::Contents => self.contents.extend_from_slice(pair.value),
             }
         }
-        Ok(None)
+        Ok(false)
     }
 }

@@ -3,7 +3,7 @@
 //! The cuts depend on the windows alone, and not on the chunks that they came in. So the gVCF and the file
 //! of evidence have the same bytes on any cluster.
 
-use std::{collections::VecDeque, mem, ops::Range};
+use std::{mem, ops::Range};
 
 use anyhow::Result;
 
@@ -22,77 +22,56 @@ pub struct Segment {
     pub windows: Chunk,
 }
 
-/// Gives segments that cover the genome.
+/// Gives segments that cover the genome. Only one thread can do this at a time, so it copies each byte once.
 pub struct Segments<'a, F> {
-    /// Gives the sample's next chunk.
-    next_chunk: F,
+    /// Extends a chunk by the sample's next, and says whether there was one.
+    fetch: F,
     section: &'a mut Section,
     mitochondrion: Range<u64>,
-    /// The segment that takes windows. It reaches to the genome's end until it is cut off.
-    open: Segment,
-    /// So many of its bytes are in the file.
-    written: usize,
-    cut: VecDeque<Segment>,
-    has_ended: bool,
+    /// The rest of the genome, and those of its windows that have been fetched.
+    rest: Option<Segment>,
 }
 
-impl<'a, F: FnMut() -> Result<Option<Vec<u8>>>> Segments<'a, F> {
+impl<'a, F: FnMut(&mut Chunk) -> Result<bool>> Segments<'a, F> {
     pub fn new(
-        next_chunk: F,
+        fetch: F,
         section: &'a mut Section,
         genome_size: u64,
         mitochondrion: Range<u64>,
     ) -> Self {
-        let (windows, written, cut, has_ended) = Default::default();
-        let open = Segment { span: 0..genome_size, windows };
-        Self { next_chunk, section, mitochondrion, open, written, cut, has_ended }
+        let rest = Some(Segment { span: 0..genome_size, windows: Chunk::default() });
+        Self { fetch, section, mitochondrion, rest }
     }
 
     pub fn next_segment(&mut self) -> Result<Option<Segment>> {
-        while self.cut.is_empty() && !self.has_ended {
-            if let Some(chunk) = (self.next_chunk)()? {
-                self.add(&chunk)?;
-            } else {
-                self.has_ended = true;
-                self.cut_at(self.open.span.end)?;
-            }
-        }
-        Ok(self.cut.pop_front())
-    }
-
-    fn add(&mut self, chunk: &[u8]) -> Result<()> {
-        for window in Chunk::windows(chunk) {
-            let (window, bytes) = window?;
-            self.open.windows.push(window, bytes)?;
-            let (filled, end) = (self.open.windows.bytes().len(), window_start(window + 1));
+        let Some(Segment { mut span, mut windows }) = self.rest.take() else { return Ok(None) };
+        // So many bytes belong to this segment, and so many of those are in the file.
+        let (mut taken, mut written) = (0, 0);
+        while self.rest.is_none() && (taken < windows.bytes().len() || (self.fetch)(&mut windows)?)
+        {
+            let mut later = &windows.bytes()[taken..];
+            let (window, bytes) = Chunk::take_window(&mut later)?;
+            taken = windows.bytes().len() - later.len();
+            let end = window_start(window + 1);
             // No block of a gVCF starts within a deletion. One on the mitochondrion may span many windows.
-            if filled >= SEGMENT_BYTES
+            if taken >= SEGMENT_BYTES
                 && !self.mitochondrion.contains(&end)
                 && !deletes_from_next_window(bytes)?
             {
-                self.cut_at(end.min(self.open.span.end))?;
-            } else if filled >= self.written + Chunk::FULL {
-                self.write()?;
+                let cut = end.min(span.end);
+                let mut rest = Chunk::with_capacity(SEGMENT_BYTES + 2 * Chunk::FULL);
+                rest.extend(later);
+                self.rest =
+                    Some(Segment { span: cut..mem::replace(&mut span.end, cut), windows: rest });
+            } else if taken >= written + Chunk::FULL {
+                self.section.push(&windows.bytes()[mem::replace(&mut written, taken)..taken])?;
             }
         }
-        Ok(())
-    }
-
-    fn cut_at(&mut self, position: u64) -> Result<()> {
-        self.write()?;
-        self.written = 0;
-        let span = mem::replace(&mut self.open.span.start, position)..position;
-        self.cut.push_back(Segment { span, windows: mem::take(&mut self.open.windows) });
-        Ok(())
-    }
-
-    /// Adds the latest windows to the file, as one chunk.
-    fn write(&mut self) -> Result<()> {
-        let bytes = self.open.windows.bytes();
-        match &bytes[mem::replace(&mut self.written, bytes.len())..] {
-            [] => Ok(()),
-            chunk => self.section.push(chunk),
+        windows.truncate(taken);
+        if written < taken {
+            self.section.push(&windows.bytes()[written..])?;
         }
+        Ok(Some(Segment { span, windows }))
     }
 }
 

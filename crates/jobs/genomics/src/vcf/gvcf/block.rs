@@ -46,10 +46,19 @@ pub fn definitions() -> String {
 
 /// Positions without reads have a band of their own, so that they can be told from doubtful ones.
 #[inline(always)]
-pub fn band(confidence: Confidence, ploidy: Ploidy) -> u8 {
-    let quality = quality(confidence, ploidy) as u8;
-    let band = BANDS.iter().map(|&low| u8::from(low as u8 <= quality)).sum();
-    if confidence.depth == 0 { 0 } else { band }
+fn band(confidence: Confidence, ploidy: Ploidy) -> u8 {
+    band_of_grade(grade(confidence, ploidy))
+}
+
+/// The quality plus 1, or 0 without reads. As bytes, a vector takes four times as many to their bands.
+#[inline(always)]
+pub fn grade(confidence: Confidence, ploidy: Ploidy) -> u8 {
+    if confidence.depth == 0 { 0 } else { quality(confidence, ploidy) as u8 + 1 }
+}
+
+#[inline(always)]
+pub fn band_of_grade(grade: u8) -> u8 {
+    BANDS.iter().map(|&low| u8::from((low as u8) < grade)).sum()
 }
 
 #[inline(always)]

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Subject,
-    block::{Block, Lines, band},
+    block::{Block, Lines, band_of_grade, grade},
     confidence::{Confidence, Confidences},
     record::Record,
 };
@@ -177,7 +177,10 @@ impl<'a> Records<'a> {
         // No position has the band that follows the last.
         let (mut bands, end) = ([u8::MAX; WINDOW + LANES], offsets.end.min(WINDOW));
         for (offset, own) in (offsets.start..end).zip(&mut bands[offsets.start..]) {
-            *own = band(self.confidences.get(offset), ploidy);
+            *own = grade(self.confidences.get(offset), ploidy);
+        }
+        for own in &mut bands[offsets.start..end] {
+            *own = band_of_grade(*own);
         }
         let mut from = offsets.start;
         for first in offsets.clone().step_by(LANES) {

@@ -91,6 +91,6 @@ over the old keys of blocks. They have no group prefix, so in such a job stage 2
 The recorded release had no such job, so `0.1.0-reusing.tar.zst` adds one to it, made by the lines that `record-release.sh` now has for that.
 
 ## What is left for later
-One reducer takes a whole sample through stage 2, with its node's idle threads helping on the gVCF. The chunks are independent and ordered by
-window, so the key can be cut by stretches of the genome without a change to the engine. All of a sample's files are complete when its group of stage 2 is committed, which is
+One reducer takes a whole sample through stage 2, with its node's idle threads helping on the gVCF. Cutting its key by stretches of the genome
+[needs another stage](callers-cost.md#the-tail). All of a sample's files are complete when its group of stage 2 is committed, which is
 where a delivery of each sample would start.

@@ -74,3 +74,17 @@ fn the_version_changes_exactly_when_the_evidence_does() {
         assert_eq!(is.parse::<u32>().unwrap(), was.parse::<u32>().unwrap() + u32::from(!is_alike));
     }
 }
+
+#[test]
+fn the_evidence_does_not_depend_on_how_many_reducers_made_it() {
+    let job = Job::new();
+    job.write("ref.fa", reference());
+    job.sh(r#"set -e
+        logstep simulate --reference ref.fa --output sim --patients 1 --depth 60 --seed 1 >/dev/null
+        logstep index ref.fa
+        call='logstep call --reference ref.fa --samples sim/samples.csv --gvcf'
+        $call --serial --output serial
+        $call --threads 5 --output out
+        # The provenance has the command line.
+        diff -r -x provenance.json -x checksums.tsv serial out"#);
+}

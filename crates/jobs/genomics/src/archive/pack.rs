@@ -7,7 +7,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, Read, Seek, SeekFrom, Write},
+    io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -41,7 +41,7 @@ pub struct Receipt {
 
 /// Writes one sample's file.
 pub struct Section {
-    out: OutputFile,
+    out: BufWriter<OutputFile>,
     file: String,
     checksum: Xxh3,
 }
@@ -66,7 +66,9 @@ impl Section {
     pub fn create(sample: &str, cx: &Context) -> Result<Self> {
         let mut file = format!("{:032x}.evidence", xxh3_128(sample.as_bytes()));
         file.insert(2, '/');
-        let mut out = cx.appender(&format!("{FOLDER}/{file}"))?;
+        // Each append may have to wait for one to the gVCF.
+        let mut out =
+            BufWriter::with_capacity(256 << 10, cx.appender(&format!("{FOLDER}/{file}"))?);
         out.write_all(MAGIC)?;
         Ok(Self { out, file, checksum: Xxh3::new() })
     }
@@ -88,7 +90,8 @@ impl Section {
         let contents = contents.bytes()?;
         self.push(&[])?;
         self.push(&tally.encode()?)?;
-        let Self { mut out, file, checksum } = self;
+        let Self { out, file, checksum } = self;
+        let mut out = out.into_inner().map_err(|it| it.into_error())?;
         let (offset, xxh128) = (MAGIC.len() as u64, format!("{:032x}", checksum.digest128()));
         let receipt = Receipt {
             file,

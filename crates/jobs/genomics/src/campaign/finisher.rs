@@ -7,8 +7,6 @@ mod pipeline;
 mod segments;
 mod windows;
 
-use std::iter;
-
 use anyhow::Context as _;
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Pairs, Result, Values};
@@ -98,14 +96,14 @@ impl Finisher<'_> {
         let mut rest = Rest::default();
         let mitochondrion = study.karyotype.mitochondrion();
         let fetch = |chunk: &mut Chunk| rest.until_chunk(values, chunk);
-        let mut segments = Segments::new(fetch, &mut section, genome.size(), mitochondrion);
+        let segments = Segments::new(fetch, &mut section, genome.size(), mitochondrion);
         let mut windows = Windows::new(self, column, gvcf.as_mut());
         pipeline::run(
             crew,
             cx.threads(),
-            iter::from_fn(|| segments.next_segment().transpose()),
-            |segment: Segment| segment.decode(self, subject),
-            |decoded| windows.take(decoded, out),
+            segments.batches((cx.scratch_bytes() >> 20).clamp(1, 8)),
+            |batch: Vec<Segment>| batch.into_iter().map(|it| it.decode(self, subject)).collect(),
+            |batch: Vec<_>| batch.into_iter().try_for_each(|it| windows.take(it, out)),
         )?;
         let mut profile = windows.finish(out)?;
         let Rest { counts, archived_cram, inventory, contents } = rest;

@@ -3,7 +3,7 @@
 //! The cuts depend on the windows alone, and not on the chunks that they came in. So the gVCF and the file
 //! of evidence have the same bytes on any cluster.
 
-use std::{mem, ops::Range};
+use std::{iter, mem, ops::Range};
 
 use anyhow::Result;
 
@@ -43,7 +43,16 @@ impl<'a, F: FnMut(&mut Chunk) -> Result<bool>> Segments<'a, F> {
         Self { fetch, section, mitochondrion, rest }
     }
 
-    pub fn next_segment(&mut self) -> Result<Option<Segment>> {
+    /// Gives ever more at a time, up to `most`. Passing a turn on to a sleeping thread takes longer than one segment does.
+    pub fn batches(mut self, most: usize) -> impl Iterator<Item = Result<Vec<Segment>>> {
+        (1..).map_while(move |size: usize| {
+            let segments = iter::from_fn(|| self.next_segment().transpose());
+            let batch: Result<Vec<_>> = segments.take(size.min(most)).collect();
+            (!batch.as_ref().is_ok_and(Vec::is_empty)).then_some(batch)
+        })
+    }
+
+    fn next_segment(&mut self) -> Result<Option<Segment>> {
         let Some(Segment { mut span, mut windows }) = self.rest.take() else { return Ok(None) };
         // So many bytes belong to this segment, and so many of those are in the file.
         let (mut taken, mut written) = (0, 0);

@@ -189,7 +189,7 @@ fn a_failed_stage_or_a_crash_is_a_fault_wherever_it_is() {
         "echo | false; true",
         "echo $(false | cat)",
         "echo $(echo | false)",
-        "false | cat &",
+        "false | cat & wait",
         "cat <(exec >&-; sleep .1; false)",
         "echo | tee >(cat >/dev/null; exit 1) | cat",
         "if false | cat; then :; fi",

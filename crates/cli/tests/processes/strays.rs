@@ -94,7 +94,11 @@ fn save_every_task(job: &Job) {
 fn expect_no_saved_task_dealt(job: &Job, hosts: Vec<Host>, waking: Waking) {
     let by_members = job.sh("cat ran").len();
     job.write("stray", "");
-    sleep(ms(2000));
+    wait_until("the strays have run out of the tasks that they held", || {
+        let before = attempts(job);
+        sleep(ms(2000));
+        attempts(job) == before
+    });
     let by_strays = attempts(job);
     let wake = || hosts.iter().for_each(|host| host.signal_all(Signal::CONT));
     if waking == Waking::DuringTheJob {

@@ -4,9 +4,10 @@ use super::Entry;
 
 /// Gives digests that never contradict the order of the entries that it was made for.
 ///
-/// An entry sorts as three words: two of its prefix, and its order. A digest is their bits end to
-/// end, for as many as fit, without those at either end of a word that all entries agree in.
-pub(super) struct Digester([Field; 3]);
+/// An entry sorts as four words: two of its key's first bytes, their count, and its order.
+/// A digest is their bits end to end, for as many as fit, without those at either end of a word that all
+/// entries agree in.
+pub(super) struct Digester([Field; 4]);
 
 /// Where the bits of one word go.
 #[derive(Clone, Copy, Default)]
@@ -22,7 +23,7 @@ impl Digester {
     /// Gives nothing if the entries do not differ. Otherwise the digests' top bits do.
     pub fn new<'a>(mut entries: impl Iterator<Item = &'a Entry>) -> Option<Self> {
         let first = entries.next()?;
-        let (mut varying, mut keys_are_whole) = ([0; 3], first.prefix().is_whole_key());
+        let (mut varying, mut keys_are_whole) = ([0; 4], first.prefix().is_whole_key());
         let first = words_of(first);
         for entry in entries {
             let words = words_of(entry);
@@ -30,8 +31,8 @@ impl Digester {
             keys_are_whole &= entry.prefix().is_whole_key();
         }
         // The order counts only after the whole key.
-        let words = if keys_are_whole { 3 } else { 2 };
-        let (mut fields, mut taken) = ([Field::default(); 3], 0);
+        let words = if keys_are_whole { 4 } else { 3 };
+        let (mut fields, mut taken) = ([Field::default(); 4], 0);
         for (field, mask) in fields.iter_mut().zip(varying).take(words) {
             if mask != 0 && taken < u64::BITS {
                 *field = Field { mask, skipped: mask.leading_zeros(), taken };
@@ -50,7 +51,8 @@ impl Digester {
 }
 
 #[inline]
-fn words_of(entry: &Entry) -> [u64; 3] {
+fn words_of(entry: &Entry) -> [u64; 4] {
     let [high, low] = entry.prefix().words();
-    [high, low, entry.order]
+    // The count stands apart, or one shorter key would bring all the zeros before it into the digest.
+    [high, low >> 8, low & 0xff, entry.order]
 }

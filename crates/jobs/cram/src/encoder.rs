@@ -13,6 +13,7 @@ mod tests;
 use std::hint::select_unpredictable;
 
 use anyhow::{Context, Result};
+use md5::{Digest, Md5};
 
 use self::{
     codecs::Codecs,
@@ -28,9 +29,8 @@ pub struct Encoder {
     columns: Columns,
     names: Vec<Name>,
     codecs: Codecs,
-    /// The reference's letters, from the offset `origin` on.
+    /// The letters from the start of the open container on.
     reference: Vec<u8>,
-    origin: u64,
     ended: Vec<Slice>,
     slice: Slice,
     /// Where the last read starts in its contig.
@@ -57,8 +57,8 @@ struct OpenRead {
 /// htslib's default. To find one read, a reader decodes all of its container.
 const MOST_READS: usize = 10_000;
 
-/// The heads and tables of a container take about 3% of the bytes of so many reads.
-const FEW_READS: usize = 2500;
+/// Each container costs about 3 KB, which is 8% of so many reads with binned qualities.
+const FEW_READS: usize = 3000;
 
 /// The bits of [`Series::CramFlags`].
 const HAS_QUALITIES: u8 = 1;
@@ -77,32 +77,29 @@ const SUBSTITUTES: [Option<u8>; 256] = {
 };
 
 impl Encoder {
-    /// The most reads that it can [begin](Self::begin) on.
-    pub const CAPACITY: usize = BLOCKS * MOST_READS;
-
     /// For a file of this `version`.
     pub fn new(version: Version) -> Self {
         let (columns, names, reference, ended, slice, read, blocks) = Default::default();
-        let (codecs, origin, last_start) = (Codecs::new(version), 0, 0);
-        Self { columns, names, codecs, reference, origin, ended, slice, last_start, read, blocks }
+        let codecs = Codecs::new(version);
+        Self { columns, names, codecs, reference, ended, slice, last_start: 0, read, blocks }
     }
 
-    /// Begins on so many `reads`, which must be some, and says how many a container should have.
-    /// `fetch` gives the reference's letters from the offset `origin` on, which must reach under them all.
-    pub fn begin(&mut self, reads: usize, origin: u64, fetch: impl FnOnce(&mut Vec<u8>)) -> usize {
-        self.columns.clear();
-        self.names.clear();
-        self.ended.clear();
-        self.origin = origin;
-        fetch(&mut self.reference);
+    /// How many of these `reads` a container should have at most.
+    pub fn reads_per_container(&self, reads: usize) -> usize {
         let side_by_side = if self.codecs.version == Version::V3_0 { reads / FEW_READS } else { 1 };
-        reads.div_ceil(side_by_side.clamp(reads.div_ceil(MOST_READS), BLOCKS))
+        reads.div_ceil(side_by_side.clamp(1, BLOCKS)).min(MOST_READS)
     }
 
-    /// Begins a container whose first read lies at `start`, or one of reads that lie nowhere.
-    pub fn begin_container(&mut self, start: Option<Position>) {
+    /// Begins a container whose first read lies at `start`, or one of reads that lie nowhere. `fetch`
+    /// gives the reference's letters from there on, which must reach under all the reads.
+    pub fn begin(&mut self, start: Option<Position>, fetch: impl FnOnce(&mut Vec<u8>)) {
+        if self.ended.is_empty() {
+            self.columns.clear();
+            self.names.clear();
+        }
         self.last_start = start.map_or(0, |start| start.offset);
         self.slice = Slice { start, end: self.last_start, ..Slice::default() };
+        fetch(&mut self.reference);
     }
 
     /// Begins the next read. Its [features](Self::add) follow, and then its [end](Self::end_read).
@@ -126,7 +123,7 @@ impl Encoder {
 
         self.last_start = span.start;
         read.is_mapped = flags & flags::UNMAPPED == 0;
-        read.diagonal = (span.start - self.origin) as usize;
+        read.diagonal = (span.start - slice.start.map_or(0, |start| start.offset)) as usize;
         (read.tags, read.features, read.last_feature, read.edits) = (0, 0, 0, 0);
         if read.is_mapped {
             columns.number(Series::MappingQuality, record.mapping_quality.into());
@@ -218,14 +215,24 @@ impl Encoder {
         Ok(())
     }
 
-    /// Ends the container. It must have a read.
-    pub fn end_container(&mut self) {
-        self.ended.push(Slice { ends: self.columns.ends(), ..self.slice });
-    }
-
-    /// Appends the containers to `out`, and their entries to `index`.
-    pub fn finish(&mut self, out: &mut Vec<u8>, index: &mut Vec<IndexEntry>) -> Result<()> {
-        let Self { columns, codecs, ended, blocks, .. } = self;
+    /// Ends the container, which must have a read. Once a few have ended, or if it `is_last`, they are
+    /// appended to `out`, and their entries to `index`.
+    pub fn end(
+        &mut self,
+        is_last: bool,
+        out: &mut Vec<u8>,
+        index: &mut Vec<IndexEntry>,
+    ) -> Result<()> {
+        let Self { columns, codecs, ended, slice, blocks, .. } = self;
+        let md5 = Md5::digest(&self.reference[..slice.span() as usize]).into();
+        ended.push(Slice {
+            ends: columns.ends(),
+            md5: slice.start.map_or([0; _], |_| md5),
+            ..*slice
+        });
+        if !is_last && ended.len() < BLOCKS && codecs.version == Version::V3_0 {
+            return Ok(());
+        }
         let (mut names, mut rest) = ([&[][..]; BLOCKS], &self.names[..]);
         for (names, slice) in names.iter_mut().zip(&*ended) {
             (*names, rest) = rest.split_at(slice.records as usize);
@@ -244,10 +251,9 @@ impl Encoder {
             }
         }
         let ids = Vec::from_iter(stored.into_iter().map(Series::id));
-        for (slice, blocks) in ended.iter().zip(blocks) {
-            let skipped = slice.start.map_or(0, |start| start.offset - self.origin) as usize;
-            index.push(slice.write((&scheme, &ids), blocks, &self.reference[skipped..], out));
-        }
+        index.extend(
+            ended.drain(..).zip(blocks).map(|(it, blocks)| it.write(&scheme, &ids, blocks, out)),
+        );
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use super::{
     columns::Series,
     htscodecs::{self, ORDER_1, PACKED},
     names::{self, Name, Tokeniser},
-    rans::{BLOCKS, Order, Rans},
+    rans::{BLOCKS, Order, Rans, variety},
 };
 use crate::Version;
 
@@ -68,7 +68,8 @@ impl Codecs {
             }
             (_, Version::V3_1) => {
                 let order = match series.order() {
-                    _ if series == Series::Qualities && seem_binned(blocks[0]) => PACKED,
+                    // If four scores share a byte, the tables of order 1 cost more than they save.
+                    _ if series == Series::Qualities && variety(blocks[0]) <= 4 => PACKED,
                     _ if series == Series::Qualities => PACKED | ORDER_1,
                     Order::Zero => 0,
                     Order::One => ORDER_1,
@@ -82,10 +83,4 @@ impl Codecs {
             false => (Method::Raw, blocks[it]),
         }))
     }
-}
-
-/// Whether four scores are likely to share a byte. The tables of order 1 then cost more than they save.
-fn seem_binned(scores: &[u8]) -> bool {
-    let used = scores.iter().take(4096).fold(0u128, |used, score| used | 1 << (score % 128));
-    used.count_ones() <= 4
 }

@@ -1,7 +1,5 @@
 //! The heads of a container, of its slice and of its blocks.
 
-use md5::{Digest, Md5};
-
 use super::{codecs::Method, columns::Offsets};
 use crate::{IndexEntry, Position, layout::write_itf8};
 
@@ -13,6 +11,8 @@ pub struct Slice {
     pub end: u64,
     pub records: u32,
     pub bases: u64,
+    /// That of the reference under them.
+    pub md5: [u8; 16],
     /// Where its blocks end.
     pub ends: Offsets,
 }
@@ -27,23 +27,20 @@ const CORE: u8 = 5;
 const NONE: u32 = u32::MAX;
 
 impl Slice {
-    /// Appends its container, given the `blocks` of its columns, their `ids`, and the reference from its start on.
-    pub fn write(
-        &self,
-        (scheme, ids): (&[u8], &[u8]),
-        blocks: &[u8],
-        reference: &[u8],
-        out: &mut Vec<u8>,
-    ) -> IndexEntry {
-        let [contig, start] = coordinates(self.start);
-        let span = self.start.map_or(0, |start| (self.end - start.offset) as u32);
+    /// The positions that its reads cover.
+    pub fn span(&self) -> u32 {
+        self.start.map_or(0, |start| (self.end - start.offset) as u32)
+    }
+
+    /// Appends its container, given the `blocks` of its columns and their `ids`.
+    pub fn write(&self, scheme: &[u8], ids: &[u8], blocks: &[u8], out: &mut Vec<u8>) -> IndexEntry {
+        let ([contig, start], span) = (coordinates(self.start), self.span());
         // The last is the count of the file's earlier reads, which is not known here.
         let place = numbers([contig, start, span, self.records, 0]);
         let columns = ids.len() as u32;
 
-        let md5 = self.start.map(|_| Md5::digest(&reference[..span as usize]));
         let (counts, embedded_reference) = (numbers([1 + columns, columns]), numbers([NONE]));
-        let head = [&place, &counts, ids, &embedded_reference, &md5.unwrap_or_default()].concat();
+        let head = [&place, &counts, ids, &embedded_reference, &self.md5].concat();
         let mut first_blocks = Vec::new();
         write_block([SCHEME, 0], Method::Raw, scheme, scheme.len(), &mut first_blocks);
         let slice_offset = first_blocks.len();

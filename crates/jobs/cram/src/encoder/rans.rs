@@ -32,8 +32,8 @@ const ROUND: usize = 64;
 /// Frequencies are counted in a sample of the stretches of this length.
 const STRETCH: usize = 256;
 
-/// In order 1 a sample's tables must list every pair of symbols, which pays only from so many bytes on.
-const LONG_COLUMN: usize = 256 << 10;
+/// More bytes than these would hardly improve them.
+const SAMPLE: usize = 64 << 10;
 
 /// Encodes one column after another.
 pub struct Rans {
@@ -54,6 +54,18 @@ pub enum Order {
 /// The steps of some symbols of each lane. A block's lanes are its states, last first.
 type Round = [[u32; LANES]; ROUND];
 
+impl Order {
+    /// The symbols of a `block` from the first of each lane on. In order 1 the last state has the remainder too.
+    fn lanes(self, block: &[u8]) -> [&[u8]; STATES] {
+        let length = block.len() / STATES;
+        [3, 2, 1, 0].map(|state| match (self, state) {
+            (Self::Zero, _) => block.get(state..).unwrap_or_default(),
+            (Self::One, 3) => &block[state * length..],
+            (Self::One, _) => &block[state * length..][..length],
+        })
+    }
+}
+
 impl Rans {
     pub fn new(simd: Simd) -> Self {
         Self { simd, table: Box::new([0; _]) }
@@ -66,11 +78,14 @@ impl Rans {
         blocks: [&[u8]; BLOCKS],
         packed: &mut [Vec<u8>; BLOCKS],
     ) {
-        let sampling = match (order, blocks.iter().map(|it| it.len()).sum()) {
-            (_, 0) => return,
-            (_, LONG_COLUMN..) => 16,
-            (Order::Zero, _) => 2,
-            (Order::One, _) => 1,
+        let Some(last) = blocks.iter().rposition(|block| !block.is_empty()) else { return };
+        let (blocks, packed) = (&blocks[..=last], &mut packed[..=last]);
+        let bytes: usize = blocks.iter().map(|it| it.len()).sum();
+        let sampling = match order {
+            Order::Zero => 2,
+            // A sample's tables must list every pair of symbols.
+            Order::One if bytes < 128 * variety(blocks[last]).max(8).pow(2) => 1,
+            Order::One => (bytes / SAMPLE).max(8),
         };
         let alphabet = self.simd.run(
             #[inline(always)]
@@ -108,15 +123,22 @@ impl Rans {
 
     /// Counts one stretch in so many, and any other with a new symbol. Gives all symbols, ascending.
     #[inline(always)]
-    fn count(&mut self, order: Order, blocks: [&[u8]; BLOCKS], sampling: usize) -> Vec<u8> {
+    fn count(&mut self, order: Order, blocks: &[&[u8]], sampling: usize) -> Vec<u8> {
         let (mut is_used, mut runs) = ([false; 256], Vec::new());
         let used =
             |is_used: &[bool; 256]| Vec::from_iter((0..=255).filter(|&it| is_used[it as usize]));
         let context_mask = if order == Order::One { u8::MAX } else { 0 };
-        for quarter in blocks.into_iter().flat_map(quarters) {
+        for quarter in blocks.iter().flat_map(|block| Order::One.lanes(block)) {
             for (number, stretch) in quarter.chunks(STRETCH).enumerate() {
+                (0..STRETCH).step_by(64).for_each(|at| prefetch(stretch, 8 * STRETCH + at));
                 let is_optional = number % sampling > 0;
-                if is_optional && is_within(stretch, &runs) {
+                let end = number * STRETCH + stretch.len();
+                if is_optional
+                    && quarter[..end].last_chunk().is_some_and(
+                        #[inline(always)]
+                        |it| is_within(it, &runs),
+                    )
+                {
                     continue;
                 }
                 let mut context = quarter[..number * STRETCH].last().copied().unwrap_or(0);
@@ -159,49 +181,31 @@ impl Rans {
         &self,
         simd: Simd,
         (order, usual): (Order, Option<u8>),
-        blocks: [&[u8]; BLOCKS],
-        packed: &mut [Vec<u8>; BLOCKS],
+        blocks: &[&[u8]],
+        packed: &mut [Vec<u8>],
     ) -> [u32; LANES] {
         let (mut states, mut round) = ([LEAST_STATE; LANES], [[IDLE; LANES]; ROUND]);
-        let quarters = blocks.map(quarters);
-        let longest = quarters.iter().map(|[last, ..]| last.len()).max().unwrap_or(0);
-        for first in (0..longest).step_by(ROUND).rev() {
-            match order {
-                Order::Zero => self.look_up_in_turns(blocks, first, &mut round),
-                Order::One => self.look_up(simd, quarters.as_flattened(), usual, first, &mut round),
+        let (mut bytes, lanes) =
+            ([[0; _]; _], Vec::from_iter(blocks.iter().flat_map(|it| order.lanes(it))));
+        let longest = blocks.iter().map(|block| block.len() / STATES + block.len() % STATES).max();
+        for first in (0..longest.unwrap_or(0)).step_by(ROUND).rev() {
+            self.look_up(simd, (order, usual), &lanes, first, &mut round);
+            let ends = states::take(simd, &mut states, &round, blocks.len(), &mut bytes);
+            for ((packed, bytes), end) in packed.iter_mut().zip(&bytes).zip(ends) {
+                packed.extend_from_slice(&bytes[..end]);
             }
-            states::take(simd, &mut states, &round, packed);
         }
         states
     }
 
-    /// Fills a `round` of order 0, with the steps of each lane from its `first` on.
-    #[inline(always)]
-    fn look_up_in_turns(&self, blocks: [&[u8]; BLOCKS], first: usize, round: &mut Round) {
-        for (number, block) in blocks.into_iter().enumerate() {
-            if let Some(turns) = block.as_chunks::<STATES>().0.get(first..first + ROUND) {
-                for (steps, &[a, b, c, d]) in round.iter_mut().zip(turns) {
-                    steps.as_chunks_mut().0[number] =
-                        [d, c, b, a].map(|it| self.table[index(0, it)]);
-                }
-                continue;
-            }
-            for (turn, steps) in (first..).zip(&mut *round) {
-                for state in 0..STATES {
-                    let step = block.get(STATES * turn + state).map(|&it| self.table[index(0, it)]);
-                    steps[STATES * (number + 1) - 1 - state] = step.unwrap_or(IDLE);
-                }
-            }
-        }
-    }
-
-    /// The same for order 1. Where the `usual` symbol follows itself, it need not look.
+    /// Fills a `round` with the steps of each lane from its `first` on. Where the `usual` symbol follows
+    /// itself, it need not look.
     #[inline(always)]
     fn look_up(
         &self,
         simd: Simd,
+        (order, usual): (Order, Option<u8>),
         lanes: &[&[u8]],
-        usual: Option<u8>,
         first: usize,
         round: &mut Round,
     ) {
@@ -209,12 +213,16 @@ impl Rans {
             round.fill([self.table[index(usual, usual)]; LANES]);
         }
         for (lane, symbols) in (0..LANES).zip(lanes) {
-            let window = symbols.get(first.wrapping_sub(1)..);
+            let window = symbols.get(first.wrapping_sub(1)..).filter(|_| order == Order::One);
             let Some(window) = window.and_then(<[u8]>::first_chunk::<{ ROUND + 1 }>) else {
                 for (at, steps) in (first..).zip(&mut *round) {
-                    let context = symbols.get(at.wrapping_sub(1)).copied().unwrap_or(0);
-                    steps[lane] =
-                        symbols.get(at).map_or(IDLE, |&it| self.table[index(context, it)]);
+                    let (context, symbol) = match order {
+                        Order::Zero => (&0, symbols.get(STATES * at)),
+                        Order::One => {
+                            (symbols.get(at.wrapping_sub(1)).unwrap_or(&0), symbols.get(at))
+                        }
+                    };
+                    steps[lane] = symbol.map_or(IDLE, |&it| self.table[index(*context, it)]);
                 }
                 continue;
             };
@@ -251,32 +259,22 @@ fn index(context: u8, symbol: u8) -> usize {
     (context << 8 | (symbol + 48 * context) & 255).into()
 }
 
-/// Those of a block, last first. That one has the remainder too.
-fn quarters(block: &[u8]) -> [&[u8]; STATES] {
-    let length = block.len() / STATES;
-    [
-        &block[3 * length..],
-        &block[2 * length..][..length],
-        &block[length..][..length],
-        &block[..length],
-    ]
+/// About how many different symbols a `block` has, judging by its start.
+pub fn variety(block: &[u8]) -> usize {
+    block.iter().take(2048).fold(0u64, |used, symbol| used | 1 << (symbol % 64)).count_ones()
+        as usize
 }
 
 /// Whether each byte of a `stretch` lies in one of the `runs`, which are given by their two ends.
 #[inline(always)]
-fn is_within(stretch: &[u8], runs: &[[u8; 2]]) -> bool {
-    let (vectors, rest) = stretch.as_chunks::<128>();
-    let mut is_within = rest.is_empty();
-    for vector in vectors {
-        let mut distances = [u8::MAX; 128];
-        for &[first, last] in runs {
-            for (distance, symbol) in distances.iter_mut().zip(vector) {
-                *distance = symbol.wrapping_sub(first).saturating_sub(last - first).min(*distance);
-            }
+fn is_within(stretch: &[u8; STRETCH], runs: &[[u8; 2]]) -> bool {
+    let mut distances = [u8::MAX; STRETCH];
+    for &[first, last] in runs {
+        for (distance, symbol) in distances.iter_mut().zip(stretch) {
+            *distance = symbol.wrapping_sub(first).saturating_sub(last - first).min(*distance);
         }
-        is_within &= distances.iter().fold(0, |all, it| all | it) == 0;
     }
-    is_within
+    distances.iter().fold(0, |all, it| all | it) == 0
 }
 
 /// Cuts ascending `symbols` into runs of neighbours.

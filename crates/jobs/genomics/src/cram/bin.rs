@@ -7,6 +7,9 @@ use crate::grid::ReadKey;
 /// A sample's pairs that are unmapped altogether are spread over at most so many bins.
 const UNMAPPED_BINS: u64 = 64;
 
+/// The last bins have the keys of regions that no genome has, from this one on. Keys of one length sort faster.
+const PAST_ALL: u32 = 1 << 30;
+
 /// A stretch of a sample's file. Their keys sort in the file's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bin {
@@ -34,23 +37,24 @@ impl Bin {
     }
 
     pub fn key(self, sample: u32) -> Vec<u8> {
-        let after_all = |number| [&ReadKey::Tally { sample }.encode()[..], &[number]].concat();
-        match self {
-            Self::Header => sample.to_be_bytes().into(),
-            Self::Region(region) => ReadKey::Region { sample, region }.encode().into(),
-            Self::Unmapped(number) => after_all(number),
-            Self::End => after_all(u8::MAX),
-        }
+        let region = match self {
+            Self::Header => return sample.to_be_bytes().into(),
+            Self::Region(region) => region,
+            Self::Unmapped(number) => PAST_ALL + u32::from(number),
+            Self::End => PAST_ALL + 256,
+        };
+        ReadKey::Region { sample, region }.encode().into()
     }
 
     /// The sample and the bin, unless the key is only the caller's.
     pub fn of_key(key: &[u8]) -> Option<(u32, Self)> {
         let (sample, rest) = key.split_first_chunk()?;
         let bin = match (rest, ReadKey::decode(key)) {
-            (_, Ok(ReadKey::Region { region, .. })) => Self::Region(region),
+            (_, Ok(ReadKey::Region { region: region @ ..PAST_ALL, .. })) => Self::Region(region),
+            (_, Ok(ReadKey::Region { region, .. })) => {
+                u8::try_from(region - PAST_ALL).map_or(Self::End, Self::Unmapped)
+            }
             ([], _) => Self::Header,
-            ([_, _, _, _, u8::MAX], _) => Self::End,
-            (&[_, _, _, _, number], _) => Self::Unmapped(number),
             _ => return None,
         };
         Some((u32::from_be_bytes(*sample), bin))

@@ -5,7 +5,7 @@
 //! order. So the engine has no more to sort, and the caller sees what it would without `--cram`.
 
 use anyhow::{Result, ensure};
-use logstep_align::{Alignments, Genome, Hit};
+use logstep_align::{Alignments, Genome, Hit, prefetch};
 use logstep_api::Emit;
 use smallvec::SmallVec;
 
@@ -27,6 +27,9 @@ const LONGEST_NAME: usize = 254;
 
 /// The code of a batch's qualities is fitted to one read in so many. It is odd, to meet both mates.
 const SAMPLING: usize = 61;
+
+/// A read's name and bases are asked for so many reads before they are needed.
+const AHEAD: usize = 8;
 
 /// Emits the reads of one task, a fragment at a time.
 ///
@@ -73,9 +76,13 @@ impl<'a> Emitter<'a> {
     ) -> Result<()> {
         let Self { genome, row, coder, outlet, bodies, cigars } = self;
         if index == 0 {
-            outlet.unmapped = Bin::unmapped(batch.get(0).name);
+            outlet.begin_batch(batch.get(0).name);
             let sample = (0..batch.len()).step_by(SAMPLING).map(|read| batch.get(read).qualities);
             coder.code = Code::fit(sample);
+        }
+        for later in index + AHEAD..batch.len().min(index + AHEAD + 1 + usize::from(paired)) {
+            let fastq::Read { name, bases, .. } = batch.get(later);
+            [(name, 0), (bases, 16), (bases, 80)].into_iter().for_each(|(it, at)| prefetch(it, at));
         }
         let reads = [batch.get(index), batch.get(index + usize::from(paired))];
         let reads = &reads[..1 + usize::from(paired)];
@@ -212,8 +219,6 @@ impl Coder<'_> {
 fn shared_name<'a>(fragment: &[fastq::Read<'a>]) -> Result<&'a [u8]> {
     let [first, last] = [0, fragment.len() - 1].map(|read| fragment[read].name);
     let name = fastq::template_name(first, last).unwrap_or(first);
-    // A zero ends a name in CRAM.
-    let name = &name[..memchr::memchr(0, name).unwrap_or(name.len())];
     ensure!(
         name.len() <= LONGEST_NAME,
         "the read `{}` has a name of over {LONGEST_NAME} letters, which CRAM cannot hold",

@@ -1,6 +1,7 @@
 //! Under which key and order a task's records go, and whether mates go together.
 
 use anyhow::Result;
+use logstep_align::prefetch;
 use logstep_api::Emit;
 
 use super::{
@@ -17,7 +18,7 @@ use crate::{
 pub struct Outlet {
     pub sample: u32,
     /// Where the reads go that have no position.
-    pub unmapped: Bin,
+    unmapped: Bin,
     regions: Regions,
     flags_duplicates: bool,
     crowding: Crowding,
@@ -53,6 +54,12 @@ impl Outlet {
         let crowding = Crowding { counts: Box::new([0; _]), pairs: 0 };
         let (unmapped, (waiting, value)) = (Bin::Unmapped(0), Default::default());
         Self { sample, unmapped, regions, flags_duplicates, crowding, waiting, value }
+    }
+
+    /// Starts on a batch whose first read has this name.
+    pub fn begin_batch(&mut self, first_name: &[u8]) {
+        self.unmapped = Bin::unmapped(first_name);
+        self.crowding.counts.chunks(64).for_each(|line| prefetch(line, 0));
     }
 
     /// Whether all of a fragment's `records`, of which the first starts first, may share a value.

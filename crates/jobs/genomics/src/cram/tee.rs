@@ -3,7 +3,7 @@
 //! The reducer's own thread finds the duplicates, and cuts the values into batches. The node's idle
 //! threads help to encode those, so a bin with very many reads is not left to one core.
 
-use std::thread;
+use std::{collections::VecDeque, ops::Range, thread};
 
 use anyhow::{Context, Result};
 use logstep_api::Values;
@@ -25,6 +25,10 @@ use crate::{
 /// About what a batch takes while it is encoded. Threads help only if the node's scratch space has that.
 const BYTES_A_BATCH: usize = 8 << 20;
 
+/// The file and the caller take turns, so that each finds its tables in the cache. A turn has about so many
+/// bytes for the caller.
+const TURN_BYTES: usize = 8 << 10;
+
 /// Gives the caller its values of a bin, and meanwhile appends the bin's records to the file.
 pub struct Tee<'t, 's, 'p, 'a> {
     cram: &'t Cram<'t>,
@@ -44,7 +48,9 @@ pub struct Tee<'t, 's, 'p, 'a> {
 pub struct Workspace {
     backlog: Backlog,
     own: Option<(Batch, Writer)>,
+    /// The caller's values of one turn, and the order and the place of those that it has yet to take.
     for_caller: Vec<u8>,
+    untaken: VecDeque<(u64, Range<usize>)>,
 }
 
 impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
@@ -65,6 +71,29 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
     pub fn finish(mut self) -> Result<()> {
         while self.next_read()?.is_some() {}
         self.cut(true)
+    }
+
+    /// Gives the backlog its parts of the next values, and keeps the caller's.
+    fn take_turn(&mut self) -> Result<()> {
+        self.space.for_caller.clear();
+        while self.space.for_caller.len() < TURN_BYTES
+            && let Some(pair) = self.values.next_pair()?
+        {
+            let Workspace { backlog, for_caller, untaken, .. } = self.space;
+            let (part, read) = value::parts(pair.value).context(DAMAGED)?;
+            if !read.is_empty() {
+                untaken.push_back((pair.order, for_caller.len()..for_caller.len() + read.len()));
+                for_caller.extend_from_slice(read);
+            }
+            if !part.is_empty() {
+                let start = self.region.map_or(0, |it| self.regions.start(it, pair.order));
+                backlog.add(part, start, !self.cram.options.keep_duplicates)?;
+                if backlog.is_full() {
+                    self.cut(false)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Cuts a batch. If a thread is idle, it waits for that. Otherwise it is encoded, with all that wait.
@@ -99,21 +128,10 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
 
 impl RegionReads for Tee<'_, '_, '_, '_> {
     fn next_read(&mut self) -> Result<Option<(u64, &[u8])>> {
-        while let Some(pair) = self.values.next_pair()? {
-            let (order, (part, for_caller)) =
-                (pair.order, value::parts(pair.value).context(DAMAGED)?);
-            for_caller.clone_into(&mut self.space.for_caller);
-            if !part.is_empty() {
-                let start = self.region.map_or(0, |region| self.regions.start(region, order));
-                self.space.backlog.add(part, start, !self.cram.options.keep_duplicates)?;
-                if self.space.backlog.is_full() {
-                    self.cut(false)?;
-                }
-            }
-            if !self.space.for_caller.is_empty() {
-                return Ok(Some((order, &self.space.for_caller)));
-            }
+        if self.space.untaken.is_empty() {
+            self.take_turn()?;
         }
-        Ok(None)
+        let Workspace { for_caller, untaken, .. } = self.space;
+        Ok(untaken.pop_front().map(|(order, place)| (order, &for_caller[place])))
     }
 }

@@ -54,28 +54,24 @@ impl Writer {
         }
 
         let (start_of, mut first) = (|slot: &Slot| batch.origin + slot.offset(), 0);
+        let most = self.encoder.reads_per_container(batch.slots.len());
         while let Some(start) = batch.slots.get(first).map(start_of) {
             let contig = genome.contig_at(start);
             let home = Home { genome, number: contig.number as u32, span: contig.span };
             let left = batch.slots[first..].partition_point(|it| start_of(it) < home.span.end);
-            let all = first..first + left.min(Encoder::CAPACITY);
-            let end = start_of(&batch.slots[all.end - 1]) + u64::from(batch.longest_span.max(1));
-            let each = self.encoder.begin(all.len(), start - home.span.start, |letters| {
+            let slots = first..first + left.div_ceil(left.div_ceil(most));
+            let end = start_of(&batch.slots[slots.end - 1]) + u64::from(batch.longest_span.max(1));
+            self.encoder.begin(is_placed.then(|| home.locate(start)), |letters| {
                 let span = start..end.min(home.span.end);
                 genome.fetch(span.clone(), letters);
                 dictionary.restore(&span, letters);
             });
-            for first in all.clone().step_by(each) {
-                let start = home.locate(start_of(&batch.slots[first]));
-                self.encoder.begin_container(is_placed.then_some(start));
-                Simd::detect().run(
-                    #[inline(always)]
-                    || self.write_records(batch, first..all.end.min(first + each), &home),
-                )?;
-                self.encoder.end_container();
-            }
-            self.encoder.finish(&mut self.bytes, &mut self.containers)?;
-            first = all.end;
+            Simd::detect().run(
+                #[inline(always)]
+                || self.write_records(batch, slots.clone(), &home),
+            )?;
+            first = slots.end;
+            self.encoder.end(first == batch.slots.len(), &mut self.bytes, &mut self.containers)?;
         }
         Ok(())
     }

@@ -7,33 +7,40 @@ use super::{BLOCKS, FREQUENCY_SHIFT, LANES, ROUND, Round, SLOT_BITS, SLOTS, STAT
 /// No state gives up more than two bytes a step.
 const ROOM: usize = 2 * STATES * ROUND;
 
-/// What each block's states give up in a round. A whole word is stored each time, which spares a branch.
-type Bytes = [[u8; ROOM + 8]; BLOCKS];
+/// What a block's states give up in a round. A whole word is stored each time, which spares a branch.
+type Bytes = [u8; ROOM + 8];
 
-/// Has the `states` take the steps of a `round`, last first, and appends the bytes that they give up.
+/// Has the `states` of so many `blocks` take the steps of a `round`, last first. Says how many `bytes` each
+/// block's have given up.
 #[inline(always)]
 #[allow(unsafe_code)]
-pub fn take(simd: Simd, states: &mut [u32; LANES], round: &Round, out: &mut [Vec<u8>; BLOCKS]) {
-    let mut bytes = [[0; _]; BLOCKS];
-    let ends = match simd.has_avx2() {
-        // SAFETY: The processor has AVX2 and `popcnt`.
+pub fn take(
+    simd: Simd,
+    states: &mut [u32; LANES],
+    round: &Round,
+    blocks: usize,
+    bytes: &mut [Bytes; BLOCKS],
+) -> [usize; BLOCKS] {
+    match simd.has_avx2() {
         #[cfg(target_arch = "x86_64")]
-        true => unsafe { take_with_avx2(states, round, &mut bytes) },
-        _ => take_portably(states, round, &mut bytes),
-    };
-    for ((out, bytes), end) in out.iter_mut().zip(&bytes).zip(ends) {
-        out.extend_from_slice(&bytes[..end]);
+        true => {
+            let take = if blocks <= 2 { take_with_avx2::<1> } else { take_with_avx2::<2> };
+            // SAFETY: The processor has AVX2 and `popcnt`.
+            unsafe { take(states, round, bytes) }
+        }
+        _ => take_portably(states, round, &mut bytes[..blocks]),
     }
 }
 
-fn take_portably(states: &mut [u32; LANES], round: &Round, bytes: &mut Bytes) -> [usize; BLOCKS] {
+fn take_portably(states: &mut [u32; LANES], round: &Round, bytes: &mut [Bytes]) -> [usize; BLOCKS] {
     std::array::from_fn(|block| {
+        let Some(bytes) = bytes.get_mut(block) else { return 0 };
         let (mut own, mut end) = (states.as_chunks::<STATES>().0[block], 0);
         for steps in round.iter().rev() {
             for (state, step) in own.iter_mut().zip(steps.as_chunks::<STATES>().0[block]) {
                 let (frequency, top) = (step >> FREQUENCY_SHIFT, *state >> FREQUENCY_SHIFT);
                 let given = usize::from(top >= frequency) + usize::from(top >> 8 >= frequency);
-                bytes[block][end % ROOM..][..4].copy_from_slice(&state.to_le_bytes());
+                bytes[end % ROOM..][..4].copy_from_slice(&state.to_le_bytes());
                 end += given;
                 let kept = *state >> (8 * given);
                 *state = ((kept / frequency) << SLOT_BITS) + kept % frequency + step % SLOTS;
@@ -48,7 +55,11 @@ fn take_portably(states: &mut [u32; LANES], round: &Round, bytes: &mut Bytes) ->
 #[target_feature(enable = "avx2,popcnt")]
 #[expect(unsafe_code)]
 #[inline(never)]
-fn take_with_avx2(states: &mut [u32; LANES], round: &Round, bytes: &mut Bytes) -> [usize; BLOCKS] {
+fn take_with_avx2<const HALVES: usize>(
+    states: &mut [u32; LANES],
+    round: &Round,
+    bytes: &mut [Bytes; BLOCKS],
+) -> [usize; BLOCKS] {
     use std::{arch::x86_64::*, mem::transmute};
 
     /// The bytes that a block's states give up, by a bit for each that gives one and then for each that
@@ -71,7 +82,7 @@ fn take_with_avx2(states: &mut [u32; LANES], round: &Round, bytes: &mut Bytes) -
     let nearly_one = _mm256_set1_ps(1.0 - 4.0 * f32::EPSILON);
     let (mut halves, mut ends) = (vectors(*states), [0; BLOCKS]);
     for steps in round.iter().rev() {
-        for (half, (state, step)) in halves.iter_mut().zip(vectors(*steps)).enumerate() {
+        for (half, (state, step)) in halves[..HALVES].iter_mut().zip(vectors(*steps)).enumerate() {
             let most = _mm256_sub_epi32(_mm256_or_si256(step, all(SLOTS - 1)), all(SLOTS));
             let gives_one = _mm256_cmpgt_epi32(*state, most);
             let gives_two = _mm256_cmpgt_epi32(_mm256_srli_epi32::<8>(*state), most);

@@ -4,11 +4,12 @@
 mod codecs;
 mod columns;
 mod container;
+mod gzip;
 mod htscodecs;
-mod names;
 mod rans;
 #[cfg(test)]
 mod tests;
+mod tokeniser;
 
 use std::hint::select_unpredictable;
 
@@ -17,9 +18,8 @@ use md5::{Digest, Md5};
 
 use self::{
     codecs::Codecs,
-    columns::{Columns, Series, tags},
+    columns::{Columns, Name, Series, tags},
     container::Slice,
-    names::Name,
     rans::BLOCKS,
 };
 use crate::{Feature, IndexEntry, Mate, Position, Record, Version, flags, layout::write_itf8};

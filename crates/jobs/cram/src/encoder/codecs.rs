@@ -1,13 +1,14 @@
-//! Which codec packs which column, in each version of CRAM. None is tried in vain.
+//! Which codec packs which column, in each version of CRAM.
 
 use anyhow::Result;
 use logstep_align::Simd;
 
 use super::{
-    columns::Series,
+    columns::{Name, Series},
+    gzip,
     htscodecs::{self, ORDER_1, PACKED},
-    names::{self, Name, Tokeniser},
-    rans::{BLOCKS, Order, Rans, variety},
+    rans::{BLOCKS, Order, Rans},
+    tokeniser::Tokeniser,
 };
 use crate::Version;
 
@@ -53,13 +54,22 @@ impl Codecs {
         packed.iter_mut().for_each(Vec::clear);
         let each = long.into_iter().zip(names).zip(&mut *packed);
         let mut each = each.filter(|((block, _), _)| !block.is_empty());
+        let usual = if series == Series::MateCigar { usual_length(blocks[0]) } else { None };
         let method = match (series, version) {
             (Series::Name, Version::V3_1) if names[0].len() >= LEAST_TOKENISED => {
                 each.try_for_each(|((text, names), out)| tokeniser.encode(text, names, out))?;
                 Method::Tokeniser
             }
-            (Series::Name, _) => {
-                each.for_each(|((text, names), out)| names::gzip(text, names, out));
+            _ if series == Series::Name || usual.is_some() => {
+                for ((text, names), out) in each {
+                    Simd::detect().specialize(
+                        #[inline(always)]
+                        |simd| match usual {
+                            None => gzip::names(simd, text, names, out),
+                            Some(usual) => gzip::tags(simd, text, usual, out),
+                        },
+                    );
+                }
                 Method::Gzip
             }
             (_, Version::V3_0) => {
@@ -68,8 +78,7 @@ impl Codecs {
             }
             (_, Version::V3_1) => {
                 let order = match series.order() {
-                    // If four scores share a byte, the tables of order 1 cost more than they save.
-                    _ if series == Series::Qualities && variety(blocks[0]) <= 4 => PACKED,
+                    _ if series == Series::Qualities && seem_binned(blocks[0]) => PACKED,
                     _ if series == Series::Qualities => PACKED | ORDER_1,
                     Order::Zero => 0,
                     Order::One => ORDER_1,
@@ -83,4 +92,18 @@ impl Codecs {
             false => (Method::Raw, blocks[it]),
         }))
     }
+}
+
+/// Whether four scores are likely to share a byte. The tables of order 1 then cost more than they save.
+fn seem_binned(scores: &[u8]) -> bool {
+    let used = scores.iter().take(4096).fold(0u128, |used, score| used | 1 << (score % 128));
+    used.count_ones() <= 4
+}
+
+/// The length of the tag that nearly all reads seem to have. Trimmed ones have none such.
+fn usual_length(tags: &[u8]) -> Option<usize> {
+    let mut first = Vec::from_iter(tags.split_inclusive(|&it| it == b'\t').take(64));
+    first.sort_unstable();
+    let usual = first.chunk_by(|a, b| a == b).find(|alike| 5 * alike.len() > 4 * first.len())?;
+    Some(usual[0].len()).filter(|&length| length < LEAST_BYTES)
 }

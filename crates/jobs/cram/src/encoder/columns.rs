@@ -1,6 +1,6 @@
 //! A container's columns, which the specification calls data series, and the scheme that names them.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 use super::rans::Order;
 use crate::layout::write_itf8;
@@ -102,6 +102,24 @@ pub struct Columns([Vec<u8>; ALL.len()]);
 
 /// A place in each column.
 pub type Offsets = [usize; ALL.len()];
+
+/// One of the names in their column, where each ends with a zero.
+#[derive(Clone, Copy)]
+pub struct Name {
+    pub start: u32,
+    pub length: u32,
+    /// How many names back it is known to have come before, or else 0.
+    pub repeats: u32,
+}
+
+impl Name {
+    /// Where it lies in the text of a container whose `first` name is given.
+    #[inline(always)]
+    pub fn place_after(&self, first: &Self) -> Range<usize> {
+        let start = (self.start - first.start) as usize;
+        start..start + self.length as usize
+    }
+}
 
 impl Series {
     /// That of its block.

@@ -83,8 +83,8 @@ impl Rans {
         let bytes: usize = blocks.iter().map(|it| it.len()).sum();
         let sampling = match order {
             Order::Zero => 2,
-            // A sample's tables must list every pair of symbols.
-            Order::One if bytes < 128 * variety(blocks[last]).max(8).pow(2) => 1,
+            // A sample's tables must list every pair of symbols, which pays only in a long column.
+            Order::One if bytes < 2 * SAMPLE => 1,
             Order::One => (bytes / SAMPLE).max(8),
         };
         let alphabet = self.simd.run(
@@ -257,12 +257,6 @@ impl Rans {
 fn index(context: u8, symbol: u8) -> usize {
     let (context, symbol) = (u16::from(context), u16::from(symbol));
     (context << 8 | (symbol + 48 * context) & 255).into()
-}
-
-/// About how many different symbols a `block` has, judging by its start.
-pub fn variety(block: &[u8]) -> usize {
-    block.iter().take(2048).fold(0u64, |used, symbol| used | 1 << (symbol % 64)).count_ones()
-        as usize
 }
 
 /// Whether each byte of a `stretch` lies in one of the `runs`, which are given by their two ends.

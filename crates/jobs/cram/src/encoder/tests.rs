@@ -2,7 +2,8 @@ use fastrand::Rng;
 use logstep_align::Simd;
 
 use super::{
-    names::{self, Name},
+    columns::Name,
+    gzip,
     rans::{BLOCKS, Order, Rans},
 };
 use crate::reader::cram::codecs::rans::decode_4x8;
@@ -35,7 +36,7 @@ fn any_blocks_come_back_from_rans_and_are_the_same_on_any_processor() {
 }
 
 #[test]
-fn any_names_come_back_from_gzip() {
+fn any_text_comes_back_from_gzip_as_names_or_as_tags() {
     let mut rng = Rng::with_seed(1);
     for _ in 0..100 {
         let (prefix, longest) = ("A0:".repeat(rng.usize(..40) >> rng.u8(..6)), 1 << rng.u8(..8));
@@ -52,9 +53,13 @@ fn any_names_come_back_from_gzip() {
             names.push(Name { start, length: text.len() as u32 - start, repeats });
             text.push(0);
         }
-        let (mut packed, mut unpacked) = (Vec::new(), vec![0; text.len()]);
-        names::gzip(&text, &names, &mut packed);
-        libdeflater::Decompressor::new().gzip_decompress(&packed, &mut unpacked).unwrap();
-        assert!(unpacked == text);
+        let [mut as_names, mut as_tags] = Default::default();
+        gzip::names(Simd::detect(), &text, &names, &mut as_names);
+        gzip::tags(Simd::detect(), &text, 3, &mut as_tags);
+        for packed in [as_names, as_tags] {
+            let mut unpacked = vec![0; text.len()];
+            libdeflater::Decompressor::new().gzip_decompress(&packed, &mut unpacked).unwrap();
+            assert!(unpacked == text);
+        }
     }
 }

@@ -6,8 +6,10 @@
 
 use anyhow::Result;
 
-use super::Name;
-use crate::encoder::htscodecs::{ORDER_1, PACKED, STRIPED, rans};
+use super::{
+    columns::Name,
+    htscodecs::{ORDER_1, PACKED, STRIPED, rans},
+};
 
 /// The streams of each place, by the kind of token.
 #[derive(Default)]

@@ -10,8 +10,8 @@ use std::{
     fs::File,
     ops::Range,
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     thread,
 };
@@ -37,8 +37,10 @@ const MOST_THREADS: usize = 16;
 struct Pages {
     /// Addresses with room to round up in.
     room: MmapRaw,
-    are_granted: Vec<AtomicBool>,
-    asked_for: AtomicUsize,
+    /// For each request that has been made.
+    are_granted: Vec<OnceLock<bool>>,
+    count: usize,
+    next_request: AtomicUsize,
 }
 
 /// Asks for huge pages on other threads, while the file is being filled, since clearing them takes
@@ -46,11 +48,11 @@ struct Pages {
 pub(super) fn request(memfd: &File) -> Option<Filler> {
     let pages = Arc::new(Pages::map(memfd)?);
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    for _ in 0..cores.min(MOST_THREADS).min(pages.are_granted.len().div_ceil(REQUEST_PAGES)) {
+    for _ in 0..cores.min(MOST_THREADS).min(pages.are_granted.len()) {
         let pages = pages.clone();
         let _ = thread::Builder::new().spawn(move || pages.ask_for_the_rest());
     }
-    Some(Arc::new(move |bytes, offset| pages.write(bytes, offset as usize)))
+    Some(Arc::new(move |bytes, offset, may_block| pages.write(bytes, offset as usize, may_block)))
 }
 
 impl Pages {
@@ -58,8 +60,8 @@ impl Pages {
         let count = memfd.metadata().ok()?.len() as usize / PAGE_BYTES;
         let bytes = (count >= LEAST_PAGES).then_some(count * PAGE_BYTES)?;
         let room = MmapOptions::new().len(bytes + PAGE_BYTES).no_reserve_swap().map_anon().ok()?;
-        let are_granted = (0..count).map(|_| false.into()).collect();
-        let pages = Self { room: room.into(), are_granted, asked_for: 0.into() };
+        let are_granted = vec![OnceLock::new(); count.div_ceil(REQUEST_PAGES)];
+        let pages = Self { room: room.into(), are_granted, count, next_request: 0.into() };
         let (access, flags) =
             (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: The addresses lie within the room, which is ours alone.
@@ -71,16 +73,22 @@ impl Pages {
         self.room.as_mut_ptr().map_addr(|start| start.next_multiple_of(PAGE_BYTES) + offset).cast()
     }
 
+    fn pages_of(&self, request: usize) -> Range<usize> {
+        request * REQUEST_PAGES..self.count.min((request + 1) * REQUEST_PAGES)
+    }
+
+    /// Makes a request, or waits for the thread that does.
+    fn is_granted(&self, request: usize) -> bool {
+        *self.are_granted[request].get_or_init(|| self.ask_for(self.pages_of(request)))
+    }
+
     fn ask_for_the_rest(&self) {
-        let next = || {
-            let start = self.asked_for.fetch_add(REQUEST_PAGES, SeqCst);
-            Some(start..self.are_granted.len().min(start + REQUEST_PAGES))
-                .filter(|it| !it.is_empty())
-        };
+        let next = || self.next_request.fetch_add(1, Relaxed);
+        let requests = std::iter::repeat_with(next).take_while(|&it| it < self.are_granted.len());
         // A page that is on its way to a peer cannot be moved just then.
-        let busy: Vec<_> =
-            std::iter::from_fn(next).filter(|it| !self.ask_for(it.clone())).collect();
-        let refused = busy.into_iter().flatten().filter(|&it| !self.ask_for(it..it + 1)).count();
+        let busy: Vec<_> = requests.filter(|&request| !self.is_granted(request)).collect();
+        let pages = busy.into_iter().flat_map(|request| self.pages_of(request));
+        let refused = pages.filter(|&page| !self.ask_for(page..page + 1)).count();
         tracing::debug!(refused, "asked for huge pages");
     }
 
@@ -91,16 +99,16 @@ impl Pages {
         };
         // The kernel passes over a stretch that has no page yet.
         pages.clone().for_each(|page| _ = advise(page, 1, libc::MADV_POPULATE_READ));
-        let is_granted = advise(pages.start, pages.len() * PAGE_BYTES, MADV_COLLAPSE);
-        self.are_granted[pages].iter().for_each(|page| page.store(is_granted, SeqCst));
-        is_granted
+        advise(pages.start, pages.len() * PAGE_BYTES, MADV_COLLAPSE)
     }
 
     /// Writes only to pages that exist, since a lack of memory for another would kill the process.
-    fn write(&self, bytes: &[u8], offset: usize) -> bool {
-        let pages = offset / PAGE_BYTES..offset.saturating_add(bytes.len()).div_ceil(PAGE_BYTES);
-        let exist =
-            self.are_granted.get(pages).is_some_and(|all| all.iter().all(|it| it.load(SeqCst)));
+    fn write(&self, bytes: &[u8], offset: usize, may_block: bool) -> bool {
+        let request = offset / PAGE_BYTES / REQUEST_PAGES;
+        let exist = offset.saturating_add(bytes.len().max(1))
+            <= self.pages_of(request).end * PAGE_BYTES
+            && (may_block || self.are_granted[request].get().is_some())
+            && self.is_granted(request);
         if exist {
             // SAFETY: The pages are mapped, and there is no reference to them.
             unsafe { self.address(offset).cast::<u8>().copy_from(bytes.as_ptr(), bytes.len()) };

@@ -16,8 +16,8 @@ pub type Names = Box<dyn Iterator<Item = io::Result<OsString>> + Send>;
 pub type Mapping = Box<dyn AsRef<[u8]> + Send + Sync>;
 
 /// Writes bytes at an offset of a file in memory, or says that it cannot. Unlike calls of `write`, many
-/// can do so at once.
-pub type Filler = std::sync::Arc<dyn Fn(&[u8], u64) -> bool + Send + Sync>;
+/// can do so at once. The flag says whether it may block until the pages are granted.
+pub type Filler = std::sync::Arc<dyn Fn(&[u8], u64, bool) -> bool + Send + Sync>;
 
 /// The calls that take a path.
 ///

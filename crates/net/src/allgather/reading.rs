@@ -83,7 +83,7 @@ fn read_lease(
         buffer.resize(run.iter().map(|(_, place)| place.bytes).sum(), 0);
         storage.read(first.file, first.offset, buffer, sequential)?;
         for (&(chunk, _), bytes) in run.iter().zip(buffer.chunks(CHUNK_BYTES)) {
-            replica.store(chunk, bytes, replica::checksum(chunk, bytes))?;
+            replica.store(chunk, bytes, replica::checksum(chunk, bytes), sequential)?;
             tell(Event::Read(chunk, bytes.len()));
         }
     }

@@ -93,12 +93,19 @@ impl Replica {
         Some((self.place(chunk)?, *self.checksums[chunk.index()].get()?))
     }
 
-    /// Stores a chunk that has a place, unless it is stored already.
-    pub(super) fn store(&self, chunk: Chunk, bytes: &[u8], checksum: u32) -> io::Result<()> {
+    /// Stores a chunk that has a place, unless it is stored already. If it `may_block` for its huge page,
+    /// the kernel need not move it there later.
+    pub(super) fn store(
+        &self,
+        chunk: Chunk,
+        bytes: &[u8],
+        checksum: u32,
+        may_block: bool,
+    ) -> io::Result<()> {
         let (place, stored) = (self.places[chunk.index()], &self.checksums[chunk.index()]);
         if stored.get().is_none() {
             let filler = self.fillers.lock().get(place.file).cloned().flatten();
-            if !filler.is_some_and(|fill| fill(bytes, place.offset)) {
+            if !filler.is_some_and(|fill| fill(bytes, place.offset, may_block)) {
                 self.files[place.file].write_all_at(bytes, place.offset).map_err(|error| {
                     io::Error::other(format!("cannot hold the shared files in memory: {error}"))
                 })?;

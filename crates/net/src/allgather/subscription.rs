@@ -88,7 +88,7 @@ async fn receive(host: HostId, mut receiver: Receiver, context: &Context) -> Res
                 if replica::checksum(chunk, bytes) != checksum {
                     return Err(FrameError::Damaged.into());
                 }
-                let stored = context.replica.store(chunk, bytes, checksum);
+                let stored = context.replica.store(chunk, bytes, checksum, false);
                 stored.map_or_else(Event::Failed, |()| Event::Chunk(host, chunk, bytes.len()))
             }
         };

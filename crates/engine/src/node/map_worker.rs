@@ -8,6 +8,7 @@ use logstep_io::{thread, time::Instant};
 use logstep_protocol::{
     message::{
         health::{Mode, Work},
+        orders::Supply,
         usage::add_counters,
     },
     shape,
@@ -106,6 +107,11 @@ impl<'a> Worker<'a> {
             }
             if batch.mode == Mode::Alone {
                 node_state.mapper.work_dealt.notify_all();
+            }
+            if state.task_queue.pace().supply == Supply::Recall {
+                // The map is ending, and cores are idle. Later the job's end would wait for this.
+                drop(state);
+                self = Self::new(self.runtime);
             }
         }
     }

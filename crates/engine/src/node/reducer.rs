@@ -45,7 +45,7 @@ use super::{
     subranges::{self, Calls, Subrange},
 };
 use crate::{
-    attempt,
+    allocator, attempt,
     output::{
         assembly::MOST_PART_FILES,
         linked::Linked,
@@ -147,6 +147,8 @@ impl Reduction<'_> {
             // This node has nothing to reduce.
         } else if runtime.plan.shape.is_last(delivery.stage) {
             parts = Vec::from_iter(self.reduce_all(place, &Input::new(delivery, &keys, runtime)?)?);
+            // The job may be about to end, and its exit would wait for the kernel to do this.
+            _ = thread::spawn("trim", allocator::trim);
         } else {
             let starting = self.starting(delivery.stage, place, &keys);
             (saved_runs, appended) =

@@ -16,6 +16,10 @@ const LOOK_AHEAD: usize = 12;
 /// So few records are sorted by comparing them.
 const FEW: usize = 8;
 
+/// With so many records it is likely to fill up, and reserves its room, up to a limit.
+const MANY: usize = 1 << 15;
+const MOST_RESERVED: usize = 16 << 20;
+
 /// A buffer of unsorted records, which its owner empties into a run when it is full.
 pub struct Sorter {
     limit: usize,
@@ -84,6 +88,12 @@ impl Sorter {
         let sequence = if self.ties == Ties::ByArrival { emptied.into() } else { record.sequence };
         self.records.push(&Record { unit, sequence, ..*record });
         self.value_bytes += record.value.len();
+        if self.records.entries.len() == MANY {
+            let Records { entries, bytes, .. } = &mut self.records;
+            // Growing by steps would copy them, and leave their starts in small pages.
+            entries.reserve(self.limit.min(MOST_RESERVED) / size_of::<Entry>());
+            bytes.reserve(self.limit.min(MOST_RESERVED));
+        }
     }
 
     /// Whether it is time to empty it.

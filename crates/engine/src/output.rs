@@ -26,6 +26,8 @@ pub mod writer;
 
 use std::mem;
 
+use std::path::PathBuf;
+
 use anyhow::{Context as _, Result};
 use assembly::Making;
 use checksums::{LIST, List};
@@ -243,11 +245,11 @@ fn make_folder<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) ->
 fn write_list(folder: &Folder, list: &List) -> Result<Sum> {
     let sum = write_file(folder, LIST.to_owned(), &list.encode())?.sum;
     let subfolders = named::subfolders(list.0.keys().map(String::as_str));
-    for path in
-        subfolders.into_iter().map(|it| folder.path().join(it)).chain([folder.path().to_owned()])
-    {
-        sync_dir(&path).with_context(|| format!("cannot sync {}", path.display()))?;
-    }
+    let sync =
+        |path: PathBuf| sync_dir(&path).with_context(|| format!("cannot sync {}", path.display()));
+    let synced =
+        logstep_api::parallel::map(&Vec::from_iter(subfolders), |it| sync(folder.path().join(it)));
+    synced.into_iter().collect::<Result<()>>().and_then(|()| sync(folder.path().to_owned()))?;
     Ok(sum)
 }
 

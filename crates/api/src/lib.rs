@@ -193,6 +193,12 @@ pub trait Job: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// What reducing a group of the first stage costs whatever its size, in bytes of pairs that would take as
+    /// long. It evens out the nodes' work where groups differ. The folder is that of the shared files.
+    fn group_overhead(&self, _shared_dir: &Path) -> u64 {
+        0
+    }
+
     /// Turns one task into pairs.
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()>;
 

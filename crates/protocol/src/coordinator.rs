@@ -87,6 +87,9 @@ pub struct Coordinator {
     map: Map,
     activity: Activity,
     pacing: Pacing,
+    group_overhead: u64,
+    /// Whether a wave has started since the last tasks were dealt.
+    has_filled_the_tail: bool,
     saves: Saves,
     repairs: Repairs,
     deliveries: Deliveries,
@@ -109,6 +112,8 @@ pub struct Settings {
     pub keep_going: bool,
     /// About how much each task reads from storage, which limits how many tasks start at first.
     pub task_bytes: u64,
+    /// See [`Job::group_overhead`](logstep_api::Job::group_overhead).
+    pub group_overhead: u64,
 }
 
 /// Where the launch is heading.
@@ -160,6 +165,8 @@ impl Coordinator {
             ledger,
             announced: Progress::default(),
             activity: Activity::Idle,
+            group_overhead: settings.group_overhead,
+            has_filled_the_tail: false,
             pacing: Pacing::new(settings.save_every, losses, timings),
             saves: Saves::new(settings.save_every.groups),
             repairs: Repairs::default(),

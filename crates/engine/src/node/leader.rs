@@ -197,7 +197,8 @@ impl Leader {
         let (save_every, keep_going) =
             (SaveLimits { groups, tasks, since_crash }, spec.options.keep_going);
         self.started = Instant::now();
-        let settings = Settings { save_every, keep_going, task_bytes };
+        let group_overhead = self.runtime.get().map_or(0, |runtime| runtime.group_overhead);
+        let settings = Settings { save_every, keep_going, task_bytes, group_overhead };
         let mut coordinator = Coordinator::new(vigil, ledger, settings);
         coordinator.deliver(committer.groups_to_deliver(), keep_going);
         State::Leading(Box::new(Leading {

@@ -26,7 +26,6 @@ use logstep_protocol::{
     },
     saved::files::{Body, Content, SavedPart, SavedRuns},
     shape::prefix,
-    task_queue::TaskQueue,
 };
 use logstep_store::{
     run::{Appender, Extent, KeyRange, MergeLimits, OwnedFile, Piece, Reservation, Sorter, Ties},
@@ -170,10 +169,9 @@ impl Reduction<'_> {
         let (stage, runtime) = (input.delivery.stage, self.runtime);
         Heads::write_during(starting, runtime, self.cx, |heads| {
             // While there is mapping to do, a save leaves no core idle, and is best made in one run.
-            let is_idle =
-                |it: &mut TaskQueue, _| it.is_idle() && it.pace().supply != Supply::Plenty;
+            let supply = runtime.node_state.mapper.state.lock().task_queue.pace().supply;
             let (to_saver, made) = channel();
-            let to_saver = runtime.node_state.mapper.with_task_queue(is_idle).then_some(to_saver);
+            let to_saver = (supply != Supply::Plenty).then_some(to_saver);
             let reduce = move || {
                 let chain = |index, pairs: &mut PairReader, cx: &Context| {
                     let gatherer = Gatherer::new(heads.clone(), index);

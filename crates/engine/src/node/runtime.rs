@@ -38,6 +38,8 @@ pub struct JobRuntime {
     pub folders: Folders,
     /// Whether the state folder is on this machine's own disk.
     pub is_storage_local: bool,
+    /// See [`Job::group_overhead`].
+    pub group_overhead: u64,
     pub linker: Linker,
     /// The plan's sources.
     pub sources: Section,
@@ -171,6 +173,7 @@ impl JobRuntime {
         folders.settle();
         let runtime = Arc::new(Self {
             use_table: used::Table::of(&node_state.spec, Some((files.anchor.clone(), plan.launch))),
+            group_overhead: node_state.spec.job.group_overhead(&dir),
             node_state: node_state.clone(),
             node_context: logstep_api::NodeContext::in_cluster(
                 data,

@@ -310,6 +310,15 @@ impl Job for Campaign {
         proportions::estimate(&plan.sources, &self.folders, &self.options).map(Some)
     }
 
+    fn group_overhead(&self, shared_dir: &Path) -> u64 {
+        /// Weighing a position costs about this much, however few reads cover it.
+        const BYTES_A_BASE: u64 = 2;
+        let prefix = shared_dir.join(self.reference.file_name().unwrap_or_default());
+        let genome =
+            logstep_align::Genome::open(&prefix).ok().filter(|_| self.options.targets.is_none());
+        genome.map_or(0, |genome| genome.size() * BYTES_A_BASE)
+    }
+
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, cx)? {
             Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),

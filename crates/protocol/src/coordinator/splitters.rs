@@ -5,6 +5,9 @@ use logstep_store::run::Sketch;
 
 use crate::message::splitters::cut;
 
+/// A group that has next to no bytes has next to no keys either, and so little of the overhead.
+const MOST_COST_A_BYTE: f64 = 8.0;
+
 /// The first key that no longer fits a wave of `capacity` bytes, if there is one.
 ///
 /// A key heavier than `heavy` will be spilled in any case, so its weight counts as only `heavy`.
@@ -27,6 +30,28 @@ pub fn heavier_than(sketch: &Sketch, bytes: u64) -> Vec<Vec<u8>> {
         keys.extend((weight > bytes).then(|| samples.key().to_vec()));
     }
     keys
+}
+
+/// The same keys by their cost, if each group costs an `overhead` beyond its bytes. Nodes then get
+/// uneven bytes, so the overheads together are kept to the memory that is to `spare`.
+pub fn by_cost(
+    sketch: &Sketch,
+    (overhead, spare): (u64, u64),
+    group_of: impl Fn(&[u8]) -> u64,
+) -> Sketch {
+    let (mut reader, mut samples) = (sketch.reader(), Vec::new());
+    while let Some(weight) = reader.advance() {
+        samples.push((reader.key().to_vec(), weight));
+    }
+    let are_of_one_group =
+        |a: &(Vec<u8>, u64), b: &(Vec<u8>, u64)| group_of(&a.0) == group_of(&b.0);
+    let overhead = overhead.min(spare / samples.chunk_by(are_of_one_group).count().max(1) as u64);
+    for group in samples.chunk_by_mut(are_of_one_group) {
+        let bytes: f64 = group.iter().map(|&(_, weight)| weight as f64).sum();
+        let factor = (1.0 + overhead as f64 / bytes).min(MOST_COST_A_BYTE);
+        group.iter_mut().for_each(|(_, weight)| *weight = (*weight as f64 * factor) as u64);
+    }
+    samples.into_iter().collect()
 }
 
 /// About as few neighbours among the `reducers` as have over so many `threads`. Neighbours share hosts,
@@ -61,6 +86,18 @@ mod tests {
         let list =
             ranges(&sketch(weights), &[], &Vec::from_iter((0..reducers).map(|it| (Rank(it), 1))));
         list.into_iter().map(|(key, rank)| (key, rank.0)).collect()
+    }
+
+    #[test]
+    fn light_groups_cost_more_a_byte_as_far_as_memory_allows() {
+        let costs = |spare| {
+            let by_cost = by_cost(&sketch(&[10, 10, 100, 100, 1]), (60, spare), |key| {
+                (key[0] as u64 - 1) / 2
+            });
+            Vec::from_iter(by_cost.weights())
+        };
+        assert_eq!(costs(u64::MAX), [40, 40, 130, 130, 8]);
+        assert_eq!(costs(60), [20, 20, 110, 110, 8]);
     }
 
     #[test]

@@ -51,7 +51,12 @@ impl Bench {
             }
         };
         let view = View::new(Epoch(1), (1..=hosts).map(host).collect());
-        let settings = Settings { save_every: SAVE_EVERY.into(), keep_going: false, task_bytes: 0 };
+        let settings = Settings {
+            save_every: SAVE_EVERY.into(),
+            keep_going: false,
+            task_bytes: 0,
+            group_overhead: 0,
+        };
         let vigil = Vigil::new(&view, &mut Memory::default(), Duration::ZERO);
         let coordinator = Coordinator::new(vigil, Ledger::new(1, shape(stages)), settings);
         Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }

@@ -49,6 +49,8 @@ const LOADS: usize = 129;
 pub struct Wave {
     /// The answers so far to the step under way.
     pub answers: Option<Answers>,
+    /// What reducing each group costs beyond its bytes.
+    pub group_overhead: u64,
     step: Kind,
     scope: Scope,
     /// Whether it covers only part of a group. That may be the group's last part.
@@ -124,6 +126,7 @@ impl Wave {
         (
             Self {
                 answers: None,
+                group_overhead: 0,
                 step: Kind::Survey,
                 scope,
                 partial: false,
@@ -225,7 +228,15 @@ impl Wave {
                 let weigh = |(most, all): (u64, u64), it| (most.max(it), all.saturating_add(it));
                 let (heaviest, bytes) = sketch.weights().fold((0, 0), weigh);
                 let reducers = self.chosen.clone().unwrap_or_else(|| members.reducers());
-                let starts = splitters::ranges(&sketch, &self.scope.keys.from, &reducers);
+                let spare = room.saturating_mul(reducers.len() as u64).saturating_sub(bytes);
+                let group_of = |key: &[u8]| ledger.shape().group_of_key(self.scope.stage, key);
+                let costs = (self.group_overhead > 0 && reducers.len() > 1)
+                    .then(|| splitters::by_cost(&sketch, (self.group_overhead, spare), group_of));
+                let starts = splitters::ranges(
+                    costs.as_ref().unwrap_or(&sketch),
+                    &self.scope.keys.from,
+                    &reducers,
+                );
                 let splitters = Splitters::new(starts, ledger.shape().has_prefix(self.scope.stage));
                 // What one node sends to one reducer, on average.
                 let bytes_per_pair = bytes / u64::from(members.nodes()) / reducers.len() as u64;

@@ -89,8 +89,12 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
     let ledger = log.ledger(opened_at + 1)?.unwrap_or(Ledger::new(LAUNCH, shape(options)?));
     cleanup::sweep(&view, std::slice::from_ref(&ledger), &folders, &log);
     let mut phases = PhaseWriter::new(ledger.clone());
-    let settings =
-        Settings { save_every: Duration::from_secs(60).into(), keep_going: false, task_bytes: 0 };
+    let settings = Settings {
+        save_every: Duration::from_secs(60).into(),
+        keep_going: false,
+        task_bytes: 0,
+        group_overhead: 0,
+    };
     let vigil = Vigil::new(&view, &mut Memory::default(), Duration::ZERO);
     let mut coordinator = Coordinator::new(vigil, ledger, settings);
     let children = Place::of(Rank::LEADER, options.hosts).children;

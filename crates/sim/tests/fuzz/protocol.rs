@@ -76,7 +76,12 @@ impl Sample {
     }
 
     fn leader(&self, ledger: Ledger) -> Leader {
-        let settings = Settings { save_every: SAVE_EVERY.into(), keep_going: false, task_bytes: 0 };
+        let settings = Settings {
+            save_every: SAVE_EVERY.into(),
+            keep_going: false,
+            task_bytes: 0,
+            group_overhead: 0,
+        };
         let vigil = Vigil::new(&self.view, &mut Memory::default(), Duration::ZERO);
         let coordinator = Coordinator::new(vigil, ledger.clone(), settings);
         Leader { coordinator, phases: PhaseWriter::new(ledger), log: Vec::new() }

@@ -88,8 +88,6 @@ pub struct Coordinator {
     activity: Activity,
     pacing: Pacing,
     group_overhead: u64,
-    /// Whether a wave has started since the last tasks were dealt.
-    has_filled_the_tail: bool,
     saves: Saves,
     repairs: Repairs,
     deliveries: Deliveries,
@@ -166,7 +164,6 @@ impl Coordinator {
             announced: Progress::default(),
             activity: Activity::Idle,
             group_overhead: settings.group_overhead,
-            has_filled_the_tail: false,
             pacing: Pacing::new(settings.save_every, losses, timings),
             saves: Saves::new(settings.save_every.groups),
             repairs: Repairs::default(),

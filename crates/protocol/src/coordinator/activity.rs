@@ -14,7 +14,6 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::HICCUP;
 
 use super::{
     Coordinator, Effect, OutputOutcome, audit_failed,
@@ -248,18 +247,13 @@ impl Coordinator {
     fn start_wave(&mut self, now: Duration) {
         let is_map_over = self.map.is_over(self.health.bad_tasks());
         let waited = self.longest_wait(now);
-        // One wave takes up the threads that the last tasks leave idle, if that is worth its fixed costs.
-        let is_tail = self.map.is_nearly_done() && self.map.scheduler.task_time() > Some(HICCUP);
-        let is_due = is_map_over
-            || is_tail && !self.has_filled_the_tail
-            || self.pacing.is_wave_due(waited, self.levels.fullest, now);
+        let is_due = is_map_over || self.pacing.is_wave_due(waited, self.levels.fullest, now);
         if let Some((stage, groups)) = self.ripe_groups(is_due) {
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, self.map.scheduler.time_left(), now);
             let mut wave = wave.sized_by(self.pacing.limit(stage, now), each);
             wave.group_overhead = if stage == Stage::FIRST { self.group_overhead } else { 0 };
-            self.has_filled_the_tail |= is_tail && stage == Stage::FIRST;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if is_map_over

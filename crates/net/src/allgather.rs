@@ -17,10 +17,13 @@ use logstep_collective::{
     swarm::{Action, Chunk, Notice, Request, Swarm},
     view::{Epoch, HostId, View},
 };
-use logstep_io::time::{Instant, sleep_until};
+use logstep_io::{
+    task,
+    time::{Instant, sleep_until},
+};
 use logstep_timing::GRACE;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use self::{reading::Reading, subscription::Subscription, supply::Supply};
 pub use self::{
@@ -28,6 +31,13 @@ pub use self::{
     replica::{CHUNK_BYTES, Replica},
 };
 use crate::{Channel, Endpoint, Label};
+
+/// One thread moves about a gigabyte a second through the kernel and the cipher. With so many chunks, each
+/// link has its own.
+const MANY_CHUNKS: u32 = 256;
+
+/// Dropping it ends a link's task.
+type LinkTask = oneshot::Sender<()>;
 
 /// One host's part in an allgather. Its links close when it is dropped.
 pub struct Allgather {
@@ -213,6 +223,28 @@ enum Event {
 }
 
 impl Context {
+    /// Runs a link's task until the result is dropped.
+    fn spawn<F: Future<Output = ()> + Send + 'static>(
+        self,
+        link: impl FnOnce(Self) -> F,
+    ) -> LinkTask {
+        let ((alive, dropped), is_large) =
+            (oneshot::channel(), self.replica.chunks() >= MANY_CHUNKS);
+        let link = link(self);
+        let work = async move {
+            tokio::select! {
+                biased;
+                _ = dropped => {}
+                () = link => {}
+            }
+        };
+        match is_large {
+            true => drop(task::spawn_blocking(|| task::run_event_loop(work))),
+            false => drop(task::spawn(work)),
+        }
+        alive
+    }
+
     fn tell(&self, event: Event) {
         // Nobody listens once the allgather is dropped.
         _ = self.events.send(event);

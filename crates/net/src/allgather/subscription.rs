@@ -6,12 +6,12 @@ use logstep_collective::{
     swarm::Request,
     view::{HostId, View},
 };
-use logstep_io::{task::JoinSet, time::sleep};
+use logstep_io::time::sleep;
 use logstep_timing::REDIAL;
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    Context, Event, replica,
+    Context, Event, LinkTask, replica,
     wire::{self, Supplied},
 };
 use crate::{Link, LinkError, Receiver, frame::FrameError};
@@ -19,15 +19,14 @@ use crate::{Link, LinkError, Receiver, frame::FrameError};
 /// Dials again whenever the link fails, until it is dropped.
 pub(super) struct Subscription {
     requests: mpsc::UnboundedSender<Request>,
-    _task: JoinSet<()>,
+    _task: LinkTask,
 }
 
 impl Subscription {
     pub fn start(host: HostId, views: &watch::Receiver<Arc<View>>, context: Context) -> Self {
         let (requests, mut queue) = mpsc::unbounded_channel();
         let views = views.clone();
-        let mut task = JoinSet::new();
-        task.spawn(async move {
+        let task = context.spawn(|context| async move {
             let mut failures = 0;
             loop {
                 let address = views.borrow().hosts.iter().find(|h| h.id == host).map(|h| h.address);

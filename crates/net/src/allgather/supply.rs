@@ -4,11 +4,11 @@ use logstep_collective::{
     swarm::{Chunk, Notice},
     view::HostId,
 };
-use logstep_io::{net::SocketOptions, task::JoinSet};
+use logstep_io::net::SocketOptions;
 use tokio::sync::mpsc;
 
 use super::{
-    CHUNK_BYTES, Context, Event, Replica,
+    CHUNK_BYTES, Context, Event, LinkTask, Replica,
     wire::{self, Supplied},
 };
 use crate::{Link, LinkError, Sender};
@@ -17,15 +17,14 @@ use crate::{Link, LinkError, Sender};
 pub(super) struct Supply {
     notices: mpsc::UnboundedSender<Notice>,
     chunks: mpsc::UnboundedSender<Chunk>,
-    _task: JoinSet<()>,
+    _task: LinkTask,
 }
 
 impl Supply {
     pub fn start(link: Link, context: Context) -> Self {
         let (notices, notice_queue) = mpsc::unbounded_channel();
         let (chunks, chunk_queue) = mpsc::unbounded_channel();
-        let mut task = JoinSet::new();
-        task.spawn(async move {
+        let task = context.spawn(|context| async move {
             let host = HostId(link.peer());
             // A subscriber that still wants something dials again.
             _ = serve(link, notice_queue, chunk_queue, &context).await;

@@ -39,6 +39,8 @@ a MooseFS file server on one machine.
 - [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
 - [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
+- [Idle cores](idle-cores.md): a timeline of each gap, what closed it, and what is left.
+- [Merging by codes](merge-codes.md): a tournament whose matches compare one word.
 - [One pool of memory, and saves only when they pay](memory-and-saves.md): reducing in place, fewer packs, and a shuffle on many threads.
 - [Pairs coded against their neighbours](coded-pairs.md): half the bytes, and all of a node's threads.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.

@@ -1,6 +1,6 @@
 # Huge pages for the index
 
-*Pages are now asked for [16 at a time, on several threads](whole-genome.md).*
+*Pages are now asked for [16 at a time, on several threads](whole-genome.md), and [filled through a mapping](idle-cores.md).*
 
 **The problem.** 32 nodes on a one-core machine took twice the alignment CPU that we expected. The aligner reads
 its index at random, and a memfd comes in pages of 4 KiB: half a million for 2 GB, far more than a processor's TLB holds.

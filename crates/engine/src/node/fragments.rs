@@ -136,6 +136,7 @@ impl Gatherer {
             state.pending.extend_from_slice(fitting);
             self.make_chunk(state)?;
         }
+        state.pending.reserve_exact(CHUNK_BYTES - state.pending.len());
         state.pending.extend_from_slice(bytes);
         Ok(())
     }
@@ -149,7 +150,7 @@ impl Gatherer {
         chunks.sum = chunks.sum.followed_by(Sum::of(pending));
         let bytes = size_of::<Chunk>() + pending.len();
         chunks.list.push(match node_state.map_output.reserve(bytes, Purpose::Wave) {
-            Some(reservation) => Chunk::InMemory(pending.as_slice().into(), reservation),
+            Some(reservation) => Chunk::InMemory(mem::take(pending).into(), reservation),
             None => {
                 let spill = &mut *self.heads.spill.lock();
                 let (file, owner) = match spill {

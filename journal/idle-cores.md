@@ -1,0 +1,58 @@
+# Idle cores
+
+**The problem.** On 32 cores, one patient left 12% to 16% of them idle, and 1,000 small ones a third. `bench/timeline` says where: it reads the engine's marks, and the CPU time of its processes.
+
+    bench/genome prepare --megabases 600 --depth 30 --seed 77103 --no-serial --work data
+    bench/timeline logstep call --reference data/ref.fa --samples data/samples.csv --output out [--cram --gvcf]
+
+All figures are milliseconds of wall time that were lost to idle cores, in single runs on 32 quiet cores. Each stretch has its own change, so the rows say what each gains alone.
+
+## One patient
+
+| Stretch | Before: default | both options | After: default | both | Cause |
+| --- | --- | --- | --- | --- | --- |
+| Planning | 335 | 228 | 117 | 123 | One thread searched Y for X's words. |
+| Loading the index | 286 | 229 | 115 | 118 | Writes to a memfd take its lock, and huge pages came afterwards, with another copy. Threads now fill them through a mapping. |
+| The map | 798 | 869 | 587 | 697 | The throttle began with 12 tasks, even on a local disk. A free thread waited for the next tick, even on a lone node. |
+| Planning three waves | 216 | 334 | 66 | 76 | The top of the sketches' sum ran on one thread. Threads were started for tiny sketches, and each start waited for the freeing of the last wave. |
+| Two saves | 241 | 678 | 31 | 29 | See below. |
+| The exit | 112 | 152 | 75 | 77 | One thread of the kernel freed small pages. Large buffers now have huge pages, and go back earlier. |
+
+**Saves.** A sample's evidence is one key, which one thread merged and wrote after all reducers had ended. Its gVCF was written after its one call had ended.
+
+| Option | What came of it |
+| --- | --- |
+| Cut a key by its orders, so that all threads write | Not built. It leaves the write and the sync, about 70. |
+| Start the next stage before the commit | Not built. The ledger would have to know of pairs that are only in memory. |
+| Write each call's blocks at once, and order them in the index | Not built. It fails where calls' keys interleave, as in the second stage. |
+| **Write runs while more are made** (`Saver::write_ahead`), and long files too (`Heads::write_ahead`) | Kept. It makes more pieces, so it is done only once the map is ending. A run of a failed attempt voids only the piece that it went into. |
+
+## 1,000 small patients
+
+On a host that took our cores away now and then, the map was only 25% to 40% busy. It is now 92% busy, though on a calmer host.
+
+A task recruited a helper whenever a thread was between two tasks. Starting a thread takes the lock of the process's address space, and so did each small run's mapping.
+Threads that waited for it looked idle, so more helpers were started. Helpers now wait for a lull, and small runs come from the heap.
+
+The whole job still idles 28% to 38% of its cores, since it takes only 2.5 to 4 s, and its fixed costs are about 1 s. Syncing a wave's small files in batches gave no gain that could be told from noise on ext4.
+
+## Uneven patients on several hosts
+
+Four patients of 1x, 2x, 12x and 3x, on four hosts of eight cores, with both options.
+
+- Ranges were cut by bytes, but a position costs about as much as two bytes of reads, however shallow its sample. `Job::group_overhead` says so. The first stage's reducers lost 1,386 before, and 557 after.
+  Their CPU time grew by a seventh meanwhile, probably because two of these cores share a physical one. So idle time overstates what can be gained.
+- **A wave that fills the map's tail was a wrong guess.** It started once the last tasks were dealt, and gained 70. But the last patient then needed a wave of its own, whose shuffle and writes cost about 200. It was removed.
+- One thread served all links of the allgather, at about 1 GB/s, and loading lost 1,200. Each link of a large load now has a thread.
+
+## What is left
+
+One patient still loses 11% to 13%, against a goal of 5%.
+
+| | |
+| --- | --- |
+| The second stage, which is one call a sample | 610 to 640 |
+| The map's tail, and its start | 350 to 450 |
+| Assembling and publishing | 150 to 190 |
+| Planning and loading, which could run side by side | 230 |
+| Waves' planning, commits, the last calls of each stage, and the exit | 290 |

@@ -222,3 +222,23 @@ fn a_cram_file_without_names_that_comes_again_with_another_header_never_counts_t
     job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,a.cram\np,s,2,b.cram\n");
     job.run("--serial --keep-duplicates").assert_refused(&["would count them twice"]);
 }
+
+/// In a file sorted by position they are paired apart from all others, and must not pass for the usual.
+#[test]
+fn chimeras_are_doubted_as_they_are_in_fastq() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.write("fastq.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,1.fq,2.fq\n");
+    job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,in.bam\n");
+    job.sh("logstep simulate --output . --patients 1 --genome-size 100k --depth 20 && logstep index ref.fa &&
+            gzip -dc reads/*/*_R1.fq.gz >1.fq && gzip -dc reads/*/*_R2.fq.gz |
+                awk 'NR % 4 == 2 { own = $0; if (NR % 20 == 18) $0 = last; last = own } 1' >2.fq &&
+            logstep call --reference ref.fa --samples fastq.csv --serial --cram --output old &&
+            samtools view -T ref.fa -o in.bam old/samples/*.cram");
+    job.run("--serial --task-size 100KiB").assert_success();
+    let [fastq, bam] = ["old", "out"].map(|output| {
+        let mean = "awk '{ sum += $1 } END { print sum / NR }'";
+        let mean = job.sh(&format!("bcftools query -f '%MQ\\n' {output}/cohort.vcf.gz | {mean}"));
+        mean.trim().parse::<f64>().unwrap()
+    });
+    assert!(fastq < 57.0 && (fastq - bam).abs() < 0.3, "mapping qualities: {fastq} and {bam}");
+}

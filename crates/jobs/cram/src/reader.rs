@@ -48,14 +48,14 @@ pub struct StoredRead<'a> {
     pub read_group: &'a [u8],
     /// See [`flags`]. Those that describe its mate may be missing.
     pub flags: u16,
-    /// Two bases a byte, as the genome runs.
-    packed_bases: &'a [u8],
+    /// As the genome runs. Any that BAM has no code for stand for `N`.
+    letters: &'a [u8],
     /// Phred scores, as the genome runs. All are 255 if it has none.
     qualities: &'a [u8],
 }
 
-/// Is given each read.
-type Take<'t> = dyn FnMut(StoredRead) -> Result<()> + 't;
+/// Is given each read, and says whether it wants more.
+type Take<'t> = dyn FnMut(StoredRead) -> Result<bool> + 't;
 
 /// Reads a BAM or CRAM file, whichever its content says that it is.
 ///
@@ -126,22 +126,22 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Where [`read`](Self::read) has stopped in a BAM file, which is where a skim would have.
-    pub fn stop(&self) -> Option<Bookmark> {
-        let Format::Bam(bam) = &self.format else { return None };
-        Some(Bookmark(bam.tell()))
+    /// Whether the file is not BAM.
+    pub fn is_cram(&self) -> bool {
+        matches!(self.format, Format::Cram(_))
     }
 
-    /// Gives `take` each read from `start` on that lies before `end`.
+    /// Gives `take` each read from `start` on that lies before `end`, and says where it has stopped. If
+    /// `take` wants no more, that is the next place that has a bookmark.
     pub fn read(
         &mut self,
         start: Bookmark,
         end: u64,
-        mut take: impl FnMut(StoredRead) -> Result<()>,
-    ) -> Result<()> {
+        mut take: impl FnMut(StoredRead) -> Result<bool>,
+    ) -> Result<Bookmark> {
         match &mut self.format {
-            Format::Bam(bam) => bam.read(start.0, end, &mut take),
-            Format::Cram(cram) => cram.read(start.0, end, &mut take),
+            Format::Bam(bam) => bam.read(start.0, end, &mut take).map(Bookmark),
+            Format::Cram(cram) => cram.read(start.0, end, &mut take).map(Bookmark),
         }
     }
 }
@@ -153,26 +153,66 @@ impl StoredRead<'_> {
     }
 
     /// Appends its bases and then its qualities, as FASTQ has them: in the order of sequencing.
+    #[inline(always)]
     pub fn append_as_sequenced(&self, text: &mut Vec<u8>) -> Result<()> {
         let (name, length) = (self.name.escape_ascii(), self.bases());
         ensure!(self.qualities.first() != Some(&255), "the read `{name}` has no qualities");
-        let is_reversed = self.flags & flags::REVERSE != 0;
-        let letters = if is_reversed { b"=TGKCYSBAWRDMHVN" } else { LETTERS };
-        let both = |&pair: &u8| [pair >> 4, pair & 15].map(|code| letters[usize::from(code)]);
         let start = text.len();
-        text.resize(start + 2 * self.packed_bases.len(), 0);
-        for (letters, pair) in text[start..].as_chunks_mut().0.iter_mut().zip(self.packed_bases) {
-            *letters = both(pair);
-        }
-        text.truncate(start + length);
-        text.extend(self.qualities.iter().map(|score| score.saturating_add(b'!')));
+        text.extend_from_slice(self.letters);
+        text.extend_from_slice(self.qualities);
+        let (bases, qualities) = text[start..].split_at_mut(length);
+        let is_reversed = self.flags & flags::REVERSE != 0;
+        let complement = |base| base ^ if base & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' };
         if is_reversed {
-            let (bases, qualities) = text[start..].split_at_mut(length);
-            bases.reverse();
-            qualities.reverse();
+            convert::<true>(self.letters, complement, bases);
+            convert::<true>(self.qualities, |score| score.saturating_add(b'!'), qualities);
+        } else {
+            convert::<false>(self.qualities, |score| score.saturating_add(b'!'), qualities);
+        }
+        if !are_usual(self.letters) {
+            let letters = if is_reversed { b"=TGKCYSBAWRDMHVN" } else { LETTERS };
+            for base in bases {
+                let stored = if is_reversed { complement(*base) } else { *base };
+                let code = LETTERS.iter().position(|it| it.eq_ignore_ascii_case(&stored));
+                *base = code.map_or(b'N', |code| letters[code]);
+            }
         }
         Ok(())
     }
+}
+
+/// So many letters are taken at once. The last vector of a read overlaps the one before it.
+const LANES: usize = 32;
+
+/// Fills `out` with what `turn` makes of each byte of `text`.
+#[inline(always)]
+fn convert<const BACKWARDS: bool>(text: &[u8], turn: impl Fn(u8) -> u8, out: &mut [u8]) {
+    let Some(last) = text.len().checked_sub(LANES) else {
+        let source = |at| if BACKWARDS { text.len() - 1 - at } else { at };
+        return (0..).zip(out).for_each(|(at, byte)| *byte = turn(text[source(at)]));
+    };
+    for vector in 0..text.len().div_ceil(LANES) {
+        let at = last.min(vector * LANES);
+        let (from, mut turned) =
+            (&text[if BACKWARDS { last - at } else { at }..][..LANES], [0; LANES]);
+        for (lane, byte) in turned.iter_mut().enumerate() {
+            *byte = turn(from[if BACKWARDS { LANES - 1 - lane } else { lane }]);
+        }
+        out[at..][..LANES].copy_from_slice(&turned);
+    }
+}
+
+/// Whether they fill a vector, and all are `A`, `C`, `G` or `T`.
+#[inline(always)]
+fn are_usual(letters: &[u8]) -> bool {
+    let Some(last) = letters.last_chunk::<LANES>() else { return false };
+    let mut distances = [0; LANES];
+    for vector in letters.as_chunks().0.iter().chain([last]) {
+        for (distance, it) in distances.iter_mut().zip(vector) {
+            *distance |= (it ^ b'A').min(it ^ b'C').min(it ^ b'G').min(it ^ b'T');
+        }
+    }
+    distances == [0; LANES]
 }
 
 /// What precedes the first zero byte.

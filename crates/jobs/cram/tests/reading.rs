@@ -126,7 +126,7 @@ impl Sample {
         let mut start = reader.first();
         for end in (1..=size.div_ceil(step)).map(|count| count * step) {
             let next = reader.skim(start, end)?;
-            reader.read(start, end, |read| {
+            let stop = reader.read(start, end, |read| {
                 let mut letters = Vec::new();
                 if read.flags & flags::SECONDARY == 0 && read.bases() < 1000 {
                     read.append_as_sequenced(&mut letters)?;
@@ -134,9 +134,9 @@ impl Sample {
                 let [name, group, letters] =
                     [read.name, read.read_group, &letters].map(String::from_utf8_lossy);
                 take(format!("{name} {} {group} {letters}", read.flags & !MATE_FLAGS));
-                Ok(())
+                Ok(true)
             })?;
-            assert!(reader.stop().is_none_or(|stop| stop.0 == next.0));
+            assert_eq!(stop, next);
             // Right or wrong, a guess must not disturb what follows.
             reader.guess(end);
             start = next;

@@ -1,8 +1,8 @@
 //! A lane that is a BAM or CRAM file: its reads, in any order, paired again in bounded memory.
 //!
-//! The file is cut into slices, like a large FASTQ file. Each slice's task sorts its reads by name,
-//! and aligns the pairs that it holds whole: in a file sorted by name or by position, nearly all.
-//! The *strays*, whose mates are in other slices, go to a scratch file, divided by a hash of the
+//! The file is cut into slices, like a large FASTQ file. Each slice's task sorts its reads by name, a *chunk*
+//! at a time, and aligns the pairs that a chunk holds whole: in a file sorted by name or by position, nearly all.
+//! The *strays*, whose mates are in other chunks, go to a scratch file, divided by a hash of the
 //! name. A few more tasks each pair one share of all slices' strays. A read whose mate is nowhere is
 //! aligned alone. Each whole pair leaves a short mark there, which shows if it comes twice.
 
@@ -32,7 +32,7 @@ pub use self::{
 };
 use crate::{
     digests,
-    fastq::{Reads, source},
+    fastq::{Batch, Reads, source},
     sheet::Lane,
     slice::Slice,
 };
@@ -41,6 +41,15 @@ use crate::{
 const USUAL_DECODER_BYTES: usize = 8 << 20;
 /// What one decoder at a time may hold, beyond a large pair's quarter of the memory.
 const LARGE_DECODER_BYTES: usize = 32 << 20;
+
+/// A chunk ends once its sorted reads take this much. A CRAM file's take 30 times its own size, and
+/// whatever does not fit in memory goes through storage.
+const CHUNK_BYTES: usize = 48 << 20;
+
+/// Aligns some reads, which may be paired.
+type Align<'f> = dyn FnMut(&mut dyn Reads, bool) -> Result<()> + 'f;
+
+type TakeChunk<'f> = dyn FnMut(&Sorted) -> Result<()> + 'f;
 
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
@@ -78,27 +87,36 @@ pub fn stray_tasks(slices: u64) -> u64 {
 
 impl Task<'_> {
     /// Gives `align` the task's pairs, and then its single reads if there are any.
-    pub fn run(&self, mut align: impl FnMut(&mut dyn Reads, bool) -> Result<()>) -> Result<Share> {
-        let (sorted, share) = match self.slice.index.checked_sub(self.slice.count) {
-            None => self.sort_slice(self.slice)?,
-            Some(share) => (self.sort_strays(share)?, Share::default()),
+    pub fn run(&self, align: &mut Align) -> Result<Share> {
+        let (strays, share) = match self.slice.index.checked_sub(self.slice.count) {
+            None => self.align_slice(self.slice, align)?,
+            Some(share) => (Some(self.sort_strays(share)?), Share::default()),
         };
-        let passes_on_strays = self.slice.count > 1 && self.slice.index < self.slice.count;
-        let singles: &[_] = match passes_on_strays {
-            true => &[Kind::Single],
-            false => &[Kind::Single, Kind::Stray],
-        };
-        let path = self.folder.join(&self.lane.files[0].0);
-        let mut pairs = Templates::new(&sorted, &[Kind::Pair], &path)?;
-        align(&mut pairs, true)?;
-        if singles.iter().any(|&kind| pairs.has_seen(kind)) {
-            align(&mut Templates::new(&sorted, singles, &path)?, false)?;
+        if let Some(strays) = strays {
+            self.align_sorted(&strays, Kind::Stray, None, align)?;
         }
         Ok(share)
     }
 
-    /// Sorts a slice's reads, and writes its strays.
-    fn sort_slice(&self, slice: Slice) -> Result<(Sorted, Share)> {
+    /// Aligns the pairs among some reads, and then any of the `lone` kind. `rest` gets strays and marks.
+    fn align_sorted(
+        &self,
+        sorted: &Sorted,
+        lone: Kind,
+        rest: Option<&mut Sorter>,
+        align: &mut Align,
+    ) -> Result<()> {
+        let path = self.folder.join(&self.lane.files[0].0);
+        let mut pairs = Templates::new(sorted, Kind::Pair, rest, &path)?;
+        align(&mut pairs, true)?;
+        if pairs.has_seen(lone) {
+            align(&mut Templates::new(sorted, lone, None, &path)?, false)?;
+        }
+        Ok(())
+    }
+
+    /// Aligns a slice's reads, and writes its strays. A lane's only slice gives them instead.
+    fn align_slice(&self, slice: Slice, align: &mut Align) -> Result<(Option<Sorted>, Share)> {
         let join = |sequence| anyhow::Ok(self.cx.handover(self.id(sequence)?, slice.index));
         let mut handovers = match slice.count {
             1 => None,
@@ -106,27 +124,33 @@ impl Task<'_> {
         };
         let (path, stamp) = &self.lane.files[0];
         let file = InputFile::open(self.folder, path, *stamp, self.cx)?;
-        let sorted =
-            self.read_slice(&file, slice, handovers.as_mut().map(|(starts, _)| &mut **starts));
+        let (mut rest, mut is_aligning) = (self.sorter(1), false);
+        let starts = handovers.as_mut().map(|(starts, _)| &mut **starts);
+        let groups = self.read_slice(&file, slice, starts, &mut |chunk| {
+            let aligned = self.align_sorted(chunk, Kind::Single, Some(&mut rest), align);
+            aligned.inspect_err(|_| is_aligning = true)
+        });
         file.check()?;
-        let (sorted, groups) = sorted.with_context(|| source::unreadable(file.path()))?;
+        let groups =
+            if is_aligning { groups } else { groups.context(source::unreadable(file.path())) }?;
         let receipt = Some(file.receipt_of(slice.range())?);
         file.close()?;
 
-        if let Some((_, written)) = &mut handovers {
-            let mates = Templates::new(&sorted, &[Kind::Stray, Kind::Pair], file.path())?;
-            self.stray_files()?.write(slice.index, mates)?;
-            written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
-        }
-        Ok((sorted, Share { receipt, read_groups: groups.into_described(slice.index) }))
+        let share = Share { receipt, read_groups: groups.into_described(slice.index) };
+        let Some((_, written)) = &mut handovers else { return Ok((Some(rest.finish()?), share)) };
+        self.stray_files()?.write(slice.index, &rest.finish()?)?;
+        written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
+        Ok((None, share))
     }
 
+    /// Gives `take` each chunk of a slice.
     fn read_slice(
         &self,
         file: &InputFile,
         slice: Slice,
         starts: Option<&mut (dyn Handover + 'static)>,
-    ) -> Result<(Sorted, ReadGroups)> {
+        take: &mut TakeChunk,
+    ) -> Result<ReadGroups> {
         // The scratch space is an eighth of the thread's share of the memory.
         let scratch_bytes = self.cx.scratch_bytes();
         let limits = Limits {
@@ -146,50 +170,73 @@ impl Task<'_> {
             "its read groups are of several samples ({}): divide it with `samtools split`",
             samples.join(", ")
         );
-        let Some(starts) = starts else {
-            let first = reader.first();
-            return self.sort_reads(&mut reader, slice, first);
+        let (last, groups, _) = match starts {
+            None => self.sort_reads(reader.first(), &mut reader, slice, Some(take))?,
+            Some(starts) => {
+                file.fetch(bytes.clone())?;
+                file.expect(bytes);
+                self.sort_from_cursor(starts, &mut reader, slice, take)?
+            }
         };
-        file.fetch(bytes.clone())?;
-        file.expect(bytes);
+        take(&last).map(|()| groups)
+    }
 
+    /// [Sorts](Self::sort_reads) the reads of one of several slices, and publishes where the next starts.
+    fn sort_from_cursor(
+        &self,
+        starts: &mut dyn Handover,
+        reader: &mut Reader,
+        slice: Slice,
+        take: &mut TakeChunk,
+    ) -> Result<(Sorted, ReadGroups, Bookmark)> {
         // A skim of a BAM file inflates all of it, while later tasks wait. A right guess spares that.
-        let guessed = reader.guess(slice.range().start).and_then(|guess| {
-            let sorted = self.sort_reads(&mut reader, slice, guess).ok()?;
-            Some((guess, sorted, reader.stop()?))
-        });
-        let start = find_start(&mut reader, slice, starts, self.cx)?;
-        if let Some((_, sorted, end)) = guessed.filter(|(guess, ..)| guess.0 == start.0) {
+        // Nothing may be aligned on a guess, so such a slice is one chunk.
+        let guess = reader.guess(slice.range().start);
+        let guessed = guess.and_then(|guess| self.sort_reads(guess, reader, slice, None).ok());
+        let start = find_start(reader, slice, starts, self.cx)?;
+        if let Some(sorted @ (_, _, end)) = guessed.filter(|_| guess == Some(start)) {
             return publish_end(slice, end, starts).map(|()| sorted);
         }
         publish_end(slice, reader.skim(start, slice.range().end)?, starts)?;
-        self.sort_reads(&mut reader, slice, start)
+        let take = reader.is_cram().then_some(take);
+        self.sort_reads(start, reader, slice, take)
     }
 
-    /// Sorts the reads from `start` to the end of `slice`.
+    /// Sorts the reads from `start` to the end of `slice`, and gives the last chunk. There are others only
+    /// if something will `take` them.
     fn sort_reads(
         &self,
+        start: Bookmark,
         reader: &mut Reader,
         slice: Slice,
-        start: Bookmark,
-    ) -> Result<(Sorted, ReadGroups)> {
+        mut take: Option<&mut TakeChunk>,
+    ) -> Result<(Sorted, ReadGroups, Bookmark)> {
         let mut groups = ReadGroups::new(reader.read_groups(), self.lane);
-        let (mut sorter, mut entry, mut serial) = (self.sorter(), Vec::new(), slice.index << 32);
-        reader.read(start, slice.range().end, |read| {
-            ensure!(!self.cx.is_cancelled(), "the task was cancelled");
-            if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) != 0 {
-                return Ok(());
+        let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
+        let (mut start, mut chunk_bytes) = (start, 0);
+        loop {
+            start = reader.read(start, slice.range().end, |read| {
+                ensure!(!self.cx.is_cancelled(), "the task was cancelled");
+                if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) == 0 {
+                    serial += 1;
+                    Entry::encode(read, groups.origin_of(read.read_group), serial, &mut entry)?;
+                    sorter.push(&entry)?;
+                    chunk_bytes += entry.len();
+                }
+                Ok(take.is_none() || chunk_bytes < CHUNK_BYTES)
+            })?;
+            let chunk = sorter.finish()?;
+            match &mut take {
+                Some(take) if chunk_bytes >= CHUNK_BYTES => take(&chunk)?,
+                _ => return Ok((chunk, groups, start)),
             }
-            serial += 1;
-            Entry::encode(read, groups.origin_of(read.read_group), serial, &mut entry)?;
-            sorter.push(&entry)
-        })?;
-        Ok((sorter.finish()?, groups))
+            (sorter, chunk_bytes) = (self.sorter(4).in_memory_of(chunk), 0);
+        }
     }
 
     /// Sorts one share of the strays of all slices.
     fn sort_strays(&self, share: u64) -> Result<Sorted> {
-        let (files, mut sorter) = (self.stray_files()?, self.sorter());
+        let (files, mut sorter) = (self.stray_files()?, self.sorter(2));
         for index in 0..self.slice.count {
             ensure!(!self.cx.is_cancelled(), "the task was cancelled");
             let mut progress = 0;
@@ -201,16 +248,16 @@ impl Task<'_> {
             self.cx.handover(self.id(Sequence::Strays)?, index + 1).wait(self.cx)?;
             files.refresh();
             if copy()?.is_err() {
-                self.sort_slice(Slice { index, ..self.slice })?;
+                self.align_slice(Slice { index, ..self.slice }, &mut |reads, _| skip(reads))?;
                 copy()??;
             }
         }
         sorter.finish()
     }
 
-    /// A task may have two at once.
-    fn sorter(&self) -> Sorter {
-        Sorter::new(self.cx.scratch_bytes() / 3, self.cx.scratch_dir())
+    /// One that has so many `eighths` of the scratch space. A task may have three at once.
+    fn sorter(&self, eighths: usize) -> Sorter {
+        Sorter::new(self.cx.scratch_bytes() / 8 * eighths, self.cx.scratch_dir())
     }
 
     fn stray_files(&self) -> Result<StrayFiles> {
@@ -228,6 +275,12 @@ impl Task<'_> {
         );
         Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
     }
+}
+
+fn skip(reads: &mut dyn Reads) -> Result<()> {
+    let mut batch = Batch::default();
+    while reads.fill(&mut batch).map(|()| !batch.is_empty())? {}
+    Ok(())
 }
 
 /// Finds where a slice starts. It skims any earlier ones whose tasks are gone.

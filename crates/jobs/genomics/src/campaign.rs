@@ -165,7 +165,8 @@ impl Campaign {
             let router =
                 Router::new(lane.sample, paired, &self.options, index.genome(), circle, out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
-            let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
+            let mut router = router.with_cram(self.options.cram.then(emitter).transpose()?);
+            router.has_typical_reads = reads.are_typical();
             let reads = &mut LaneReads::new(reads, lane, slice);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
             hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
@@ -175,7 +176,7 @@ impl Campaign {
                 let own = (index.unmasked_genome(), self.dictionary(cx)?);
                 let other = self.input_reference.get(self.options.input_reference.as_deref())?;
                 let reference = bam::Reference::new([own].into_iter().chain(other));
-                let share = bam::Task { folder, lane, slice, reference, cx }.run(align)?;
+                let share = bam::Task { folder, lane, slice, reference, cx }.run(&mut align)?;
                 if self.options.cram {
                     self.cram(lane.sample, cx)?
                         .emitter(&lane.name)?

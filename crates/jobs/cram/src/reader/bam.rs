@@ -3,6 +3,7 @@
 use super::input::File;
 
 use anyhow::{Context, Result, bail, ensure};
+use memchr::memchr;
 
 use super::{
     CORRUPT, LETTERS, Limits, OTHER_FORMAT, Reference, StoredRead, Take,
@@ -14,6 +15,16 @@ use super::{
     text,
 };
 use crate::flags;
+
+/// The two bases of each byte.
+static UNPACKED: [[u8; 2]; 256] = {
+    let (mut table, mut codes) = ([[0; 2]; 256], 0);
+    while codes < table.len() {
+        table[codes] = [LETTERS[codes >> 4], LETTERS[codes & 15]];
+        codes += 1;
+    }
+    table
+};
 
 pub struct Bam<'a> {
     input: Bgzf,
@@ -61,25 +72,34 @@ impl<'a> Bam<'a> {
         self.input.skip(start).ok().map(|()| self.tell())
     }
 
-    pub fn read(&mut self, start: u64, end: u64, take: &mut Take) -> Result<()> {
+    pub fn read(&mut self, start: u64, end: u64, take: &mut Take) -> Result<u64> {
         self.input.seek(start)?;
+        let mut usual = [0; 2 << 10];
         while let Some(bytes) = self.next_record(end)? {
-            let mut allowance = Allowance::new(self.limits);
-            let mut record = allowance.zeros(bytes)?;
-            self.input.fill(&mut record)?;
-            let (read, alignment) = parse(&record)?;
-            if read.flags & flags::UNMAPPED != 0 || !has_equal_signs(&read) {
-                take(read)?;
-                continue;
+            // A record has more bytes than bases.
+            let (mut allowance, mut large) = (Allowance::new(self.limits), None);
+            let (record, letters) = match usual.get_mut(..2 * bytes) {
+                Some(room) => room.split_at_mut(bytes),
+                None => large.insert(allowance.zeros(2 * bytes)?).split_at_mut(bytes),
+            };
+            self.input.fill(record)?;
+            let (read, packed, alignment) = parse(record)?;
+            for (two, &codes) in letters.as_chunks_mut().0.iter_mut().zip(packed) {
+                *two = UNPACKED[usize::from(codes)];
             }
-            allowance.draw(2 * read.bases())?;
-            let spelt = alignment.spell_out(&read, self.genome.as_ref()).with_context(|| {
-                let name = read.name.escape_ascii();
-                format!("`{name}` has `=` for bases of the reference that it was aligned to")
-            })?;
-            take(StoredRead { packed_bases: &spelt, ..read })?;
+            let letters = &mut letters[..read.bases()];
+            if read.flags & flags::UNMAPPED == 0 && memchr(b'=', letters).is_some() {
+                allowance.draw(read.bases())?;
+                alignment.spell_out(letters, self.genome.as_ref()).with_context(|| {
+                    let name = read.name.escape_ascii();
+                    format!("`{name}` has `=` for bases of the reference that it was aligned to")
+                })?;
+            }
+            if !take(StoredRead { letters, ..read })? {
+                break;
+            }
         }
-        Ok(())
+        Ok(self.tell())
     }
 
     /// The size of the next record, if one lies before `end`.
@@ -99,54 +119,40 @@ struct Alignment<'r> {
 }
 
 impl Alignment<'_> {
-    /// The read's packed bases, with the reference's in place of each `=`.
-    fn spell_out(&self, read: &StoredRead, genome: Option<&Genome>) -> Result<Vec<u8>> {
+    /// Puts the reference's letter in place of each `=` among its read's `bases`.
+    fn spell_out(&self, bases: &mut [u8], genome: Option<&Genome>) -> Result<()> {
         let genome = genome.context("the header does not list its contigs")?;
-        let (mut packed, mut letters) = (read.packed_bases.to_vec(), Vec::new());
         let (mut index, mut position) = (0, u64::from(self.start));
         for word in self.cigar.as_chunks().0.iter().copied().map(u32::from_le_bytes) {
             let (length, operation) = (word as usize >> 4, b"MIDNSHP=X".get(word as usize & 15));
             let operation = operation.context(CORRUPT)?;
             if b"M=X".contains(operation) {
-                ensure!(index + length <= read.bases(), CORRUPT);
-                letters.resize(length, 0);
+                let bases = bases.get_mut(index..index + length).context(CORRUPT)?;
+                let mut letters = vec![0; length];
                 genome.fetch(Letters::Lent, self.contig, position, &mut letters)?;
-                for (index, letter) in (index..).zip(&letters) {
-                    let code = LETTERS.iter().position(|it| it == letter).unwrap_or(15) as u8;
-                    if packed[index / 2] >> shift(index) & 15 == 0 {
-                        packed[index / 2] |= code << shift(index);
-                    }
+                for (base, letter) in bases.iter_mut().zip(letters).filter(|it| *it.0 == b'=') {
+                    *base = letter;
                 }
             }
             index += if b"MIS=X".contains(operation) { length } else { 0 };
             position += if b"MDN=X".contains(operation) { length as u64 } else { 0 };
         }
-        Ok(packed)
+        Ok(())
     }
-}
-
-/// Of a base's code within its byte.
-fn shift(index: usize) -> usize {
-    4 - index % 2 * 4
-}
-
-fn has_equal_signs(read: &StoredRead) -> bool {
-    let (pairs, odd) = read.packed_bases.split_at(read.bases() / 2);
-    pairs.iter().fold(false, |has, pair| has | (pair >> 4 == 0) | (pair & 15 == 0))
-        || odd.iter().any(|last| last >> 4 == 0)
 }
 
 /// Whether a whole record starts here, with its size.
 fn seems_a_record(mut bytes: &[u8]) -> bool {
     let record = bytes.u32().ok().and_then(|size| bytes.get(..size as usize));
-    record.and_then(|record| parse(record).ok()).is_some_and(|(read, alignment)| {
+    record.and_then(|record| parse(record).ok()).is_some_and(|(read, _, alignment)| {
         alignment.contig >= -1
             && !read.name.is_empty()
             && read.name.iter().all(u8::is_ascii_graphic)
     })
 }
 
-fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, Alignment<'_>)> {
+/// Gives the read without its letters, and then its bases as they are packed.
+fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8], Alignment<'_>)> {
     let (contig, start) = (record.u32()?.cast_signed(), record.u32()?);
     let [name_bytes, _mapping_quality, _bin, _] = record.array()?;
     let (operations, flags, bases) = (record.u16()?, record.u16()?, record.u32()? as usize);
@@ -156,8 +162,8 @@ fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, Alignment<'_>)> {
     let cigar = split(&mut record, 4 * usize::from(operations))?;
     let packed_bases = split(&mut record, bases.div_ceil(2))?;
     let qualities = split(&mut record, bases)?;
-    let read = StoredRead { name, read_group: read_group(record)?, flags, packed_bases, qualities };
-    Ok((read, Alignment { contig, start, cigar }))
+    let read = StoredRead { name, read_group: read_group(record)?, flags, letters: &[], qualities };
+    Ok((read, packed_bases, Alignment { contig, start, cigar }))
 }
 
 fn read_group(mut tags: &[u8]) -> Result<&[u8]> {

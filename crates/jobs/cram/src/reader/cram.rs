@@ -110,15 +110,17 @@ impl<'a> Cram<'a> {
         Ok(offset)
     }
 
-    pub fn read(&mut self, mut offset: u64, end: u64, take: &mut Take) -> Result<()> {
-        while offset < end.min(self.file.source.file_bytes()) {
+    pub fn read(&mut self, mut offset: u64, end: u64, take: &mut Take) -> Result<u64> {
+        let mut wants_more = true;
+        while wants_more && offset < end.min(self.file.source.file_bytes()) {
             let head = self.file.head(offset)?;
             if head.records > 0 {
+                let take: &mut Take = &mut |read| take(read).inspect(|&more| wants_more = more);
                 self.read_container(&head, take).map_err(|error| self.explain(error))?;
             }
             offset = head.next_offset;
         }
-        Ok(())
+        Ok(offset)
     }
 
     fn read_container(&mut self, head: &ContainerHead, take: &mut Take) -> Result<()> {

@@ -83,6 +83,11 @@ impl Input for &[u8] {
         bytes.copy_from_slice(split(self, bytes.len())?);
         Ok(())
     }
+
+    #[inline(always)]
+    fn byte(&mut self) -> Result<u8> {
+        self.split_off_first().copied().context(CORRUPT)
+    }
 }
 
 /// Takes `count` bytes off the front.

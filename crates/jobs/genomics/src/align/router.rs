@@ -20,6 +20,8 @@ pub struct Router<'a> {
     paired: bool,
     caller: Caller,
     keeps_duplicates: bool,
+    /// See [`Reads::are_typical`](crate::fastq::Reads::are_typical).
+    pub has_typical_reads: bool,
     genome: &'a Genome,
     simd: Simd,
     fragment: Fragment,
@@ -58,6 +60,7 @@ impl<'a> Router<'a> {
             paired,
             caller,
             keeps_duplicates,
+            has_typical_reads: true,
             genome,
             simd: Simd::detect(),
             fragment,
@@ -105,7 +108,8 @@ impl<'a> Router<'a> {
                 mates.iter().flatten().for_each(|hit| self.genome.prefetch(hit.start));
             }
         }
-        self.fragment.trusts_improper = self.tally.pairs.are_mostly_improper();
+        self.fragment.trusts_improper =
+            self.has_typical_reads && self.tally.pairs.are_mostly_improper();
         for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
             let first = self.take(batch, hits, index);
             let second = if self.paired { self.take(batch, hits, index + 1) } else { None };

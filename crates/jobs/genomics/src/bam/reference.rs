@@ -1,6 +1,7 @@
 //! The genomes that a CRAM file may have been made with: the host's copy, and `--input-reference`.
 
 use std::{
+    cell::RefCell,
     collections::HashMap,
     path::Path,
     sync::{Mutex, OnceLock, PoisonError},
@@ -19,6 +20,7 @@ type Letters<'a> = (&'a Genome, &'a Dictionary);
 /// The contigs of some genomes. Their numbers take turns.
 pub struct Reference<'a> {
     genomes: Vec<(Letters<'a>, HashMap<&'a [u8], usize>)>,
+    bases: RefCell<Vec<u8>>,
 }
 
 /// A node's copy of `--input-reference`. That needs no index, so it is packed when it is first wanted.
@@ -31,7 +33,8 @@ pub struct InputReference {
 impl<'a> Reference<'a> {
     pub fn new(genomes: impl IntoIterator<Item = Letters<'a>>) -> Self {
         let numbers = |genome: &'a Genome| genome.contigs().map(|it| it.name).zip(0..).collect();
-        Self { genomes: genomes.into_iter().map(|it| (it, numbers(it.0))).collect() }
+        let genomes = genomes.into_iter().map(|it| (it, numbers(it.0))).collect();
+        Self { genomes, bases: RefCell::default() }
     }
 }
 
@@ -47,10 +50,9 @@ impl logstep_cram::Reference for Reference<'_> {
     fn fetch(&self, contig: usize, start: u64, letters: &mut [u8]) {
         let ((genome, dictionary), _) = self.genomes[contig % self.genomes.len()];
         let contig = genome.contig(contig / self.genomes.len());
-        let (mut at, mut bases) = (contig.span.start + start, Vec::new());
+        let (mut at, mut bases) = (contig.span.start + start, self.bases.borrow_mut());
         for piece in letters.chunks_mut(PIECE_BASES) {
             let span = at..at + piece.len() as u64;
-            bases.clear();
             genome.fetch(span.clone(), &mut bases);
             dictionary.restore(&span, &mut bases);
             piece.copy_from_slice(&bases);

@@ -42,6 +42,8 @@ pub struct Sorted {
 pub struct Merge<'a> {
     bytes: &'a [u8],
     index: slice::Iter<'a, (u64, Range<u32>)>,
+    /// The next entries of the index that have one prefix, the least last.
+    ties: Vec<&'a [u8]>,
     runs: Vec<blocks::Reader<'a>>,
     /// The next entry of each run that has one.
     heads: BinaryHeap<Reverse<(Vec<u8>, usize)>>,
@@ -52,6 +54,12 @@ impl Sorter {
     pub fn new(limit_bytes: usize, folder: &Path) -> Self {
         let limit_bytes = limit_bytes.clamp(4 * BLOCK_BYTES, 1 << 30);
         Self { sorted: Sorted::default(), limit_bytes, folder: folder.to_owned() }
+    }
+
+    /// Uses the pages of entries that are not needed any more.
+    pub fn in_memory_of(self, Sorted { mut bytes, .. }: Sorted) -> Self {
+        bytes.clear();
+        Self { sorted: Sorted { bytes, ..Sorted::default() }, ..self }
     }
 
     pub fn push(&mut self, entry: &[u8]) -> Result<()> {
@@ -72,20 +80,9 @@ impl Sorter {
         Ok(Sorted { runs: self.sorted.runs, ..Sorted::default() })
     }
 
+    /// Mates tie, and their bytes lie anywhere in memory. So ties are left to [`Merge`], which fetches those.
     fn sort(&mut self) {
-        let Sorted { bytes, index, .. } = &mut self.sorted;
-        index.sort_unstable_by_key(|(prefix, _)| *prefix);
-        // Mates tie, and their bytes lie anywhere in memory.
-        let mut done = 0;
-        while let Some(&(prefix, _)) = index.get(done) {
-            let ties = index[done..].iter().take_while(|it| it.0 == prefix).count();
-            for (_, later) in index[done..].iter().skip(AHEAD).take(ties) {
-                prefetch(bytes, later.start as usize);
-                prefetch(bytes, later.start as usize + CACHE_LINE_BYTES);
-            }
-            index[done..done + ties].sort_unstable_by_key(|(_, range)| entry(bytes, range));
-            done += ties;
-        }
+        self.sorted.index.sort_unstable_by_key(|(prefix, _)| *prefix);
     }
 
     fn spill(&mut self) -> Result<()> {
@@ -123,17 +120,16 @@ impl<'a> Merge<'a> {
         for (number, run) in runs.iter_mut().enumerate() {
             heads.extend(run.next()?.map(|entry| Reverse((entry.to_vec(), number))));
         }
-        Ok(Self { bytes, index: index.iter(), runs, heads })
+        Ok(Self { bytes, index: index.iter(), ties: Vec::new(), runs, heads })
     }
 
     /// Replaces `out` with the next entry, and says whether there was one.
     pub fn next(&mut self, out: &mut Vec<u8>) -> Result<bool> {
-        if let Some((_, range)) = self.index.next() {
-            if let Some((_, later)) = self.index.as_slice().get(AHEAD) {
-                let lines = later.clone().step_by(CACHE_LINE_BYTES).chain([later.end]);
-                lines.for_each(|at| prefetch(self.bytes, at as usize));
-            }
-            entry(self.bytes, range).clone_into(out);
+        if self.ties.is_empty() {
+            self.take_ties();
+        }
+        if let Some(entry) = self.ties.pop() {
+            entry.clone_into(out);
             return Ok(true);
         }
         let Some(mut head) = self.heads.peek_mut() else { return Ok(false) };
@@ -145,10 +141,19 @@ impl<'a> Merge<'a> {
         }
         Ok(true)
     }
-}
 
-fn entry<'a>(bytes: &'a [u8], range: &Range<u32>) -> &'a [u8] {
-    &bytes[range.start as usize..range.end as usize]
+    fn take_ties(&mut self) {
+        while let Some((prefix, range)) = self.index.next() {
+            self.ties.push(&self.bytes[range.start as usize..range.end as usize]);
+            if let Some((_, later)) = self.index.as_slice().get(AHEAD) {
+                let lines = later.clone().step_by(CACHE_LINE_BYTES).chain([later.end]);
+                lines.for_each(|at| prefetch(self.bytes, at as usize));
+            }
+            if self.index.as_slice().first().is_none_or(|(next, _)| next != prefix) {
+                return self.ties.sort_unstable_by_key(|&entry| Reverse(entry));
+            }
+        }
+    }
 }
 
 fn write_run(mut entries: Merge, folder: &Path) -> Result<File> {

@@ -17,8 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     blocks::{self, Place},
-    sorter::Sorter,
-    templates::{Mark, Templates},
+    sorter::{Sorted, Sorter},
+    templates::Mark,
 };
 
 /// The files of one lane.
@@ -33,23 +33,23 @@ impl StrayFiles {
         Self { folder: scratch.join(format!("strays/{lane:032x}")), lane: lane as u64, shares }
     }
 
-    /// Writes a slice's file, all at once. Its strays and pairs come by ascending mark.
-    pub fn write(&self, slice: u64, mut templates: Templates) -> Result<()> {
+    /// Writes a slice's file, all at once.
+    pub fn write(&self, slice: u64, strays: &Sorted) -> Result<()> {
         let unwritable = || format!("cannot write in {}", self.folder.display());
         fs::create_dir_all(&self.folder).with_context(unwritable)?;
         let draft = NamedTempFile::new_in(&self.folder).with_context(unwritable)?;
         let (file, mut offsets) = (draft.as_file(), vec![8 * self.shares]);
-        let mut next = templates.next()?;
+        let (mut strays, mut entry) = (strays.merge()?, Vec::new());
+        let mut has_entry = strays.next(&mut entry)?;
         for share in 0..self.shares {
             let mut writer =
                 blocks::Writer::new(self.place(file, slice, share, offsets[share as usize]));
-            while let Some(entries) = next
-                && let Some(mark) = entries[0].first_chunk()
+            while has_entry
+                && let Some(mark) = entry.first_chunk()
                 && self.share_of(mark) == share
             {
-                let entry: &[u8] = if let [stray] = entries { stray } else { mark };
-                writer.push(entry).with_context(unwritable)?;
-                next = templates.next()?;
+                writer.push(&entry).with_context(unwritable)?;
+                has_entry = strays.next(&mut entry)?;
             }
             offsets.push(writer.finish().with_context(unwritable)?);
         }

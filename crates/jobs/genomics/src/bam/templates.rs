@@ -3,11 +3,11 @@
 use std::{mem, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use logstep_align::Simd;
 use logstep_cram::{StoredRead, flags};
-use memchr::memchr;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::sorter::{Merge, Sorted};
+use super::sorter::{Merge, Sorted, Sorter};
 use crate::{
     fastq::{Batch, LONGEST_READ, Reads},
     sheet::{Library, ReadOrigin},
@@ -16,7 +16,7 @@ use crate::{
 /// A read, decoded from bytes that sort mates together, and pairs in a random order. So the first
 /// few are a fair sample of the insert sizes, which those of a file sorted by position are not.
 ///
-/// The bytes are a [`Mark`], the read group and the name, the read's place in the file, its number in
+/// The bytes are a [`Mark`], the read group and the name after their lengths, the read's place in the file, its number in
 /// its pair, its origin, its bases and its qualities.
 pub struct Entry<'a> {
     /// What mates have in common.
@@ -31,8 +31,8 @@ pub struct Entry<'a> {
 
 /// A hash of a read group and a name. Among three billion pairs, two share one in one file of 10^10.
 ///
-/// By itself it stands for a pair that its slice had whole. The marks of all slices meet with their
-/// strays, so a pair that comes twice is found out, though no one slice has both copies.
+/// By itself it stands for a pair that its chunk had whole. The marks of all chunks meet with their
+/// strays, so a pair that comes twice is found out, though no one chunk has both copies.
 pub type Mark = [u8; 12];
 
 /// What the reads of one name turn out to be.
@@ -44,16 +44,19 @@ pub enum Kind {
     Stray,
 }
 
-/// One pass over sorted entries, which gives those of some kinds.
+/// One pass over sorted entries, which gives those of one kind.
 pub struct Templates<'a> {
     merge: Merge<'a>,
-    wanted: &'a [Kind],
+    wanted: Kind,
+    /// Gets the strays, and the marks of the pairs.
+    rest: Option<&'a mut Sorter>,
     path: &'a Path,
     /// The latest read, and its mate if it is a pair's.
     current: [Vec<u8>; 2],
     /// The entry after those. It is empty at the end.
     next: Vec<u8>,
     seen: [bool; 3],
+    are_typical: bool,
 }
 
 impl<'a> Entry<'a> {
@@ -79,24 +82,33 @@ impl<'a> Entry<'a> {
         );
         ensure!(read.read_group.len() <= LONGEST_READ, "the read group of `{shown}` is too long");
         bytes.clear();
-        let group = xxh3_64(read.read_group);
-        bytes.extend(xxh3_64_with_seed(name, group).to_be_bytes());
-        bytes.extend(((xxh3_128_with_seed(name, group) >> 96) as u32).to_be_bytes());
-        for part in [read.read_group, b"\0@", name, b"\0", &serial.to_be_bytes(), &[number]] {
-            bytes.extend_from_slice(part);
-        }
+        let hash = xxh3_128_with_seed(name, xxh3_64(read.read_group));
+        bytes.extend_from_slice(&hash.to_be_bytes()[..size_of::<Mark>()]);
+        bytes.extend((read.read_group.len() as u16).to_le_bytes());
+        bytes.extend((1 + name.len() as u16).to_le_bytes());
+        bytes.extend_from_slice(read.read_group);
+        bytes.push(b'@');
+        bytes.extend_from_slice(name);
+        bytes.extend(serial.to_be_bytes());
+        bytes.push(number);
         bytes.extend(origin.library.0.to_le_bytes());
         bytes.extend(origin.extra_group.to_le_bytes());
-        read.append_as_sequenced(bytes)
+        Simd::detect().run(
+            #[inline(always)]
+            || read.append_as_sequenced(bytes),
+        )
     }
 
+    #[inline(always)]
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {
         let decode = || {
             let rest = bytes.get(size_of::<Mark>()..)?;
-            let title = &rest[memchr(0, rest)? + 1..];
-            let (title, rest) = title.split_at(memchr(0, title)?);
+            let (&group_bytes, rest) = rest.split_first_chunk()?;
+            let (&title_bytes, rest) = rest.split_first_chunk()?;
+            let rest = rest.get(u16::from_le_bytes(group_bytes).into()..)?;
+            let (title, rest) = rest.split_at_checked(u16::from_le_bytes(title_bytes).into())?;
             let key = &bytes[..bytes.len() - rest.len()];
-            let (&[.., number], rest) = rest.split_first_chunk::<10>()?;
+            let (&[.., number], rest) = rest.split_first_chunk::<9>()?;
             let (&library, rest) = rest.split_first_chunk()?;
             let (&group, letters) = rest.split_first_chunk()?;
             let [library, extra_group] = [library, group].map(u32::from_le_bytes);
@@ -108,11 +120,25 @@ impl<'a> Entry<'a> {
 }
 
 impl<'a> Templates<'a> {
-    /// The `wanted` kinds among reads that came from the file at `path`.
-    pub fn new(sorted: &'a Sorted, wanted: &'a [Kind], path: &'a Path) -> Result<Self> {
+    /// The `wanted` kind among reads that came from the file at `path`.
+    pub fn new(
+        sorted: &'a Sorted,
+        wanted: Kind,
+        rest: Option<&'a mut Sorter>,
+        path: &'a Path,
+    ) -> Result<Self> {
         let (mut merge, mut next) = (sorted.merge()?, Vec::new());
         merge.next(&mut next)?;
-        Ok(Self { merge, wanted, path, current: Default::default(), next, seen: [false; 3] })
+        Ok(Self {
+            merge,
+            wanted,
+            rest,
+            path,
+            current: Default::default(),
+            next,
+            seen: [false; 3],
+            are_typical: !are_mostly_marks(sorted)?,
+        })
     }
 
     /// Whether it has given or skipped any of this kind.
@@ -121,7 +147,7 @@ impl<'a> Templates<'a> {
     }
 
     /// The entries of the next pair, first mate first, or of the next lone read.
-    pub fn next(&mut self) -> Result<Option<&[Vec<u8>]>> {
+    fn next(&mut self) -> Result<Option<&[Vec<u8>]>> {
         while !self.next.is_empty() {
             self.take(0)?;
             if self.current[0].len() == size_of::<Mark>() {
@@ -141,7 +167,12 @@ impl<'a> Templates<'a> {
                     self.current.swap(0, 1);
                 }
             }
-            if self.wanted.contains(&kind) {
+            match (&mut self.rest, kind) {
+                (Some(rest), Kind::Pair) => rest.push(&self.current[0][..size_of::<Mark>()])?,
+                (Some(rest), Kind::Stray) => rest.push(&self.current[0])?,
+                _ => {}
+            }
+            if kind == self.wanted {
                 return Ok(Some(&self.current[..1 + usize::from(is_pair)]));
             }
         }
@@ -183,7 +214,7 @@ impl<'a> Templates<'a> {
 
     /// The next entry's number in its pair, if it has the name of `read`.
     fn number_of_next(&self, read: &Entry) -> Option<u8> {
-        Entry::decode(&self.next).ok().filter(|next| next.key == read.key).map(|next| next.number)
+        self.next.starts_with(read.key).then(|| Some(Entry::decode(&self.next).ok()?.number))?
     }
 
     fn twice(&self, read: &Entry, number: u8) -> anyhow::Error {
@@ -195,7 +226,21 @@ impl<'a> Templates<'a> {
     }
 }
 
+/// Whether most pairs were whole in their chunks. In a file sorted by position, the others are then those
+/// whose mates lie far apart. The first few entries tell, since their order is random.
+fn are_mostly_marks(sorted: &Sorted) -> Result<bool> {
+    let (mut merge, mut entry, mut marks, mut reads) = (sorted.merge()?, Vec::new(), 0, 0);
+    while marks + reads < 256 && merge.next(&mut entry)? {
+        *if entry.len() == size_of::<Mark>() { &mut marks } else { &mut reads } += 1;
+    }
+    Ok(marks > reads / 2)
+}
+
 impl Reads for Templates<'_> {
+    fn are_typical(&self) -> bool {
+        self.are_typical
+    }
+
     fn fill(&mut self, batch: &mut Batch) -> Result<()> {
         let path = self.path;
         batch.clear();
@@ -205,7 +250,11 @@ impl Reads for Templates<'_> {
             for entry in entries {
                 let Entry { title, origin, letters, .. } = Entry::decode(entry)?;
                 let (bases, qualities) = letters.split_at(letters.len() / 2);
-                batch.push([title, bases, b"+", qualities], origin).with_context(|| {
+                let pushed = Simd::detect().run(
+                    #[inline(always)]
+                    || batch.push([title, bases, b"+", qualities], origin),
+                );
+                pushed.with_context(|| {
                     format!(
                         "{}: the read `{}` is malformed",
                         path.display(),

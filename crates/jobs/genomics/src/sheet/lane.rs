@@ -55,11 +55,7 @@ impl Lane {
         let data = postcard::to_stdvec(&(self.sample, &self.name, self.format, self.source))?;
         let data =
             self.numbering.iter().try_fold(data, |data, it| postcard::to_extend(it, data))?;
-        let width = match self.format {
-            Format::Fastq => Width::Wide,
-            Format::Bam => Width::Narrow,
-        };
-        Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(width), data })
+        Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(Width::Wide), data })
     }
 
     /// Its files, each with its row.

@@ -124,7 +124,22 @@ impl<'a> Streams<'a> {
         Self { core, used_bits: 0, external }
     }
 
+    /// Most integers are constants, or take one byte.
+    #[inline(always)]
     pub fn integer(&mut self, encoding: &Encoding) -> Result<i32> {
+        match *encoding {
+            Encoding::External(block) if let [small @ ..128, rest @ ..] = self.external[block] => {
+                self.external[block] = rest;
+                Ok((*small).into())
+            }
+            Encoding::Huffman(Huffman(ref words)) if let [(0, constant)] = words[..] => {
+                Ok(constant)
+            }
+            _ => self.any_integer(encoding),
+        }
+    }
+
+    fn any_integer(&mut self, encoding: &Encoding) -> Result<i32> {
         let (value, offset) = match *encoding {
             Encoding::External(block) => return self.external[block].itf8(),
             Encoding::Huffman(ref code) => return code.decode(self),
@@ -143,6 +158,7 @@ impl<'a> Streams<'a> {
     }
 
     /// An integer that may not be negative.
+    #[inline(always)]
     pub fn size(&mut self, encoding: &Encoding) -> Result<usize> {
         usize::try_from(self.integer(encoding)?).ok().context(CORRUPT)
     }

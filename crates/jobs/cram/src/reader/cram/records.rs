@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     flags,
-    reader::{CORRUPT, LETTERS, StoredRead, Take, allowance::Allowance, text},
+    reader::{CORRUPT, StoredRead, Take, allowance::Allowance, text},
 };
 
 /// CRAM's own flags of a read.
@@ -28,17 +28,6 @@ const LONGEST_NAME: usize = 254;
 const NO_QUALITY: u8 = 255;
 /// What the other bases get, by convention, if only some have a quality.
 const ASSUMED_QUALITY: u8 = 30;
-
-/// BAM's code for each letter.
-const CODES: [u8; 256] = {
-    let (mut codes, mut code) = ([15; 256], 0);
-    while code < LETTERS.len() {
-        codes[LETTERS[code] as usize] = code as u8;
-        codes[LETTERS[code].to_ascii_lowercase() as usize] = code as u8;
-        code += 1;
-    }
-    codes
-};
 
 pub struct Records<'a> {
     pub scheme: &'a Scheme,
@@ -74,22 +63,16 @@ impl<'a> Records<'a> {
         allowance.draw(self.head.records * size_of::<u32>())?;
         let mut first_mates: Vec<_> = (0..self.head.records as u32).collect();
         let mut read = Read { position: self.head.span.start as i64, ..Read::default() };
-        let mut packed_bases = Vec::new();
         for index in 0..self.head.records {
             self.decode_place(&mut read, allowance)?;
             self.decode_name_and_mate(&mut read, index, &mut first_mates)?;
             self.decode_tags(&mut read)?;
             self.decode_bases(&mut read)?;
-
-            let code = |letter: Option<&u8>| letter.map_or(0, |&it| CODES[usize::from(it)]);
-            let pack = |pair: &[u8]| code(pair.first()) << 4 | code(pair.get(1));
-            packed_bases.clear();
-            packed_bases.extend(read.bases.chunks(2).map(pack));
             take(StoredRead {
                 name: text(&read.name),
                 read_group: text(&read.read_group),
                 flags: read.flags,
-                packed_bases: &packed_bases,
+                letters: &read.bases,
                 qualities: &read.qualities,
             })?;
         }

@@ -1,7 +1,7 @@
 //! The name tokeniser. A name is a row of *tokens*, each told by how it differs from the token in
 //! its place in an earlier name. Each place has a stream of kinds, and a stream of data for each kind.
 
-use std::{io::Write, ops::Range, rc::Rc};
+use std::{ops::Range, rc::Rc};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -34,17 +34,20 @@ const STARTS_PLACE: u8 = 0x80;
 const MOST_PLACES: usize = 128;
 
 #[derive(Clone, Copy)]
-enum Token {
-    /// Where it is in the output.
-    Text { start: u32, length: u16 },
-    /// With zeros in front, up to `width` digits.
-    Number { value: u32, width: u8 },
+struct Token {
+    /// Where its text is in the output.
+    start: u32,
+    length: u16,
+    /// If it is a number, it has zeros in front up to so many digits.
+    width: Option<u8>,
+    value: u32,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Name {
     text: Range<u32>,
-    tokens: Rc<[Token]>,
+    /// Among those of all names.
+    tokens: Range<usize>,
 }
 
 /// The output, and how much of it has been written.
@@ -64,6 +67,7 @@ pub fn decode(mut input: &[u8], out: &mut [u8], allowance: &mut Allowance) -> Re
 
     allowance.draw(count * size_of::<Name>())?;
     let (mut names, mut out) = (Vec::<Name>::with_capacity(count), Output { bytes: out, end: 0 });
+    let mut tokens = Vec::new();
     for index in 0..count {
         let kind = first[usize::from(KIND)].byte()?;
         ensure!(kind == SAME_NAME || kind == OTHER_NAME, CORRUPT);
@@ -74,10 +78,19 @@ pub fn decode(mut input: &[u8], out: &mut [u8], allowance: &mut Allowance) -> Re
             out.repeat(name.text.start as usize..name.text.end as usize)?;
             name
         } else {
-            let start = out.end as u32;
-            let tokens = decode_name(places, earlier.map_or(&[], |name| &name.tokens), &mut out)?;
-            allowance.draw(size_of_val(&tokens[..]) + 32)?;
-            Name { text: start..out.end as u32, tokens: tokens.into() }
+            let (start, first) = (out.end as u32, tokens.len());
+            if tokens.capacity() < first + places.len() {
+                let more = first / 2 + places.len();
+                allowance.draw(2 * more * size_of::<Token>())?;
+                tokens.reserve_exact(more);
+            }
+            decode_name(
+                places,
+                earlier.cloned().unwrap_or_default().tokens,
+                &mut tokens,
+                &mut out,
+            )?;
+            Name { text: start..out.end as u32, tokens: first..tokens.len() }
         };
         names.push(name);
     }
@@ -120,31 +133,31 @@ fn read_streams(
     Ok(places)
 }
 
+/// Adds the next name's `tokens`, among which are those of the `earlier` name.
 fn decode_name(
     places: &mut [[&[u8]; 16]],
-    earlier: &[Token],
+    mut earlier: Range<usize>,
+    tokens: &mut Vec<Token>,
     out: &mut Output,
-) -> Result<Vec<Token>> {
-    let mut tokens = Vec::with_capacity(places.len());
+) -> Result<()> {
     for streams in places {
         let kind = streams[usize::from(KIND)].split_off_first().map_or(END, |&kind| kind);
         let data = streams.get_mut(usize::from(kind)).context(CORRUPT)?;
-        tokens.push(match (kind, earlier.get(tokens.len())) {
+        tokens.push(match (kind, earlier.next().map(|it| tokens[it])) {
             (TEXT, _) => out.text(split_until(data, 0)?)?,
             (LETTER, _) => out.text(split(data, 1)?)?,
             (NOTHING, _) => out.text(b"")?,
             (NUMBER, _) => out.number(data.u32()?, 0)?,
             (PADDED_NUMBER, _) => out.number(data.u32()?, streams[usize::from(WIDTH)].byte()?)?,
-            (STEP | PADDED_STEP, Some(&Token::Number { value, width })) => {
+            (STEP | PADDED_STEP, Some(Token { value, width: Some(width), .. })) => {
                 let width = if kind == STEP { 0 } else { width };
                 out.number(value.wrapping_add(data.byte()?.into()), width)?
             }
-            (SAME_TOKEN, Some(&Token::Number { value, width })) => out.number(value, width)?,
-            (SAME_TOKEN, Some(&token @ Token::Text { start, length })) => {
+            (SAME_TOKEN, Some(token @ Token { start, length, .. })) => {
                 out.repeat(start as usize..start as usize + usize::from(length))?;
                 token
             }
-            (END, _) => return out.text(b"\0").map(|_| tokens),
+            (END, _) => return out.text(b"\0").map(drop),
             _ => bail!(CORRUPT),
         });
     }
@@ -156,22 +169,30 @@ impl Output<'_> {
         let (start, length) = (self.end as u32, text.len().try_into().ok().context(CORRUPT)?);
         self.bytes[self.end..].get_mut(..text.len()).context(CORRUPT)?.copy_from_slice(text);
         self.end += text.len();
-        Ok(Token::Text { start, length })
+        Ok(Token { start, length, width: None, value: 0 })
     }
 
     fn number(&mut self, value: u32, width: u8) -> Result<Token> {
-        let mut room = &mut self.bytes[self.end..];
-        write!(room, "{value:00$}", usize::from(width)).ok().context(CORRUPT)?;
-        let left = room.len();
-        self.end = self.bytes.len() - left;
-        Ok(Token::Number { value, width })
+        let length = width.max(1 + value.max(1).ilog10() as u8);
+        let (start, mut rest) = (self.end as u32, value);
+        for digit in
+            self.bytes[self.end..].get_mut(..length.into()).context(CORRUPT)?.iter_mut().rev()
+        {
+            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
+        }
+        self.end += usize::from(length);
+        Ok(Token { start, length: length.into(), width: Some(width), value })
     }
 
     /// Writes again what has been written.
     fn repeat(&mut self, written: Range<usize>) -> Result<()> {
         let end = self.end + written.len();
         ensure!(end <= self.bytes.len(), CORRUPT);
-        self.bytes.copy_within(written, self.end);
+        // A fixed size needs no call. What is too much will be overwritten.
+        match written.len() <= 16 && self.end + 16 <= self.bytes.len() {
+            true => self.bytes.copy_within(written.start..written.start + 16, self.end),
+            false => self.bytes.copy_within(written, self.end),
+        }
         self.end = end;
         Ok(())
     }

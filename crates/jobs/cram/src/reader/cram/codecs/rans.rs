@@ -2,6 +2,8 @@
 //!
 //! In *order 0* all symbols share one table of frequencies. In *order 1* the symbol before picks it.
 
+use std::hint::cold_path;
+
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::reader::{
@@ -15,16 +17,17 @@ const BITS: u32 = 12;
 const MOST_TABLE_BYTES: usize = 256 * 257 * 3;
 
 /// Gives each symbol as many *slots* as its frequency.
-#[derive(Default)]
 struct Table {
-    slots: Vec<u8>,
+    slots: [u8; 1 << BITS],
     /// Each symbol's first slot, and their count.
-    symbols: Vec<(u16, u16)>,
+    symbols: [(u16, u16); 256],
 }
 
-/// The states of a decoder, and the bytes that they take in. `WIDE` ones take two at a time.
-struct States<'a, const WIDE: bool> {
-    states: Vec<u32>,
+/// That of each symbol before.
+type Tables = [Option<Box<Table>>; 256];
+
+/// The bytes that a decoder's states take in. `WIDE` ones take two at a time.
+struct Decoder<'a, const WIDE: bool, const STATES: usize> {
     bits: u32,
     input: &'a [u8],
 }
@@ -47,15 +50,15 @@ pub fn decode_4x8(mut input: &[u8], out: &mut [u8]) -> Result<()> {
     match order {
         0 => {
             let table = read_table(&mut input)?;
-            States::<false>::new(input, 4, BITS)?.order_0(&table, out)
+            Decoder::<false, 4> { input, bits: BITS }.order_0(&table, out)
         }
         1 => {
-            let mut tables = std::array::from_fn(|_| Table::default());
+            let mut tables = [const { None }; _];
             for_each_symbol(&mut input, |input, context| {
-                tables[context] = read_table(input)?;
+                tables[context] = Some(read_table(input)?);
                 Ok(())
             })?;
-            States::<false>::new(input, 4, BITS)?.order_1(&tables, out)
+            Decoder::<false, 4> { input, bits: BITS }.order_1(&tables, out)
         }
         _ => bail!(CORRUPT),
     }
@@ -67,7 +70,10 @@ pub fn decode_nx16_order_0(mut input: &[u8], states: usize, out: &mut [u8]) -> R
         frequencies[symbol] = input.uint7()?;
     }
     let table = Table::scaled(frequencies, BITS)?;
-    States::<true>::new(input, states, BITS)?.order_0(&table, out)
+    match states {
+        4 => Decoder::<true, 4> { input, bits: BITS }.order_0(&table, out),
+        _ => Decoder::<true, 32> { input, bits: BITS }.order_0(&table, out),
+    }
 }
 
 pub fn decode_nx16_order_1(mut input: &[u8], states: usize, out: &mut [u8]) -> Result<()> {
@@ -83,19 +89,22 @@ pub fn decode_nx16_order_1(mut input: &[u8], states: usize, out: &mut [u8]) -> R
     } else {
         read_tables(&mut input, bits)?
     };
-    States::<true>::new(input, states, bits)?.order_1(&tables, out)
+    match states {
+        4 => Decoder::<true, 4> { input, bits }.order_1(&tables, out),
+        _ => Decoder::<true, 32> { input, bits }.order_1(&tables, out),
+    }
 }
 
 /// A frequency of zero is followed by the count of the zeros after it.
-fn read_tables(input: &mut &[u8], bits: u32) -> Result<[Table; 256]> {
-    let (alphabet, mut tables) = (read_alphabet(input)?, std::array::from_fn(|_| Table::default()));
+fn read_tables(input: &mut &[u8], bits: u32) -> Result<Tables> {
+    let (alphabet, mut tables) = (read_alphabet(input)?, [const { None }; _]);
     for &context in &alphabet {
         let (mut frequencies, mut place) = ([0; 256], 0);
         while let Some(&symbol) = alphabet.get(place) {
             frequencies[symbol] = input.uint7()?;
             place += 1 + if frequencies[symbol] == 0 { usize::from(input.byte()?) } else { 0 };
         }
-        tables[context] = Table::scaled(frequencies, bits)?;
+        tables[context] = Some(Table::scaled(frequencies, bits)?);
     }
     Ok(tables)
 }
@@ -129,75 +138,87 @@ fn for_each_symbol(
 }
 
 impl Table {
-    fn new(frequencies: &[usize; 256], bits: u32) -> Result<Self> {
+    /// A slot that no symbol has gives nonsense, as would any other change to a file that has its checksums
+    /// in order.
+    const EMPTY: Self = Self { slots: [0; _], symbols: [(0, 0); _] };
+
+    fn new(frequencies: &[usize; 256], bits: u32) -> Result<Box<Self>> {
         ensure!(frequencies.iter().sum::<usize>() <= 1 << bits, CORRUPT);
-        let mut table = Self { slots: Vec::with_capacity(1 << bits), symbols: Vec::new() };
-        for (symbol, &frequency) in (0..=u8::MAX).zip(frequencies) {
-            table.symbols.push((table.slots.len() as u16, frequency as u16));
-            table.slots.resize(table.slots.len() + frequency, symbol);
+        let (mut table, mut first) = (Box::new(Self::EMPTY), 0);
+        for (symbol, &frequency) in frequencies.iter().enumerate().filter(|it| *it.1 > 0) {
+            table.symbols[symbol] = (first as u16, frequency as u16);
+            table.slots[first..first + frequency].fill(symbol as u8);
+            first += frequency;
         }
         Ok(table)
     }
 
     /// Doubles the frequencies until they fill the table.
-    fn scaled(frequencies: [usize; 256], bits: u32) -> Result<Self> {
+    fn scaled(frequencies: [usize; 256], bits: u32) -> Result<Box<Self>> {
         let total = frequencies.iter().sum::<usize>().next_power_of_two();
         let shift = bits.saturating_sub(total.ilog2());
         Self::new(&frequencies.map(|frequency| frequency << shift), bits)
     }
 }
 
-impl<'a, const WIDE: bool> States<'a, WIDE> {
-    fn new(mut input: &'a [u8], count: usize, bits: u32) -> Result<Self> {
-        let states = (0..count).map(|_| input.u32()).collect::<Result<_>>()?;
-        Ok(Self { states, bits, input })
-    }
-
+impl<const WIDE: bool, const STATES: usize> Decoder<'_, WIDE, STATES> {
     /// The states take turns.
+    #[inline(always)]
     fn order_0(mut self, table: &Table, out: &mut [u8]) -> Result<()> {
-        for round in out.chunks_mut(self.states.len()) {
-            for (state, symbol) in round.iter_mut().enumerate() {
+        let (mut states, (rounds, rest)) = (self.states()?, out.as_chunks_mut::<STATES>());
+        for round in rounds {
+            for (state, symbol) in states.iter_mut().zip(round) {
                 *symbol = self.step(state, table).context(CORRUPT)?;
             }
+        }
+        for (mut state, symbol) in states.into_iter().zip(rest) {
+            *symbol = self.step(&mut state, table).context(CORRUPT)?;
         }
         Ok(())
     }
 
     /// Each state has an equal stretch of the output, and the last has the remainder too.
-    fn order_1(mut self, tables: &[Table; 256], out: &mut [u8]) -> Result<()> {
-        let (count, mut contexts) = (self.states.len(), [0; 32]);
-        let stretch = out.len() / count;
-        let mut next = |state: usize| {
-            contexts[state] = self.step(state, &tables[usize::from(contexts[state])])?;
-            Some(contexts[state])
-        };
+    #[inline(always)]
+    fn order_1(mut self, tables: &Tables, out: &mut [u8]) -> Result<()> {
+        let tables = tables.each_ref().map(|table| table.as_deref().unwrap_or(&Table::EMPTY));
+        let (mut states, stretch) = (self.states()?.map(|it| (it, 0)), out.len() / STATES);
         for offset in 0..stretch {
-            for state in 0..count {
-                out[state * stretch + offset] = next(state).context(CORRUPT)?;
+            for (number, (state, latest)) in states.iter_mut().enumerate() {
+                *latest = self.step(state, tables[usize::from(*latest)]).context(CORRUPT)?;
+                out[number * stretch + offset] = *latest;
             }
         }
-        for symbol in &mut out[count * stretch..] {
-            *symbol = next(count - 1).context(CORRUPT)?;
+        let (mut state, mut latest) = states[STATES - 1];
+        for symbol in &mut out[STATES * stretch..] {
+            latest = self.step(&mut state, tables[usize::from(latest)]).context(CORRUPT)?;
+            *symbol = latest;
         }
         Ok(())
     }
 
+    /// They have 32 bits, but then the compiler puts two in a register, and each waits for the other.
     #[inline(always)]
-    fn step(&mut self, index: usize, table: &Table) -> Option<u8> {
-        let mut state = self.states[index];
-        let slot = state & ((1 << self.bits) - 1);
-        let symbol = *table.slots.get(slot as usize)?;
+    fn states(&mut self) -> Result<[u64; STATES]> {
+        let words = split(&mut self.input, 4 * STATES)?.as_chunks().0;
+        Ok(std::array::from_fn(|state| u32::from_le_bytes(words[state]).into()))
+    }
+
+    #[inline(always)]
+    fn step(&mut self, state: &mut u64, table: &Table) -> Option<u8> {
+        let slot = *state & ((1 << self.bits) - 1);
+        let symbol = table.slots[slot as usize % (1 << BITS)];
         let (first, count) = table.symbols[usize::from(symbol)];
         // This is no more than the state was.
-        state = u32::from(count) * (state >> self.bits) + (slot - u32::from(first));
-        if WIDE && state < 1 << 15 {
+        *state = u64::from(count) * (*state >> self.bits) + (slot - u64::from(first));
+        if WIDE && *state < 1 << 15 {
+            cold_path();
             let (word, rest) = self.input.split_first_chunk()?;
-            (state, self.input) = (state << 16 | u32::from(u16::from_le_bytes(*word)), rest);
+            (*state, self.input) = (*state << 16 | u64::from(u16::from_le_bytes(*word)), rest);
         }
-        while !WIDE && state < 1 << 23 {
-            state = state << 8 | u32::from(*self.input.split_off_first()?);
+        while !WIDE && *state < 1 << 23 {
+            cold_path();
+            *state = *state << 8 | u64::from(*self.input.split_off_first()?);
         }
-        self.states[index] = state;
         Some(symbol)
     }
 }

@@ -1,5 +1,7 @@
 //! What CRAM 3.1 wraps round its two entropy coders: stripes, packed symbols and runs.
 
+use std::array::from_fn;
+
 use anyhow::{Context, Result, ensure};
 
 use super::{arithmetic, bunzip, rans};
@@ -86,19 +88,25 @@ fn decode_whole(
     };
     let mut packed = allowance.zeros(input.uint7()?)?;
     decode_symbols(coder, flags, input, &mut packed, allowance)?;
-    if bits == 0 {
-        out.fill(alphabet[0]);
-        return Ok(());
-    }
-    // The lowest bits come first.
-    ensure!(packed.len() >= out.len().div_ceil(8 / bits), CORRUPT);
-    for (symbols, byte) in out.chunks_mut(8 / bits).zip(packed) {
-        for (index, symbol) in symbols.iter_mut().enumerate() {
-            let code = usize::from(byte) >> (index * bits) & ((1 << bits) - 1);
-            *symbol = *alphabet.get(code).context(CORRUPT)?;
-        }
+    ensure!(packed.len() >= (out.len() * bits).div_ceil(8), CORRUPT);
+    match bits {
+        0 => out.fill(alphabet[0]),
+        1 => unpack::<8>(&packed, &alphabet, out),
+        2 => unpack::<4>(&packed, &alphabet, out),
+        4 => unpack::<2>(&packed, &alphabet, out),
+        _ => unpack::<1>(&packed, &alphabet, out),
     }
     Ok(())
+}
+
+/// Each byte has the codes of `N` symbols, the first in its lowest bits.
+fn unpack<const N: usize>(packed: &[u8], alphabet: &[u8], out: &mut [u8]) {
+    let symbol = |code: usize| alphabet.get(code % (1 << (8 / N))).copied().unwrap_or(0);
+    let table: [[u8; N]; 256] = from_fn(|byte| from_fn(|index| symbol(byte >> (index * 8 / N))));
+    let (mut symbols, (whole, rest)) =
+        (packed.iter().map(|&byte| table[usize::from(byte)]), out.as_chunks_mut());
+    whole.iter_mut().zip(symbols.clone()).for_each(|(out, symbols)| *out = symbols);
+    rest.copy_from_slice(&symbols.nth(whole.len()).unwrap_or([0; N])[..rest.len()]);
 }
 
 fn decode_symbols(

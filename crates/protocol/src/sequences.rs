@@ -32,7 +32,8 @@ impl Sequences {
     pub fn summary(all: &[(Range<u64>, Width)], most: NonZeroUsize) -> Self {
         let tasks: RangeSet = all.iter().map(|(tasks, _)| tasks.clone()).collect();
         let length = |tasks: &Range<u64>| tasks.end.saturating_sub(tasks.start);
-        let limited = all.iter().filter(|(tasks, width)| length(tasks) > limit(*width, WIDTHS[0]));
+        let limited =
+            all.iter().filter(|(tasks, width)| length(tasks) > limit(tasks, *width, WIDTHS[0]));
         let mut limited: Vec<_> = limited.cloned().collect();
         limited.sort_by_key(|(tasks, _)| Reverse(length(tasks)));
         limited.truncate(most.get());
@@ -89,7 +90,7 @@ impl Sequences {
                     self.limited.get(self.limited.partition_point(|(it, _)| it.end <= start));
                 let (allowed_end, next_start) = match next {
                     Some((it, own)) if it.start <= start => {
-                        (done.nth_missing(it.start, limit(*own, width)).min(it.end), it.end)
+                        (done.nth_missing(it.start, limit(it, *own, width)).min(it.end), it.end)
                     }
                     Some((it, _)) => (it.start, it.start),
                     None => (end, end),
@@ -103,12 +104,12 @@ impl Sequences {
     }
 }
 
-/// The limit of a sequence, where a `narrow` one has this. A pair of gzip files keeps 1,024 threads busy
-/// only if the two hardly drift apart, so it gets that many only if they have nothing else to do.
-fn limit(width: Width, narrow: u64) -> u64 {
+/// The limit of a sequence of these `tasks`, where a `narrow` one has this. A longer file has longer
+/// slices, so the step that each takes in turn is a smaller share of them.
+fn limit(tasks: &Range<u64>, width: Width, narrow: u64) -> u64 {
     match width {
         Width::Narrow => narrow,
-        Width::Wide => (4 * narrow).max(512),
+        Width::Wide => (tasks.end.saturating_sub(tasks.start) / 8).clamp(128, 1024).max(4 * narrow),
     }
 }
 
@@ -136,10 +137,13 @@ mod tests {
     }
 
     #[test]
-    fn a_wide_sequence_gets_512_threads_before_the_next_gets_any_and_urgent_tasks_go_first() {
-        let choose = |urgent| two(Width::Wide).choose(&set(&[(8, 2002)]), &urgent, &set(&[]), 514);
-        assert_eq!(choose(set(&[])), set(&[(8, 512), (1000, 1010)]));
-        assert_eq!(choose(set(&[(1000, 2000)])), set(&[(8, 10), (1000, 1512)]));
+    fn a_wide_sequence_gets_128_threads_before_the_next_gets_any_and_urgent_tasks_go_first() {
+        let choose = |urgent| two(Width::Wide).choose(&set(&[(8, 2002)]), &urgent, &set(&[]), 130);
+        assert_eq!(choose(set(&[])), set(&[(8, 128), (1000, 1010)]));
+        assert_eq!(choose(set(&[(1000, 2000)])), set(&[(8, 10), (1000, 1128)]));
+        let long = Sequences::summary(&[(0..9000, Width::Wide), (9000..9999, Width::Wide)], MOST);
+        let chosen = long.choose(&set(&[(0, 9999)]), &set(&[]), &set(&[]), 1030);
+        assert_eq!(chosen, set(&[(0, 1024), (9000, 9006)]));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, deflate::WINDOW_BYTES};
+use crate::deflate::WINDOW_BYTES;
 
 /// A place in a file's text. The default is the start. In the middle of a gzip member it takes
 /// about 10 KB, and elsewhere a few bytes.
@@ -52,14 +52,6 @@ impl State {
         }
     }
 
-    /// That of the member's text before the block.
-    pub fn checksum(&self) -> u32 {
-        match self {
-            Self::InMember { sums, .. } => sums.0,
-            _ => 0,
-        }
-    }
-
     /// The text that the block may copy from.
     pub fn window(&self) -> &[u8] {
         match self {
@@ -70,16 +62,6 @@ impl State {
 }
 
 impl Bookmark {
-    /// That of its file, unless it is the start.
-    pub fn format(&self) -> Option<Format> {
-        match self.block.state {
-            State::Start => None,
-            State::Plain => Some(Format::Plain),
-            State::BetweenFrames => Some(Format::Zstd),
-            State::BetweenMembers { .. } | State::InMember { .. } => Some(Format::Gzip),
-        }
-    }
-
     /// How much text lies before the place.
     pub fn text_offset(&self) -> u64 {
         self.text_offset

@@ -88,6 +88,11 @@ impl Decoder {
         }
     }
 
+    /// That of the gzip member's text so far, if it is within one.
+    pub fn checksum_of_member(&self) -> Option<u32> {
+        matches!(self.stage, Stage::InMember).then(|| self.member.checksum())
+    }
+
     /// What was decoded last.
     pub fn text(&self) -> &[u8] {
         self.buffered.map_or(self.member.text(), |bytes| &self.buffer[..bytes])

@@ -63,8 +63,13 @@ impl Member {
         (self.inflater.next() == Next::Block && !self.is_at_first_block).then(|| State::InMember {
             spare_bits: input.spare_bits(),
             window: self.inflater.window().as_flattened().to_vec(),
-            sums: (self.checksum.clone().finalize(), self.length),
+            sums: (self.checksum(), self.length),
         })
+    }
+
+    /// That of its text so far.
+    pub fn checksum(&self) -> u32 {
+        self.checksum.clone().finalize()
     }
 
     /// Whether it has been read to its end, and found whole.
@@ -85,7 +90,7 @@ impl Member {
             (self.length.wrapping_add(text.len() as u32), false);
         if self.has_ended() {
             let stated = [take(input)?, take(input)?].map(u32::from_le_bytes);
-            let found = [self.checksum.clone().finalize(), self.length];
+            let found = [self.checksum(), self.length];
             ensure!(stated == found, "{CORRUPT}: its checksum is wrong");
         }
         Ok(())

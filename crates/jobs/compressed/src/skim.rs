@@ -37,9 +37,7 @@ pub enum End {
 
 /// One slice of a file whose records have a fixed number of lines.
 pub struct Skim<'a> {
-    file: File,
     size: u64,
-    format: Option<Format>,
     decoder: Decoder,
     /// Fails if the work should stop.
     check_wanted: &'a dyn Fn() -> Result<()>,
@@ -84,10 +82,8 @@ impl<'a> Skim<'a> {
         let room = memory_bytes - most_stretches * STRETCH_BYTES;
         let (text, stretches) = (Text::new(file.clone(), size, room), BTreeMap::new());
         Ok(Self {
-            decoder: Decoder::new(file.clone(), size),
-            file,
+            decoder: Decoder::new(file, size),
             size,
-            format: None,
             check_wanted,
             stretches,
             most_stretches,
@@ -95,11 +91,6 @@ impl<'a> Skim<'a> {
             frontier: None,
             text,
         })
-    }
-
-    /// Takes the file's format from any bookmark in it, which spares a request for the file's first bytes.
-    pub fn learn_from(&mut self, bookmark: &Bookmark) {
-        self.format = self.format.or(bookmark.format());
     }
 
     /// Goes from `start`, which is that of a record, to `end`.
@@ -123,9 +114,9 @@ impl<'a> Skim<'a> {
             };
             let stop = [next_stretch, slice_end].into_iter().flatten().filter(|&at| at > offset);
             decoder.input.expected_end = stop.min().or(slice_end).unwrap_or(self.size);
-            let goes_on = decoder.decode()?;
-            if decoder.block.text_offset == before {
-                checksum = Hasher::new_with_initial(decoder.block.state.checksum());
+            let (of_member, goes_on) = (decoder.checksum_of_member(), decoder.decode()?);
+            if of_member.is_some() || decoder.block.text_offset == before {
+                checksum = Hasher::new_with_initial(of_member.unwrap_or(0));
             }
             if !goes_on {
                 ensure!(before >= start.text_offset, "its text ends before a bookmark");
@@ -138,10 +129,11 @@ impl<'a> Skim<'a> {
                 memrchr(b'\n', wanted).map_or(line_bytes + wanted.len(), |at| wanted.len() - at);
             ensure!(line_bytes <= LONGEST_LINE, "it has a line of over {} MiB", LONGEST_LINE >> 20);
             self.text.push_decoded(&decoder.block, before + skipped, wanted);
-            if decoder.format() != Format::Plain {
+            let has_ended = wanted.len() < text.len();
+            if decoder.format() == Format::Zstd || decoder.format() == Format::Gzip && has_ended {
                 checksum.update(&decoder.text()[..skipped as usize + wanted.len()]);
             }
-            if wanted.len() < text.len() {
+            if has_ended {
                 break before + skipped + wanted.len() as u64;
             }
         };

@@ -7,7 +7,6 @@ use memchr::memchr_iter;
 
 use super::{Skim, Text};
 use crate::{
-    Format,
     blind::{self, Guess, Indexed, Legend, Outline, Place},
     bookmark::{Block, State},
     deflate::header::HEADER_BYTES,
@@ -128,18 +127,12 @@ impl Skim<'_> {
         if bytes.is_empty() || self.most_stretches == 0 {
             return Ok(());
         }
-        let format = match self.format {
-            Some(format) => format,
-            None => {
-                let mut head = [0; 4];
-                let known = self.file.read_at(&mut head, 0)?;
-                *self.format.insert(Format::of(&head[..known]))
-            }
-        };
-        let first = match format {
-            Format::Plain => Start::known(bytes.start, State::Plain),
-            Format::Gzip => Start::Unknown((8 * bytes.start).saturating_sub(7)),
-            Format::Zstd => return Ok(()),
+        // Its own bytes tell the format well enough, which spares a request for the file's first.
+        self.decoder.input.expected_end = bytes.end;
+        self.decoder.input.seek(bytes.start, (0, 0));
+        let first = match self.decoder.input.peek(4 << 10)?.contains(&0) {
+            true => Start::Unknown((8 * bytes.start).saturating_sub(7)),
+            false => Start::known(bytes.start, State::Plain),
         };
         let Some(mut done) = self.scouted.clone().filter(|done| bytes.start <= done.end) else {
             self.frontier = Some(self.scout_new(first, bytes.clone(), can_walk)?);
@@ -210,8 +203,7 @@ impl Skim<'_> {
                 (self.check_wanted)()?;
                 start = next.unwrap_or_else(|_| {
                     self.text.forget_since(mark);
-                    wrong_guesses +=
-                        if self.format == Some(Format::Gzip) { 1 } else { WRONG_GUESSES };
+                    wrong_guesses += 1;
                     after
                 });
             }

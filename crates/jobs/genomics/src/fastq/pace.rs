@@ -9,48 +9,47 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 /// Slices start in blocks, which are seldom longer than this.
-const BLOCK_BYTES: u64 = 64 << 10;
+pub const BLOCK_BYTES: u64 = 64 << 10;
 
 /// How a file's latest slices went. It decides only what is read early.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Pace {
     /// Their mean size.
     slice_bytes: f64,
-    /// The most by which one differed from the mean before it. That is slowly forgotten.
+    /// By how much the last few were larger. Each ends anywhere in a block, but that does not add up.
+    excess_bytes: f64,
+    /// The most that this has been, either way, or that one slice has stood out. It is slowly forgotten.
     error_bytes: f64,
 }
 
 impl Pace {
     pub fn new(slice_bytes: f64) -> Self {
-        Self { slice_bytes, error_bytes: slice_bytes / 128.0 }
+        Self { slice_bytes, excess_bytes: 0.0, error_bytes: slice_bytes / 256.0 }
     }
 
     /// Takes in some more `slices`, which had so many `bytes` in all.
     pub fn after(self, bytes: u64, slices: u64) -> Self {
         let error = bytes as f64 / slices as f64 - self.slice_bytes;
+        let excess_bytes = self.excess_bytes + (error - self.excess_bytes) / 8.0;
+        let sudden = 0.75 * (error.abs() - 2.0 * BLOCK_BYTES as f64);
         Self {
             slice_bytes: self.slice_bytes + error / 32.0,
-            error_bytes: error.abs().max(self.error_bytes * 0.996),
+            excess_bytes,
+            error_bytes: excess_bytes.abs().max(sudden).max(self.error_bytes * 0.99),
         }
     }
 
     /// Bytes that very likely belong to the slice that comes `lead` after the one at `offset`.
     pub fn guess(self, offset: u64, lead: u64) -> Range<u64> {
         let start = offset as f64 + lead as f64 * self.slice_bytes;
-        let margin = 0.75 * lead as f64 * self.error_bytes.max(self.slice_bytes / 512.0);
-        Self::within((start + margin) as u64..(start + self.slice_bytes - margin) as u64)
+        let margin = lead as f64 * self.error_bytes.max(self.slice_bytes / 2048.0);
+        (start + margin) as u64..(start + self.slice_bytes - margin) as u64
     }
 
     /// The same without any margin.
     pub fn likely(self, offset: u64, lead: u64) -> Range<u64> {
         let start = offset as f64 + lead as f64 * self.slice_bytes;
         start as u64..(start + self.slice_bytes) as u64
-    }
-
-    /// Leaves out the block in which a slice of these bytes starts.
-    fn within(bytes: Range<u64>) -> Range<u64> {
-        let length = bytes.end.saturating_sub(bytes.start);
-        bytes.start + (length / 4).min(BLOCK_BYTES)..bytes.end
     }
 }
 

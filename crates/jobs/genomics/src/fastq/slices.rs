@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{
-    pace::Pace,
+    pace::{BLOCK_BYTES, Pace},
     source::{self, Source, Text, unreadable},
 };
 use crate::{digests, slice::Slice};
@@ -114,12 +114,12 @@ impl<'f> Part<'f> {
         let near = index.saturating_sub(MOST_LEAD);
         let mut start = self.wait_for(near)?;
         if start.slice >= near {
-            self.file.fetch(self.slice.range())?;
+            self.fetch(self.slice.range(), 1)?;
             if start.slice < index {
                 start = self.wait_for(start.slice)?;
             }
             if start.slice < index {
-                self.scout(&mut skim, &start, self.slice.range())?;
+                self.scout(&mut skim, self.slice.range())?;
                 start = self.wait_for(index)?;
             }
         }
@@ -142,11 +142,11 @@ impl<'f> Part<'f> {
             let sure = start.pace.guess(start.bookmark.file_offset(), lead);
             // Later tasks would wait while this one fetched what is left once its cursor has come.
             if !is_fetched || self.room > sure.end.saturating_sub(sure.start) {
-                self.file.fetch(sure.clone())?;
+                self.fetch(sure.clone(), BLOCK_BYTES)?;
                 is_fetched = !sure.is_empty();
             }
-            self.scout(&mut skim, &start, sure)?;
-            near = index - lead / 2;
+            self.scout(&mut skim, sure)?;
+            near = index - (lead + 2) / 4;
             start = self.wait_for(near)?;
         }
         if start.slice < index {
@@ -155,11 +155,20 @@ impl<'f> Part<'f> {
         }
         let likely = start.pace.likely(start.bookmark.file_offset(), 0);
         if !is_fetched && self.room > likely.end - likely.start {
-            self.file.fetch(likely.clone())?;
+            self.fetch(likely.clone(), 0)?;
         }
         self.file.expect(likely);
         let own = End::Records(records.end.saturating_sub(start.records));
         self.read(skim, start, own)
+    }
+
+    /// Fetches these `bytes`, so many `before` them, and the rest of their last block. Later tasks would wait
+    /// for any request that is made once the cursor has come.
+    fn fetch(&self, bytes: Range<u64>, before: u64) -> std::io::Result<()> {
+        let most = bytes.end.saturating_sub(bytes.start) / 64;
+        self.file.fetch(
+            bytes.start.saturating_sub(before.min(most))..bytes.end + most.min(2 * BLOCK_BYTES),
+        )
     }
 
     fn skim(&self) -> Result<Skim<'f>> {
@@ -168,8 +177,7 @@ impl<'f> Part<'f> {
     }
 
     /// No task waits for the last, which need not skim.
-    fn scout(&mut self, skim: &mut Skim, earlier: &Start, bytes: Range<u64>) -> Result<()> {
-        skim.learn_from(&earlier.bookmark);
+    fn scout(&mut self, skim: &mut Skim, bytes: Range<u64>) -> Result<()> {
         if self.slice.is_last() {
             return Ok(());
         }

@@ -29,3 +29,21 @@ impl fmt::Display for Damage {
 }
 
 impl Error for Damage {}
+
+/// The error of a reducer that has found the input of its named group unusable, as any other host would.
+/// Under `--keep-going`, the other groups are finished without it.
+#[derive(Debug)]
+pub struct BadGroup {
+    /// The group.
+    pub slot: u32,
+    /// What is wrong, for the user.
+    pub cause: String,
+}
+
+impl fmt::Display for BadGroup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.cause)
+    }
+}
+
+impl Error for BadGroup {}

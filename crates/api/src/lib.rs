@@ -46,7 +46,7 @@ pub use changed::Changed;
 pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
-pub use damage::Damage;
+pub use damage::{BadGroup, Damage};
 pub use delivery::{Delivered, Delivery};
 pub use environment::{Environment, is_host_variable};
 pub use full_disk::FullDisk;

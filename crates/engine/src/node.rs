@@ -9,6 +9,7 @@
 mod blocking;
 mod collector;
 mod communicator;
+mod early_readings;
 mod fragments;
 mod handover;
 mod inbox;

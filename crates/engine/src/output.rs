@@ -35,7 +35,9 @@ pub use inspection::{Dates, Verification, check_sizes, outputs_in, verify};
 use joining::{Joins, Recipe, Workshop};
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
-use logstep_protocol::{message::orders::AssemblyOp, saved::files::Content};
+use logstep_protocol::{
+    appended::STRIPE_BYTES, message::orders::AssemblyOp, saved::files::Content,
+};
 use logstep_store::{
     run::{Appender, Folder},
     storage::sync_dir,
@@ -44,7 +46,7 @@ use logstep_store::{
 pub use publish::{
     Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, sync_rename,
 };
-use read_back::Bookmarks;
+use read_back::{Bookmarks, Reading};
 pub use replacement::{
     check_has_only_its_own, check_output_is_free, empty_grave, is_output, take_over_access,
 };
@@ -55,6 +57,9 @@ use crate::{
     panics,
     state::{files::Folders, manifests::SavedOutput},
 };
+
+/// One node reads a saved file back, unless that is over so many times its share of all such files.
+const MOST_SHARES: u64 = 4;
 
 /// A staging folder with the job's own small files in it.
 pub struct Staged {
@@ -103,26 +108,34 @@ pub struct Staging<'a> {
 }
 
 impl Staged {
-    fn new(shop: Workshop, dates: Dates, makings: Vec<Making>) -> Result<Self> {
+    /// The files that are linked lie in `parts`.
+    fn new(shop: Workshop, dates: Dates, makings: Vec<Making>, parts: &Folder) -> Result<Self> {
         let (mut links, mut recipes) = (Vec::new(), Vec::new());
         for making in makings {
             match making {
-                Making::Link(name, part) => {
-                    links.push(AssemblyOp::Link { part, name, date: dates.linked })
-                }
+                Making::Link(name, part) => links.push((name, part)),
                 Making::Join(recipe) => recipes.push(recipe),
             }
         }
         let (folder, (tables, warnings, files)) = (shop.staging.clone(), Default::default());
-        Ok(Self {
-            tables,
-            warnings,
-            dates,
-            folder,
-            files,
-            joins: Joins::new(shop, recipes)?,
-            links,
-        })
+        let (launch, date) = (shop.launch, dates.linked);
+        let share = links.iter().map(|(_, part)| part.sum.bytes).sum::<u64>() / shop.nodes as u64;
+        let mut joins = Joins::new(shop, recipes)?;
+        for (name, Content { file, sum, .. }) in &links {
+            if sum.bytes > MOST_SHARES * share.max(STRIPE_BYTES) {
+                joins.share_reading(&Reading {
+                    folder: parts,
+                    file,
+                    name,
+                    sum: *sum,
+                    date,
+                    launch,
+                })?;
+            }
+        }
+        let links =
+            links.into_iter().map(|(name, part)| AssemblyOp::Link { part, name, date }).collect();
+        Ok(Self { tables, warnings, dates, folder, files, joins, links })
     }
 
     /// Takes the nodes' answers to the last round, if there was one, and gives the next.
@@ -222,7 +235,7 @@ pub fn stage(
         tables: finish.tables,
         warnings: finish.warnings,
         files,
-        ..Staged::new(shop, dates, makings)?
+        ..Staged::new(shop, dates, makings, &folders.out)?
     })
 }
 

@@ -34,6 +34,7 @@ mod splitters;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod unread;
 mod vigil;
 mod wave;
 
@@ -91,6 +92,7 @@ pub struct Coordinator {
     saves: Saves,
     repairs: Repairs,
     deliveries: Deliveries,
+    unread: unread::Unread,
     commits: Commits,
     health: Health,
     course: Course,
@@ -168,6 +170,7 @@ impl Coordinator {
             saves: Saves::new(settings.save_every.groups),
             repairs: Repairs::default(),
             deliveries: Deliveries::default(),
+            unread: <_>::default(),
             commits: Commits::default(),
             health,
             course: Course::ToTheOutput,
@@ -295,6 +298,8 @@ impl Coordinator {
             let (batches, listings) = self.map.poll_listing(&self.ledger, &self.members, now);
             self.next.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
             listings.into_iter().for_each(|listings| self.commits.push(Change::Listed(listings)));
+            let read_back = self.poll_read_back();
+            self.next.commands.extend(read_back);
         }
         self.start_effect();
 

@@ -207,16 +207,24 @@ impl Members {
     /// Gives each part of the output to the node that wrote it, which can check it from its page
     /// cache, and spreads the other operations evenly.
     pub(crate) fn assign(&self, assembly: Vec<AssemblyOp>) -> Vec<(Rank, AssemblyOp)> {
+        self.to_writers(assembly, |op| match op {
+            AssemblyOp::Link { part, .. } => Some(&part.file),
+            AssemblyOp::Copy { .. } | AssemblyOp::Read { .. } => None,
+        })
+    }
+
+    /// The same for any work, some of which is about one `file`.
+    pub(crate) fn to_writers<T>(
+        &self,
+        work: Vec<T>,
+        file: fn(&T) -> Option<&str>,
+    ) -> Vec<(Rank, T)> {
         let able: BTreeSet<_> = self.able().collect();
         let able = self.ranks.iter().filter(|(_, rank)| able.contains(rank));
         let ranks: HashMap<_, _> = able.map(|(node, &rank)| (node.to_string(), rank)).collect();
         let (mut assigned, mut others) = (Vec::new(), Vec::new());
-        for op in assembly {
-            let writer = match &op {
-                AssemblyOp::Link { part, .. } => file_names::writer_of(&part.file),
-                AssemblyOp::Copy { .. } | AssemblyOp::Read { .. } => None,
-            };
-            match writer.and_then(|writer| ranks.get(writer)) {
+        for op in work {
+            match file(&op).and_then(file_names::writer_of).and_then(|writer| ranks.get(writer)) {
                 Some(&rank) => assigned.push((rank, op)),
                 None => others.push(op),
             }

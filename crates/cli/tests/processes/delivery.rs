@@ -291,3 +291,29 @@ fn the_status_and_the_report_of_an_unfinished_job_show_each_sample_with_its_warn
     job.run("--threads 1").assert_success();
     assert_eq!(states(), expected("delivered", "delivered"));
 }
+
+#[test]
+fn a_reused_sample_whose_cram_is_damaged_or_gone_holds_back_nobody() {
+    let job = campaign().args(["--reuse", "fresh"]);
+    run_afresh(&job);
+    job.sh("printf edit | dd of=fresh/samples/P0001.cram bs=1 seek=900 conv=notrunc; rm fresh/samples/P0002.cram");
+    job.run("--nodes 2 --keep-going").assert_refused(&["P0001.cram is damaged", "P0002.cram"]);
+    assert_eq!(job.sh("ls dir"), "P0003\n");
+}
+
+#[test]
+fn a_kill_between_two_renames_loses_no_folder_that_is_all_there_is_of_a_sample() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12").args(["--reuse", "dir"]);
+    job.sh(&format!(
+        "{CALL} --serial --output old --deliver dir && rm -r old && {MAKE_P0001_A_MAN}"
+    ));
+    run_afresh(&job);
+    job.sh("rm -r reads");
+    let second_try = Calls { name: "rename", path: "*.outbox/*", numbers: 2..=2 };
+    assert!(
+        !job.start_faulty(second_try, Fault::Kill, "--nodes 1 --overwrite").wait().status.success()
+    );
+    assert_eq!(job.sh("ls dir"), "");
+    job.run("--nodes 1 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}

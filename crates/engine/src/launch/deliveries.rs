@@ -27,7 +27,10 @@ use crate::{
     output::{
         check_has_only_its_own,
         checksums::LIST,
-        delivery::parcel::{Occupant, REMEDY, describe_misfit, is_edited},
+        delivery::{
+            outbox,
+            parcel::{Occupant, REMEDY, describe_misfit, is_edited},
+        },
     },
     panics,
     state::{
@@ -63,6 +66,19 @@ struct Inventory {
     misfits: Vec<(u64, PathBuf, String)>,
     /// The names of the folders that are no group's.
     strays: Vec<String>,
+}
+
+/// Puts back any folder whose replacing was cut short, since the plan may need it.
+pub fn restore(spec: &JobSpec) -> Result<()> {
+    let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(()) };
+    outbox::settle_graves(&spec.state.join("out"), &destination);
+    let beside =
+        [&spec.output, &destination.join("deliver")].map(|it| files::out_beside(it, &spec.state));
+    for depot in beside {
+        ownership::check(&depot)?;
+        outbox::settle_graves(&depot, &destination);
+    }
+    Ok(())
 }
 
 /// See [`Delivery::note_own`].

@@ -80,6 +80,7 @@ pub(super) fn survey(
         anchor.find(&state.join("log"))?;
         Err(refusal)
     })?;
+    deliveries::restore(spec)?;
     let mut planned = plan(spec)?;
     let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
     let mut discard = discard.transpose()?.flatten();

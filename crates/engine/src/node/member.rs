@@ -15,7 +15,7 @@ use logstep_protocol::{
     message::{
         answer::{Answer, Answers, SaveAnswers},
         health::{HealthOrders, Work},
-        orders::{Command, Orders, Slice, Step, ToChild, WriteId},
+        orders::{AssemblyOp, Command, Orders, Slice, Step, ToChild, WriteId},
         record::EpochRecord,
         report::Report,
         usage::{Usage, add_counters},
@@ -28,6 +28,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
+    early_readings::EarlyReadings,
     leader::Leader,
     lister::Lister,
     local_runs,
@@ -81,6 +82,8 @@ pub async fn take_part(
         leader: (me == Rank::LEADER)
             .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
         lister: Lister::new(opening.launch.id),
+        launch: opening.launch.id,
+        early_readings: EarlyReadings::default(),
         seen: 0,
         not_before: Duration::ZERO,
         has_said_it_leaves: false,
@@ -133,6 +136,8 @@ struct Member<'a> {
     aggregator: Aggregator,
     leader: Option<Leader>,
     lister: Lister,
+    launch: u64,
+    early_readings: EarlyReadings,
     /// The sequence number of the last orders.
     seen: u64,
     /// Keeps the ticks of an idle cluster from spinning.
@@ -345,6 +350,12 @@ impl Member<'_> {
                         map_output.counted_in(&mapper.held().within(&tasks)),
                     );
                 }
+                Command::ReadBack(files) => {
+                    if let Some(runtime) = self.runtime.get().filter(|_| !files.is_empty()) {
+                        let files = files.into_iter().map(|(_, file)| file).collect();
+                        self.early_readings.start(files, self.launch, runtime.clone());
+                    }
+                }
                 Command::Step(step) => self.start_step(step),
             }
         }
@@ -358,7 +369,14 @@ impl Member<'_> {
         };
         let unsaved =
             if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
-        self.steps.under_way = self.orders.send(Order { step, tasks, unsaved }).is_ok();
+        let is_link = |(_, op): &(_, _)| matches!(op, AssemblyOp::Link { .. });
+        let superseded = match &step {
+            Step::Assemble { assembly, .. } if assembly.iter().any(is_link) => {
+                mem::take(&mut self.early_readings)
+            }
+            _ => EarlyReadings::default(),
+        };
+        self.steps.under_way = self.orders.send(Order { step, tasks, unsaved, superseded }).is_ok();
     }
 
     fn obey_health(&mut self, HealthOrders { retries, standing }: HealthOrders) {

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use anyhow::{Context as _, Error, Result, anyhow, ensure};
-use logstep_api::{Context, Stage, parallel};
+use logstep_api::{BadGroup, Context, Stage, parallel};
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
 use logstep_io::time::Instant;
 use logstep_net::BrokenLink;
@@ -27,6 +27,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
+    early_readings::EarlyReadings,
     fragments::{Fragments, Stripes},
     inbox::{Arrivals, Inbox},
     map_output::LocalRuns,
@@ -51,6 +52,8 @@ pub struct Order {
     pub step: Step,
     pub tasks: RangeSet,
     pub unsaved: LocalRuns,
+    /// Those that the step takes over.
+    pub superseded: EarlyReadings,
 }
 
 /// Takes the steps of one epoch.
@@ -145,7 +148,8 @@ impl Steps {
     }
 
     async fn take(&mut self, order: Order, peers: &mut Communicator) -> Result<Answer, Trouble> {
-        let Order { step, tasks, unsaved } = order;
+        let Order { step, tasks, unsaved, superseded } = order;
+        superseded.stop().await;
         let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
             (Step::Survey { stage, keys, manifests, scans, .. }, abandoned) => {
@@ -186,7 +190,10 @@ impl Steps {
                     .run(delivery)
                     .and_then(|reduced| runtime.sync_uses().map(|()| reduced))
                 };
-                let (answer, fragments) = blocking(reduce).await?;
+                let (answer, fragments) = blocking(reduce).await.or_else(|error| {
+                    let BadGroup { slot, cause } = error.downcast()?;
+                    anyhow::Ok((Answer::BadGroups(vec![(slot, cause)]), Fragments::default()))
+                })?;
                 (answer, WaveState::Reduced(fragments))
             }
             (Step::Write { placements, bytes_per_pair }, WaveState::Reduced(fragments)) => {
@@ -384,8 +391,7 @@ fn assemble(
 ) -> Result<Answer, Trouble> {
     let JobRuntime { node_state, folders, .. } = runtime;
     let staging = depot.folder.child(name);
-    let threads_each = node_state.budget.threads / assembly.len().max(1);
-    let bookmarks = depot.bookmarks.with_threads(threads_each.min(node_state.budget.merge >> 20));
+    let bookmarks = depot.bookmarks.shared_by(assembly.len(), node_state.budget);
     let site = Site { folders, staging, bookmarks, launch };
     let progress = || {
         node_state.monitor.note_progress();

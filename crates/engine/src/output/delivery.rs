@@ -89,7 +89,7 @@ impl Depot {
             is_output_small: false,
             is_partial: true,
         };
-        let staged = Some(Staged::new(shop, dates, makings)?);
+        let staged = Some(Staged::new(shop, dates, makings, &self.folder)?);
         Ok(Batch { staged, parcels: parcels.into_values().collect() })
     }
 }

@@ -110,8 +110,8 @@ pub struct Joins {
 struct Joined {
     name: String,
     sum: Sum,
-    /// The name by which later epochs find it.
-    kept: PathBuf,
+    /// The name by which later epochs find it. A part that is only [read here](Joins::share_reading) has none.
+    kept: Option<PathBuf>,
 }
 
 /// Where such a file of an earlier staging folder lies, and its CRC.
@@ -235,6 +235,21 @@ impl Joins {
         })
     }
 
+    /// Has all nodes read back a saved file that is to be linked. Its link then finds the bookmark, or else
+    /// reads it again and judges it.
+    pub fn share_reading(
+        &mut self,
+        reading @ &Reading { folder, file, name, sum, .. }: &Reading,
+    ) -> Result<()> {
+        let mark = folder.open(file).map(|reader| self.shop.bookmarks.resume(reading, &reader));
+        if let Some(mark) = mark.ok().filter(|mark| !mark.has_read(sum))
+            && self.shop.link(&folder.path_of(file), name)?
+        {
+            self.unread.push_back((Joined { name: name.to_owned(), sum, kept: None }, mark));
+        }
+        Ok(())
+    }
+
     /// Takes all nodes' answers to the last round, and gives the next round, unless all is done.
     pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Option<Vec<AssemblyOp>>> {
         match mem::take(&mut self.round) {
@@ -292,7 +307,7 @@ impl Joins {
             match sum.filter(|&&sum| recipe.expected().is_none_or(|expected| expected == sum)) {
                 Some(&sum) => {
                     let kept = files::joined_path(staging.path(), recipe.key, sum.crc);
-                    files.push(Joined { name: recipe.name, sum, kept });
+                    files.push(Joined { name: recipe.name, sum, kept: Some(kept) });
                 }
                 None => {
                     ensure!(!recipe.is_thorough, "{} is not the sum of its parts", recipe.name);
@@ -301,7 +316,9 @@ impl Joins {
             }
         }
         // A failure costs only time.
-        parallel::map(&files, |file| fs::hard_link(staging.path_of(&file.name), &file.kept));
+        parallel::map(&files, |file| {
+            file.kept.as_ref().map(|kept| fs::hard_link(staging.path_of(&file.name), kept))
+        });
         files::delete_all(&needless);
         self.undated.append(&mut files);
         self.last_write = Some(Instant::now());
@@ -350,7 +367,7 @@ impl Joins {
                 self.shop.bookmarks.finish(&self.shop.reading(file), *mark);
                 return 0;
             }
-            let _ = fs::remove_file(&file.kept);
+            let _ = file.kept.as_ref().map(fs::remove_file);
             self.shop.bookmarks.remove(&file.name, file.sum);
             file.sum.bytes
         });
@@ -394,7 +411,7 @@ impl Workshop {
             let _ = fs::remove_file(&kept);
             return Ok(None);
         }
-        Ok(self.link(&kept, &name)?.then_some(Joined { name, sum, kept }))
+        Ok(self.link(&kept, &name)?.then_some(Joined { name, sum, kept: Some(kept) }))
     }
 
     /// The same for a file that was only begun.

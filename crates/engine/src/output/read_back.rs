@@ -21,7 +21,10 @@ use std::{
 };
 
 use logstep_io::{fs, thread, time::Instant};
-use logstep_protocol::file_names::{is_linked, is_part};
+use logstep_protocol::{
+    budget::Budget,
+    file_names::{is_linked, is_part},
+};
 use logstep_store::{
     run::{Error, Flaw, Folder, Reader},
     storage::refresh,
@@ -108,8 +111,9 @@ impl Bookmarks {
         Self { aliases, ..self }
     }
 
-    /// The same for readings that have so many threads each.
-    pub fn with_threads(self, threads: usize) -> Self {
+    /// The same for so many `readings` that share a node's threads and memory.
+    pub fn shared_by(self, readings: usize, budget: Budget) -> Self {
+        let threads = (budget.threads / readings.max(1)).min(budget.merge >> 20);
         Self { threads: threads.max(1) as u64, ..self }
     }
 
@@ -424,7 +428,8 @@ mod tests {
         let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
         let (folder, mut text) = (&Folder::new(dir.path(), traffic.clone()), vec![0; 93_000_000]);
         fastrand::Rng::with_seed(1).fill(&mut text);
-        let (sum, bookmarks) = (Sum::of(&text), Bookmarks::new(dir.path()).with_threads(4));
+        let (sum, bookmarks) =
+            (Sum::of(&text), Bookmarks { threads: 4, ..Bookmarks::new(dir.path()) });
         let reading =
             Reading { folder, file: "part", name: "name", sum, date: UNIX_EPOCH, launch: 1 };
         fs::write(dir.path().join("part"), &text).unwrap();

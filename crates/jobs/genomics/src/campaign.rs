@@ -326,6 +326,10 @@ impl Job for Campaign {
             Work::Archived { sample, archived } => {
                 let Rows { sets, candidates } =
                     plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(sample)?)?;
+                // A task that fails holds back no other sample, as a reducer would.
+                if archived.cram.is_some() && self.options.deliver.is_some() {
+                    archived.check_is_whole(&self.study(cx)?.in_slot(sample, cx)?.name, 0)?;
+                }
                 if candidates.is_own(&archived)
                     && RowSet::files_left(&sets, &self.folders)?.is_empty()
                 {

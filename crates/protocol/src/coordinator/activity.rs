@@ -157,6 +157,9 @@ impl Coordinator {
                 self.activity = Activity::Concluding;
             }
             (_, Answer::Damaged(damage)) => self.handle_damage(&damage),
+            (_, Answer::BadGroups(groups)) => {
+                groups.into_iter().for_each(|(slot, cause)| self.set_aside(slot, cause))
+            }
             (Activity::Wave(wave), answer) => self.advance_wave(wave, answer, now),
             (Activity::Verifying(_), Answer::Verified(opinions)) => {
                 let Findings { confirmed, faults } = damage::weigh(&opinions, &self.members);
@@ -247,7 +250,9 @@ impl Coordinator {
     fn start_wave(&mut self, now: Duration) {
         let is_map_over = self.map.is_over(self.health.bad_tasks());
         let waited = self.longest_wait(now);
-        let is_due = is_map_over || self.pacing.is_wave_due(waited, self.levels.fullest, now);
+        let is_due = is_map_over
+            || self.deliveries.is_wave_due(now)
+            || self.pacing.is_wave_due(waited, self.levels.fullest, now);
         if let Some((stage, groups)) = self.ripe_groups(is_due) {
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
@@ -273,6 +278,7 @@ impl Coordinator {
                 if let Some(load) = wave.load() {
                     self.pacing.handle_wave_end(load, reduced.measures.planning, now);
                 }
+                self.unread.add(&reduced.appended);
                 let change = Change::Reduced(reduced);
                 match wave.is_partial() {
                     true => self.activity = Activity::AwaitingSave(change, wave.unsaved().clone()),
@@ -309,13 +315,17 @@ impl Coordinator {
             Stage::FIRST => shape.tasks().minus(&self.map.unfinished()),
             _ => self.ledger.covered(stage),
         };
-        shape.groups_within(stage, &made).minus(&self.ledger.reduced(stage))
+        shape
+            .groups_within(stage, &made)
+            .minus(&self.ledger.reduced(stage))
+            .minus(&self.unusable_in(stage))
     }
 
     /// The groups to reduce now: the rest of one that is begun, or else, if a wave `is_due`, those
     /// that are complete.
     fn ripe_groups(&self, is_due: bool) -> Option<(Stage, RangeSet)> {
         let ripe = |stage| match self.ledger.open(stage) {
+            Some((group, _)) if self.unusable_in(stage).contains(group) => None,
             Some((group, _)) => Some((stage, group.into())),
             // Only the first stage has anything to gain by waiting for more groups.
             None => (is_due || stage != Stage::FIRST)

@@ -1,13 +1,14 @@
 //! Which groups to [deliver](logstep_api::Delivery) next, and what to do about one that cannot be.
 //!
 //! A delivery takes the output's own steps, for the groups that have finished since the last one. A group
-//! that is refused is *set aside*. The launch then fails as it would for a bad task: at once, or under
-//! `--keep-going` when all other work is done.
+//! that is refused, or that a reducer finds [bad](logstep_api::BadGroup), is *set aside*. The launch then
+//! fails as it would for a bad task: at once, or under `--keep-going` when all other work is done.
 
 use std::time::Duration;
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
+use logstep_timing::FALTERING;
 
 use super::{Coordinator, Effect, activity::Activity};
 use crate::{
@@ -32,6 +33,8 @@ pub struct Deliveries {
     keep_going: bool,
     /// Those of the delivery under way. There are none while the job's own output is made.
     under_way: RangeSet,
+    /// When the last one ended.
+    ended: Duration,
     set_aside: RangeSet,
     causes: Vec<String>,
     /// The tasks whose input has changed under them.
@@ -41,6 +44,11 @@ pub struct Deliveries {
 impl Deliveries {
     pub fn are_wanted(&self) -> bool {
         !self.wanted.is_empty()
+    }
+
+    /// Whether complete groups are to be reduced now, though a larger wave would cost a little less.
+    pub fn is_wave_due(&self, now: Duration) -> bool {
+        self.are_wanted() && now > self.ended + FALTERING
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -110,12 +118,12 @@ impl Coordinator {
     }
 
     pub(super) fn handle_arrivals(&mut self, arrivals: Vec<(u32, Arrival)>, now: Duration) {
+        self.deliveries.ended = now;
         let mut delivered = RangeSet::default();
         for (slot, arrival) in arrivals {
-            let group = RangeSet::from(u64::from(slot));
             match arrival {
-                Arrival::InPlace => delivered.add(&group),
-                Arrival::Refused(cause) => self.set_aside(&group, cause),
+                Arrival::InPlace => delivered.add(&u64::from(slot).into()),
+                Arrival::Refused(cause) => self.set_aside(slot, cause),
                 // The next delivery reads its files again, and has them repaired.
                 Arrival::Damaged(problem) => {
                     self.repairs.count(&problem).unwrap_or_else(|halt| self.stop(halt, now));
@@ -141,8 +149,16 @@ impl Coordinator {
         self.deliveries.failure(None).filter(|_| !self.deliveries.keep_going)
     }
 
-    fn set_aside(&mut self, group: &RangeSet, cause: String) {
-        self.deliveries.set_aside.add(group);
+    /// The groups of a stage that no wave is to take.
+    pub(super) fn unusable_in(&self, stage: Stage) -> RangeSet {
+        match &self.deliveries.set_aside {
+            groups if stage == Stage::FIRST => groups.clone(),
+            groups => self.ledger.shape().groups_fed_by(stage, groups),
+        }
+    }
+
+    pub(super) fn set_aside(&mut self, slot: u32, cause: String) {
+        self.deliveries.set_aside.add(&u64::from(slot).into());
         self.deliveries.causes.push(cause);
     }
 }

@@ -57,6 +57,8 @@ pub enum Answer {
     Verified(Opinions),
     /// These files seem damaged.
     Damaged(Vec<Damage>),
+    /// These groups are [bad](logstep_api::BadGroup), each for its reason.
+    BadGroups(Vec<(u32, String)>),
     /// A node could not do it, for this reason.
     Failed(String),
     /// The nodes have answered different steps, which only a bug can cause.
@@ -196,6 +198,8 @@ impl Answer {
             (Failed(why), _) | (_, Failed(why)) => Failed(why),
             (Damaged(a), Damaged(b)) => Damaged(joined(a, b)),
             (Damaged(files), _) | (_, Damaged(files)) => Damaged(files),
+            (BadGroups(a), BadGroups(b)) => BadGroups(joined(a, b)),
+            (BadGroups(groups), _) | (_, BadGroups(groups)) => BadGroups(groups),
             (Surveyed(a), Surveyed(b)) => Surveyed(Survey {
                 tasks: a.tasks.plus(&b.tasks),
                 pieces: a.pieces.saturating_add(b.pieces),

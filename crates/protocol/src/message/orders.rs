@@ -27,7 +27,7 @@ use super::{
 use crate::{
     appended::Placement,
     saved::{
-        files::{Body, Content},
+        files::{AppendedFile, Body, Content},
         intake::Reading,
         listing::{Batch, Listing},
         manifest::{Manifest, ManifestId, Scan},
@@ -142,6 +142,8 @@ pub enum Command {
     Save(WriteId, Slice),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
+    /// Start to read these files back, each on its node. Only their bookmarks tell how far that has come.
+    ReadBack(Vec<(Rank, AppendedFile)>),
     /// Report what the job counted in these tasks, which are about to be saved.
     Count(RangeSet),
     /// Deal with failures and delays.

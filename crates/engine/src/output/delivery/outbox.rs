@@ -83,6 +83,13 @@ pub fn close_before(
     Ok(())
 }
 
+/// Settles the graves of all outboxes in a `depot`, open or closed. A node that is still at work then fails its step.
+pub fn settle_graves(depot: &Path, destination: &Path) {
+    let outboxes = files::leftovers(depot, |name| name.ends_with(OPEN) || name.ends_with(CLOSED));
+    let graves = outboxes.iter().flat_map(|it| files::leftovers(it, |name| name.ends_with(GRAVE)));
+    graves.for_each(|grave| settle_grave(&grave, destination));
+}
+
 /// Gives the folder's new name. Another leader may have been quicker.
 fn close(folder: &Path) -> Result<PathBuf> {
     let closed = folder.with_extension(CLOSED);

@@ -130,6 +130,31 @@ fn epochs_too_short_for_a_join_do_it_between_them() {
 }
 
 #[test]
+fn nodes_share_the_reading_of_a_part_and_leave_any_damage_for_its_link_to_report() {
+    for is_damaged in [false, true] {
+        let (bench, text) = (Bench::new(0, [0; 2]), vec![7; (STRIPE_BYTES + MIB) as usize]);
+        let (folder, file, sum, date) =
+            (&bench.folders.out, "1-0-0.part", Sum::of(&text), UNIX_EPOCH);
+        folder.write_from(file.into(), 0).unwrap().append(&text).unwrap();
+        folder.write_from(file.into(), 9).unwrap().append(&[7 + u8::from(is_damaged)]).unwrap();
+        let mut epoch = bench.epoch(1, 2);
+        epoch
+            .joins
+            .share_reading(&Reading { folder, file, name: "0", sum, date, launch: 1 })
+            .unwrap();
+        let epoch = epoch.finish();
+        assert_eq!(bench.traffic()[0], 65);
+
+        let part = Content { file: file.into(), offset: 0, sum };
+        let linked =
+            assembly::run(AssemblyOp::Link { part, name: "0".into(), date }, &epoch.site, &|| {
+                Ok(())
+            });
+        assert_eq!((linked.is_err(), bench.traffic()[0] > 0), (is_damaged, is_damaged));
+    }
+}
+
+#[test]
 fn so_do_launches() {
     let bench = Bench::new(3, [4 * MIB; 2]);
     bench.traffic();

@@ -9,7 +9,7 @@ mod windows;
 
 use anyhow::Context as _;
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, Pairs, Result, Values};
+use logstep_api::{BadGroup, Context, Damage, Emit, Pairs, Result, Values};
 
 use self::{
     segments::{Segment, Segments},
@@ -68,14 +68,19 @@ impl Finisher<'_> {
                 Kind::Cram => {
                     self.tell(column, &SampleNote::Cram(index_cram(slot, &mut values)?), out)?
                 }
-                Kind::Evidence => self.take_evidence(column, &mut values, out)?,
+                Kind::Evidence => self.take_evidence((slot, column), &mut values, out)?,
             }
         }
         Ok(())
     }
 
     /// Writes the sample's file of evidence and its gVCF, while each window goes on to its block.
-    fn take_evidence(&self, column: u32, values: &mut Values, out: &mut dyn Emit) -> Result<()> {
+    fn take_evidence(
+        &self,
+        (slot, column): (u32, u32),
+        values: &mut Values,
+        out: &mut dyn Emit,
+    ) -> Result<()> {
         let Self { genome, study, options, crew, cx, .. } = *self;
         let sample = &study.samples[column as usize];
         let maker = match ArtefactKey::is_of_format_9(values.key()) {
@@ -108,7 +113,7 @@ impl Finisher<'_> {
         let mut profile = windows.finish(out)?;
         let Rest { counts, archived_cram, inventory, contents } = rest;
         if let Some(cram) = archived_cram {
-            self.take_archived_cram(column, cram, out)?;
+            self.take_archived_cram((slot, column), cram, out)?;
         }
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
@@ -124,19 +129,20 @@ impl Finisher<'_> {
     /// Unless the file is to be delivered, that is left to the last stage, which edits of the sheet seldom repeat.
     fn take_archived_cram(
         &self,
-        column: u32,
+        (slot, column): (u32, u32),
         cram: ArchivedCram,
         out: &mut dyn Emit,
     ) -> Result<()> {
         if self.options.deliver.is_none() {
             return self.tell(column, &SampleNote::ArchivedCram(cram), out);
         }
-        reuse::take_cram(
-            cram.checksums,
-            column,
-            &self.study.samples[column as usize].name,
-            self.cx,
-        )?;
+        let sample = &self.study.samples[column as usize].name;
+        reuse::take_cram(cram.checksums, column, sample, self.cx).map_err(|error| {
+            match error.is::<Damage>() {
+                true => BadGroup { slot, cause: error.to_string() }.into(),
+                false => error,
+            }
+        })?;
         self.tell(column, &SampleNote::Cram(cram.checksums), out)
     }
 

@@ -6,7 +6,7 @@
 use std::num::Wrapping;
 
 use anyhow::ensure;
-use logstep_api::{Context, Emit, Result, Values};
+use logstep_api::{BadGroup, Context, Emit, Result, Values};
 
 use super::{
     artefact::{self, Counts, Piece},
@@ -103,10 +103,10 @@ pub fn reload(
     emit_tally(sample, &tally, &archived.inventory()?, out)
 }
 
-/// Adds up the tallies of the `sample` of this name, and passes on what comes with them. Unless
+/// Adds up the tallies of the `sample` of this slot and name, and passes on what comes with them. Unless
 /// it is reused, it has this `maker`.
 pub fn sum_tallies(
-    sample: &str,
+    (slot, sample): (u32, &str),
     mut maker: Maker,
     values: &mut Values,
     artefact: &artefact::Writer,
@@ -124,11 +124,13 @@ pub fn sum_tallies(
             _ => tally += postcard::from_bytes(pair.value)?,
         }
     }
-    ensure!(
-        seams.0 == 0,
-        "the slices of a file of sample {sample} do not fit together: it was damaged or changed while \
+    let cause = || {
+        format!(
+            "the slices of a file of sample {sample} do not fit together: it was damaged or changed while \
          some were read. Check the sample's large files, touch them, and run again with --overwrite"
-    );
+        )
+    };
+    ensure!(seams.0 == 0, BadGroup { slot, cause: cause() });
     artefact.add_maker(&maker, out)?;
     Ok(Counts { tally, twins: lanes.twins() })
 }

@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, Result, Values};
+use logstep_api::{BadGroup, Context, Emit, Result, Values};
 
 use super::{
     artefact::{self, Counts, Piece},
@@ -71,18 +71,19 @@ impl<'a> Weigher<'a> {
             ReadKey::ArchivedCram { .. } => {
                 values.next_value()?.map_or(Ok(()), |it| artefact.add(Piece::ArchivedCram, it, out))
             }
-            ReadKey::Tally { sample } => {
-                let sample = &self.study.in_slot(sample, self.cx)?.name;
+            ReadKey::Tally { sample: slot } => {
+                let sample = &self.study.in_slot(slot, self.cx)?.name;
                 let Counts { tally, twins } =
-                    relay::sum_tallies(sample, self.maker.clone(), values, artefact, out)?;
+                    relay::sum_tallies((slot, sample), self.maker.clone(), values, artefact, out)?;
                 // Otherwise the second copy of each read is dropped as a duplicate.
                 if let Some([one, other]) = twins.as_ref().filter(|_| self.sieve.keeps_duplicates())
                 {
-                    bail!(
+                    let cause = format!(
                         "sample {sample}: {one} and {other} have the same reads, or start with them, and \
                          --keep-duplicates would count them twice. Take one of them out of the sheet, and \
                          run again with --overwrite"
                     );
+                    bail!(BadGroup { slot, cause });
                 }
                 self.sieve.tally += tally;
                 self.twins = twins;

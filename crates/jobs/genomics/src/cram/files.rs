@@ -7,10 +7,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use crc32fast::Hasher;
 use flate2::CrcReader;
-use logstep_api::{Context, OutputFile};
+use logstep_api::{Context, Damage, OutputFile};
 use logstep_cram::END_MARKER;
 use serde::{Deserialize, Serialize};
 
@@ -82,10 +82,10 @@ fn copy(path: &Path, name: &str, checksum: u32, cx: &Context) -> Result<()> {
     let copied = File::open(path)
         .and_then(|file| io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut copy));
     cx.count_read(copied.with_context(|| format!("cannot copy {}", path.display()))?);
+    let remedy = "restore it, or delete it and call this sample from its reads";
     ensure!(
         copy.finish()? == checksum,
-        "{} is damaged: restore it, or delete it and call this sample from its reads",
-        path.display()
+        Damage::unless_io(anyhow!("{} is damaged: {remedy}", path.display()))
     );
     Ok(())
 }

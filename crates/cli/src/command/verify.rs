@@ -8,7 +8,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 use logstep_engine::Verification;
-use logstep_engine::job::print_line;
+use logstep_engine::job::{parallel, print_line};
+
+const FOLDERS_AT_ONCE: usize = 4;
 
 /// Check that an output, or a copy of one, is as it was committed
 ///
@@ -28,7 +30,9 @@ impl Args {
         if delivered.is_empty() {
             return verify(&self.output).map(|()| ExitCode::SUCCESS);
         }
-        let failures = delivered.iter().filter_map(|folder| verify(folder).err());
+        let failures = parallel::map_on(FOLDERS_AT_ONCE, &delivered, |it| verify(it).err())
+            .into_iter()
+            .flatten();
         let failed = failures.inspect(|error| print_line(&format!("logstep: {error:#}"))).count();
         let (all, destination) = (delivered.len(), self.output.display());
         ensure!(

@@ -5,7 +5,6 @@ use std::{mem, sync::Arc};
 use anyhow::{Context as _, Error, Result, anyhow, ensure};
 use logstep_api::{BadGroup, Context, Stage, parallel};
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
-use logstep_io::time::Instant;
 use logstep_net::BrokenLink;
 use logstep_protocol::{
     message::{
@@ -418,8 +417,8 @@ fn deliver(
     let (depot, node_state) = (&runtime.depot(), &runtime.node_state);
     let delivery = runtime.job().delivery().context("this host was not given --deliver")?;
     let (staging, outbox) = (depot.folder.path().join(staging), depot.folder.child(&outbox));
-    let (overwrite, quiet_since) = (node_state.spec.options.overwrite, Instant::now());
-    let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite, quiet_since };
+    let overwrite = node_state.spec.options.overwrite;
+    let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite };
     let deliver = |(_, parcel): &(_, Parcel)| {
         cx.check_wanted()?;
         node_state.monitor.note_progress();

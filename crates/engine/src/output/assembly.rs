@@ -238,7 +238,15 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 .ok_or(Error::Cancelled)
         }
         AssemblyOp::Read { name, range } => {
-            let read = bookmarks.read_joined((staging, &name), range.clone(), progress);
+            let read = staging.open(&name).and_then(|file| {
+                file.distrust_cache();
+                bookmarks.read_stretch(
+                    &name,
+                    (&staging.path_of(&name), &file),
+                    range.clone(),
+                    progress,
+                )
+            });
             // The last check reads a file that the nodes could not, and judges any error.
             Ok(Content { file: name, offset: range.start, sum: read.unwrap_or_default() })
         }

@@ -106,7 +106,10 @@ pub fn verify(output: &Path) -> Result<Verification> {
     let (mut list, _) = List::read(&folder).context("cannot check an output without its list")?;
     let (files, bytes) = (list.0.len(), list.bytes());
     let (_, extra) = compare_names(&list, output)?;
-    let oddities = parallel::map(&Vec::from_iter(list.0.keys()), |name| oddity(name));
+    let oddities =
+        parallel::map_on(threads_for(files, 0), &Vec::from_iter(list.0.keys()), |name| {
+            oddity(name)
+        });
     let mut is_plain = oddities.iter().map(Option::is_none);
     list.0.retain(|_, _| is_plain.next() == Some(true));
     let (mut errors, mut present) = (Vec::new(), Vec::new());
@@ -152,6 +155,16 @@ pub fn inspect(
     if !trusted.is_empty() && !is_local(folder.path()) {
         thread::sleep(DATE_LAG.saturating_sub(quiet_since.elapsed()));
     }
+    inspect_at_once(list, folder, trusted, bookmarks)
+}
+
+/// The same for files that have just been read back, however few they are.
+pub fn inspect_at_once(
+    list: &List,
+    folder: &Folder,
+    trusted: &[SystemTime],
+    bookmarks: &Bookmarks,
+) -> Result<()> {
     let look = || dates(list, folder).into_iter().collect::<Result<Vec<_>, _>>();
     let mut seen = look()?;
     let untrusted = list.0.iter().zip(&seen).filter(|(_, date)| !trusted.contains(date));
@@ -170,14 +183,14 @@ pub fn inspect(
         let dates: BTreeMap<_, _> =
             unread.iter().map(|&((name, _), date)| (&**name, date)).collect();
         let errors = read_past_outage(&files, folder, |file, stretch| {
-            match (file.name(), dates[file.name()]) {
-                (name, date) if is_set(date) => bookmarks.read_sealed(
-                    (&folder.path_of(name), file),
-                    list.0[name],
-                    date,
-                    stretch,
-                ),
-                _ => plainly(file, stretch),
+            // No other seal has this path, and a seal outlives its launch.
+            let path = folder.path_of(file.name());
+            match is_set(dates[file.name()]) {
+                true => {
+                    bookmarks
+                        .read_stretch(&path.to_string_lossy(), (&path, file), stretch, &|| Ok(()))
+                }
+                false => plainly(file, stretch),
             }
         });
         let errors = errors.context("many files of the finished output cannot be read")?;
@@ -222,7 +235,13 @@ pub fn dates(list: &List, folder: &Folder) -> Vec<Result<SystemTime, Error>> {
         (size, date) if size == sum.bytes => Ok(date),
         _ => Err(folder.damaged(name, Flaw::SizeIsNot(sum.bytes))),
     };
-    parallel::map(&Vec::from_iter(&list.0), look)
+    parallel::map_on(threads_for(list.0.len(), 0), &Vec::from_iter(&list.0), look)
+}
+
+/// To start a thread takes longer than to read a few small files, and a job may deliver a folder of those for
+/// each of 100,000 groups.
+fn threads_for(files: usize, bytes: u64) -> usize {
+    (files / 5 + (bytes >> 20) as usize).min(MOST_STRETCHES as usize)
 }
 
 /// Reads files of the right size, and gives an error for each that does not have its sum.
@@ -238,7 +257,8 @@ fn read<'l>(
         starts.map(move |start| (name.clone(), start..size.min(start + step)))
     };
     let stretches: Vec<_> = files.iter().flat_map(cut).collect();
-    let sums = parallel::map(&stretches, |(name, range)| {
+    let threads = threads_for(files.len(), files.iter().map(|(_, sum)| sum.bytes).sum());
+    let sums = parallel::map_on(threads, &stretches, |(name, range)| {
         let file = folder.open(name)?;
         file.distrust_cache();
         sum_of(&file, range.clone())

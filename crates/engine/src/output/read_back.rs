@@ -188,20 +188,20 @@ impl Bookmarks {
         sum.bytes > self.least()
     }
 
-    /// The sum of a stretch of a sealed file, which should have `sum` as a whole. The file bore `date`
-    /// before this call, and the job had given it that date.
-    pub fn read_sealed(
+    /// The sum of a stretch of the `file` at `path`, which later readers will know by the same `key`. It goes
+    /// on from an earlier reading of that stretch, if the file still bears the date that it bore before that one.
+    pub fn read_stretch(
         &self,
+        key: &str,
         (path, file): (&Path, &Reader),
-        sum: Sum,
-        date: SystemTime,
         stretch: Range<u64>,
+        progress: Progress,
     ) -> Result<Sum, Error> {
-        // No other seal has this path, and a seal outlives its launch.
-        let name = format!("{}@{stretch:?}", path.display());
+        let ((bytes, date), key) = (file.size_and_date()?, format!("{key}@{stretch:?}"));
+        let whole = Sum { bytes, crc: 0 };
         let fresh = Bookmark { launch: 0, date, life: Duration::ZERO, read: Sum::default() };
-        let mark = self.find(&name, sum).filter(|it| it.date == date).unwrap_or(fresh);
-        self.read_on(file, stretch, mark, |mark| self.put(&name, sum, mark, path), &|| Ok(()))
+        let mark = self.find(&key, whole).filter(|it| it.date == date).unwrap_or(fresh);
+        self.read_on(file, stretch, mark, |mark| self.put(&key, whole, mark, path), progress)
     }
 
     /// Reads what is left of a stretch, and gives the sum of all of it. Slow storage gets a bookmark
@@ -261,23 +261,6 @@ impl Bookmarks {
     /// Whether the file `name` was read to its end, and had this sum, since it was given this date.
     pub fn vouch_for(&self, name: &str, sum: Sum, date: SystemTime) -> bool {
         self.find(name, sum).is_some_and(|mark| (mark.read, mark.date) == (sum, date))
-    }
-
-    /// The sum of a stretch of a joined file. It goes on from an earlier reading of the same stretch, if
-    /// the file still bears the date that it bore before that one.
-    pub fn read_joined(
-        &self,
-        (staging, name): (&Folder, &str),
-        stretch: Range<u64>,
-        progress: Progress,
-    ) -> Result<Sum, Error> {
-        let file = staging.open(name)?;
-        file.distrust_cache();
-        let ((size, date), key) = (file.size_and_date()?, format!("{name}@{stretch:?}"));
-        let (whole, path) = (Sum { bytes: size, crc: 0 }, staging.path_of(name));
-        let fresh = Bookmark { launch: 0, date, life: Duration::ZERO, read: Sum::default() };
-        let mark = self.find(&key, whole).filter(|it| it.date == date).unwrap_or(fresh);
-        self.read_on(&file, stretch, mark, |mark| self.put(&key, whole, mark, &path), progress)
     }
 
     /// What [`Self::put_note`] has stored.

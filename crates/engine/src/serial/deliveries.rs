@@ -4,7 +4,6 @@ use std::{fs, path::Path, sync::Arc};
 
 use anyhow::{Context as _, Result, bail};
 use logstep_api::Context;
-use logstep_io::time::Instant;
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_store::run::Folder;
 
@@ -34,16 +33,7 @@ pub fn deliver<'a>(
         takes_copies: copies.is_some(),
     };
     let (staging, overwrite) = (outbox.path_of("staging"), spec.options.overwrite);
-    let courier = Courier {
-        delivery,
-        cx,
-        depot,
-        staging,
-        outbox,
-        batch: 0,
-        overwrite,
-        quiet_since: Instant::now(),
-    };
+    let courier = Courier { delivery, cx, depot, staging, outbox, batch: 0, overwrite };
     let delivered = parcels.try_for_each(|parcel| {
         for name in parcel.files.keys() {
             let path = courier.staging.join(name);

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, Delivery};
-use logstep_io::{fs, time::Instant};
+use logstep_io::fs;
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_store::{
     run::{Error, Folder},
@@ -41,8 +41,6 @@ pub struct Courier<'a> {
     /// Tells the batch from others in the same outbox.
     pub batch: u32,
     pub overwrite: bool,
-    /// The last write to any of the files was before this.
-    pub quiet_since: Instant,
 }
 
 /// What has the name of a group's folder in the destination.
@@ -95,7 +93,7 @@ impl Courier<'_> {
         write_list(folder, &list)?;
         // No file bears this date, so only a bookmark spares one its reading.
         let bookmarks = self.depot.bookmarks.clone().with_aliases(aliases);
-        inspection::inspect(&list, folder, &[dates.written], &bookmarks, self.quiet_since)
+        inspection::inspect_at_once(&list, folder, &[dates.written], &bookmarks)
     }
 
     /// Has the next delivery join the parcel's files afresh.

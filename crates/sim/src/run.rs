@@ -90,7 +90,7 @@ pub fn seed(seed: u64) -> ! {
         schedule::observe(event);
     });
     see_through(&job);
-    let is_edited = seed % EDITED == EDITED - 1 && seed < STREAMS.start;
+    let is_edited = seed % EDITED == EDITED - 1 && (seed < STREAMS.start || job.delivers);
     if is_edited && checker(|it| it.is_committed() && !it.output_is_taken) {
         see_through(&edit(job));
     }

@@ -317,3 +317,22 @@ fn a_kill_between_two_renames_loses_no_folder_that_is_all_there_is_of_a_sample()
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);
 }
+
+#[test]
+fn two_jobs_share_a_destination_until_one_replaces_a_folder_of_the_other() {
+    let job = campaign();
+    run_afresh(&job);
+    let first = job.start("--nodes 1");
+    job.sh(&format!("{CALL} --output twin --deliver dir --nodes 1"));
+    first.wait().assert_success();
+    assert_as_fresh(&job);
+
+    let other = CALL.replace("sheet.csv", "other.csv");
+    job.sh(&format!(
+        "sed '/^P000[23]/d;s#reads/P0001#reads/P0002#g' sheet.csv >other.csv
+         {other} --output other --deliver dir --nodes 1 --overwrite"
+    ));
+    job.run("--nodes 1").assert_refused(&["dir/P0001 was made from other inputs", "--overwrite"]);
+    job.run("--nodes 1 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}

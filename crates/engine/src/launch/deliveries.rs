@@ -2,14 +2,17 @@
 //! another, so that whatever is in the way is refused before any work is done.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     path::{self, Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Delivered, Delivery, Source, parallel};
 use logstep_io::fs;
-use logstep_protocol::saved::ledger::Ledger;
+use logstep_protocol::{
+    message::record::{Record, SavedPhase},
+    saved::{entry::Entry, ledger::Ledger},
+};
 use logstep_store::{
     ranges::RangeSet,
     storage::{create_dir_durably, patiently, refresh},
@@ -29,12 +32,12 @@ use crate::{
         checksums::LIST,
         delivery::{
             outbox,
-            parcel::{Occupant, REMEDY, describe_misfit, is_edited},
+            parcel::{Occupant, REMEDY, describe_misfit, is_edited, mark_of},
         },
     },
     panics,
     state::{
-        commit_log::CommitLog,
+        commit_log::{CommitLog, unless_lost},
         files, ownership, plans,
         refusal::{listed, refuse},
     },
@@ -42,6 +45,8 @@ use crate::{
 
 /// How the name of the hidden folder starts in which copies are made ready.
 const HIDDEN: &str = ".deliver.logstep-";
+
+const RECORDS_AT_ONCE: u64 = 32;
 
 /// A warning names so many folders.
 const MOST_NAMED: usize = 1000;
@@ -197,21 +202,25 @@ impl Inventory {
 
         let vacant = absent.into_iter().map(|(slot, _)| slot..slot + 1).collect();
         let (mut found, mut whole) = (Self { vacant, ..Self::default() }, Vec::new());
-        let occupant = |(_, name): &(u64, &str)| {
+        let marks = marks_of(delivered, &spec.state)?;
+        let occupant = |(slot, name): &(u64, &str)| {
             let place = destination.join(name);
-            anyhow::Ok(match Occupant::of(&place)? {
+            let is_as_delivered =
+                marks.get(slot).is_some_and(|&mark| mark_of(&place) == Some(mark));
+            let occupant = match Occupant::of(&place)? {
                 Occupant::Whole if spec.options.overwrite && is_edited(&place)? => {
                     Occupant::Damaged(format!("a file in {} has been edited", place.display()))
                 }
                 occupant => occupant,
-            })
+            };
+            anyhow::Ok((occupant, is_as_delivered))
         };
         for (&(slot, name), occupant) in present.iter().zip(parallel::map(&present, occupant)) {
-            let is_from_saved_work = delivered.contains(slot);
-            match occupant? {
+            let (occupant, is_from_saved_work) = occupant?;
+            match occupant {
                 Occupant::None => found.vacant.add(&slot.into()),
                 Occupant::Whole => whole.push((slot, Delivered { name, is_from_saved_work })),
-                _ if is_from_saved_work && !spec.options.overwrite => {
+                _ if delivered.contains(slot) && !spec.options.overwrite => {
                     found.vacant.add(&slot.into())
                 }
                 Occupant::Damaged(flaw) => found.misfits.push((slot, destination.join(name), flaw)),
@@ -268,6 +277,26 @@ impl Inventory {
         });
         gone.into_iter().chain(strays).collect()
     }
+}
+
+/// The [mark](mark_of) that each of some `groups`' folders had when it was last delivered. Another job may
+/// have replaced it since, or a launch that has been undone.
+fn marks_of(groups: &RangeSet, state: &Path) -> Result<HashMap<u64, u64>> {
+    let (log, mut marks) = (CommitLog::open(state, "planner"), HashMap::new());
+    let mut records =
+        log.read_back(if groups.is_empty() { 0 } else { log.count()? }, RECORDS_AT_ONCE);
+    while (marks.len() as u64) < groups.len()
+        && let Some((_, record)) = records.next()
+    {
+        if let Some(Record::Phase(SavedPhase { entry: Entry::Delivered(all), .. })) =
+            unless_lost(record)?
+        {
+            for (slot, mark) in all.into_iter().filter(|&(slot, _)| groups.contains(slot.into())) {
+                marks.entry(slot.into()).or_insert(mark);
+            }
+        }
+    }
+    Ok(marks)
 }
 
 /// Refuses a destination, or a group's folder in it, that overlaps the output or the state folder, and

@@ -41,7 +41,7 @@ pub fn deliver<'a>(
                 .with_context(|| format!("cannot create {}", path.display()))?;
         }
         match courier.deliver(parcel)? {
-            Arrival::InPlace => Ok(()),
+            Arrival::InPlace(_) => Ok(()),
             Arrival::Refused(cause) | Arrival::Damaged(cause) => bail!(cause),
         }
     });

@@ -119,10 +119,10 @@ impl Coordinator {
 
     pub(super) fn handle_arrivals(&mut self, arrivals: Vec<(u32, Arrival)>, now: Duration) {
         self.deliveries.ended = now;
-        let mut delivered = RangeSet::default();
+        let mut delivered = Vec::new();
         for (slot, arrival) in arrivals {
             match arrival {
-                Arrival::InPlace => delivered.add(&u64::from(slot).into()),
+                Arrival::InPlace(list) => delivered.push((slot, list)),
                 Arrival::Refused(cause) => self.set_aside(slot, cause),
                 // The next delivery reads its files again, and has them repaired.
                 Arrival::Damaged(problem) => {

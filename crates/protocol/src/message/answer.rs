@@ -68,8 +68,8 @@ pub enum Answer {
 /// What has become of a [`Parcel`](super::orders::Parcel).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Arrival {
-    /// It is in place and durable, or one like it is.
-    InPlace,
+    /// It is in place and durable, or one like it is. That one's list of checksums has this CRC.
+    InPlace(u64),
     /// Something is in its way, as this message says.
     Refused(String),
     /// Its last check has found this damage.

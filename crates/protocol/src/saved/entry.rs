@@ -29,8 +29,8 @@ pub enum Entry {
     Reduced(Box<SavedWave>),
     /// Some files are damaged, and what was in them is to be made again.
     Discarded(Loss),
-    /// The folders of these groups are in place, and durable.
-    Delivered(RangeSet),
+    /// The folders of these groups are in place, and durable. Each comes with the CRC of its list of checksums.
+    Delivered(Vec<(u32, u64)>),
 }
 
 /// The result of one wave.

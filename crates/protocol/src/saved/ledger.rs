@@ -272,7 +272,8 @@ impl Ledger {
                 Vec::new()
             }
             Entry::Delivered(groups) => {
-                self.delivered.add(&groups);
+                let slots = groups.into_iter().map(|(slot, _)| u64::from(slot));
+                self.delivered.add(&slots.map(|slot| slot..slot + 1).collect());
                 Vec::new()
             }
         }

@@ -14,6 +14,7 @@ use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_store::{
     run::{Error, Folder},
     storage::{create_dir_durably, patiently, refresh},
+    sum::Sum,
 };
 
 use super::{Depot, outbox};
@@ -138,7 +139,7 @@ impl Courier<'_> {
         }
         // A node that has put it there before may not have got this far.
         sync_rename(&place).with_context(|| format!("cannot sync {}", destination.display()))?;
-        Ok(Arrival::InPlace)
+        Ok(Arrival::InPlace(mark_of(&place).unwrap_or_default()))
     }
 
     /// Whether the `new` folder is to replace what is in its `place`. Fails if it ought to, and may not.
@@ -189,6 +190,11 @@ impl Occupant {
         };
         Ok(if found.is_dir() && is_free { Self::None } else { flawed })
     }
+}
+
+/// The CRC of a folder's list of checksums, which tells it from one that has taken its place.
+pub fn mark_of(place: &Path) -> Option<u64> {
+    patiently(|| fs::read(place.join(LIST))).ok().map(|list| Sum::of(&list).crc)
 }
 
 /// Says that the folder in a `place` has this `difference` from the job's.

@@ -21,12 +21,17 @@ impl<'a> Aligner<'a> {
     /// An aligner that uses all that `index` has.
     pub fn new(index: &'a Index, simd: Simd) -> Self {
         let (genome, alt) = (index.genome(), &index.alt);
-        let reference =
-            |table| fast::Reference { table, genome, alt, ordinary: &index.ordinary, simd };
+        let reference = |seeds| fast::Reference {
+            table: fast::SeedFile::table(seeds),
+            genome,
+            alt,
+            ordinary: &index.ordinary,
+            simd,
+        };
         let general = |fm_index| minibwa::Aligner::new(fm_index, alt, genome);
         let aligners = match &index.tables {
             Tables::Both(seeds, fm_index) => {
-                Aligners::Both(fast::Aligner::new(reference(seeds)), general(fm_index))
+                Aligners::Both(fast::Aligner::new(reference(seeds), true), general(fm_index))
             }
             Tables::FmIndex(fm_index) => Aligners::Minibwa(general(fm_index)),
             Tables::Seeds(seeds) => Aligners::Lean(lean::Aligner::new(reference(seeds))),

@@ -1,70 +1,81 @@
 //! The fast path: look seeds up in a hash table, and compare reads with the genome by XOR.
 //!
 //! Any place that matches a window of 32 bases exactly is in the table's list for that window's
-//! minimizer. So once the lists of `n` disjoint windows have been checked, every other place differs
-//! from the read at least `n` times. For most pairs that is proof enough. For the others, `search`
-//! goes on to all their minimizers, rarest first, and looks for each mate beside the other.
+//! minimizer. Most pairs are `plain`: two such lists have one place each, and the pair fits there.
+//! For the others, `search` goes on to all their minimizers, rarest first, and looks for each mate
+//! beside the other.
 //! A pair that still fits poorly may be of a divergent haplotype, so other k-mers are guessed for it.
 //!
 //! | Module | What it knows |
 //! | --- | --- |
 //! | `planes`, `minimizer`, `table` | Sequences as bits, and the table's file |
 //! | `penalty`, `place`, `extension` | How well a read fits one place, without gaps and with them |
-//! | `seeds`, `mate`, `places`, `rescue` | Where one read might lie |
+//! | `seeds`, `lookup`, `queues`, `rescue` | Where one read might lie |
+//! | `candidate`, `mate`, `findings` | Which of those places matter |
 //! | `plain`, `pairing`, `search` | Where the pair lies, how surely, and when to stop looking |
 
+mod candidate;
 mod extension;
+mod findings;
+mod lookup;
 mod mate;
 pub mod minimizer;
 mod pairing;
 mod penalty;
 mod place;
-mod places;
 mod plain;
 mod planes;
+mod queues;
 mod reference;
 mod rescue;
 mod search;
 mod seeds;
 pub mod table;
 
-use self::{minimizer::Minimizers, search::Search, seeds::Seeds};
-pub use self::{planes::LONGEST_READ, reference::Reference, table::SeedTable};
+use self::{
+    candidate::Candidates, lookup::Lookup, plain::Lack, search::Search, seeds::Seeds,
+    table::SeedTable,
+};
+pub use self::{planes::LONGEST_READ, reference::Reference, table::SeedFile};
 use crate::{Alignments, InsertSize, Query};
 
-/// A look-up waits for memory three times: for the directory, the list, and the genome. So each
-/// step is taken for this many reads before the next, and their waits overlap.
-const GROUP: usize = 32;
+/// So many reads go through the table together.
+const GROUP: usize = 128;
+
+/// Each wave looks up more windows of the pairs that are left: those whose bits are set here.
+const WAVES: [u64; 4] = [0b001, 0b100, 0b010, !0b111];
 
 /// Runs the fast path on one thread.
 pub struct Aligner<'a> {
     reference: Reference<'a>,
-    /// The reads that are on their way through the look-up.
-    group: Vec<Seeds<'a>>,
-    minimizers: Minimizers,
-    search: Box<Search<'a>>,
+    group: Box<Group<'a>>,
+}
+
+/// Some reads on their way through the fast path.
+#[derive(Default)]
+struct Group<'a> {
+    reads: Vec<Seeds<'a>>,
+    /// The numbers of those that have no place yet, and why their pairs have none.
+    pending: Vec<(usize, Lack)>,
+    /// Positions to prefetch.
+    origins: Vec<i64>,
+    lookup: Lookup,
+    candidates: Candidates,
+    search: Search,
 }
 
 impl<'a> Aligner<'a> {
-    pub fn new(reference: Reference<'a>) -> Self {
-        let group = Vec::from_iter((0..GROUP).map(|_| Seeds::default()));
-        Self {
-            reference,
-            group,
-            minimizers: Minimizers::default(),
-            search: Box::new(Search::new(reference)),
-        }
-    }
-
-    /// One that answers for every read of a length that it takes. Its hits may leave their contigs.
-    pub fn without_fallback(reference: Reference<'a>) -> Self {
-        let mut this = Self::new(reference);
-        this.search.has_fallback = false;
-        this
+    /// Unless it `has_fallback`, it answers for every read of a length that it takes, and its hits may
+    /// leave their contigs.
+    pub fn new(reference: Reference<'a>, has_fallback: bool) -> Self {
+        let mut group = Box::<Group>::default();
+        group.reads.resize_with(GROUP, Seeds::default);
+        group.search.has_fallback = has_fallback;
+        Self { reference, group }
     }
 
     pub fn set_thorough(&mut self, is_thorough: bool) {
-        self.search.is_thorough = is_thorough;
+        self.group.search.is_hasty = !is_thorough;
     }
 
     /// Aligns what it can of `reads`, and marks those in `out` with their method.
@@ -74,56 +85,88 @@ impl<'a> Aligner<'a> {
             |simd| {
                 let reference = Reference { simd, ..self.reference };
                 for (number, group) in reads.chunks(GROUP).enumerate() {
-                    self.look_up(group, reference);
-                    self.place(group, insert, reference, (out, number * GROUP));
+                    self.group.align(group, insert, &reference, (out, number * GROUP));
                 }
             },
         );
     }
+}
 
-    /// Finds the first seeds of a group of reads, and their lists.
+impl<'a> Group<'a> {
+    /// Aligns `queries`, as the reads from number `first` on.
     #[inline(always)]
-    fn look_up(&mut self, reads: &[Query], Reference { table, simd, .. }: Reference<'a>) {
-        let group = &mut self.group[..reads.len()];
-        for (seeds, read) in group.iter_mut().zip(reads) {
-            seeds.start(read.bases, simd);
+    fn align(
+        &mut self,
+        queries: &[Query],
+        insert: Option<InsertSize>,
+        reference: &Reference<'a>,
+        (out, first): (&mut Alignments, usize),
+    ) {
+        let mates = 1 + usize::from(insert.is_some());
+        for (read, query) in self.reads.iter_mut().zip(queries) {
+            read.start(query.bases, reference.simd);
         }
-        for seeds in &mut *group {
-            seeds.add_windows(&mut self.minimizers);
+        self.pending.clear();
+        self.pending.extend((0..queries.len() / mates * mates).map(|read| (read, Lack::Seeds)));
+        for windows in WAVES {
+            let numbers = self.pending.iter().map(|&(read, _)| read);
+            self.lookup.add_windows(&mut self.reads, numbers, windows, reference);
+            if let Some(insert) = insert {
+                self.place_plain_pairs(insert, reference, (out, first));
+            }
         }
-        let mut found = self.minimizers.take();
-        for seeds in &mut *group {
-            seeds.find_keys(&mut found, table);
-        }
-        seeds::find_lists(group, table, simd);
-        for seeds in group {
-            seeds.find_only_diagonal();
+        self.prefetch_short_lists(&reference.table);
+        for &(read, _) in self.pending.iter().step_by(mates) {
+            let (reads, name) = (&mut self.reads[read..read + mates], queries[read].name);
+            let Some(method) = self.search.run(reads, name, insert, reference) else { continue };
+            for (mate, seeds) in reads.iter().enumerate() {
+                out.set_method(first + read + mate, method);
+                self.search.report(mate, seeds, reference, (out, first + read + mate));
+            }
         }
     }
 
-    /// Places a group that has been looked up, as the reads from number `first` on.
+    /// Places the pending pairs that their seeds so far show to be plain.
     #[inline(always)]
-    fn place(
+    fn place_plain_pairs(
         &mut self,
-        reads: &[Query],
-        insert: Option<InsertSize>,
-        reference: Reference<'a>,
+        insert: InsertSize,
+        reference: &Reference,
         (out, first): (&mut Alignments, usize),
     ) {
-        let (group, mates) = (&mut self.group[..reads.len()], 1 + usize::from(insert.is_some()));
-        plain::prefetch(group, insert, reference.table);
-        for (number, seeds) in group.chunks_exact_mut(mates).enumerate() {
-            let (name, read) = (reads[number * mates].name, first + number * mates);
-            if let Some(insert) = insert
-                && plain::place(seeds, insert, reference, (out, read)).is_some()
-            {
-                continue;
-            }
-            let Some(method) = self.search.run(seeds, name, insert) else { continue };
-            for (mate, seeds) in seeds.iter().enumerate() {
-                out.set_method(read + mate, method);
-                self.search.report(mate, seeds, (out, read + mate));
+        self.origins.clear();
+        for [(read, _), _] in self.pending.as_chunks().0 {
+            plain::add_origins(&self.reads[*read..][..2], insert, &mut self.origins);
+        }
+        reference.table.prefetch_planes(self.origins.iter().copied());
+
+        let (pairs, mut left) = (self.pending.as_chunks_mut().0, 0);
+        for index in 0..pairs.len() {
+            let [(read, lack), _] = pairs[index];
+            let (reads, out) = (&self.reads[read..][..2], (&mut *out, first + read));
+            let placed = match lack {
+                Lack::Seeds => plain::place(reads, insert, reference, &mut self.candidates, out),
+                Lack::Fit => Err(lack),
+            };
+            if let Err(lack) = placed {
+                pairs[left] = [(read, lack), (read + 1, lack)];
+                left += 1;
             }
         }
+        self.pending.truncate(2 * left);
+    }
+
+    /// Prefetches the places that the first round of each search will check.
+    #[inline(always)]
+    fn prefetch_short_lists(&mut self, table: &SeedTable) {
+        self.origins.clear();
+        for read in self.pending.iter().map(|&(read, _)| &self.reads[read]) {
+            for seed in read.seeds.iter().filter(|seed| seed.list.len() <= 2) {
+                for entry in seed.list {
+                    self.origins.push(seed.diagonal(entry, read.len()).origin);
+                }
+            }
+        }
+        table.prefetch_planes(self.origins.iter().copied());
     }
 }

@@ -4,7 +4,7 @@ use std::{ops::Range, path::Path, sync::Arc};
 
 use anyhow::Result;
 
-use crate::{AltContigs, Genome, IndexKind, fast::SeedTable, files, minibwa::FmIndex, with_suffix};
+use crate::{AltContigs, Genome, IndexKind, fast::SeedFile, files, minibwa::FmIndex, with_suffix};
 
 /// An index, for any number of threads to align against.
 pub struct Index {
@@ -18,9 +18,9 @@ pub struct Index {
 
 /// What an index has to find seeds in.
 pub(crate) enum Tables {
-    Both(SeedTable, FmIndex),
+    Both(SeedFile, FmIndex),
     FmIndex(FmIndex),
-    Seeds(SeedTable),
+    Seeds(SeedFile),
 }
 
 impl Index {
@@ -28,7 +28,7 @@ impl Index {
     pub fn open(prefix: &Path, kind: IndexKind, alt: AltContigs) -> Result<Self> {
         let genome = Arc::new(Genome::open(prefix)?);
         let seeds =
-            || SeedTable::open(&with_suffix(prefix, files::SEEDS), genome.size(), &alt.masked);
+            || SeedFile::open(&with_suffix(prefix, files::SEEDS), genome.size(), &alt.masked);
         let fm_index = || FmIndex::open(prefix, genome.clone());
         let tables = match kind {
             IndexKind::Fast => Tables::Both(seeds()?, fm_index()?),

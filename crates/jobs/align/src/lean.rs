@@ -27,7 +27,7 @@ pub struct Aligner<'a> {
 impl<'a> Aligner<'a> {
     pub fn new(reference: fast::Reference<'a>) -> Self {
         let (batch, singles) = Default::default();
-        let fast = fast::Aligner::without_fallback(reference);
+        let fast = fast::Aligner::new(reference, false);
         Self { fast, genome: reference.genome, batch, singles }
     }
 

@@ -8,7 +8,7 @@
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use std::{env, sync::LazyLock};
+use std::{array, env, sync::LazyLock};
 
 /// A set of instructions that this processor has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,73 +84,43 @@ impl Simd {
         }
     }
 
-    /// Moves each lane one place up or down, and puts `fill` in the place that is left. `N` is a
-    /// multiple of 32. A compiler would go through memory, and stall on the unaligned load.
+    /// Whether each little-endian number of two `bytes`, if it is halved, is under `half`, and whether
+    /// it is at most that. The answer is the bit of its second byte.
     #[inline(always)]
-    pub(crate) fn shift<const N: usize>(self, lanes: [u8; N], up: bool, fill: u8) -> [u8; N] {
+    pub(crate) fn compare_halved(self, bytes: &[u8; 64], half: u16) -> [u64; 2] {
         match self.0 {
+            Level::Portable => bytes.as_chunks().0.iter().rev().fold([0; 2], |bits, &two| {
+                let order = (u16::from_le_bytes(two) >> 1).cmp(&half);
+                [
+                    bits[0] << 2 | u64::from(order.is_lt()) << 1,
+                    bits[1] << 2 | u64::from(order.is_le()) << 1,
+                ]
+            }),
+            // SAFETY: As in `specialize`.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 | Level::Avx512 => unsafe { x86::compare_halved_with_avx2(bytes, half) },
+        }
+    }
+
+    /// The low and the high bit of the code of each of `letters`, and whether it is one of `ACGT`. The
+    /// lowest bit is for the first letter, or for the last if they are read `backwards`.
+    #[inline(always)]
+    pub(crate) fn planes(self, mut letters: [u8; 64], backwards: bool) -> [u64; 3] {
+        // Bits 1 and 2 of A, C, G and T count 0, 1, 3 and 2.
+        let [low, high, known] = match self.0 {
             Level::Portable => {
-                let mut shifted = [fill; N];
-                let (from, to) = if up { (0, 1) } else { (1, 0) };
-                shifted[to..to + N - 1].copy_from_slice(&lanes[from..from + N - 1]);
-                shifted
+                if backwards {
+                    letters.reverse();
+                }
+                let known = letters
+                    .map(|it| u8::from((it == b'A') | (it == b'C') | (it == b'G') | (it == b'T')));
+                [gather(letters, 1), gather(letters, 2), gather(known, 0)]
             }
             // SAFETY: As in `specialize`.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx512 if N == 64 => unsafe { x86::shift_with_avx512(lanes, up, fill) },
-            // SAFETY: As in `specialize`.
-            #[cfg(target_arch = "x86_64")]
-            Level::Avx2 | Level::Avx512 => unsafe { x86::shift_with_avx2(lanes, up, fill) },
-        }
-    }
-
-    /// A vector with the bytes of `text` from `at` on, and how many others come before those. Near
-    /// the end it starts early, and only a text that is too short is padded, with zeros.
-    #[inline(always)]
-    pub(crate) fn load(text: &[u8], at: usize) -> ([u8; 64], usize) {
-        let start = at.min(text.len().saturating_sub(64));
-        let mut vector = [0; 64];
-        match text[start..].first_chunk() {
-            Some(whole) => vector = *whole,
-            None => vector[..text.len()].copy_from_slice(text),
-        }
-        (vector, at - start)
-    }
-
-    /// A bit for each of `numbers` that is among the `count` from `least` on, which may wrap round.
-    /// `N` is a multiple of 16.
-    #[inline(always)]
-    pub(crate) fn among<const N: usize>(self, numbers: &[u32; N], least: u32, count: u32) -> u64 {
-        let mut bits = 0;
-        for sixteen in numbers.as_chunks::<16>().0.iter().rev() {
-            let is_among = |lane: usize| u16::from(sixteen[lane].wrapping_sub(least) < count);
-            let more = match self.0 {
-                Level::Portable => (0..16).fold(0, |bits, lane| bits | is_among(lane) << lane),
-                // SAFETY: As in `specialize`.
-                #[cfg(target_arch = "x86_64")]
-                Level::Avx2 => unsafe { x86::among_with_avx2(sixteen, least, count) },
-                // SAFETY: As in `specialize`.
-                #[cfg(target_arch = "x86_64")]
-                Level::Avx512 => unsafe { x86::among_with_avx512(sixteen, least, count) },
-            };
-            bits = bits << 16 | u64::from(more);
-        }
-        bits
-    }
-
-    /// A bit for each little-endian number of two `bytes` that gives `half` if it is halved.
-    #[inline(always)]
-    pub(crate) fn equal_halved(self, bytes: &[u8; 64], half: u16) -> u32 {
-        match self.0 {
-            Level::Portable => {
-                bytes.as_chunks().0.iter().rev().fold(0, |bits, &two| {
-                    bits << 1 | u32::from(u16::from_le_bytes(two) >> 1 == half)
-                })
-            }
-            // SAFETY: As in `specialize`.
-            #[cfg(target_arch = "x86_64")]
-            Level::Avx2 | Level::Avx512 => unsafe { x86::equal_halved_with_avx2(bytes, half) },
-        }
+            Level::Avx2 | Level::Avx512 => unsafe { x86::planes_with_avx2(letters, backwards) },
+        };
+        [low ^ high, high, known]
     }
 
     /// Whether it includes AVX2, BMI and `popcnt`.
@@ -174,7 +144,7 @@ impl Simd {
     #[inline(always)]
     pub fn equal(self, one: &[u8; 64], two: &[u8; 64]) -> u64 {
         match self.0 {
-            Level::Portable => equal_portably(one, two),
+            Level::Portable => gather(array::from_fn(|at| u8::from(one[at] == two[at])), 0),
             // SAFETY: As in `specialize`.
             #[cfg(target_arch = "x86_64")]
             Level::Avx2 => unsafe { x86::equal_with_avx2(one, two) },
@@ -201,19 +171,11 @@ pub fn prefetch(bytes: &[u8], at: usize) {
     }
 }
 
-/// Eight bytes at a time: marks the top bit of each that differs, then gathers those by multiplying.
+/// Bit number `bit` of each byte. A multiplication gathers eight at a time.
 #[inline(always)]
-fn equal_portably(one: &[u8; 64], two: &[u8; 64]) -> u64 {
-    const EACH: u64 = u64::from_le_bytes([1; 8]);
-    let gather = |(one, two): (&[u8; 8], &[u8; 8])| {
-        let difference = u64::from_le_bytes(*one) ^ u64::from_le_bytes(*two);
-        let differs = (((difference & (EACH * 0x7f)) + EACH * 0x7f) | difference) >> 7;
-        (!differs & EACH).wrapping_mul(0x0102_0408_1020_4080) >> 56
-    };
-    one.as_chunks()
-        .0
-        .iter()
-        .zip(two.as_chunks().0)
-        .rev()
-        .fold(0, |bits, eight| bits << 8 | gather(eight))
+fn gather(bytes: [u8; 64], bit: u32) -> u64 {
+    bytes.as_chunks().0.iter().rev().fold(0, |bits, &eight| {
+        let spread = u64::from_le_bytes(eight) >> bit & u64::from_le_bytes([1; 8]);
+        bits << 8 | spread.wrapping_mul(0x0102_0408_1020_4080) >> 56
+    })
 }

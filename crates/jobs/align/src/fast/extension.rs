@@ -1,47 +1,75 @@
-//! Aligns the sides of a place with gaps, by banded dynamic programming.
+//! Aligns the sides of a place with gaps, one gap at a time.
 //!
-//! The cells of an antidiagonal do not depend on each other, so each is a lane of a vector. Only
-//! the scores are stored, and the path is worked out from them afterwards.
+//! The best single gap is found exactly, with each diagonal that it might lead to in a lane of a
+//! vector. No lane depends on another, which makes this far quicker than a full dynamic program.
+//! A second pass looks for a detour on the way to the best diagonal, which finds two close gaps.
+
+use std::ops::Range;
 
 use super::{
-    penalty::{self, CLIP, GAPS, INFINITE, MATCH, MISMATCH},
+    penalty::{self, CLIP, MATCH, MISMATCH, SHORTEST_GAP},
     place::{Place, Side},
-    planes::{Bits, LONGEST_READ, Strand, ones},
+    planes::{Bits, LONGEST_READ, Strand, codes},
     reference::Reference,
-    rescue,
 };
-use crate::{
-    Operation::{self, Deletion, Insertion, Match},
-    Simd,
-};
+use crate::Operation::{self, Deletion, Insertion, Match};
 
-/// A band of `n` lanes holds any gap shorter than `n`.
-pub const WIDEST_BAND: usize = 64;
+/// Only shorter gaps are found.
+pub const WIDEST_GAP: usize = 64;
 
-/// A clip this long is an adapter or noise, unless some of it matches on a diagonal in the band.
-const LONG_CLIP: usize = 24;
-
-/// A path that has fallen so far behind is given up. The widest gap loses 149.
-const NEVER: u8 = u8::MAX;
-
-/// After so many steps, what all cells have lost is taken out of them.
-const BLOCK: usize = 32;
+/// How many gaps one side may have.
+const MOST_GAPS: usize = 6;
 
 /// The room that one thread's extensions need.
 #[derive(Default)]
 pub struct Extender {
-    scores: Vec<u8>,
-    /// The path of each side, from the read's end to the anchor.
+    /// The path of each side, from the anchor to the read's end.
     paths: [Vec<Operation>; 2],
+    scores: Scores,
 }
 
-/// One side's bases, from the anchor outwards, and the genome's that it may face.
-struct Sequences {
-    len: usize,
-    /// Backwards, and ending at [`Self::ORIGIN`], so that lanes ascend in both.
-    read: [u8; Self::ROOM],
-    /// From `WIDEST_BAND` on.
-    genome: [u8; Self::ROOM],
+/// A number for each diagonal: those that insertions lead to, and from lane [`WIDEST_GAP`] on the
+/// path's own and those of deletions.
+type Lanes = [[u8; WIDEST_GAP]; 2];
+
+/// What is known of a [`Rest`]. To fit in bytes, scores are counted in matches.
+#[repr(C, align(64))]
+struct Scores {
+    /// How far the path falls short of its [`End`] before each base, after [`WIDEST_GAP`] of padding.
+    deficits: [u8; WIDEST_GAP + LONGEST_READ],
+    /// The best score from each base on, which is 0 where the read had better be clipped.
+    onwards: [Lanes; LONGEST_READ],
+}
+
+impl Default for Scores {
+    fn default() -> Self {
+        Self { deficits: [u8::MAX; _], onwards: [[[0; _]; _]; _] }
+    }
+}
+
+/// What is left to align of one side, from the anchor outwards.
+#[derive(Clone, Copy)]
+struct Rest<'a> {
+    read: &'a [u8],
+    /// It starts [`WIDEST_GAP`] bases before the one that faces the read's first.
+    genome: &'a [u8],
+}
+
+/// Where a path is best ended without another gap.
+#[derive(Clone, Copy)]
+struct End {
+    matched: usize,
+    penalty: i32,
+}
+
+/// The way to another diagonal.
+#[derive(Clone, Copy)]
+struct Jump {
+    /// The bases before the gap.
+    matched: usize,
+    lane: usize,
+    /// How much better it is than the [`End`].
+    gain: i32,
 }
 
 impl Extender {
@@ -52,57 +80,57 @@ impl Extender {
         &mut self,
         place: &mut Place,
         read: &Strand,
-        reference: Reference,
+        reference: &Reference,
         cigars: &mut Vec<Operation>,
     ) {
-        reference.simd.specialize(
+        reference.simd.run(
             #[inline(always)]
-            |simd| self.extend_sides(place, read, Reference { simd, ..reference }),
+            || {
+                self.extend_sides(place, read, reference);
+                if self.paths.iter().any(|path| path.len() > 1) {
+                    self.join(place, read, reference, cigars);
+                }
+            },
         );
-        if self.paths.iter().any(|path| path.len() > 1) {
-            self.join(place, read, reference, cigars);
-        }
     }
 
     #[inline(always)]
-    fn extend_sides(&mut self, place: &mut Place, read: &Strand, reference: Reference) {
-        let codes = read.codes();
+    fn extend_sides(&mut self, place: &mut Place, read: &Strand, reference: &Reference) {
+        let mut bases = read.codes();
         for (end, side) in place.sides.iter_mut().enumerate() {
-            let (anchor, path) = (&place.anchor, &mut self.paths[end]);
-            let bases = if end == 0 {
-                &codes[..anchor.start as usize]
-            } else {
-                &codes[anchor.end as usize..read.len]
-            };
+            let (anchor, path, is_left) = (&place.anchor, &mut self.paths[end], end == 0);
+            let part =
+                if is_left { 0..anchor.start as usize } else { anchor.end as usize..read.len };
             path.clear();
-            let clipped = side.clipped as usize;
-            let clip = if end == 0 { 0..clipped } else { read.len - clipped..read.len };
-            if side.hope == side.penalty
-                || clipped >= LONG_CLIP
-                    && !rescue::matches_nearby(read, clip, place.origins[0], reference)
-            {
-                side.hope = side.penalty;
-                path.push(Match(bases.len() as u32 - side.clipped as u32));
+            if side.hope == side.penalty {
+                path.push(Match(part.len() as u32 - side.clipped as u32));
                 continue;
             }
-            let edge =
-                place.origins[0] + i64::from(if end == 0 { anchor.start } else { anchor.end });
-            let sequences = Sequences::new(bases, edge, end == 0, reference);
-            // A gap that costs more than the side does now need not fit in the band.
-            *side = if side.penalty <= penalty::gap(32) {
-                sequences.align::<32>(reference.simd, &mut self.scores, path)
-            } else {
-                sequences.align::<WIDEST_BAND>(reference.simd, &mut self.scores, path)
-            };
+            let edge = place.origins[0] + if is_left { part.end } else { part.start } as i64;
+            let mut genome =
+                [[u8::MAX; 64]; (2 * LONGEST_READ + (MOST_GAPS + 2) * WIDEST_GAP) / 64];
+            for (number, block) in (0..).zip(&mut genome[1..part.len().div_ceil(64) + 2]) {
+                let distance = 64 * if is_left { -number - 1 } else { number };
+                *block = codes(reference.table.words::<1>(edge + distance)[0]);
+                if is_left {
+                    block.reverse();
+                }
+            }
+            if is_left {
+                bases[part.clone()].reverse();
+            }
+            let rest = Rest { read: &bases[part], genome: genome.as_flattened() };
+            *side = self.scores.align(rest, path);
         }
     }
 
     /// Makes one CIGAR of both paths and the anchor, with each gap as far left as it will go.
+    #[inline(always)]
     fn join(
         &self,
         place: &mut Place,
         read: &Strand,
-        reference: Reference,
+        reference: &Reference,
         cigars: &mut Vec<Operation>,
     ) {
         let shift = |operation: &Operation| match *operation {
@@ -118,7 +146,7 @@ impl Extender {
 
         let first = cigars.len();
         let mut run = place.sides[0].clipped as usize..place.sides[0].clipped as usize;
-        for operation in left.iter().chain([&anchor]).chain(right.iter().rev()) {
+        for operation in left.iter().rev().chain([&anchor]).chain(right) {
             let inserted = match *operation {
                 Match(length) => {
                     run.end += length as usize;
@@ -145,251 +173,214 @@ impl Extender {
     }
 }
 
-impl Sequences {
-    const ORIGIN: usize = LONGEST_READ + 2 * WIDEST_BAND;
-    const ROOM: usize = 2 * LONGEST_READ + WIDEST_BAND;
-
-    /// `bases` lie left or right of the anchor's `edge` in the genome.
+impl Rest<'_> {
+    /// The penalty of base number `at`.
     #[inline(always)]
-    fn new(bases: &[u8], edge: i64, leftwards: bool, reference: Reference) -> Self {
-        let mut this =
-            Self { len: bases.len(), read: [u8::MAX; Self::ROOM], genome: [0; Self::ROOM] };
-        let read = &mut this.read[Self::ORIGIN - bases.len()..Self::ORIGIN];
-        read.copy_from_slice(bases);
-        if !leftwards {
-            read.reverse();
-        }
-        let blocks = this.genome[WIDEST_BAND..].as_chunks_mut::<LONGEST_READ>().0;
-        for (number, block) in
-            (0..).zip(&mut blocks[..(bases.len() + WIDEST_BAND).div_ceil(LONGEST_READ)])
-        {
-            let distance = if leftwards { -number - 1 } else { number } * LONGEST_READ as i64;
-            *block = reference.table.planes(edge + distance).codes();
-            if leftwards {
-                block.reverse();
-            }
-        }
-        this
+    fn penalty(&self, at: usize) -> i32 {
+        MISMATCH * i32::from(self.read[at] != self.genome[WIDEST_GAP + at])
     }
 
-    /// Finds the best extension, and puts its steps in `path`, last first.
     #[inline(always)]
-    fn align<const LANES: usize>(
-        &self,
-        simd: Simd,
-        scores: &mut Vec<u8>,
-        path: &mut Vec<Operation>,
-    ) -> Side {
-        let steps = (2 * self.len + LANES).next_multiple_of(2);
-        if scores.len() < steps * LANES {
-            scores.resize(steps * LANES, 0);
-        }
-        let mut matrix =
-            Matrix::<LANES> { cells: &mut scores.as_chunks_mut().0[..steps], lost: [0; _] };
-        let best_of_lane = matrix.fill(self, simd);
-
-        let local = matrix.find_best(best_of_lane);
-        let enough = matrix.get(local.0, local.1) - CLIP;
-        let mut lanes = 0;
-        for (lane, &best) in best_of_lane.iter().enumerate() {
-            lanes |= u64::from(best >= enough as i16) << lane;
-        }
-        let ends = ones(lanes).flat_map(|lane| [0, 1].map(|odd| self.len + 2 * lane + odd));
-        let ends = ends.filter_map(|end| Some((self.len, end.checked_sub(LANES)?)));
-        // Of equals, take the shortest gap.
-        let whole =
-            ends.max_by_key(|&(bases, faced)| (matrix.get(bases, faced), !bases.abs_diff(faced)));
-        let (bases, faced) = whole.filter(|it| matrix.get(it.0, it.1) >= enough).unwrap_or(local);
-        matrix.trace(self, bases, faced, path);
-
-        let clipped = (self.len - bases) as i32;
-        let penalty = MATCH * bases as i32 - matrix.get(bases, faced) + penalty::clip(clipped);
-        Side { clipped, penalty, hope: penalty }
-    }
-
-    /// What the last of so many bases scores against the last of so many of the genome's.
-    #[inline(always)]
-    fn score(&self, bases: usize, faced: usize) -> i32 {
-        let alike = self.read[Self::ORIGIN - bases] == self.genome[WIDEST_BAND + faced - 1];
-        if alike { MATCH } else { MATCH - MISMATCH }
+    fn skip(&mut self, bases: usize, faced: usize) {
+        (self.read, self.genome) = (&self.read[bases..], &self.genome[faced..]);
     }
 }
 
-/// The cell for `bases` of the read against `faced` of the genome is at step `bases + faced`.
-/// The middle lane is that of no gap, and each lane to its right has two more bases deleted.
-///
-/// Matches score one point a step. A cell has how far its best score falls short of that, less what
-/// all cells of its block have `lost`. So it fits in a byte.
-struct Matrix<'a, const LANES: usize> {
-    cells: &'a mut [[u8; LANES]],
-    lost: [i16; Sequences::ROOM / BLOCK],
-}
-
-/// The least that the next step can fall short by way of a deletion or an insertion, at each of the
-/// two prices.
-struct Gaps<const LANES: usize> {
-    deletions: [[u8; LANES]; 2],
-    insertions: [[u8; LANES]; 2],
-}
-
-impl<const LANES: usize> Matrix<'_, LANES> {
-    /// Returns the best score in each lane.
+impl Scores {
+    /// Takes gaps for as long as they pay, and puts the steps in `path`.
     #[inline(always)]
-    fn fill(&mut self, sequences: &Sequences, simd: Simd) -> [i16; LANES] {
-        let mut gaps = Gaps { deletions: [[NEVER; LANES]; 2], insertions: [[NEVER; LANES]; 2] };
-        let (mut even, mut odd, mut best) = ([NEVER; LANES], [NEVER; LANES], [i16::MIN; LANES]);
-        even[LANES / 2] = 0;
-        // Step 0 charges the start for a mismatch with the padding.
-        let mut lost = -MISMATCH as i16;
-        for (block, cells) in self.cells.chunks_mut(BLOCK).enumerate() {
-            let (mut half, mut least) = (block * BLOCK / 2, [NEVER; LANES]);
-            for [first, second] in cells.as_chunks_mut().0 {
-                let read = &sequences.read[Sequences::ORIGIN - half - LANES / 2..][..LANES];
-                let genome = &sequences.genome[WIDEST_BAND + half - LANES / 2 - 1..][..LANES + 1];
-                even = Self::step(even, read, genome, &mut gaps);
-                // An odd step lies half a lane to the right of an even one.
-                let [short, long] = gaps.insertions;
-                gaps.insertions = [simd.shift(short, false, NEVER), simd.shift(long, false, NEVER)];
-                odd = Self::step(odd, read, &genome[1..], &mut gaps);
-                let [short, long] = gaps.deletions;
-                gaps.deletions = [simd.shift(short, true, NEVER), simd.shift(long, true, NEVER)];
-                (*first, *second, half) = (even, odd, half + 1);
-                for lane in 0..LANES {
-                    let earlier = least[lane].saturating_add(1).min(even[lane]);
-                    least[lane] = earlier.saturating_add(1).min(odd[lane]);
-                }
-            }
-            let perfect = 2 * half as i16 - 1 - lost;
-            for lane in 0..LANES {
-                let score = if least[lane] == NEVER {
-                    i16::MIN
-                } else {
-                    perfect.wrapping_sub(least[lane].into())
-                };
-                best[lane] = best[lane].max(score);
-            }
-            self.lost[block] = lost;
-            // It is over once no path could come near the best, though all the rest matched.
-            let (mut best_of_all, mut hope) = (i16::MIN, i16::MIN);
-            for lane in 0..LANES {
-                let last_step = (2 * (sequences.len + lane) + 1) as i16 - LANES as i16;
-                hope = hope.max(last_step - lost - i16::from(even[lane].min(odd[lane])));
-                best_of_all = best_of_all.max(best[lane]);
-            }
-            if hope < best_of_all - CLIP as i16 {
-                self.cells = &mut std::mem::take(&mut self.cells)[..2 * half];
-                break;
-            }
-            // No gap can be better than the cell that it has just left.
-            let shared =
-                (0..LANES).fold(NEVER, |shared, lane| shared.min(even[lane].min(odd[lane])));
-            if shared >= 32 {
-                let Gaps { deletions: [a, b], insertions: [c, d] } = gaps;
-                gaps.deletions = [Self::deduct(a, shared), Self::deduct(b, shared)];
-                gaps.insertions = [Self::deduct(c, shared), Self::deduct(d, shared)];
-                (even, odd) = (Self::deduct(even, shared), Self::deduct(odd, shared));
-                lost += i16::from(shared);
-            }
-        }
-        best
-    }
-
-    /// One antidiagonal from the one before last.
-    #[inline(always)]
-    fn step(
-        mut cells: [u8; LANES],
-        read: &[u8],
-        genome: &[u8],
-        gaps: &mut Gaps<LANES>,
-    ) -> [u8; LANES] {
-        let Gaps { deletions, insertions } = gaps;
-        for lane in 0..LANES {
-            let loss = if read[lane] == genome[lane] { 0 } else { MISMATCH as u8 };
-            let deleted = deletions[0][lane].min(deletions[1][lane]);
-            let inserted = insertions[0][lane].min(insertions[1][lane]);
-            cells[lane] = cells[lane].saturating_add(loss).min(deleted.min(inserted));
-            for (price, (open, extend)) in GAPS.into_iter().enumerate() {
-                let extend = extend as u8 + 1;
-                let opened = cells[lane].saturating_add(open as u8 + extend);
-                deletions[price][lane] = deletions[price][lane].saturating_add(extend).min(opened);
-                insertions[price][lane] =
-                    insertions[price][lane].saturating_add(extend).min(opened);
-            }
-        }
-        cells
-    }
-
-    #[inline(always)]
-    fn deduct(mut cells: [u8; LANES], shared: u8) -> [u8; LANES] {
-        for cell in &mut cells {
-            *cell = if *cell == NEVER { NEVER } else { cell.wrapping_sub(shared) };
-        }
-        cells
-    }
-
-    /// The best score of a cell.
-    #[inline(always)]
-    fn get(&self, bases: usize, faced: usize) -> i32 {
-        let (step, lane) = (bases + faced, (LANES + faced).wrapping_sub(bases) / 2);
-        match self.cells.get(step).and_then(|cells| cells.get(lane)) {
-            None | Some(&NEVER) => -INFINITE,
-            Some(&cell) => step as i32 - i32::from(self.lost[step / BLOCK]) - i32::from(cell),
-        }
-    }
-
-    /// The first cell with the best score, in the lane nearest to the middle that has it.
-    #[inline(always)]
-    fn find_best(&self, best_of_lane: [i16; LANES]) -> (usize, usize) {
-        let mut best = i32::MIN;
-        for (lane, &score) in best_of_lane.iter().enumerate() {
-            let nearness = LANES - lane.abs_diff(LANES / 2);
-            best = best.max(i32::from(score) << 16 | (nearness << 8 | lane) as i32);
-        }
-        let lane = usize::from(best as u8);
-        // No cell scores more than its step.
-        let (score, first) = (best >> 16, (2 * lane).abs_diff(LANES).saturating_sub(1));
-        let mut cells = (first + score as usize..self.cells.len()).filter_map(|step| {
-            let bases = (step / 2 + LANES / 2).checked_sub(lane)?;
-            Some((bases, step.checked_sub(bases)?))
-        });
-        cells.find(|&(bases, faced)| self.get(bases, faced) == score).unwrap_or_default()
-    }
-
-    /// Walks back from a cell to the start. The path begins and ends with a match, which may be empty.
-    #[inline(always)]
-    fn trace(
-        &self,
-        sequences: &Sequences,
-        mut bases: usize,
-        mut faced: usize,
-        path: &mut Vec<Operation>,
-    ) {
-        let (mut matched, mut score) = (0, self.get(bases, faced));
-        while bases + faced > 0 {
-            if bases.min(faced) > 0
-                && let before = self.get(bases - 1, faced - 1)
-                && score == before + sequences.score(bases, faced)
-            {
-                score = before;
-                (bases, faced, matched) = (bases - 1, faced - 1, matched + 1);
-                continue;
-            }
-            let mut gaps = (1..2 * LANES).flat_map(|length| [(0, length), (length, 0)]);
-            let gap = gaps.find(|&(inserted, deleted)| {
-                let before = score + penalty::gap((inserted + deleted) as i32);
-                inserted <= bases
-                    && deleted <= faced
-                    && self.get(bases - inserted, faced - deleted) == before
-            });
-            let Some((inserted, deleted)) = gap else {
-                unreachable!("a score comes from a match or a gap")
+    fn align(&mut self, mut rest: Rest, path: &mut Vec<Operation>) -> Side {
+        let mut paid = 0;
+        loop {
+            let end = self.find_end(rest);
+            let may_jump = end.penalty >= SHORTEST_GAP && path.len() < 3 * MOST_GAPS;
+            let jump = if may_jump { self.find_jump(rest, end) } else { None };
+            let Some(Jump { matched, lane, .. }) = jump else {
+                path.push(Match(end.matched as u32));
+                let (clipped, penalty) = (rest.read.len() - end.matched, paid + end.penalty);
+                return Side { clipped: clipped as i32, penalty, hope: penalty };
             };
+            let (inserted, deleted) =
+                (WIDEST_GAP.saturating_sub(lane), lane.saturating_sub(WIDEST_GAP));
             let gap =
                 if inserted > 0 { Insertion(inserted as u32) } else { Deletion(deleted as u32) };
-            path.extend([Match(matched), gap]);
-            (bases, faced, matched) = (bases - inserted, faced - deleted, 0);
-            score = self.get(bases, faced);
+            // The match after it keeps two gaps apart.
+            path.extend([Match(matched as u32), gap, Match(1)]);
+            paid += (0..matched).map(|at| rest.penalty(at)).sum::<i32>();
+            rest.skip(matched + inserted, matched + deleted);
+            paid += gap_to(lane) + MATCH * inserted as i32 + rest.penalty(0);
+            rest.skip(1, 1);
         }
-        path.push(Match(matched));
     }
+
+    /// The best end without a gap. It works out the deficits too.
+    #[inline(always)]
+    fn find_end(&mut self, rest: Rest) -> End {
+        let len = rest.read.len();
+        let (mut scores, mut score, mut best) = ([i16::MIN / 2; LONGEST_READ], 0, 0);
+        for (at, before) in scores[..len].iter_mut().enumerate() {
+            *before = score as i16;
+            best = best.max(score << 8 | i32::from(!(at as u8)));
+            score += MATCH - rest.penalty(at);
+            if score + MATCH * (len - at) as i32 + CLIP < best >> 8 {
+                break;
+            }
+        }
+        let (matched, score) = match score + CLIP >= best >> 8 {
+            true => (len, score + CLIP),
+            false => (usize::from(!(best as u8)), best >> 8),
+        };
+        for (deficit, before) in self.deficits[WIDEST_GAP..].iter_mut().zip(&scores) {
+            *deficit = ((score as i16).wrapping_sub(*before) / MATCH as i16).clamp(0, 255) as u8;
+        }
+        End { matched, penalty: MATCH * len as i32 + CLIP - score }
+    }
+
+    /// The first gap of the best path that has one or two, if that beats `end`.
+    #[inline(always)]
+    fn find_jump(&mut self, rest: Rest, end: End) -> Option<Jump> {
+        // A gap is preferred to a clip that costs as much.
+        let is_clipped = end.matched < rest.read.len();
+        let pays = |jump: &Jump| jump.gain >= i32::from(!is_clipped);
+        let gains = [self.fill::<0>(rest, None), self.fill::<1>(rest, None)];
+        let direct = self.best_jump(gains);
+
+        let (goal, gain) = match direct {
+            Some(jump) if pays(&jump) => (jump.lane, jump.gain),
+            _ if !is_clipped => (WIDEST_GAP, 0),
+            _ => (self.best_lane(end.matched..rest.read.len())?, -1),
+        };
+        // A second gap must spare at least two mismatches. A way there and back takes two gaps.
+        let price = gap_to(goal) + MATCH * WIDEST_GAP.saturating_sub(goal) as i32;
+        if end.penalty - gain - price >= 2 * MISMATCH {
+            let goal = Some(&Goal::new(goal, &self.onwards[..rest.read.len()]));
+            let gains = [self.fill::<0>(rest, goal), self.fill::<1>(rest, goal)];
+            if let Some(detour) = self.best_jump(gains).filter(|it| it.gain > gain) {
+                return Some(detour);
+            }
+        }
+        direct.filter(pays)
+    }
+
+    /// Fills one `HALF` of the lanes, from which a second gap may lead on to the `goal`. Returns how
+    /// many matches a gap to each would gain, if it were free.
+    #[inline(always)]
+    fn fill<const HALF: usize>(&mut self, rest: Rest, goal: Option<&Goal>) -> [u8; WIDEST_GAP] {
+        const LOSS: u8 = (MISMATCH / MATCH) as u8;
+        let genome = &rest.genome[HALF * WIDEST_GAP..][..LONGEST_READ + WIDEST_GAP];
+        let (mut onwards, mut gains) = ([(CLIP / MATCH) as u8; WIDEST_GAP], [0; WIDEST_GAP]);
+        for at in (0..rest.read.len().min(LONGEST_READ)).rev() {
+            if let Some(Goal { lane, onwards: theirs, deletions, insertions }) = goal {
+                let (level, ahead) =
+                    (theirs[lane + at + 1], lanes(theirs, HALF * WIDEST_GAP + at + 1));
+                onwards =
+                    zip(onwards, zip([level; _], deletions[HALF], u8::saturating_sub), u8::max);
+                onwards = zip(onwards, zip(ahead, insertions[HALF], u8::saturating_sub), u8::max);
+            }
+            let losses = zip(lanes(genome, at), [rest.read[at]; _], |a, b| (a ^ b).min(LOSS));
+            onwards = zip(onwards, losses, |a, b| a.saturating_add(1).saturating_sub(b));
+            self.onwards[at][HALF] = onwards;
+            let deficits = match HALF {
+                0 => lanes(&self.deficits, at),
+                _ => [self.deficits[WIDEST_GAP + at]; _],
+            };
+            gains = zip(gains, zip(onwards, deficits, u8::saturating_sub), u8::max);
+        }
+        gains
+    }
+
+    /// The diagonal on which most of these `bases` match, unless they are an adapter or noise.
+    #[inline(always)]
+    fn best_lane(&self, bases: Range<usize>) -> Option<usize> {
+        const BEYOND_CHANCE: u8 = 12;
+        let mut peaks = [[0; WIDEST_GAP]; 2];
+        for onwards in &self.onwards[bases] {
+            peaks = [zip(peaks[0], onwards[0], u8::max), zip(peaks[1], onwards[1], u8::max)];
+        }
+        let peaks = peaks.as_flattened();
+        let highest = peaks.iter().copied().max().filter(|&it| it >= BEYOND_CHANCE)?;
+        peaks.iter().position(|&peak| peak == highest)
+    }
+
+    /// The gap that makes most of these `gains`. Of equals, it is the shortest and the first.
+    #[inline(always)]
+    fn best_jump(&self, gains: Lanes) -> Option<Jump> {
+        let (gains, mut best) = (gains.as_flattened(), i32::MIN);
+        for (&gain, rank) in gains.iter().zip(&RANKS) {
+            best = best.max(((MATCH * i32::from(gain)) << 16).wrapping_add(*rank));
+        }
+        let lane = usize::from(best as u8);
+        let rows = self.onwards[WIDEST_GAP.saturating_sub(lane)..].iter();
+        let mut places = rows.zip(&self.deficits[WIDEST_GAP..]);
+        if gains[lane] == 0 {
+            return None;
+        }
+        let matched = places.position(|(onwards, &deficit)| {
+            onwards.as_flattened()[lane].saturating_sub(deficit) == gains[lane]
+        })?;
+        Some(Jump { matched, lane, gain: best >> 16 })
+    }
+}
+
+/// The diagonal that a detour ends on.
+struct Goal {
+    lane: usize,
+    /// Its best score from each base on, after as much padding as its lane's number.
+    onwards: [u8; LONGEST_READ + 2 * WIDEST_GAP],
+    /// What it costs to get there from each lane.
+    deletions: Lanes,
+    insertions: Lanes,
+}
+
+impl Goal {
+    #[inline(always)]
+    fn new(lane: usize, all: &[Lanes]) -> Self {
+        let mut goal =
+            Self { lane, onwards: [0; _], deletions: [[0; _]; _], insertions: [[0; _]; _] };
+        for (onwards, lanes) in goal.onwards[lane..].iter_mut().zip(all) {
+            *onwards = lanes.as_flattened()[lane];
+        }
+        let price = |length: i32| match length > 0 && length < WIDEST_GAP as i32 {
+            true => ((penalty::gap(length) + 1) >> 1) as u8,
+            false => u8::MAX,
+        };
+        for from in 0..2 * WIDEST_GAP {
+            goal.deletions.as_flattened_mut()[from] = price(lane as i32 - from as i32);
+            goal.insertions.as_flattened_mut()[from] = price(from as i32 - lane as i32);
+        }
+        goal
+    }
+}
+
+/// What the gap costs that leads to `lane`.
+const fn gap_to(lane: usize) -> i32 {
+    penalty::gap(lane.abs_diff(WIDEST_GAP) as i32)
+}
+
+/// For each lane: minus the price of its gap, a byte for how short that is, and one for the lane.
+static RANKS: [i32; 2 * WIDEST_GAP] = {
+    let (mut ranks, mut lane) = ([i32::MIN; 2 * WIDEST_GAP], 1);
+    while lane < 2 * WIDEST_GAP {
+        let shortness = WIDEST_GAP - lane.abs_diff(WIDEST_GAP);
+        ranks[lane] = -gap_to(lane) << 16 | (shortness << 8 | lane) as i32;
+        lane += 1 + (lane + 1 == WIDEST_GAP) as usize;
+    }
+    ranks
+};
+
+#[inline(always)]
+fn lanes(bytes: &[u8], at: usize) -> [u8; WIDEST_GAP] {
+    bytes[at..][..WIDEST_GAP].as_chunks().0[0]
+}
+
+#[inline(always)]
+fn zip<const N: usize>(
+    mut ours: [u8; N],
+    theirs: [u8; N],
+    combine: impl Fn(u8, u8) -> u8,
+) -> [u8; N] {
+    for lane in 0..N {
+        ours[lane] = combine(ours[lane], theirs[lane]);
+    }
+    ours
 }

@@ -102,7 +102,7 @@ impl Window {
     #[inline(always)]
     pub fn lowest(self, parts: u32) -> u32 {
         let (mut bits, limit) = (0, u32::MAX / parts);
-        for &offset in std::hint::black_box(&OFFSETS) {
+        for offset in 0..LAST + 1 {
             bits |= u32::from(self.hash(offset) < limit) << offset;
         }
         bits

@@ -8,7 +8,7 @@ use super::{
     place::Place,
     planes::LONGEST_READ,
 };
-use crate::{InsertSize, Simd};
+use crate::InsertSize;
 
 /// With this many copies, a place is taken for one of a family of repeats.
 const FAMILY: u32 = 3;
@@ -46,18 +46,12 @@ pub struct Pair {
 
 /// Replaces `pairs` with all that the places of `mates` make.
 #[inline(always)]
-pub fn list_pairs(
-    [first, second]: &[Mate; 2],
-    insert: InsertSize,
-    simd: Simd,
-    pairs: &mut Vec<Pair>,
-) {
+pub fn list_pairs([first, second]: &[Mate; 2], insert: InsertSize, pairs: &mut Vec<Pair>) {
     pairs.clear();
     for (one, place) in first.places.iter().enumerate() {
-        let reach = insert.most as u32 + LONGEST_READ as u32;
-        let least = place.origins[usize::from(place.reverse)] - i64::from(reach);
-        for two in second.places.near(usize::from(!place.reverse), least, 2 * reach, simd) {
-            let other = &second.places[two];
+        let reach = insert.most as u64 + 2 * LONGEST_READ as u64;
+        let is_near = |other: &Place| other.origins[0].abs_diff(place.origins[0]) < reach;
+        for (two, other) in second.places.iter().enumerate().filter(|(_, it)| is_near(it)) {
             let (forward, reverse) = if place.reverse { (other, place) } else { (place, other) };
             if let Some(fragment) =
                 penalty::fragment(reverse.span().end - forward.span().start, insert)

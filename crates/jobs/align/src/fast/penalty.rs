@@ -32,20 +32,15 @@ pub fn clip(length: i32) -> i32 {
     if length > 0 { CLIP + MATCH * length } else { 0 }
 }
 
-/// No alignment without gaps has less, for a read of `len` bases, 32 or more, with these mismatches.
+/// Roughly that of a read with these mismatches, if each 32 bases that fit badly were clipped.
 #[inline(always)]
-pub fn at_least(mismatches: Bits, len: usize) -> i32 {
-    let (first, last) = (mismatches.window(0), mismatches.window(len - 32));
-    let all = MISMATCH * mismatches.count();
-    // The most that a clip can save which is longer than `shortest`, and drops no more mismatches than these.
-    let saved =
-        |shortest: i32, dropped: u32| MISMATCH * dropped.count_ones() as i32 - clip(shortest + 1);
-    let (mut left, mut right) = (0, 0);
-    for (shortest, longest) in [(1, 8), (8, 16), (16, 32)] {
-        left = left.max(saved(shortest, first << (32 - longest)));
-        right = right.max(saved(shortest, last >> (32 - longest)));
+pub fn estimate(mismatches: Bits) -> i32 {
+    let capped = |bits: u32| bits.count_ones().min((32 * MATCH / MISMATCH) as u32) as i32;
+    let mut count = 0;
+    for word in mismatches.0 {
+        count += capped(word as u32) + capped((word >> 32) as u32);
     }
-    (all - left - right).min(clip(33))
+    MISMATCH * count
 }
 
 /// For a fragment of this length, if it is that of a proper pair. It follows the logarithm of a

@@ -16,7 +16,7 @@ const CLUSTER: i32 = 6;
 const SAME_PLACE: u64 = 24;
 
 /// Where a read's first base would be, as the genome runs, and which strand matches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Diagonal {
     pub origin: i64,
     pub reverse: bool,
@@ -66,7 +66,9 @@ impl Place {
             searched: false,
             rescued: false,
         };
-        if mismatches.is_empty() {
+        if !may_cluster(mismatches) {
+            let penalty = MISMATCH * mismatches.count();
+            place.sides[0] = Side { clipped: 0, penalty, hope: penalty };
             return place;
         }
         // Beyond a gap most bases mismatch, and none of those ends a long run.
@@ -169,7 +171,7 @@ impl Side {
     #[inline(always)]
     fn ungapped(mismatches: impl Iterator<Item = i32>) -> Self {
         let mut best = Self { clipped: 0, penalty: penalty::INFINITE, hope: penalty::INFINITE };
-        let (mut paid, mut previous) = (0, penalty::INFINITE);
+        let (mut paid, mut previous) = (0, [penalty::INFINITE; 2]);
         for lost in mismatches {
             if paid > best.penalty {
                 break;
@@ -177,10 +179,14 @@ impl Side {
             if paid + penalty::clip(lost) < best.penalty {
                 (best.clipped, best.penalty) = (lost, paid + penalty::clip(lost));
             }
-            if previous - lost <= CLUSTER {
+            if previous[1] - lost <= 2 * CLUSTER {
+                best.hope = best.hope.min(paid - 2 * MISMATCH + SHORTEST_GAP);
+            }
+            // Near the end there is no room for a third.
+            if previous[0] - lost <= CLUSTER && lost <= 2 * CLUSTER {
                 best.hope = best.hope.min(paid - MISMATCH + SHORTEST_GAP);
             }
-            (paid, previous) = (paid + MISMATCH, lost);
+            (paid, previous) = (paid + MISMATCH, [lost, previous[0]]);
         }
         if paid <= best.penalty {
             (best.clipped, best.penalty) = (0, paid);

@@ -1,18 +1,27 @@
 //! The straight path, for the many pairs that need no search.
 //!
-//! The unique seeds of each mate agree on one diagonal, where it fits without a gap or a clip, and
-//! they prove that every other place is clearly worse.
+//! Each mate fits without a gap or a clip, and two seeds that the genome has nowhere else lead to the
+//! pair. Another place could be the true one only if an error or a variant had made each of those seeds.
 
 use super::{
+    candidate::Candidates,
     penalty::{self, DECISIVE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place, may_cluster},
     planes::Bits,
     reference::Reference,
     rescue,
     seeds::Seeds,
-    table::SeedTable,
 };
 use crate::{Alignments, Hit, InsertSize, Method, Operation};
+
+/// Why a pair has not been placed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lack {
+    /// More seeds may yet show that it is plain.
+    Seeds,
+    /// It has a gap, a clip, or a mate that is not where it should be.
+    Fit,
+}
 
 /// One mate on its diagonal.
 struct Fit {
@@ -20,33 +29,21 @@ struct Fit {
     end: i64,
     mismatches: Bits,
     penalty: i32,
-    /// The least penalty of any other place.
-    unseen: i32,
 }
 
-/// Prefetches the parts of the genome that `reads` will probably be compared with.
+/// Adds the `origins` at which [`place`] will probably compare this pair with the genome.
 #[inline(always)]
-pub fn prefetch(reads: &[Seeds], insert: Option<InsertSize>, table: &SeedTable) {
-    table.prefetch_planes(reads.iter().map(|read| read.only_diagonal.map_or(0, |it| it.origin)));
-    // A read with few unique seeds is likely to be sought beside its mate.
-    let is_weak = |read: &Seeds| MISMATCH * read.unique_seeds <= DECISIVE;
-    for (number, read) in reads.iter().enumerate() {
-        match (read.only_diagonal, insert) {
-            (None, _) => {
-                for seed in read.seeds.iter().filter(|seed| seed.list.len() <= 2) {
-                    let diagonals = seed.list.iter().map(|entry| seed.diagonal(entry, read.len()));
-                    table.prefetch_planes(diagonals.map(|it| it.origin));
-                }
-            }
-            (Some(Diagonal { origin, reverse }), Some(insert))
-                if reads.get(number ^ 1).is_some_and(is_weak) =>
-            {
-                let anchor = origin..origin + read.len() as i64;
-                let origins = rescue::origins(anchor, reverse, read.len(), insert);
-                table.prefetch_planes((origins.start..origins.end + 512).step_by(512));
-            }
-            _ => {}
+pub fn add_origins(reads: &[Seeds], insert: InsertSize, origins: &mut Vec<i64>) {
+    match [reads[0].only_diagonal(), reads[1].only_diagonal()] {
+        [Some(one), Some(two)] => origins.extend([one.origin, two.origin]),
+        [Some(anchor), None] | [None, Some(anchor)]
+            if reads[0].single_seeds + reads[1].single_seeds >= 2 =>
+        {
+            let (Diagonal { origin, reverse }, len) = (anchor, reads[0].len());
+            let start = rescue::origins(origin..origin + len as i64, reverse, len, insert).start;
+            origins.extend([start, start + 512, start + 1024]);
         }
+        _ => {}
     }
 }
 
@@ -55,35 +52,32 @@ pub fn prefetch(reads: &[Seeds], insert: Option<InsertSize>, table: &SeedTable) 
 pub fn place(
     reads: &[Seeds],
     insert: InsertSize,
-    reference: Reference,
+    reference: &Reference,
+    candidates: &mut Candidates,
     (out, first): (&mut Alignments, usize),
-) -> Option<()> {
-    let fits = [Fit::new(&reads[0], reference)?, Fit::new(&reads[1], reference)?];
+) -> Result<(), Lack> {
+    if reads[0].single_seeds + reads[1].single_seeds < 2 {
+        return Err(Lack::Seeds);
+    }
+    let fits = match [Fit::by_seeds(&reads[0], reference)?, Fit::by_seeds(&reads[1], reference)?] {
+        [Some(one), Some(two)] => [one, two],
+        [None, None] => return Err(Lack::Seeds),
+        [one, two] => {
+            let sought = usize::from(one.is_some());
+            let (anchor, read) = (one.or(two).ok_or(Lack::Seeds)?, &reads[sought]);
+            if reads[1 - sought].single_seeds < 2 || read.len() == 0 {
+                return Err(Lack::Seeds);
+            }
+            let found = anchor.find_mate(read, insert, reference, candidates).ok_or(Lack::Fit)?;
+            if sought == 0 { [found, anchor] } else { [anchor, found] }
+        }
+    };
     let [one, two] = [fits[0].diagonal, fits[1].diagonal];
     let length = if one.reverse { fits[0].end - two.origin } else { fits[1].end - one.origin };
-    let fragment = penalty::fragment(length, insert)?;
+    let is_likely = penalty::fragment(length, insert).is_some_and(|it| it <= UNPAIRED);
     let span = one.origin.min(two.origin)..fits[0].end.max(fits[1].end);
-    if one.reverse == two.reverse || fragment > UNPAIRED || !reference.is_ordinary(span) {
-        return None;
-    }
-
-    // A mate with too few unique seeds must be the only copy beside the other, which has some to spare.
-    let weaker = usize::from(fits[1].margin() < fits[0].margin());
-    let (weak, strong) = (&fits[weaker], &fits[1 - weaker]);
-    if weak.margin() < DECISIVE {
-        if weak.margin() + strong.margin().min(UNPAIRED) < DECISIVE || strong.margin() < DECISIVE {
-            return None;
-        }
-        let read = &reads[weaker].strands[usize::from(weak.diagonal.reverse)];
-        let anchor = strong.diagonal.origin..strong.end;
-        let origins = rescue::origins(anchor, strong.diagonal.reverse, read.len, insert);
-        let mut has_copy = false;
-        rescue::scan(read, weak.penalty + fragment + DECISIVE, origins, reference, |origin| {
-            has_copy |= origin != weak.diagonal.origin;
-        });
-        if has_copy {
-            return None;
-        }
+    if one.reverse == two.reverse || !is_likely || !reference.is_ordinary(span) {
+        return Err(Lack::Fit);
     }
 
     for (mate, fit) in fits.iter().enumerate() {
@@ -95,26 +89,54 @@ pub fn place(
         out.set(first + mate, hit);
         out.set_mismatches(first + mate, fit.mismatches.0);
     }
-    Some(())
+    Ok(())
 }
 
 impl Fit {
+    /// The read where its single seeds lead, if it has enough of them for how well it fits there.
     #[inline(always)]
-    fn new(read: &Seeds, reference: Reference) -> Option<Self> {
-        let diagonal = read.only_diagonal?;
-        let mismatches = read.mismatches(diagonal, reference.table);
-        let penalty = MISMATCH * mismatches.count();
-        if may_cluster(mismatches)
-            && Place::ungapped(diagonal, mismatches, read.len() as i32).hope() < penalty
-        {
-            return None;
-        }
-        let (end, unseen) = (diagonal.origin + read.len() as i64, MISMATCH * read.unique_seeds);
-        Some(Self { diagonal, end, mismatches, penalty, unseen })
+    fn by_seeds(read: &Seeds, reference: &Reference) -> Result<Option<Self>, Lack> {
+        let Some(diagonal) = read.only_diagonal() else { return Ok(None) };
+        let fit = Self::new(read, diagonal, reference).ok_or(Lack::Fit)?;
+        // Any other place differs in the window of each unique seed. That proof is only asked for if
+        // some seed shows a repeat.
+        let is_in_repeat = read.unique_seeds < read.windows as i32;
+        let allowed = if is_in_repeat { read.unique_seeds - 1 } else { 2 * read.unique_seeds };
+        Ok((fit.penalty <= MISMATCH * allowed).then_some(fit))
     }
 
+    /// The mate `read`, if it has just one place beside this, and none elsewhere could do as well.
     #[inline(always)]
-    fn margin(&self) -> i32 {
-        self.unseen - self.penalty
+    fn find_mate(
+        &self,
+        read: &Seeds,
+        insert: InsertSize,
+        reference: &Reference,
+        candidates: &mut Candidates,
+    ) -> Option<Self> {
+        let Diagonal { origin, reverse } = self.diagonal;
+        let origins = rescue::origins(origin..self.end, reverse, read.len(), insert);
+        let most = DECISIVE + MISMATCH * read.unique_seeds;
+        rescue::scan(read, (origins, !reverse), most + DECISIVE, reference, candidates);
+        let mut found = candidates.best_first();
+        let fit = Self::new(read, found.next()?.diagonal, reference)?;
+        let is_alone = found.next().is_none_or(|it| it.estimate > read.len() as i32);
+        (is_alone && fit.penalty <= most).then_some(fit)
+    }
+
+    /// The read on `diagonal`, unless a gap or a clip might pay.
+    #[inline(always)]
+    fn new(read: &Seeds, diagonal: Diagonal, reference: &Reference) -> Option<Self> {
+        let mismatches = read.mismatches(diagonal, &reference.table);
+        let penalty = MISMATCH * mismatches.count();
+        let is_whole = !may_cluster(mismatches)
+            || penalty <= 8 * MISMATCH
+                && Place::ungapped(diagonal, mismatches, read.len() as i32).hope() == penalty;
+        (is_whole && !read.strands[0].has_unknown).then_some(Self {
+            diagonal,
+            end: diagonal.origin + read.len() as i64,
+            mismatches,
+            penalty,
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! Sequences as bit planes: one bit string has the low bit of each base, and another the high bit.
 //! With A, C, G and T as 0 to 3, two XORs and an OR compare 64 bases.
 
-use std::{array, iter, ops::Range};
+use std::{hint::select_unpredictable, iter, ops::Range};
 
 use crate::Simd;
 
@@ -10,7 +10,7 @@ pub const LONGEST_READ: usize = 64 * WORDS;
 const WORDS: usize = 4;
 
 /// The code of a base that matches nothing.
-pub const UNKNOWN: u8 = 4;
+const UNKNOWN: u8 = 4 << 3;
 
 /// A bit for each base of a read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,6 +28,7 @@ pub struct Strand {
     /// Set for each of its bases.
     extent: Bits,
     pub len: usize,
+    pub has_unknown: bool,
 }
 
 impl Bits {
@@ -73,6 +74,28 @@ impl Bits {
         self.0[at / 64 % WORDS] |= 1 << (at % 64);
     }
 
+    /// The position of the lowest set bit.
+    #[inline(always)]
+    pub fn first(self) -> Option<usize> {
+        let mut zeros = 0;
+        for word in self.0.into_iter().rev() {
+            zeros = word.trailing_zeros() as usize + select_unpredictable(word == 0, zeros, 0);
+        }
+        (zeros < LONGEST_READ).then_some(zeros)
+    }
+
+    /// Also sets the bits that are up to `reach` below a set one.
+    #[inline(always)]
+    pub fn spread_down(mut self, reach: usize) -> Self {
+        let mut done = 0;
+        while done < reach {
+            let ([_, b, c, d], shift) = (self.0, (done + 1).min(reach - done));
+            self = self.zip(Self([b, c, d, 0]), |word, next| word | funnel(word, next, shift));
+            done += shift;
+        }
+        self
+    }
+
     /// The position of each set bit.
     #[inline(always)]
     pub fn ascending(self) -> impl Iterator<Item = usize> {
@@ -114,66 +137,42 @@ impl Bits {
         let [a, b, c, d] = self.within(at..at + 32).0;
         (a | b | c | d).rotate_right(at as u32) as u32
     }
-
-    /// The first `len` bits, backwards.
-    #[inline(always)]
-    fn reversed(self, len: usize) -> Self {
-        let Self([mut a, mut b, mut c, mut d]) = self;
-        let shift = LONGEST_READ - len.min(LONGEST_READ);
-        for _ in 0..shift / 64 {
-            (a, b, c, d) = (0, a, b, c);
-        }
-        let (a, b, c, d) = (d.reverse_bits(), c.reverse_bits(), b.reverse_bits(), a.reverse_bits());
-        Self([funnel(a, b, shift), funnel(b, c, shift), funnel(c, d, shift), funnel(d, 0, shift)])
-    }
-}
-
-impl Planes {
-    #[inline(always)]
-    fn plane(&self, plane: usize) -> Bits {
-        Bits(array::from_fn(|word| self.0[word][plane]))
-    }
-
-    /// A byte for each base.
-    #[inline(always)]
-    pub fn codes(&self) -> [u8; LONGEST_READ] {
-        let (low, high) = (unpack(self.plane(0)), unpack(self.plane(1)));
-        array::from_fn(|at| low[at] | high[at] << 1)
-    }
 }
 
 impl Strand {
-    /// Becomes a read, which must have at most [`LONGEST_READ`] letters.
+    /// Makes the two strands of a read, which must have at most [`LONGEST_READ`] letters.
     #[inline(always)]
-    pub fn read(&mut self, letters: &[u8], simd: Simd) {
-        let (len, extent) = (letters.len(), Bits::span(0..letters.len()));
-        *self = Self { extent, len, ..Self::default() };
+    pub fn read_both(strands: &mut [Self; 2], letters: &[u8], simd: Simd) {
+        let (len, mut has_unknown) = (letters.len(), false);
+        let mut padded;
+        let (forward, backward) = if len < 64 {
+            padded = [b'A'; 128];
+            padded[64..64 + len].copy_from_slice(letters);
+            (&padded[64..128], &padded[len..64 + len])
+        } else {
+            (letters, letters)
+        };
         for word in 0..len.div_ceil(64).min(WORDS) {
-            let (text, skipped) = Simd::load(letters, 64 * word);
-            let [a, c, g, t] = [
-                simd.equal(&text, &[b'A'; 64]),
-                simd.equal(&text, &[b'C'; 64]),
-                simd.equal(&text, &[b'G'; 64]),
-                simd.equal(&text, &[b'T'; 64]),
-            ];
-            self.planes.0[word] = [(c | t) >> skipped, (g | t) >> skipped];
-            self.unknown.0[word] = !(a | c | g | t) >> skipped & extent.0[word];
+            // The last letters overlap those before them.
+            let last = forward.len() - 64;
+            let start = last.min(64 * word);
+            let skipped = 64 * word - start;
+            let [low, high, known] = simd.planes(forward[start..][..64].as_chunks().0[0], false);
+            strands[0].planes.0[word] = [low >> skipped, high >> skipped];
+            let [low, high, _] = simd.planes(backward[last - start..][..64].as_chunks().0[0], true);
+            strands[1].planes.0[word] = [!low >> skipped, !high >> skipped];
+            has_unknown |= known != u64::MAX;
         }
-    }
-
-    /// Becomes the reverse complement of `other`.
-    #[inline(always)]
-    pub fn mirror(&mut self, other: &Self) {
-        let (extent, len) = (other.extent, other.len);
-        for plane in 0..2 {
-            let reversed = other.planes.plane(plane).reversed(len);
-            for word in 0..WORDS {
-                self.planes.0[word][plane] = reversed.0[word] ^ extent.0[word];
+        for strand in &mut *strands {
+            (strand.unknown, strand.extent) = (Bits::default(), Bits::span(0..len));
+            (strand.len, strand.has_unknown) = (len, has_unknown);
+        }
+        if has_unknown {
+            for at in (0..len).filter(|&at| !matches!(letters[at], b'A' | b'C' | b'G' | b'T')) {
+                strands[0].unknown.set(at);
+                strands[1].unknown.set(len - 1 - at);
             }
         }
-        self.unknown =
-            if other.has_unknown() { other.unknown.reversed(len) } else { other.unknown };
-        (self.extent, self.len) = (extent, len);
     }
 
     /// Where it differs from `other`.
@@ -194,23 +193,21 @@ impl Strand {
         [funnel(this[0], next[0], at) as u32, funnel(this[1], next[1], at) as u32]
     }
 
+    /// Whether there is no unknown base in `span`.
     #[inline(always)]
-    pub fn has_unknown(&self) -> bool {
-        !self.unknown.is_empty()
-    }
-
-    /// Which of the 32 bases from `at` on are unknown.
-    #[inline(always)]
-    pub fn unknown_in_window(&self, at: usize) -> u32 {
-        self.unknown.window(at)
+    pub fn is_known(&self, span: Range<usize>) -> bool {
+        !self.has_unknown || self.unknown.within(span).is_empty()
     }
 
     /// A byte for each base.
     #[inline(always)]
     pub fn codes(&self) -> [u8; LONGEST_READ] {
-        let mut codes = self.planes.codes();
-        self.unknown.ascending().for_each(|at| codes[at] = UNKNOWN);
-        codes
+        let mut bytes = [0; LONGEST_READ];
+        for word in 0..self.len.div_ceil(64) {
+            bytes.as_chunks_mut().0[word] = codes(self.planes.0[word]);
+        }
+        self.unknown.ascending().for_each(|at| bytes[at] = UNKNOWN);
+        bytes
     }
 }
 
@@ -230,16 +227,19 @@ pub fn funnel(low: u64, high: u64, shift: usize) -> u64 {
     low >> (shift % 64) | high << 1 << (63 - shift % 64)
 }
 
-/// A byte for each bit.
+/// A byte for each of the 64 bases that have these planes. The XOR of two that differ is at least 8.
 #[inline(always)]
-fn unpack(bits: Bits) -> [u8; LONGEST_READ] {
-    let mut bytes = [0; LONGEST_READ];
+pub fn codes([low, high]: [u64; 2]) -> [u8; 64] {
+    let mut bytes = [0; 64];
     for (index, eight) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
-        *eight = UNPACKED[usize::from((bits.0[index / 8] >> (index % 8 * 8)) as u8)];
+        let unpack =
+            |plane: u64| u64::from_le_bytes(UNPACKED[(plane >> (8 * index)) as usize & 255]);
+        *eight = (unpack(low) << 3 | unpack(high) << 4).to_le_bytes();
     }
     bytes
 }
 
+/// A byte for each bit.
 static UNPACKED: [[u8; 8]; 256] = {
     let (mut table, mut i) = ([[0; 8]; 256], 0);
     while i < 256 * 8 {

@@ -8,7 +8,7 @@ use crate::{AltContigs, Genome, Simd};
 /// The parts of the index that the fast path reads, and the instructions that it may use.
 #[derive(Clone, Copy)]
 pub struct Reference<'a> {
-    pub table: &'a SeedTable,
+    pub table: SeedTable<'a>,
     pub genome: &'a Genome,
     pub alt: &'a AltContigs,
     pub ordinary: &'a [Range<u64>],

@@ -3,17 +3,23 @@
 use std::ops::Range;
 
 use super::{
-    penalty::MISMATCH,
-    planes::{LONGEST_READ, Strand, funnel, ones},
+    candidate::{Candidate, Candidates},
+    penalty::{self, DECISIVE, MISMATCH},
+    place::Diagonal,
+    planes::{LONGEST_READ, funnel, ones},
     reference::Reference,
+    seeds::Seeds,
 };
 use crate::InsertSize;
 
 /// The read is cut into probes of this many bases.
 const PROBE: usize = 10;
 
-/// The words that a read reaches beyond its origin.
-const READ_WORDS: usize = LONGEST_READ / 64;
+/// So many times 64 origins are tried at once.
+const WORDS: usize = 16;
+
+/// The words of the genome that a read may face at those.
+const FACED: usize = WORDS + LONGEST_READ / 64;
 
 /// Where a read of `len` bases may start, to make a proper pair with one that covers `anchor`.
 #[inline(always)]
@@ -31,86 +37,80 @@ pub fn origins(
     first..first + most - least
 }
 
-/// Passes to `found` those of `origins` at which some probe of `read` matches exactly. That is all at
-/// which its mismatches cost at most this `penalty`.
+/// Replaces `found` with those of `origins` at which some probe of `read` matches exactly. They
+/// include all at which its mismatches cost less than `limit`, and not clearly more than at the best.
 #[inline(never)]
 pub fn scan(
-    read: &Strand,
-    penalty: i32,
-    origins: Range<i64>,
-    reference: Reference,
-    mut found: impl FnMut(i64),
+    read: &Seeds,
+    (origins, reverse): (Range<i64>, bool),
+    mut limit: i32,
+    reference: &Reference,
+    found: &mut Candidates,
 ) {
-    const WORDS: usize = 16;
+    found.clear();
     reference.simd.run(
         #[inline(always)]
         || {
-            let differences = (penalty.max(0) / MISMATCH) as usize;
-            let probes = (0..read.len - PROBE + 1).step_by(PROBE.max(read.len / (differences + 1)));
+            let (strand, probes) = (&read.strands[usize::from(reverse)], read.len() / PROBE);
             for first in origins.clone().step_by(64 * WORDS) {
-                let matches = match_probes::<WORDS, { WORDS + READ_WORDS }>(
-                    read,
-                    probes.clone(),
-                    first,
-                    reference,
-                );
-                let mut occupied = 0;
-                for (word, &bits) in matches.iter().enumerate() {
-                    occupied |= u64::from(bits != 0) << word;
-                }
-                for word in ones(occupied) {
-                    let all = ones(matches[word]).map(|bit| first + (64 * word + bit) as i64);
-                    all.filter(|origin| *origin < origins.end).for_each(&mut found);
+                let (genome, mut seen) = (Stretch::new(reference.table.words(first)), [0; WORDS]);
+                // Each mismatch spoils only one probe.
+                let mut tried = 0;
+                while tried < probes && MISMATCH * (tried as i32) < limit {
+                    // From the two ends in turn, since one of them may be noise.
+                    let probe = if tried % 2 == 0 { tried / 2 } else { probes - 1 - tried / 2 };
+                    let mut new = genome.matches(strand.window(PROBE * probe), PROBE * probe);
+                    let mut occupied = 0;
+                    for word in 0..WORDS {
+                        new[word] &= !seen[word];
+                        seen[word] |= new[word];
+                        occupied |= u64::from(new[word] != 0) << word;
+                    }
+                    for word in ones(occupied) {
+                        for origin in ones(new[word]).map(|bit| first + (64 * word + bit) as i64) {
+                            if origin < origins.end {
+                                let diagonal = Diagonal { origin, reverse };
+                                let mismatches = read.mismatches(diagonal, &reference.table);
+                                let estimate = penalty::estimate(mismatches);
+                                found.add(Candidate { estimate, has_mate: false, diagonal });
+                                limit = limit.min(estimate + DECISIVE);
+                            }
+                        }
+                    }
+                    tried += 1;
                 }
             }
         },
     );
 }
 
-/// Whether some probe in this `part` of a read matches within 64 bases of `origin`, but not there.
-#[inline(always)]
-pub fn matches_nearby(
-    read: &Strand,
-    part: Range<usize>,
-    origin: i64,
-    reference: Reference,
-) -> bool {
-    let probes = (part.start..part.end - PROBE + 1).step_by(PROBE / 2);
-    let [before, after] =
-        match_probes::<2, { 2 + READ_WORDS }>(read, probes, origin - 64, reference);
-    before | after >> 1 != 0
-}
+/// For each base, where a stretch of the genome has it.
+struct Stretch([[u64; FACED]; 4]);
 
-/// A bit for each of `64 * WORDS` origins from `first` on, set if the probe at one of these offsets
-/// matches there.
-#[inline(always)]
-fn match_probes<const WORDS: usize, const FACED: usize>(
-    read: &Strand,
-    probes: impl Iterator<Item = usize>,
-    first: i64,
-    reference: Reference,
-) -> [u64; WORDS] {
-    // Where the genome has each base.
-    let (genome, mut places) = (reference.table.words::<FACED>(first), [[0; FACED]; 4]);
-    for word in 0..FACED {
-        let [low, high] = genome[word];
-        (places[0][word], places[1][word]) = (!low & !high, low & !high);
-        (places[2][word], places[3][word]) = (!low & high, low & high);
+impl Stretch {
+    #[inline(always)]
+    fn new(planes: [[u64; 2]; FACED]) -> Self {
+        let mut places = [[0; FACED]; 4];
+        for (word, [low, high]) in planes.iter().enumerate() {
+            (places[0][word], places[1][word]) = (!low & !high, low & !high);
+            (places[2][word], places[3][word]) = (!low & high, low & high);
+        }
+        Self(places)
     }
-    let mut any = [0; WORDS];
-    for start in probes {
-        let ([mut low, mut high], mut all) = (read.window(start), [u64::MAX; WORDS]);
+
+    /// A bit for each origin, set if the probe matches that has these planes, and is at `start` of
+    /// its read.
+    #[inline(always)]
+    fn matches(&self, [mut low, mut high]: [u32; 2], start: usize) -> [u64; WORDS] {
+        let mut all = [u64::MAX; WORDS];
         for offset in start..start + PROBE {
             let code = (low & 1 | high << 1 & 2) as usize;
-            let faced = &places[code][offset / 64 % READ_WORDS..][..WORDS + 1];
+            let faced = &self.0[code][offset % LONGEST_READ / 64..][..WORDS + 1];
             for word in 0..WORDS {
                 all[word] &= funnel(faced[word], faced[word + 1], offset);
             }
             (low, high) = (low >> 1, high >> 1);
         }
-        for word in 0..WORDS {
-            any[word] |= all[word];
-        }
+        all
     }
-    any
 }

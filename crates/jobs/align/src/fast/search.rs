@@ -2,18 +2,19 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
+use self::Seeding::{Dense, Guessed, Sparse};
 use super::{
-    extension::{Extender, WIDEST_BAND},
-    mate::{self, Mate},
-    minimizer::{Minimizers, WINDOW},
-    pairing::{Choice, Pair, Verdict, list_pairs},
-    penalty::{DECISIVE, INFINITE, MISMATCH, UNPAIRED},
-    place::{Diagonal, Place},
+    extension::WIDEST_GAP,
+    findings::Findings,
+    lookup::{Guess, Lookup},
+    mate::Mate,
+    minimizer::WINDOW,
+    pairing::{Choice, Pair, Verdict},
+    penalty::{DECISIVE, INFINITE, MATCH, MISMATCH, UNPAIRED},
+    place::Place,
+    queues::Queues,
     reference::Reference,
-    rescue,
-    seeds::{self, Guess, Seeds},
+    seeds::Seeds,
     table::Entry,
 };
 use crate::{Alignments, Hit, InsertSize, Method, Operation};
@@ -21,8 +22,7 @@ use crate::{Alignments, Hit, InsertSize, Method, Operation};
 /// What one round of a search may do.
 #[derive(Clone, Copy)]
 struct Effort {
-    /// Whether it takes all minimizers, and not just those of disjoint windows.
-    dense: bool,
+    seeding: Seeding,
     /// It checks the seeds that have at most this many places...
     longest_list: usize,
     /// ...rarest first, until it has had this many.
@@ -33,20 +33,37 @@ struct Effort {
     sample: usize,
 }
 
-const ROUNDS: [Effort; 5] = [
-    Effort { dense: false, longest_list: 2, places: 32, rescues: 2, sample: 0 },
-    Effort { dense: false, longest_list: 8, places: 32, rescues: 2, sample: 0 },
-    Effort { dense: true, longest_list: 8, places: 128, rescues: 2, sample: 0 },
-    Effort { dense: true, longest_list: 40, places: 80, rescues: 3, sample: 4 },
-    Effort { dense: true, longest_list: COMMON, places: 1000, rescues: 8, sample: 64 },
+/// Which seeds a round has.
+#[derive(Clone, Copy)]
+enum Seeding {
+    /// The minimizers of disjoint windows.
+    Sparse,
+    /// All minimizers.
+    Dense,
+    /// The last resort, for a haplotype that is far from the reference.
+    Guessed(Guess),
+}
+
+const ROUNDS: [Effort; 9] = [
+    Effort { longest_list: 2, ..Effort::rare(Sparse, 2) },
+    Effort::rare(Sparse, 2),
+    Effort::rare(Dense, 2),
+    Effort { seeding: Dense, longest_list: 40, places: 50, rescues: 3, sample: 4 },
+    Effort { seeding: Dense, longest_list: COMMON, places: 1, rescues: 3, sample: 0 },
+    Effort { seeding: Dense, longest_list: COMMON, places: 150, rescues: 3, sample: 0 },
+    Effort { seeding: Dense, longest_list: COMMON, places: 300, rescues: 4, sample: 64 },
+    Effort::rare(Guessed(Guess::Exact), 3),
+    Effort::rare(Guessed(Guess::Transition), 3),
 ];
+
+/// With this [margin](Mate::margin), more seeds would tell nothing about a mate.
+const AMPLE: i32 = 3 * MISMATCH;
 
 /// A read fits poorly if more than one in so many of its bases differs.
 const POOR_FIT: i32 = 25;
 
-/// The round that follows a [`Guess`].
-const GUESSING: Effort =
-    Effort { dense: true, longest_list: 8, places: 128, rescues: 3, sample: 0 };
+/// A seed with at most so many places is checked even if it overlaps one that has been.
+const RARE: usize = 8;
 
 /// A seed with more places than this is never checked in full.
 const COMMON: usize = 500;
@@ -56,99 +73,95 @@ const COMMON: usize = 500;
 const SHORTEST_TO_GUESS: usize = 2 * WINDOW;
 
 /// One thread's search, which is used for pair after pair.
-pub struct Search<'a> {
-    reference: Reference<'a>,
-    /// Whether it makes the dearer [`Guess`] too.
-    pub is_thorough: bool,
+#[derive(Default)]
+pub struct Search {
+    /// Whether it leaves out the dearer [`Guess`].
+    pub is_hasty: bool,
     /// Whether there is a minibwa to leave pairs to.
     pub has_fallback: bool,
-    mates: [Mate; 2],
-    pairs: Vec<Pair>,
+    found: Findings,
     verdict: Verdict,
     /// About how many unseen places resemble the chosen one, if there is a sign that any do.
     copies: Option<usize>,
-    extender: Extender,
-    /// The places to check next, for each mate.
-    queues: [Vec<Diagonal>; 2],
-    origins: Vec<i64>,
-    minimizers: Minimizers,
+    queues: Queues,
+    lookup: Lookup,
 }
 
-impl<'a> Search<'a> {
-    pub fn new(reference: Reference<'a>) -> Self {
-        let (mates, pairs, verdict, copies, extender, queues, origins) = Default::default();
-        Self {
-            reference,
-            is_thorough: true,
-            has_fallback: true,
-            mates,
-            pairs,
-            verdict,
-            copies,
-            extender,
-            queues,
-            origins,
-            minimizers: Minimizers::default(),
-        }
+impl Effort {
+    /// A round that checks the rare seeds only.
+    const fn rare(seeding: Seeding, rescues: u32) -> Self {
+        Self { seeding, longest_list: RARE, places: 0, rescues, sample: 0 }
     }
+}
 
+impl Search {
     /// Places one read or pair and says how, unless it is better left to minibwa.
     #[inline(always)]
-    pub fn run(
+    pub fn run<'a>(
         &mut self,
         reads: &mut [Seeds<'a>],
         name: &[u8],
         insert: Option<InsertSize>,
+        reference: &Reference<'a>,
     ) -> Option<Method> {
-        if reads.iter().any(|read| read.len() == 0) {
-            return None;
-        }
-        self.mates[0].reset();
-        self.mates[1].reset();
-        self.pairs.clear();
-        for (round, effort) in ROUNDS.iter().enumerate() {
-            let is_short = |read: &Seeds| read.len() < SHORTEST_TO_GUESS;
-            if effort.sample > 0 && self.has_fallback && reads.iter().any(is_short) {
-                return None;
-            }
-            let is_first_dense = effort.dense && !reads[0].is_dense;
-            if is_first_dense {
-                for read in &mut *reads {
-                    read.densify(&mut self.minimizers, self.reference.table);
+        let shortest = reads.iter().map(Seeds::len).min().filter(|&len| len > 0)?;
+        self.found.reset();
+        self.queues.reset();
+        self.verdict = Verdict::default();
+        let mut has_enough = false;
+        for effort in &ROUNDS {
+            let Effort { seeding, longest_list, places, rescues, sample } = *effort;
+            let (doubtful, mut has_news) = (self.doubtful_mates(reads.len()), false);
+            match seeding {
+                Sparse | Dense if has_enough => continue,
+                Dense if places > 0 && self.has_fallback && shortest < SHORTEST_TO_GUESS => {
+                    return None;
                 }
-                seeds::find_lists(reads, self.reference.table, self.reference.simd);
+                Dense if reads[doubtful.clone()].iter().any(|read| !read.is_dense) => {
+                    self.lookup.densify(&mut reads[doubtful.clone()], reference);
+                    has_news = true;
+                }
+                Sparse | Dense => {}
+                Guessed(guess) if self.needs(guess, reads) => {
+                    self.lookup.guess(guess, &mut reads[doubtful.clone()], RARE, reference);
+                }
+                Guessed(_) => break,
             }
-            let has_news =
-                self.queue_rarest(reads, effort) | self.queue_sample(reads, effort.sample, name);
-            if round > 0 && !has_news && !is_first_dense {
-                continue;
-            }
-            self.check_queue(reads);
-            self.settle(reads, insert, effort.rescues);
-            self.verdict = Verdict::new(&self.mates, &self.pairs, name);
-            if self.is_final(reads.len())
-                || effort.dense && self.is_chimeric()
-                || effort.sample > 0 && self.is_in_satellite(reads)
-            {
-                break;
+            has_news |= self.queues.add_rare(reads, &self.found.mates, longest_list.min(RARE));
+            has_news |= self.queues.add_common(reads, doubtful.clone(), longest_list, places);
+            has_news |= self.queues.add_sample(reads, doubtful, sample, name);
+            if has_news {
+                self.found.check(&mut self.queues.diagonals, reads, reference);
+                self.found.settle(reads, insert, rescues, reference);
+                self.verdict = Verdict::new(&self.found.mates, &self.found.pairs, name);
+                if self.is_final(reads.len()) {
+                    break;
+                }
+                has_enough = self.is_chimeric()
+                    || self.is_lasting_tie(reads.len())
+                    || sample > 0 && self.is_in_satellite(reads);
             }
         }
-        // In a proper pair, one mate that fits well vouches for the other.
-        if reads[0].is_dense && self.poor_fits(reads) > usize::from(self.verdict.proper) {
-            self.guess(Guess::Exact, reads, name, insert);
-            if !self.verdict.proper && self.poor_fits(reads) == reads.len() && self.is_thorough {
-                self.guess(Guess::Transition, reads, name, insert);
-            }
-        }
-        self.copies = if reads[0].is_dense && !self.is_distinct() { copies(reads) } else { None };
-        let method = if reads[0].is_dense { Method::Search } else { Method::Proof };
-        (!self.has_fallback || self.is_sound() || self.is_foreign(reads)).then_some(method)
+        let is_dense = reads.iter().any(|read| read.is_dense);
+        self.copies = if is_dense && !self.is_distinct() { copies(reads) } else { None };
+        let method = if is_dense { Method::Search } else { Method::Proof };
+        let stands =
+            !self.has_fallback || self.is_sound(reference) || self.is_foreign(reads, reference);
+        stands.then_some(method)
     }
 
     /// Tells `out` where [`run`](Self::run) has put mate number `mate`, which is its read `number`.
     #[inline(always)]
-    pub fn report(&self, mate: usize, read: &Seeds, (out, number): (&mut Alignments, usize)) {
-        let (Some(choice), mate) = (self.verdict.choices[mate], &self.mates[mate]) else { return };
+    pub fn report(
+        &self,
+        mate: usize,
+        read: &Seeds,
+        reference: &Reference,
+        (out, number): (&mut Alignments, usize),
+    ) {
+        let (Some(choice), mate) = (self.verdict.choices[mate], &self.found.mates[mate]) else {
+            return;
+        };
         let place = &mate.places[choice.place];
         let ungapped = [Operation::Match(place.aligned().len() as u32)];
         let hit = Hit {
@@ -166,173 +179,50 @@ impl<'a> Search<'a> {
         };
         out.set(number, hit);
         let is_whole = place.cigar.is_empty() && hit.clipped == [0; 2];
-        if is_whole && !read.strands[0].has_unknown() && self.reference.is_ordinary(place.span()) {
+        if is_whole && !read.strands[0].has_unknown && reference.is_ordinary(place.span()) {
             out.set_mismatches(number, place.differences.0);
         }
     }
 
-    /// How many reads have no place, or one so poor that a better may have no minimizer in common
-    /// with it.
+    /// The mates about which more seeds could tell something.
     #[inline(always)]
-    fn poor_fits(&self, reads: &[Seeds]) -> usize {
+    fn doubtful_mates(&self, mates: usize) -> Range<usize> {
+        match self.found.mates.each_ref().map(|mate| mate.margin() >= AMPLE) {
+            [true, false] if mates == 2 => 1..2,
+            [false, true] => 0..1,
+            _ => 0..mates,
+        }
+    }
+
+    /// Whether the reads fit so poorly that a better place may have no minimizer in common with them.
+    #[inline(always)]
+    fn needs(&self, guess: Guess, reads: &[Seeds]) -> bool {
         let is_poor =
             |(mate, read): &(&Mate, &Seeds)| mate.least > MISMATCH * read.len() as i32 / POOR_FIT;
-        if self.is_final(reads.len()) {
-            0
-        } else {
-            self.mates.iter().zip(reads).filter(is_poor).count()
+        let poor_fits = self.found.mates.iter().zip(reads).filter(is_poor).count();
+        match guess {
+            // In a proper pair, one mate that fits well vouches for the other.
+            Guess::Exact => poor_fits > usize::from(self.verdict.proper),
+            Guess::Transition => !self.is_hasty && !self.verdict.proper && poor_fits == reads.len(),
         }
-    }
-
-    /// The last resort, for a haplotype that is far from the reference: it looks up k-mers that
-    /// the table might have in place of the reads' minimizers.
-    #[inline(always)]
-    fn guess(
-        &mut self,
-        guess: Guess,
-        reads: &mut [Seeds<'a>],
-        name: &[u8],
-        insert: Option<InsertSize>,
-    ) {
-        let table = self.reference.table;
-        for read in &mut *reads {
-            read.guess(guess, table);
-        }
-        for read in &mut *reads {
-            read.keep_rare_guesses(GUESSING.longest_list, table, self.reference.simd);
-        }
-        if self.queue_rarest(reads, &GUESSING) {
-            self.check_queue(reads);
-            self.settle(reads, insert, GUESSING.rescues);
-            self.verdict = Verdict::new(&self.mates, &self.pairs, name);
-        }
-    }
-
-    /// Queues the places of as many unchecked seeds as `effort` allows, and says if there were any.
-    #[inline(always)]
-    fn queue_rarest(&mut self, reads: &mut [Seeds], effort: &Effort) -> bool {
-        let (mut allowance, mut longest, mut any) =
-            (effort.places, effort.longest_list.div_ceil(8).max(2), false);
-        loop {
-            for (mate, read) in reads.iter_mut().enumerate() {
-                let len = read.len();
-                for seed in &mut read.seeds {
-                    if !seed.checked && seed.list.len() <= longest.min(allowance) {
-                        (seed.checked, any) = (true, true);
-                        allowance -= seed.list.len();
-                        seed.add_diagonals(seed.list, len, &mut self.queues[mate]);
-                    }
-                }
-            }
-            if longest >= effort.longest_list {
-                return any;
-            }
-            longest = effort.longest_list.min(2 * longest);
-        }
-    }
-
-    /// Queues `size` places of each read's rarest unchecked seed, and says if there was one.
-    #[inline(always)]
-    fn queue_sample(&mut self, reads: &[Seeds], size: usize, name: &[u8]) -> bool {
-        let mut any = false;
-        for (mate, read) in reads.iter().enumerate().filter(|_| size > 0) {
-            let rarest =
-                read.seeds.iter().filter(|seed| !seed.checked).min_by_key(|seed| seed.list.len());
-            let Some(seed) = rarest else { continue };
-            let first = xxh3_64(name) as usize % (seed.list.len().saturating_sub(size) + 1);
-            let sample = &seed.list[first..seed.list.len().min(first + size)];
-            seed.add_diagonals(sample, read.len(), &mut self.queues[mate]);
-            any = true;
-        }
-        any
-    }
-
-    #[inline(always)]
-    fn check_queue(&mut self, reads: &[Seeds]) {
-        for queue in &self.queues {
-            mate::prefetch(queue, self.reference);
-        }
-        for ((mate, queue), read) in self.mates.iter_mut().zip(&mut self.queues).zip(reads) {
-            mate.consider_all(queue, read, self.reference);
-            queue.clear();
-        }
-    }
-
-    /// Tries gaps, pairs the places, and seeks each mate beside up to `rescues` of the other's.
-    #[inline(always)]
-    fn settle(&mut self, reads: &[Seeds], insert: Option<InsertSize>, rescues: u32) {
-        for rescues_left in (0..=rescues).rev() {
-            let mut has_news = false;
-            for (mate, read) in self.mates.iter_mut().zip(reads) {
-                if rescues_left == rescues || !mate.is_settled {
-                    mate.settle(read, &mut self.extender, self.reference);
-                    has_news = true;
-                }
-            }
-            let Some(insert) = insert else { return };
-            if has_news {
-                list_pairs(&self.mates, insert, self.reference.simd, &mut self.pairs);
-            }
-            let Some((mate, index)) = self.most_promising().filter(|_| rescues_left > 0) else {
-                return;
-            };
-            // Only a mate that is about as good as the best so far matters.
-            let paired = self.best_pair();
-            self.mates[mate].places.change(index, |anchor| anchor.searched = true);
-            let anchor = &self.mates[mate].places[index];
-            let (read, reverse) = (&reads[1 - mate], !anchor.reverse);
-            self.origins.clear();
-            rescue::scan(
-                &read.strands[usize::from(reverse)],
-                paired + DECISIVE - anchor.penalty(),
-                rescue::origins(anchor.span(), anchor.reverse, read.len(), insert),
-                self.reference,
-                |origin| self.origins.push(origin),
-            );
-            for &origin in &self.origins {
-                self.mates[1 - mate].consider(
-                    Diagonal { origin, reverse },
-                    true,
-                    read,
-                    self.reference,
-                );
-            }
-        }
-    }
-
-    /// The place beside which a mate that has not been found yet would make the best pair, if that
-    /// could rival the best there is. Without a proper pair, any good place is worth a look.
-    #[inline(always)]
-    fn most_promising(&self) -> Option<(usize, usize)> {
-        let differences = |pair: &Pair| {
-            self.mates[0].places[pair.places[0]].penalty()
-                + self.mates[1].places[pair.places[1]].penalty()
-        };
-        let paired =
-            self.pairs.iter().min_by_key(|pair| pair.penalty).map_or(INFINITE, differences);
-        let apart = self.mates[0].least + self.mates[1].least + UNPAIRED;
-        let (mut best, mut least) = (None, paired.min(apart) + DECISIVE);
-        for (number, mate) in self.mates.iter().enumerate() {
-            let other = &self.mates[1 - number];
-            let hope = if paired <= apart { other.unseen } else { other.unseen.min(other.least) };
-            for index in mate.places.better_than(least - hope, self.reference.simd) {
-                let place = &mate.places[index];
-                if !place.searched && place.penalty() + hope < least {
-                    (best, least) = (Some((number, index)), place.penalty() + hope);
-                }
-            }
-        }
-        best
     }
 
     #[inline(always)]
     fn is_final(&self, mates: usize) -> bool {
         let Verdict { choices, proper, .. } = self.verdict;
-        let is_perfect = self.mates[..mates].iter().all(|mate| mate.least == 0);
+        let is_perfect = self.found.mates[..mates].iter().all(|mate| mate.least == 0);
         let is_final = choices[..mates]
             .iter()
             .all(|choice| choice.is_some_and(|it| it.is_final() || is_perfect && it.is_tie()));
         is_final && (proper || mates == 1)
+    }
+
+    /// Whether each mate has two equal places, and the seeds show that no other is better.
+    #[inline(always)]
+    fn is_lasting_tie(&self, mates: usize) -> bool {
+        let [first, second] = &self.found.mates;
+        first.support + second.support > first.exposed + second.exposed
+            && self.verdict.choices[..mates].iter().all(|it| it.is_some_and(Choice::is_tie))
     }
 
     /// Whether each mate has its own clear place, and no proper pair could rival them.
@@ -342,20 +232,24 @@ impl<'a> Search<'a> {
             choice
                 .is_some_and(|it| it.is_final() && it.is_clear() && mate.places[it.place].searched)
         };
-        let unseen_margin: i32 = self.mates.iter().map(|mate| mate.unseen - mate.least).sum();
+        let unseen_margin: i32 = self.found.mates.iter().map(Mate::margin).sum();
         !self.verdict.proper
-            && unseen_margin >= UNPAIRED + 2 * DECISIVE
-            && self.mates.iter().zip(self.verdict.choices).all(is_settled)
+            && unseen_margin >= UNPAIRED + DECISIVE
+            && self.found.mates.iter().zip(self.verdict.choices).all(is_settled)
     }
 
     /// Whether checked seeds led to the verdict, and showed no copy that comes near it.
     #[inline(always)]
     fn is_distinct(&self) -> bool {
         if self.verdict.proper {
-            return self.mates[0].support + self.mates[1].support > 0
-                && self.pairs_elsewhere(UNPAIRED + DECISIVE) == 0;
+            // Those that were crowded out may be closer than they seemed.
+            let is_crowded =
+                self.found.mates.iter().any(|it| it.crowded_out < it.least + UNPAIRED + DECISIVE);
+            return self.found.mates[0].support + self.found.mates[1].support > 0
+                && self.pairs_elsewhere(if is_crowded { INFINITE } else { UNPAIRED + DECISIVE })
+                    == 0;
         }
-        let mut mates = self.mates.iter().zip(self.verdict.choices);
+        let mut mates = self.found.mates.iter().zip(self.verdict.choices);
         mates
             .all(|(mate, choice)| choice.is_none_or(|choice| mate.support > 0 && choice.is_clear()))
     }
@@ -375,31 +269,29 @@ impl<'a> Search<'a> {
     #[inline(always)]
     fn pairs_elsewhere(&self, margin: i32) -> usize {
         let has_moved = |pair: &Pair, number: usize| {
-            let places = &self.mates[number].places;
+            let places = &self.found.mates[number].places;
             self.verdict.choices[number].is_some_and(|choice| {
                 let (chosen, other) = (&places[choice.place], &places[pair.places[number]]);
                 chosen.origins[0].abs_diff(other.origins[0]) >= chosen.len as u64
             })
         };
-        let limit = self.best_pair() + margin;
-        let close = self.pairs.iter().filter(|pair| pair.penalty < limit);
+        let limit = self.found.best_pair() + margin;
+        let close = self.found.pairs.iter().filter(|pair| pair.penalty < limit);
         close.filter(|pair| has_moved(pair, 0) && has_moved(pair, 1)).count()
     }
 
-    /// The least penalty of a proper pair.
-    #[inline(always)]
-    fn best_pair(&self) -> i32 {
-        self.pairs.iter().map(|pair| pair.penalty).min().unwrap_or(INFINITE)
-    }
-
     /// Whether the reads come from something else than the genome: they have many seeds, all have
-    /// been checked, and none led to a place or to an ALT contig.
+    /// been checked, and none led to more than a chance match or to an ALT contig.
     #[inline(always)]
-    fn is_foreign(&self, reads: &[Seeds]) -> bool {
+    fn is_foreign(&self, reads: &[Seeds], reference: &Reference) -> bool {
         const MANY: usize = 27;
+        /// A large genome has a match of about this score for any read.
+        const CHANCE: i32 = 18 * MATCH;
         let seeds = || reads.iter().flat_map(|read| &read.seeds);
-        let is_on_alt = |entry| self.reference.alt.contains(Entry::decode(entry).position().into());
-        self.mates.iter().all(|mate| mate.places.is_empty())
+        let is_on_alt = |entry| reference.alt.contains(Entry::decode(entry).position().into());
+        let places = self.found.mates.iter().flat_map(|mate| &mate.places);
+        let beyond_chance: i32 = places.map(|place| (place.score() - CHANCE).max(MATCH)).sum();
+        beyond_chance < 8 * MATCH
             && seeds().count() >= MANY
             && seeds().all(|seed| seed.checked && !seed.list.iter().any(is_on_alt))
     }
@@ -407,11 +299,11 @@ impl<'a> Search<'a> {
     /// Whether the verdict can stand. It cannot if nothing was found, if a read runs off
     /// its contig, or if one may have a gap that is wider than the band.
     #[inline(always)]
-    fn is_sound(&self) -> bool {
+    fn is_sound(&self, reference: &Reference) -> bool {
         let (mut contig, mut middle) = (None, None);
-        for (mate, choice) in self.mates.iter().zip(self.verdict.choices) {
+        for (mate, choice) in self.found.mates.iter().zip(self.verdict.choices) {
             let Some(choice) = choice else { continue };
-            let (place, genome) = (&mate.places[choice.place], self.reference.genome);
+            let (place, genome) = (&mate.places[choice.place], reference.genome);
             let Range { start, end } = place.span();
             if start < 0 || end as u64 > genome.size() {
                 return false;
@@ -423,16 +315,18 @@ impl<'a> Search<'a> {
                 |contig: &Range<u64>| contig.start <= start as u64 && end as u64 <= contig.end;
             let continues = |other: &Place| {
                 let distance = other.origins[0].abs_diff(place.origins[0]) as usize;
-                (WIDEST_BAND..2 * WIDEST_BAND).contains(&distance)
+                (WIDEST_GAP..2 * WIDEST_GAP).contains(&distance)
                     && other.reverse == place.reverse
                     && !other.rivals(place)
             };
-            if !contig.as_ref().is_some_and(is_inside) || mate.places.iter().any(continues) {
+            // In a tandem repeat the read continues on many diagonals, and minibwa takes milliseconds.
+            let has_wide_gap = mate.places.len() <= 3 && mate.places.iter().any(continues);
+            if !contig.as_ref().is_some_and(is_inside) || has_wide_gap {
                 return false;
             }
             middle = Some(start.midpoint(end) as u64);
         }
-        middle.is_some_and(|middle| !self.reference.alt.contains(middle))
+        middle.is_some_and(|middle| !reference.alt.contains(middle))
     }
 }
 

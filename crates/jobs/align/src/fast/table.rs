@@ -4,7 +4,7 @@
 //! two cache lines. Then a directory says where each bucket starts among the entries. A bucket has
 //! six entries on average, in the order of their tags, and those of one tag in order of position.
 
-use std::{ops::Range, path::Path};
+use std::{hint::select_unpredictable, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 
@@ -21,14 +21,21 @@ pub const PADDING: usize = 1024;
 const VECTOR_ENTRIES: usize = 10;
 
 /// A mapped seed table.
-pub struct SeedTable {
+pub struct SeedFile {
     file: Mapping,
-    buckets: u64,
-    planes: Range<usize>,
-    directory: Range<usize>,
-    entries: Range<usize>,
-    /// The positions that are read as if the reference had `N` there, ascending.
+    layout: Layout,
     masked: Vec<Range<i64>>,
+}
+
+/// The parts of a [`SeedFile`].
+#[derive(Clone, Copy)]
+pub struct SeedTable<'a> {
+    buckets: u64,
+    planes: &'a [[u8; 8]],
+    directory: &'a [[u8; 4]],
+    entries: Entries<'a>,
+    /// The positions that are read as if the reference had `N` there, ascending.
+    masked: &'a [Range<i64>],
 }
 
 /// The sizes in the file's header.
@@ -54,87 +61,80 @@ pub struct Entry(u64);
 /// Some consecutive entries.
 pub type Entries<'a> = &'a [[u8; 6]];
 
-impl SeedTable {
+impl SeedFile {
     /// Maps the table of a genome with this many bases.
     pub fn open(path: &Path, bases: u64, masked: &[Range<u64>]) -> Result<Self> {
         let file = Mapping::open(path)?;
         let layout =
             Layout::parse(&file).filter(|it| it.bases == bases && it.entries().end == file.len());
         let layout = layout.with_context(|| format!("{} is damaged", path.display()))?;
-        let (planes, directory, entries) = (layout.planes(), layout.directory(), layout.entries());
         let mut masked = Vec::from_iter(masked.iter().map(|it| it.start as i64..it.end as i64));
         masked.sort_unstable_by_key(|span| span.start);
-        Ok(Self { file, buckets: layout.buckets, planes, directory, entries, masked })
+        Ok(Self { file, layout, masked })
     }
 
+    pub fn table(&self) -> SeedTable<'_> {
+        SeedTable {
+            buckets: self.layout.buckets,
+            planes: self.file[self.layout.planes()].as_chunks().0,
+            directory: self.file[self.layout.directory()].as_chunks().0,
+            entries: self.file[self.layout.entries()].as_chunks().0,
+            masked: &self.masked,
+        }
+    }
+}
+
+impl<'a> SeedTable<'a> {
     #[inline(always)]
     pub fn key(&self, kmer: Kmer) -> Key {
         Key::new(kmer, self.buckets)
     }
 
-    /// Prefetches what [`bucket`](Self::bucket) reads.
-    #[inline(always)]
-    pub fn prefetch_directory(&self, keys: impl Iterator<Item = Key>) {
-        let directory = &self.file[self.directory.clone()];
-        keys.for_each(|key| prefetch(directory, 4 * key.bucket as usize));
-    }
-
-    /// The bucket that `key` is in.
-    #[inline(always)]
-    pub fn bucket(&self, key: Key) -> Entries<'_> {
-        let at = self.directory.start + 4 * key.bucket as usize;
-        let bounds = self
-            .file
-            .get(at..)
-            .and_then(<[u8]>::first_chunk)
-            .map_or(0, |&both| u64::from_le_bytes(both));
-        let [start, end] = [bounds as u32, (bounds >> 32) as u32]
-            .map(|entry| self.entries.start + 6 * entry as usize);
-        self.file.get(start..end).unwrap_or_default().as_chunks().0
-    }
-
-    /// Prefetches what [`rough_list`](Self::rough_list) reads.
-    #[inline(always)]
-    pub fn prefetch_buckets<'a>(buckets: impl Iterator<Item = Entries<'a>> + Clone) {
-        let buckets = buckets.map(|bucket| bucket.as_flattened());
-        buckets.clone().for_each(|bytes| prefetch(bytes, 0));
-        buckets.for_each(|bytes| {
-            prefetch(bytes, bytes.len().min(64).wrapping_sub(1));
-            prefetch(bytes, bytes.len().saturating_sub(6 * VECTOR_ENTRIES));
-            prefetch(bytes, bytes.len().wrapping_sub(1));
-        });
-    }
-
-    /// The entries of `key` in its `bucket`, as far as the bucket's two ends tell. If others are left
-    /// among them, there are more than ten in all.
+    /// Replaces `buckets` with where each key's starts and ends, and prefetches both ends.
     ///
-    /// A long bucket is mostly one repeat's list. Bisecting it misses the cache at every step.
-    #[inline(always)]
-    pub fn rough_list<'a>(&self, key: Key, bucket: Entries<'a>, simd: Simd) -> Entries<'a> {
-        let front = self.tagged(key, bucket, simd);
-        let first = (front.trailing_zeros() as usize / 3).min(bucket.len());
-        if bucket.len() <= VECTOR_ENTRIES || tag(&bucket[VECTOR_ENTRIES - 1]) > key.tag {
-            return &bucket[first..][..front.count_ones() as usize];
+    /// A prefetch holds up the processor until its page has been found. So those of new pages have
+    /// loops of their own, short enough for dozens to be under way at once.
+    #[inline(never)]
+    pub fn find_buckets(&self, keys: &[Key], buckets: &mut Vec<[u32; 2]>) {
+        let (directory, entries) = (self.directory, self.entries.as_flattened());
+        keys.iter().for_each(|key| prefetch(directory.as_flattened(), 4 * key.bucket as usize));
+        buckets.clear();
+        buckets.extend(keys.iter().map(|key| {
+            let bounds = directory.get(key.bucket as usize..key.bucket as usize + 2);
+            bounds.map_or([0; 2], |it| [it[0], it[1]].map(u32::from_le_bytes))
+        }));
+        buckets.iter().for_each(|&[start, _]| prefetch(entries, 6 * start as usize));
+        for &[start, end] in &*buckets {
+            let back = (6 * end as usize).saturating_sub(60).max(6 * start as usize);
+            for at in [6 * start as usize + 63, back, back + 63] {
+                prefetch(entries, at);
+            }
         }
-        let skipped = bucket.len() - VECTOR_ENTRIES;
-        let back = self.tagged(key, &bucket[skipped..], simd);
-        let end = skipped + (32 - back.leading_zeros()) as usize / 3;
-        let is_at_back = tag(&bucket[skipped]) < key.tag;
-        let start = if is_at_back { end - back.count_ones() as usize } else { first.min(end) };
-        let rest = &bucket[start..end];
-        if rest.len() <= VECTOR_ENTRIES { key.list(rest) } else { rest }
     }
 
-    /// Which of the first entries of `bucket` have the tag of `key`, at three bits an entry.
+    /// The entries of `key` in its bucket.
+    ///
+    /// A long bucket is mostly one repeat's list, so its two ends nearly always tell. Bisecting it
+    /// would miss the cache at every step.
     #[inline(always)]
-    fn tagged(&self, key: Key, bucket: Entries, simd: Simd) -> u32 {
-        const TAGS: u32 = 0o44444_44444;
-        let at = bucket.as_ptr().addr().wrapping_sub(self.file.as_ptr().addr());
-        // It touches no cache line after the bucket's last.
-        let end = (at + size_of_val(bucket)).next_multiple_of(64).min(self.file.len());
-        let (bytes, skipped) = Simd::load(&self.file[..end], at);
-        let equal = simd.equal_halved(&bytes, key.tag).wrapping_shr(skipped as u32 / 2);
-        equal & TAGS & ((1 << (3 * bucket.len().min(VECTOR_ENTRIES))) - 1)
+    pub fn list(&self, key: Key, bucket: [u32; 2], simd: Simd) -> Entries<'a> {
+        let [start, end] = [bucket[0] as usize, bucket[1] as usize];
+        let len = end.wrapping_sub(start).min(VECTOR_ENTRIES);
+        let back = end.wrapping_sub(len);
+        let vector = |first: usize| self.entries.get(first..)?.as_flattened().first_chunk();
+        let (Some(front_bytes), Some(back_bytes)) = (vector(start), vector(back)) else {
+            return key.list(self.entries.get(start..end).unwrap_or_default());
+        };
+        // How many entries at one end have a lower tag, and how many no higher one.
+        let tags = 0x0820_8208_2082_0820 & ((1 << (6 * len)) - 1);
+        let count = |bits: u64| (bits & tags).count_ones() as usize;
+        let [before, up_to] = simd.compare_halved(front_bytes, key.tag).map(count);
+        let [before_back, up_to_back] = simd.compare_halved(back_bytes, key.tag).map(count);
+        let first = select_unpredictable(before_back > 0, back + before_back, start + before);
+        let last = select_unpredictable(up_to < len, start + up_to, back + up_to_back);
+        let list = self.entries.get(first..last).unwrap_or_default();
+        let is_exact = (before_back > 0 || before < len) & (up_to < len || up_to_back > 0);
+        if is_exact { list } else { key.list(list) }
     }
 
     /// The genome from `position` on.
@@ -147,9 +147,8 @@ impl SeedTable {
     #[inline(always)]
     pub fn words<const N: usize>(&self, position: i64) -> [[u64; 2]; N] {
         let at = (position + PADDING as i64) as usize;
-        let all = self.file.get(self.planes.clone()).unwrap_or_default().as_chunks().0;
         let mut planes = [[0; 2]; N];
-        if let Some(words) = all.get(at / 64 * 2..(at / 64 + N + 1) * 2) {
+        if let Some(words) = self.planes.get(at / 64 * 2..(at / 64 + N + 1) * 2) {
             for (index, word) in planes.as_flattened_mut().iter_mut().enumerate() {
                 let (this, next) = (words[index], words[index + 2]);
                 *word = funnel(u64::from_le_bytes(this), u64::from_le_bytes(next), at);
@@ -164,7 +163,7 @@ impl SeedTable {
     /// Gives `planes`, which start at `position`, the bases that a masked reference's table has.
     #[cold]
     fn mask<const N: usize>(&self, mut planes: [[u64; 2]; N], position: i64) -> [[u64; 2]; N] {
-        for span in &self.masked {
+        for span in self.masked {
             for masked in span.start.max(position)..span.end.min(position + 64 * N as i64) {
                 let (at, code) = ((masked - position) as usize, code_of_unknown(masked as u64));
                 for (plane, word) in planes[at / 64].iter_mut().enumerate() {
@@ -178,7 +177,7 @@ impl SeedTable {
     /// Prefetches what [`planes`](Self::planes) reads.
     #[inline(always)]
     pub fn prefetch_planes(&self, positions: impl Iterator<Item = i64>) {
-        let planes = &self.file[self.planes.start + PADDING / 4..];
+        let planes = &self.planes.as_flattened()[PADDING / 4..];
         positions.map(|position| (position >> 6 << 4) as usize).for_each(|at| {
             prefetch(planes, at);
             prefetch(planes, at.wrapping_add(64));
@@ -226,8 +225,7 @@ impl Key {
     }
 
     /// Its own among some `entries` of its bucket.
-    #[inline(always)]
-    pub fn list(self, mut entries: Entries) -> Entries {
+    fn list(self, mut entries: Entries) -> Entries {
         if entries.first().is_some_and(|entry| tag(entry) != self.tag) {
             entries = &entries[entries.partition_point(|entry| tag(entry) < self.tag)..];
         }

@@ -48,85 +48,39 @@ pub fn equal_with_avx512(one: &[u8; 64], two: &[u8; 64]) -> u64 {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-pub fn shift_with_avx2<const N: usize>(lanes: [u8; N], up: bool, fill: u8) -> [u8; N] {
-    let (mut shifted, vectors) = ([0; N], lanes.as_chunks().0);
+pub fn planes_with_avx2(letters: [u8; 64], backwards: bool) -> [u64; 3] {
+    // SAFETY: Both types are 64 bytes of integers.
+    let [mut one, mut two] = unsafe { transmute::<[u8; 64], [__m256i; 2]>(letters) };
     // SAFETY: Both types are 32 bytes of integers.
-    let load = |index: usize| unsafe {
-        transmute::<[u8; 32], __m256i>(*vectors.get(index).unwrap_or(&[fill; 32]))
-    };
-    for (index, out) in shifted.as_chunks_mut().0.iter_mut().enumerate() {
-        let this = load(index);
-        let vector = if up {
-            _mm256_alignr_epi8::<15>(
-                this,
-                _mm256_permute2x128_si256::<0x21>(load(index.wrapping_sub(1)), this),
-            )
-        } else {
-            _mm256_alignr_epi8::<1>(_mm256_permute2x128_si256::<0x21>(this, load(index + 1)), this)
-        };
-        // SAFETY: As above.
-        *out = unsafe { transmute::<__m256i, [u8; 32]>(vector) };
+    let twice = |bytes| unsafe { transmute::<[[u8; 16]; 2], __m256i>([bytes; 2]) };
+    if backwards {
+        let reversal = twice([15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0]);
+        let reverse =
+            |it| _mm256_permute4x64_epi64::<0b0100_1110>(_mm256_shuffle_epi8(it, reversal));
+        (one, two) = (reverse(two), reverse(one));
     }
-    shifted
-}
-
-#[inline]
-#[target_feature(enable = "avx512bw")]
-pub fn shift_with_avx512<const N: usize>(lanes: [u8; N], up: bool, fill: u8) -> [u8; N] {
-    let (mut shifted, vectors) = ([0; N], lanes.as_chunks().0);
-    // SAFETY: Both types are 64 bytes of integers.
-    let load = |index: usize| unsafe {
-        transmute::<[u8; 64], __m512i>(*vectors.get(index).unwrap_or(&[fill; 64]))
-    };
-    for (index, out) in shifted.as_chunks_mut().0.iter_mut().enumerate() {
-        let this = load(index);
-        let vector = if up {
-            _mm512_alignr_epi8::<15>(
-                this,
-                _mm512_alignr_epi64::<6>(this, load(index.wrapping_sub(1))),
-            )
-        } else {
-            _mm512_alignr_epi8::<1>(_mm512_alignr_epi64::<2>(load(index + 1), this), this)
-        };
-        // SAFETY: As above.
-        *out = unsafe { transmute::<__m512i, [u8; 64]>(vector) };
-    }
-    shifted
+    // The table has the base with the same low four bits, or else a byte with other ones.
+    let is_known = |it| _mm256_cmpeq_epi8(it, _mm256_shuffle_epi8(twice(*b"!A CT  G        "), it));
+    let top_bits = |it| u64::from(_mm256_movemask_epi8(it).cast_unsigned());
+    [
+        top_bits(_mm256_slli_epi16::<6>(one)) | top_bits(_mm256_slli_epi16::<6>(two)) << 32,
+        top_bits(_mm256_slli_epi16::<5>(one)) | top_bits(_mm256_slli_epi16::<5>(two)) << 32,
+        top_bits(is_known(one)) | top_bits(is_known(two)) << 32,
+    ]
 }
 
 #[inline]
 #[target_feature(enable = "avx2")]
-pub fn among_with_avx2(numbers: &[u32; 16], least: u32, count: u32) -> u16 {
-    // SAFETY: Both types are 64 bytes of integers.
-    let [low, high] = unsafe { transmute::<[u32; 16], [__m256i; 2]>(*numbers) };
-    // It can compare only signed numbers.
-    let signed = |number: u32| _mm256_set1_epi32(number.cast_signed() ^ i32::MIN);
-    let bits = |half| {
-        let among = _mm256_cmpgt_epi32(signed(count), _mm256_sub_epi32(half, signed(least)));
-        _mm256_movemask_ps(_mm256_castsi256_ps(among)) as u16
-    };
-    bits(low) | bits(high) << 8
-}
-
-#[inline]
-#[target_feature(enable = "avx512bw")]
-pub fn among_with_avx512(numbers: &[u32; 16], least: u32, count: u32) -> u16 {
-    // SAFETY: Both types are 64 bytes of integers.
-    let numbers = unsafe { transmute::<[u32; 16], __m512i>(*numbers) };
-    let offsets = _mm512_sub_epi32(numbers, _mm512_set1_epi32(least.cast_signed()));
-    _mm512_cmplt_epu32_mask(offsets, _mm512_set1_epi32(count.cast_signed()))
-}
-
-#[inline]
-#[target_feature(enable = "avx2")]
-pub fn equal_halved_with_avx2(bytes: &[u8; 64], half: u16) -> u32 {
+pub fn compare_halved_with_avx2(bytes: &[u8; 64], half: u16) -> [u64; 2] {
     // SAFETY: Both types are 64 bytes of integers.
     let [low, high] = unsafe { transmute::<[u8; 64], [__m256i; 2]>(*bytes) };
+    let [low, high] = [_mm256_srli_epi16::<1>(low), _mm256_srli_epi16::<1>(high)];
     let half = _mm256_set1_epi16(half.cast_signed());
-    let equal = |numbers| _mm256_cmpeq_epi16(_mm256_srli_epi16::<1>(numbers), half);
-    // Packing interleaves the halves of its two vectors.
-    let packed = _mm256_packs_epi16(equal(low), equal(high));
-    _mm256_movemask_epi8(_mm256_permute4x64_epi64::<0b11_01_10_00>(packed)).cast_unsigned()
+    let greater = |a, b| u64::from(_mm256_movemask_epi8(_mm256_cmpgt_epi16(a, b)).cast_unsigned());
+    [
+        greater(half, low) | greater(half, high) << 32,
+        !(greater(low, half) | greater(high, half) << 32),
+    ]
 }
 
 #[inline]

@@ -1,7 +1,8 @@
 //! A batch of reads in, their alignments out.
 
 use crate::{
-    Alignments, Index, InsertSize, Method, Query, Simd, fast, index::Tables, lean, minibwa,
+    Alignments, Index, InsertSize, Method, Query, Sensitivity, Simd, fast, index::Tables, lean,
+    minibwa,
 };
 
 /// Aligns reads on one thread.
@@ -39,13 +40,13 @@ impl<'a> Aligner<'a> {
         Self { index, aligners }
     }
 
-    /// Sets whether a pair that is found nowhere gets the most sensitive search, as it does at first.
-    /// That is worth its price only if few reads are foreign to the genome.
-    pub fn set_thorough(&mut self, is_thorough: bool) {
-        if let Aligners::Both(fast, _) | Aligners::Lean(lean::Aligner { fast, .. }) =
-            &mut self.aligners
-        {
-            fast.set_thorough(is_thorough);
+    /// Sets the fast path's sensitivity, which is high at first. Returns what it was.
+    pub fn set_sensitivity(&mut self, sensitivity: Sensitivity) -> Sensitivity {
+        match &mut self.aligners {
+            Aligners::Both(fast, _) | Aligners::Lean(lean::Aligner { fast, .. }) => {
+                std::mem::replace(fast.sensitivity(), sensitivity)
+            }
+            Aligners::Minibwa(_) => Sensitivity::High,
         }
     }
 

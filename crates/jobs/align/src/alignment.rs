@@ -24,6 +24,18 @@ pub struct InsertSize {
     pub most: i32,
 }
 
+/// How hard an aligner tries to place a read that its minimizers lead nowhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sensitivity {
+    /// For the clipped ends of reads, which are mostly noise. It does not ask minibwa.
+    Low,
+    /// For a sample with many reads that are foreign to the genome.
+    Medium,
+    /// It also looks up k-mers that differ from the read's.
+    #[default]
+    High,
+}
+
 /// The primary alignment of each read of a batch.
 #[derive(Debug, Default)]
 pub struct Alignments {

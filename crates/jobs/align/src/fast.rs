@@ -37,7 +37,7 @@ use self::{
     table::SeedTable,
 };
 pub use self::{planes::LONGEST_READ, reference::Reference, table::SeedFile};
-use crate::{Alignments, InsertSize, Query};
+use crate::{Alignments, InsertSize, Query, Sensitivity};
 
 /// So many reads go through the table together.
 const GROUP: usize = 128;
@@ -74,8 +74,8 @@ impl<'a> Aligner<'a> {
         Self { reference, group }
     }
 
-    pub fn set_thorough(&mut self, is_thorough: bool) {
-        self.group.search.is_hasty = !is_thorough;
+    pub fn sensitivity(&mut self) -> &mut Sensitivity {
+        &mut self.group.search.sensitivity
     }
 
     /// Aligns what it can of `reads`, and marks those in `out` with their method.

@@ -4,8 +4,8 @@
 //! `fast` path, which looks seeds up in a hash table, and hands what is left to `minibwa`, unless
 //! the index is `lean`. The [`builder`] writes the [`Index`], whose files are mapped and never copied.
 //!
-//! An alignment depends only on the pair, the index, the insert size and how thorough the search
-//! is: never on the rest of the batch, nor on the processor.
+//! An alignment depends only on the pair, the index, the insert size and the [`Sensitivity`]:
+//! never on the rest of the batch, nor on the processor.
 
 mod aligner;
 mod alignment;
@@ -21,7 +21,7 @@ mod minibwa;
 mod simd;
 
 pub use aligner::Aligner;
-pub use alignment::{Alignments, Hit, InsertSize, Method, Operation, Query};
+pub use alignment::{Alignments, Hit, InsertSize, Method, Operation, Query, Sensitivity};
 pub use alt::AltContigs;
 pub use files::{IndexKind, with_suffix};
 pub use genome::{Contig, Genome};

@@ -17,7 +17,7 @@ use super::{
     seeds::Seeds,
     table::Entry,
 };
-use crate::{Alignments, Hit, InsertSize, Method, Operation};
+use crate::{Alignments, Hit, InsertSize, Method, Operation, Sensitivity};
 
 /// What one round of a search may do.
 #[derive(Clone, Copy)]
@@ -75,8 +75,7 @@ const SHORTEST_TO_GUESS: usize = 2 * WINDOW;
 /// One thread's search, which is used for pair after pair.
 #[derive(Default)]
 pub struct Search {
-    /// Whether it leaves out the dearer [`Guess`].
-    pub is_hasty: bool,
+    pub sensitivity: Sensitivity,
     /// Whether there is a minibwa to leave pairs to.
     pub has_fallback: bool,
     found: Findings,
@@ -105,6 +104,8 @@ impl Search {
         reference: &Reference<'a>,
     ) -> Option<Method> {
         let shortest = reads.iter().map(Seeds::len).min().filter(|&len| len > 0)?;
+        let is_keen = self.sensitivity != Sensitivity::Low;
+        let prefers_minibwa = self.has_fallback && is_keen && shortest < SHORTEST_TO_GUESS;
         self.found.reset();
         self.queues.reset();
         self.verdict = Verdict::default();
@@ -114,7 +115,7 @@ impl Search {
             let (doubtful, mut has_news) = (self.doubtful_mates(reads.len()), false);
             match seeding {
                 Sparse | Dense if has_enough => continue,
-                Dense if places > 0 && self.has_fallback && shortest < SHORTEST_TO_GUESS => {
+                Dense if places > 0 && prefers_minibwa => {
                     return None;
                 }
                 Dense if reads[doubtful.clone()].iter().any(|read| !read.is_dense) => {
@@ -203,7 +204,11 @@ impl Search {
         match guess {
             // In a proper pair, one mate that fits well vouches for the other.
             Guess::Exact => poor_fits > usize::from(self.verdict.proper),
-            Guess::Transition => !self.is_hasty && !self.verdict.proper && poor_fits == reads.len(),
+            Guess::Transition => {
+                self.sensitivity == Sensitivity::High
+                    && !self.verdict.proper
+                    && poor_fits == reads.len()
+            }
         }
     }
 
@@ -291,9 +296,10 @@ impl Search {
         let is_on_alt = |entry| reference.alt.contains(Entry::decode(entry).position().into());
         let places = self.found.mates.iter().flat_map(|mate| &mate.places);
         let beyond_chance: i32 = places.map(|place| (place.score() - CHANCE).max(MATCH)).sum();
-        beyond_chance < 8 * MATCH
-            && seeds().count() >= MANY
-            && seeds().all(|seed| seed.checked && !seed.list.iter().any(is_on_alt))
+        self.sensitivity == Sensitivity::Low && self.verdict.choices.iter().all(Option::is_none)
+            || beyond_chance < 8 * MATCH
+                && seeds().count() >= MANY
+                && seeds().all(|seed| seed.checked && !seed.list.iter().any(is_on_alt))
     }
 
     /// Whether the verdict can stand. It cannot if nothing was found, if a read runs off

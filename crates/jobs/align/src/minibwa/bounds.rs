@@ -75,17 +75,12 @@ fn count_symbols(blocks: &[Block], mut totals: [u64; 4], mut left: u64) -> Optio
 #[inline(always)]
 fn tally(words: [u64; 2], left: &mut u64) -> [u64; 4] {
     const LOW_BITS: u64 = 0x5555_5555_5555_5555;
-    let mut counts = [0; 4];
-    for word in words {
-        let symbols = (*left).min(32);
-        *left -= symbols;
-        let used = LOW_BITS.unbounded_shr(64 - 2 * symbols as u32);
-        let (low, high) = (word, word >> 1);
-        for (count, bits) in
-            counts.iter_mut().zip([!high & !low, !high & low, high & !low, high & low])
-        {
-            *count += u64::from((bits & used).count_ones());
-        }
-    }
-    counts
+    let symbols = (*left).min(64);
+    *left -= symbols;
+    let used = |symbols: u64| LOW_BITS.unbounded_shr(64 - 2 * symbols as u32);
+    let (first, second) = (used(symbols.min(32)), used(symbols.saturating_sub(32)));
+    let plane = |bit: u32| (words[0] >> bit & first) | (words[1] >> bit & second) << 1;
+    let count = |bits: u64| u64::from(bits.count_ones());
+    let (low, high, both) = (count(plane(0)), count(plane(1)), count(plane(0) & plane(1)));
+    [symbols + both - low - high, low - both, high - both, both]
 }

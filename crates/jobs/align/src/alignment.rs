@@ -27,7 +27,7 @@ pub struct InsertSize {
 /// How hard an aligner tries to place a read that its minimizers lead nowhere.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Sensitivity {
-    /// For the clipped ends of reads, which are mostly noise. It does not ask minibwa.
+    /// For the clipped ends of reads, which are mostly noise. Such a read is not left to minibwa.
     Low,
     /// For a sample with many reads that are foreign to the genome.
     Medium,

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
+use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Sensitivity, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -74,8 +74,9 @@ impl<'a> Task<'a> {
         let mut more = self.step(&mut worker, paired.then_some(insert::UNKNOWN));
         let has_reads = more;
         let insert = paired.then(|| insert::estimate(&worker.hits, worker.batch.len()));
-        let is_thorough = !worker.has_many_foreign_reads();
-        worker.aligner.set_thorough(is_thorough);
+        let sensitivity =
+            if worker.has_many_foreign_reads() { Sensitivity::Medium } else { Sensitivity::High };
+        worker.aligner.set_sensitivity(sensitivity);
 
         let (task, threads) = (&self, self.cx.threads());
         thread::scope(|scope| {
@@ -83,7 +84,7 @@ impl<'a> Task<'a> {
                 if let Some(place) = crew.recruit(threads) {
                     scope.spawn(move || {
                         let (_place, mut helper) = (place, Worker::new(task.index));
-                        helper.aligner.set_thorough(is_thorough);
+                        helper.aligner.set_sensitivity(sensitivity);
                         while !crew.is_crowded(threads) && task.step(&mut helper, insert) {}
                     });
                 }

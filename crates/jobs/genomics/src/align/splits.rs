@@ -2,7 +2,7 @@
 //!
 //! Callers of structural variants need them in the CRAM. Our own caller never sees them.
 
-use logstep_align::{Aligner, Alignments, Hit, Query};
+use logstep_align::{Aligner, Alignments, Hit, Query, Sensitivity};
 
 /// A supplementary alignment has at least this many bases, as in bwa.
 const SHORTEST: u32 = 30;
@@ -10,6 +10,9 @@ const SHORTEST: u32 = 30;
 /// A clip is aligned together with this many of the bases before it. The two sides of a breakpoint
 /// often have a few in common, which belong to both alignments.
 const OVERLAP: u32 = 12;
+
+/// With its overlap, this is the shortest read that the fast path takes.
+const SHORTEST_CLIP: u32 = 20;
 
 /// The supplementary alignments of a batch.
 #[derive(Default)]
@@ -41,11 +44,11 @@ impl Splits {
             let Some(hit) = hits.get(read) else { continue };
             let [head, tail] = as_sequenced(hit.clipped, hit.reverse);
             let others = |clip: u32| (query.bases.len() as u32 - clip).saturating_sub(OVERLAP);
-            if head + OVERLAP >= SHORTEST {
+            if head >= SHORTEST_CLIP {
                 self.parts.push(Part { read, rest: [0, others(head)] });
             }
             let is_adapter = || paired && hits.get(read ^ 1).is_some_and(|it| meets(&hit, &it));
-            if tail + OVERLAP >= SHORTEST && !is_adapter() {
+            if tail >= SHORTEST_CLIP && !is_adapter() {
                 self.parts.push(Part { read, rest: [others(tail), 0] });
             }
         }
@@ -53,7 +56,9 @@ impl Splits {
             let Query { name, bases } = reads[read];
             Query { name, bases: &bases[before as usize..bases.len() - after as usize] }
         };
+        let usual = aligner.set_sensitivity(Sensitivity::Low);
         aligner.align(&self.parts.iter().map(query).collect::<Vec<_>>(), None, &mut self.hits);
+        aligner.set_sensitivity(usual);
     }
 
     /// The supplementary alignments of read number `read`, whose primary one is given.

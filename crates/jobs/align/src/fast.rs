@@ -36,7 +36,11 @@ use self::{
     candidate::Candidates, lookup::Lookup, plain::Lack, search::Search, seeds::Seeds,
     table::SeedTable,
 };
-pub use self::{planes::LONGEST_READ, reference::Reference, table::SeedFile};
+pub use self::{
+    planes::LONGEST_READ,
+    reference::{Ordinary, Reference},
+    table::SeedFile,
+};
 use crate::{Alignments, InsertSize, Query, Sensitivity};
 
 /// So many reads go through the table together.

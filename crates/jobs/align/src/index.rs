@@ -1,18 +1,23 @@
 //! All that the aligners read, mapped from an index's files.
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
 
-use crate::{AltContigs, Genome, IndexKind, fast::SeedFile, files, minibwa::FmIndex, with_suffix};
+use crate::{
+    AltContigs, Genome, IndexKind,
+    fast::{Ordinary, SeedFile},
+    files,
+    minibwa::FmIndex,
+    with_suffix,
+};
 
 /// An index, for any number of threads to align against.
 pub struct Index {
     genome: Arc<Genome>,
     masked: Genome,
     pub(crate) alt: AltContigs,
-    /// The stretches of contigs, other than ALT contigs, that have no `N`, ascending.
-    pub(crate) ordinary: Vec<Range<u64>>,
+    pub(crate) ordinary: Ordinary,
     pub(crate) tables: Tables,
 }
 
@@ -36,7 +41,7 @@ impl Index {
             IndexKind::Compact => Tables::FmIndex(fm_index()?),
         };
         let masked = genome.with_masked(&alt.masked);
-        let ordinary = masked.with_masked(alt.spans()).known_stretches();
+        let ordinary = Ordinary::new(masked.with_masked(alt.spans()).known_stretches());
         Ok(Self { masked, ordinary, alt, tables, genome })
     }
 

@@ -111,7 +111,7 @@ impl Findings {
     ) {
         let [first, second] = &mut self.mates;
         let (mate, other) = if this == 0 { (first, second) } else { (second, first) };
-        let mut room = BEST_CANDIDATES;
+        let mut room = if rescued { BEST_CANDIDATES / 2 } else { BEST_CANDIDATES };
         for Candidate { estimate, has_mate, diagonal } in self.candidates.best_first() {
             let middle = (diagonal.origin + reads[this].len() as i64 / 2) as u64;
             if mate.place_on(diagonal).is_some() || !rescued && reference.alt.contains(middle) {

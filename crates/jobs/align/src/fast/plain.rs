@@ -76,7 +76,7 @@ pub fn place(
     let length = if one.reverse { fits[0].end - two.origin } else { fits[1].end - one.origin };
     let is_likely = penalty::fragment(length, insert).is_some_and(|it| it <= UNPAIRED);
     let span = one.origin.min(two.origin)..fits[0].end.max(fits[1].end);
-    if one.reverse == two.reverse || !is_likely || !reference.is_ordinary(span) {
+    if one.reverse == two.reverse || !is_likely || !reference.ordinary.contains(span) {
         return Err(Lack::Fit);
     }
 

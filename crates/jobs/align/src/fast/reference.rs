@@ -11,16 +11,35 @@ pub struct Reference<'a> {
     pub table: SeedTable<'a>,
     pub genome: &'a Genome,
     pub alt: &'a AltContigs,
-    pub ordinary: &'a [Range<u64>],
+    pub ordinary: &'a Ordinary,
     pub simd: Simd,
 }
 
-impl Reference<'_> {
-    /// Whether `span` lies in one contig, which is no ALT contig, and has no `N`.
+/// The stretches of contigs, other than ALT contigs, that have no `N`.
+pub struct Ordinary {
+    stretches: Vec<Range<u64>>,
+    /// For each block of positions, the first stretch that ends after its start.
+    firsts: Vec<u32>,
+}
+
+impl Ordinary {
+    const BLOCK: u64 = 1 << 22;
+
+    /// The `stretches` must ascend.
+    pub fn new(stretches: Vec<Range<u64>>) -> Self {
+        let starts = (0..stretches.last().map_or(0, |it| it.end)).step_by(Self::BLOCK as usize);
+        let firsts = starts.map(|start| stretches.partition_point(|it| it.end <= start) as u32);
+        Self { firsts: firsts.collect(), stretches }
+    }
+
+    /// Whether `span` lies in one of them.
     #[inline(always)]
-    pub fn is_ordinary(&self, span: Range<i64>) -> bool {
+    pub fn contains(&self, span: Range<i64>) -> bool {
         let (start, end) = (span.start as u64, span.end as u64);
-        let stretch = self.ordinary.get(self.ordinary.partition_point(|it| it.end <= start));
-        stretch.is_some_and(|it| it.start <= start && end <= it.end)
+        let is_in = |index: usize| {
+            self.stretches.get(index).is_some_and(|it| it.start <= start && end <= it.end)
+        };
+        self.firsts.get((start / Self::BLOCK) as usize).is_some_and(|&first| is_in(first as usize))
+            || is_in(self.stretches.partition_point(|it| it.end <= start))
     }
 }

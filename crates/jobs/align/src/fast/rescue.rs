@@ -1,6 +1,6 @@
 //! Seeks a read in a stretch of the genome, however common its seeds are elsewhere.
 
-use std::ops::Range;
+use std::{hint::black_box, ops::Range};
 
 use super::{
     candidate::{Candidate, Candidates},
@@ -52,7 +52,8 @@ pub fn scan(
         #[inline(always)]
         || {
             let (strand, probes) = (&read.strands[usize::from(reverse)], read.len() / PROBE);
-            for first in origins.clone().step_by(64 * WORDS) {
+            for word in (origins.start >> 6..(origins.end + 63) >> 6).step_by(WORDS) {
+                let first = word << 6;
                 let (genome, mut seen) = (Stretch::new(reference.table.words(first)), [0; WORDS]);
                 // Each mismatch spoils only one probe.
                 let mut tried = 0;
@@ -64,11 +65,14 @@ pub fn scan(
                     for word in 0..WORDS {
                         new[word] &= !seen[word];
                         seen[word] |= new[word];
-                        occupied |= u64::from(new[word] != 0) << word;
+                    }
+                    // If the compiler sees these bits being gathered, it splits the vectors above.
+                    for (word, &bits) in black_box(&new).iter().enumerate() {
+                        occupied |= u64::from(bits != 0) << word;
                     }
                     for word in ones(occupied) {
                         for origin in ones(new[word]).map(|bit| first + (64 * word + bit) as i64) {
-                            if origin < origins.end {
+                            if origins.contains(&origin) {
                                 let diagonal = Diagonal { origin, reverse };
                                 let mismatches = read.mismatches(diagonal, &reference.table);
                                 let estimate = penalty::estimate(mismatches);

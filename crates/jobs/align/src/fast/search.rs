@@ -51,7 +51,7 @@ const ROUNDS: [Effort; 9] = [
     Effort { seeding: Dense, longest_list: 40, places: 50, rescues: 3, sample: 4 },
     Effort { seeding: Dense, longest_list: COMMON, places: 1, rescues: 3, sample: 0 },
     Effort { seeding: Dense, longest_list: COMMON, places: 150, rescues: 3, sample: 0 },
-    Effort { seeding: Dense, longest_list: COMMON, places: 300, rescues: 4, sample: 64 },
+    Effort { seeding: Dense, longest_list: COMMON, places: 300, rescues: 4, sample: 32 },
     Effort::rare(Guessed(Guess::Exact), 3),
     Effort::rare(Guessed(Guess::Transition), 3),
 ];
@@ -180,7 +180,7 @@ impl Search {
         };
         out.set(number, hit);
         let is_whole = place.cigar.is_empty() && hit.clipped == [0; 2];
-        if is_whole && !read.strands[0].has_unknown && reference.is_ordinary(place.span()) {
+        if is_whole && !read.strands[0].has_unknown && reference.ordinary.contains(place.span()) {
             out.set_mismatches(number, place.differences.0);
         }
     }

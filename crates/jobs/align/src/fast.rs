@@ -24,7 +24,7 @@ mod pairing;
 mod penalty;
 mod place;
 mod plain;
-mod planes;
+pub mod planes;
 mod queues;
 mod reference;
 mod rescue;

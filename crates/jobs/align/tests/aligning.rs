@@ -264,6 +264,13 @@ fn gaps_of_any_likely_length_are_found_and_adapters_are_clipped() {
         let read = [&letters[..100], &WORLD.letters[..length], &letters[100..200]].concat();
         check(read, &|cigar, _| cigar.len() == 3 && cigar[1] == Insertion(length as u32));
     }
+    // Two gaps so close that neither pays without the other, and two that undo each other.
+    for (inserted, deleted) in [(3, 9), (5, 5)] {
+        let middle = [&letters[..100], &WORLD.letters[..inserted], &letters[100..112]].concat();
+        let read = [&middle, &letters[112 + deleted..180]].concat();
+        let gaps = [Insertion(inserted as u32), Deletion(deleted as u32)];
+        check(read, &|cigar, _| cigar.len() == 5 && [cigar[1], cigar[3]] == gaps);
+    }
     let adapter = [&b"AGATCGGAAGAGCACACGTCTGAACTCCAGTCAC"[..], &[b'G'; 30]].concat();
     check([&letters[..86], &adapter].concat(), &|cigar, clipped| {
         cigar.len() == 1 && clipped[1] > 58
@@ -284,7 +291,11 @@ fn short_reads_are_placed_as_by_minibwa_and_foreign_ones_are_dismissed_without_i
     }
 
     let rng = &mut Rng::with_seed(7);
-    let foreign: Vec<_> = (0..1000).map(|_| random(rng, 150)).collect();
+    let mut foreign: Vec<_> = (0..1000).map(|_| random(rng, 150)).collect();
+    // A human genome has such a match by chance for one pair in four.
+    for read in foreign.iter_mut().step_by(8) {
+        read[60..81].copy_from_slice(&WORLD.letters[rng.usize(..UNIQUE)..][..21]);
+    }
     let hits = align(fast(), foreign.iter(), Some(INSERT));
     assert!((0..1000).all(|read| hits.get(read).is_none()));
     assert!((0..1000).filter(|&read| hits.method(read) == Method::Minibwa).count() < 10);

@@ -13,6 +13,7 @@ use crate::{
     Genome, Simd,
     fast::{
         minimizer::{K, WINDOW, Window},
+        planes::{funnel, ones},
         table::{Entry, Key, Layout, PADDING},
     },
 };
@@ -85,7 +86,7 @@ impl Minimizers {
 
     #[inline]
     fn key(&self, position: u64) -> Key {
-        Key::new(window(&self.planes, position as i64).kmer(0), self.layout.buckets)
+        Key::new(Window::new(window(&self.planes, position as i64)).kmer(0), self.layout.buckets)
     }
 
     /// One group's part of the directory, and of the entries.
@@ -119,11 +120,8 @@ impl Items for Minimizers {
 
     fn scan(&self, span: Range<u64>, mut visit: impl FnMut(u64, usize)) {
         for start in span.step_by(64) {
-            let mut marks = self.marks[start as usize / 64];
-            while marks != 0 {
-                let position = start + u64::from(marks.trailing_zeros());
+            for position in ones(self.marks[start as usize / 64]).map(|bit| start + bit as u64) {
                 visit(position, self.key(position).bucket as usize / GROUP);
-                marks &= marks - 1;
             }
         }
     }
@@ -133,24 +131,27 @@ impl Items for Minimizers {
 /// in its own direction, so both the first and the last are marked.
 #[inline(always)]
 fn mark(planes: &[[u64; 2]], origin: i64, size: i64) -> u64 {
-    let mut marks = 0;
-    for start in (origin - (WINDOW - K) as i64).max(0)..(origin + 64).min(size + 1 - WINDOW as i64)
-    {
-        let window = window(planes, start);
-        for offset in [window.first_minimizer(), window.last_minimizer()] {
-            marks |= 1u64.unbounded_shl((start + offset as i64 - origin) as u32);
+    let starts = (origin - (WINDOW - K) as i64).max(0)..(origin + 64).min(size + 1 - WINDOW as i64);
+    let (mut windows, mut offsets, mut marks) = ([[0; 2]; 80], [[0; 2]; 80], 0);
+    for (planes_of_window, start) in windows.iter_mut().zip(starts.clone()) {
+        *planes_of_window = window(planes, start);
+    }
+    // On its own, this loop has a window in each lane of a vector.
+    for (offsets, &planes) in offsets.iter_mut().zip(&windows) {
+        let window = Window::new(planes);
+        *offsets = [window.minimizer(false) as u32, window.minimizer(true) as u32];
+    }
+    for (start, offsets) in starts.zip(offsets) {
+        for offset in offsets {
+            marks |= 1u64.unbounded_shl(((start - origin) as u32).wrapping_add(offset));
         }
     }
     marks
 }
 
 #[inline(always)]
-fn window(planes: &[[u64; 2]], start: i64) -> Window {
+fn window(planes: &[[u64; 2]], start: i64) -> [u32; 2] {
     let at = (start + PADDING as i64) as usize;
-    let bits = |plane: usize| {
-        let both =
-            u128::from(planes[at / 64 + 1][plane]) << 64 | u128::from(planes[at / 64][plane]);
-        (both >> (at % 64)) as u32
-    };
-    Window::new([bits(0), bits(1)])
+    let bits = |plane: usize| funnel(planes[at / 64][plane], planes[at / 64 + 1][plane], at) as u32;
+    [bits(0), bits(1)]
 }

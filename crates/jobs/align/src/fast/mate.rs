@@ -86,7 +86,8 @@ impl Mate {
     /// Whether a place with these `mismatches` is sure to change nothing. It has no branch.
     #[inline(always)]
     pub fn is_hopeless(&self, mismatches: Bits, rescued: bool, len: usize) -> bool {
-        let limit = self.limit(rescued);
+        // The worse the best fits, the less evenly may a rival's mismatches be spread.
+        let limit = self.limit(rescued) + self.least.min(20 * MISMATCH) / 4;
         // Even with a gap, a good place has one end that is good on this diagonal.
         let (first, last) = (mismatches.within(0..len / 3), mismatches.within(len - len / 3..len));
         2 * MISMATCH * first.count().min(last.count()) > limit
@@ -208,7 +209,8 @@ fn weigh_seeds(best: &Place, read: &Seeds) -> (i32, i32) {
         !starts[0].within((at + 1).saturating_sub(K + reach)..at + 1 + reach).is_empty()
             & starts[1].within((at + 1).saturating_sub(K)..at + 1).is_empty()
     };
-    let mut exposed = if read.is_dense { 0 } else { differences.count() / 4 };
+    // A few seeds say little about a read that may come from a copy which the reference lacks.
+    let mut exposed = if read.is_dense { 0 } else { differences.count() / 2 };
     if !starts[0].is_empty() {
         for at in differences.ascending() {
             exposed += i32::from(is_exposed(&at));

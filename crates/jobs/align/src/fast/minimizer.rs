@@ -10,9 +10,6 @@ pub const WINDOW: usize = 32;
 const MASK: u32 = (1 << K) - 1;
 const LAST: u32 = (WINDOW - K) as u32;
 
-/// Those of a window's k-mers. There are 16, to fill a vector.
-const OFFSETS: [u32; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 11, 11, 11, 11];
-
 /// The planes of 32 bases, and of their reverse complement.
 #[derive(Clone, Copy)]
 pub struct Window {
@@ -49,12 +46,10 @@ impl Minimizers {
         self.windows.resize(self.windows.len().next_multiple_of(16), [0; 2]);
         self.found.resize(self.windows.len(), 0);
         for (&planes, found) in self.windows.iter().zip(&mut self.found) {
-            let (window, mut least) = (Window::new(planes), u32::MAX);
-            for offset in 0..LAST + 1 {
-                least = least.min(window.hash(offset) & !15 | offset);
-            }
-            let Kmer { canonical, flipped } = window.kmer(least as usize & 15);
-            *found = canonical << 5 | u64::from(flipped) << 4 | u64::from(least & 15);
+            let window = Window::new(planes);
+            let offset = window.minimizer(false);
+            let Kmer { canonical, flipped } = window.kmer(offset);
+            *found = canonical << 5 | u64::from(flipped) << 4 | offset as u64;
         }
         self.windows.clear();
         let kmer = |found: u64| Kmer { canonical: found >> 5, flipped: found & 16 != 0 };
@@ -68,15 +63,14 @@ impl Window {
         Self { forward, reverse: [!forward[0].reverse_bits(), !forward[1].reverse_bits()] }
     }
 
-    /// The offset of its minimizer, or of the first if several are equal.
+    /// The offset of its minimizer. Of equals it is the first, or the last if it is read `backwards`.
     #[inline(always)]
-    pub fn first_minimizer(self) -> usize {
-        self.least(0)
-    }
-
-    #[inline(always)]
-    pub fn last_minimizer(self) -> usize {
-        self.least(15)
+    pub fn minimizer(self, backwards: bool) -> usize {
+        let (mut least, flip) = (u32::MAX, if backwards { 15 } else { 0 });
+        for offset in 0..LAST + 1 {
+            least = least.min(self.hash(offset) & !15 | (offset ^ flip));
+        }
+        (least & 15 ^ flip) as usize
     }
 
     #[inline(always)]
@@ -106,16 +100,6 @@ impl Window {
             bits |= u32::from(self.hash(offset) < limit) << offset;
         }
         bits
-    }
-
-    /// Ties go to the least `offset ^ flip`.
-    #[inline(always)]
-    fn least(self, flip: u32) -> usize {
-        let mut least = u32::MAX;
-        for &offset in std::hint::black_box(&OFFSETS) {
-            least = least.min(self.hash(offset) & !15 | (offset ^ flip));
-        }
-        (least & 15 ^ flip) as usize
     }
 
     #[inline(always)]

@@ -55,6 +55,7 @@ now reads `N` as `A`, so it matches more often, and mostly a clip became a gap o
 
 ## The floor, and what is left
 
+[A later design](aligner-work.md) replaced the columns, the rough lists and the banded program.
 A pair touches about 70 random lines, so memory alone allows 0.35 µs. Now the first look-ups are 22% of the time, checking a repeat's places 22%,
 gaps 13%, pairing and settling 14%, seeking mates 5%, and further seeds and guesses 10%. No one step is large any more. The next would be:
 

@@ -9,6 +9,8 @@ a crowded machine. They are good to about a third, and served to choose between 
 
 ## The design
 
+This is the first design. [Today's](aligner-work.md) asks for fewer seeds, and finds gaps one at a time.
+
 The table lists every place of every minimizer (21-mers, in windows of 32). A place that matches a window of the read
 exactly is in that window's list. A 150-base read has four disjoint windows, so once their lists have been checked, any other
 place differs at least four times. Checking a place is an XOR of bit planes.

@@ -66,7 +66,7 @@ Its reduce outlasts the gap, so it is cut, and pays for the save, for reading th
 - Parts of a group that are committed though its tasks are not saved. A task that runs again must then give the same pairs, and its receipts would have to prove that.
 - Later waves that go on in the same file. But a host that wakes from an old epoch could then write into a published output.
 
-Either risks a wrong answer, so neither is built.
+Either risks a wrong answer, so neither is built. [Two other wastes](streams-of-failures.md#one-large-patient) have been mended since.
 
 ## Packs
 

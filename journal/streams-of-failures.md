@@ -74,7 +74,7 @@ and a paused one wakes after 15 s. Each figure is one run, on four crowded cores
 
 A pause every 5 s is at the edge of its goal, and a build with only a slightly weaker hold on maps did not finish. An earlier review, with quieter cores, saw 74314151 end under a kill every 10 s, in 1.2x.
 
-One patient misses its goal. A slightly earlier build took 423 s, when it had the cores more to itself. Its short waves and its output read six times as much as in calm.
+One patient misses its goal. [Its later figures](#one-large-patient) are below.
 
 ## On MooseFS
 
@@ -90,9 +90,38 @@ The window now outlives an epoch, and may fall to three while hosts keep being l
 
 Each is one run on three crowded cores, and gave the right answer. They also had `--save-every auto`, which the calm run had not. With the throttle's change alone, kills took 228 s, in a run whose answer was not checked.
 
+## One large patient
+
+One patient on 16 hosts, with storage at 6.5 MB/s and a kill every 20 s, took 560 s at 091957ff, on two crowded cores. Its timeline showed two wastes:
+
+- **Short waves read their input three times over:** 1,522 MB of packs, where 553 were written. Each wave read a block or two of each of 240 stored runs, and a block had 64 KB.
+  That cost does not fall with a wave's size, so the leader cut the waves further, to 30. A small run now has about 512 blocks, of 4 KB at least.
+- **Waves were lost while they waited for a save.** A wave that reduces part of a group can be committed only once the group's tasks are saved, and that save outlasts the gap between losses.
+  Now the save comes first. And a lone group whose tasks are being saved is cut at once, without an attempt at the whole.
+
+| | Time | Over the calm time |
+| --- | --- | --- |
+| 091957ff | 560 s | 3.2x |
+| Small blocks, the save first, and no further cut of a wave that took up to twice its time | 504 s | 2.9x |
+| **Small blocks, the save first, and a lone group cut at once** | **374 s** | **2.1x** |
+| The same, without the early save of [the rule of two gaps](memory-and-saves.md#--save-every-auto) | 421 s | 2.4x |
+
+Each is one run, and gave the right answer. The calm time, 175 s, is an earlier one, and the same kills had then cost 444 s. So single runs differ by a quarter, and the changes' own gains are not told apart.
+Bytes are steadier: reads fell from 2,124 MB to 766. The second row's last rule led to two attempts at a whole wave, and was dropped. That run also lost its join twice.
+
+**The goal of 1.5x is missed, and this design cannot meet it.** Mapping and saving end at 217 s, the waves at 298, and joining and reading back take the rest.
+By their bytes alone, the lanes, the save and the join need about 1.95x. These ways on are estimates, and none is built:
+
+| | Estimate | Its price |
+| --- | --- | --- |
+| Reduces that outlive their epoch | No better than now | They need the same save. Short waves now lose little besides. |
+| Parts that are committed over unsaved tasks | 1.55x to 1.7x | A task that runs again must give the same pairs. |
+| One whole wave, whose write outlives the epoch | 1.25x to 1.45x | Files would no longer belong to one epoch. It gains nothing where every host writes. |
+
+On MooseFS, with the second row's build, a kill every 10 s now takes 201 s: **1.31x**, against a goal of 1.25x. The server receives 208 MB, in place of 362. Pauses were not run again.
+
 ## What is left
 
-- On MooseFS under kills, the server still receives 362 MB, as much as before. Joining and reading back take 34 s, and 19 s more pass after the seal.
 - Reading the output back suffers most: 60 s in place of 20 under a pause every 5 s. It read the output three times over. We have not found out why.
 - Under frequent losses each wave still leaves a pack on every host. [Later figures](memory-and-saves.md#--save-every-auto) are with `--save-every auto`.
 - The control plane has [fewer mechanisms](one-deadline.md), but is hardly shorter.

@@ -34,7 +34,7 @@ pub enum Activity {
     Wave(Box<Wave>),
     /// A wave has reduced part of a group. Later waves must reduce the rest from the same map
     /// output, even after a failure, so this change is committed only once these tasks are saved.
-    AwaitingSave(Change, RangeSet),
+    AwaitingSave(Option<Change>, RangeSet),
     /// Other hosts are looking for reported damage.
     Verifying(Option<Answers>),
     /// A step has failed, and the next epoch will do it again.
@@ -123,7 +123,7 @@ impl Coordinator {
         assert!(self.commits.is_settled(), "an activity would start from an old ledger");
         match mem::replace(&mut self.activity, Activity::Idle) {
             Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
-                self.commits.push(change);
+                change.into_iter().for_each(|change| self.commits.push(change));
             }
             Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Idle if self.is_output_held() => {}
@@ -270,6 +270,14 @@ impl Coordinator {
 
     fn advance_wave(&mut self, mut wave: Box<Wave>, answer: Answer, now: Duration) {
         match wave.advance(answer, &self.ledger, &self.members, &mut self.next.write_id, now) {
+            // It is cut short so as to end between two losses, and the save would outlast those.
+            Next::Step(_)
+                if wave.is_partial()
+                    && wave.load().is_some_and(|it| it.is_limited)
+                    && !wave.unsaved().is_empty() =>
+            {
+                self.activity = Activity::AwaitingSave(None, wave.unsaved().clone());
+            }
             Next::Step(step) => self.start_step(step, Activity::Wave(wave)),
             Next::Commit(reduced) => {
                 if reduced.until.is_none() {
@@ -281,7 +289,9 @@ impl Coordinator {
                 self.unread.add(&reduced.appended);
                 let change = Change::Reduced(reduced);
                 match wave.is_partial() {
-                    true => self.activity = Activity::AwaitingSave(change, wave.unsaved().clone()),
+                    true => {
+                        self.activity = Activity::AwaitingSave(Some(change), wave.unsaved().clone())
+                    }
                     false => self.commits.push(change),
                 }
             }

@@ -334,15 +334,20 @@ impl Wave {
         )
     }
 
-    /// What its limit comes to. That cuts a group only if it is begun, is the whole stage, or is far too large.
+    /// What its limit comes to. That cuts a group only if it is begun, is the whole stage, is far too large,
+    /// or has taken so long to map that its tasks are being saved.
     fn bytes_allowed(&self, survey: &Survey, ledger: &Ledger) -> u64 {
         let Some(limit) = self.limit else { return u64::MAX };
         let (shape, stage) = (ledger.shape(), self.scope.stage);
         let first = shape.keys_of(stage, &self.scope.groups.clone().take(1));
         let first = survey.sketch.filter(|key| first.contains(key)).weight();
         let is_stored_stage = self.unsaved.is_empty() && !shape.has_prefix(stage);
-        let may_cut =
-            is_stored_stage || ledger.open(stage).is_some() || limit.cuts_a_group_of(first);
+        let has_outlasted_losses =
+            self.pieces > 0 && stage == Stage::FIRST && self.scope.groups.len() == 1;
+        let may_cut = is_stored_stage
+            || has_outlasted_losses
+            || ledger.open(stage).is_some()
+            || limit.cuts_a_group_of(first);
         limit.of(survey.sketch.weight()).max(if may_cut { 0 } else { first })
     }
 

@@ -12,6 +12,10 @@ use super::{
 /// Blocks are written together, in pieces of about this size.
 const WRITE_BYTES: usize = 512 << 10;
 
+/// A small run has small blocks, about so many. A wave reads whole blocks of every run, so many short
+/// waves would otherwise read each byte several times.
+const BLOCKS: usize = 512;
+
 /// Writes the blocks of one slice, from its records in order.
 struct SliceWriter<'a> {
     file: &'a Appender,
@@ -34,8 +38,10 @@ impl StoredRun {
         let ranges = slices.split(keys.clone());
         let mut resolution = Resolution::for_run(slices.run_bytes());
         resolution.max_bytes /= ranges.len() as u32;
+        let block_bytes =
+            (slices.run_bytes() as usize / BLOCKS).clamp(BLOCK_BYTES / 16, BLOCK_BYTES);
         let write_slice = |range: KeyRange| {
-            let mut writer = SliceWriter::new(file, range.from.clone(), resolution);
+            let mut writer = SliceWriter::new(file, range.from.clone(), resolution, block_bytes);
             let mut merge = slices.merge(range)?;
             while let Some(record) = merge.next_record()? {
                 writer.push(&record)?;
@@ -59,10 +65,10 @@ impl StoredRun {
 }
 
 impl<'a> SliceWriter<'a> {
-    fn new(file: &'a Appender, from: Vec<u8>, resolution: Resolution) -> Self {
+    fn new(file: &'a Appender, from: Vec<u8>, resolution: Resolution, block_bytes: usize) -> Self {
         Self {
             file,
-            packer: BlockPacker::new(BLOCK_BYTES),
+            packer: BlockPacker::new(block_bytes),
             buffer: Vec::new(),
             blocks: Vec::new(),
             written: 0,

@@ -84,8 +84,8 @@ struct Running {
     since: Duration,
     /// See [`Retry::hangs`].
     hangs: u8,
-    /// When it was taken for hung. It is then to be cancelled.
-    hung_since: Option<Duration>,
+    /// When it was taken for hung, and since when it had been idle. It is then to be cancelled.
+    hung_since: Option<(Duration, Duration)>,
     /// Its tasks that can no longer count. If there are any, it is to be cancelled.
     revoked: RangeSet,
 }
@@ -295,7 +295,7 @@ impl TaskQueue {
         let Some(running) = self.running.iter_mut().find(|it| it.batch.id == batch) else { return };
         let idle = idle.min(now - running.since);
         if running.seems_hung(idle, self.pace.task_time, self.attempts, now) {
-            running.hung_since.get_or_insert(now);
+            running.hung_since.get_or_insert((now, now - idle));
         }
     }
 
@@ -308,16 +308,16 @@ impl TaskQueue {
     }
 
     /// Gives back the tasks of a hung batch that was cancelled in vain, as in a read that never returns.
-    /// The caller is to report its failure, since its thread cannot.
-    pub fn poll_stuck(&mut self, now: Duration) -> Option<RangeSet> {
+    /// The caller is to report its failure, with the time that it has been idle, since its thread cannot.
+    pub fn poll_stuck(&mut self, now: Duration) -> Option<(RangeSet, Duration)> {
         let is_stuck = |it: &&mut Running| {
             let is_wanted = it.counts() && !it.revoked.covers(&it.batch.tasks);
-            is_wanted && it.hung_since.is_some_and(|since| now > since + CANCELLATION)
+            is_wanted && it.hung_since.is_some_and(|(since, _)| now > since + CANCELLATION)
         };
-        let Running { batch, revoked, .. } = self.running.iter_mut().find(is_stuck)?;
+        let Running { batch, revoked, hung_since, .. } = self.running.iter_mut().find(is_stuck)?;
         self.news.returned.add(&batch.tasks.minus(revoked));
         revoked.add(&batch.tasks);
-        Some(batch.tasks.clone())
+        hung_since.map(|(_, idle_since)| (batch.tasks.clone(), now - idle_since))
     }
 
     /// Whether a batch is to be cancelled, and its task to fail, since it seems to hang.

@@ -3,7 +3,10 @@
 //! The [checker](crate::check) lets a job fail whenever some fault could explain that. This is
 //! stricter, where the faults so far leave no doubt about what is wrong.
 
-use std::{cell::RefCell, collections::BTreeSet};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use logstep_io::traits::Exit;
 
@@ -32,6 +35,8 @@ struct Record {
     was_refused: bool,
     /// The machines whose commands are about to fail since too few hosts have agreed to `--overwrite`.
     unconfirmed: BTreeSet<MachineId>,
+    /// The exclusion that stands against each machine. A command that is started there tells of it again.
+    exclusions: BTreeMap<MachineId, String>,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -57,10 +62,16 @@ impl Record {
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             self.epochs += u32::from(!struck().is_empty());
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
+            if epoch.contains("joined by") {
+                self.exclusions.clear();
+            }
         }
         self.was_refused |= line.contains("is too large");
         self.unconfirmed.extend(line.contains("would discard").then_some(machine));
-        if line.contains("this host is excluded") && !excuses::allow_exclusion(machine, line) {
+        if line.contains("this host is excluded")
+            && self.exclusions.insert(machine, line.to_owned()).as_deref() != Some(line)
+            && !excuses::allow_exclusion(machine, line)
+        {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
         }
     }

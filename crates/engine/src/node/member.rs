@@ -268,8 +268,8 @@ impl Member<'_> {
         let idle = node_state.monitor.idle_time_of_tasks(host.is_storage_stalled);
         let (claims, leavers) = node_state.mapper.with_task_queue(|task_queue, now| {
             task_queue.handle_idle_node(idle, now);
-            while let Some(tasks) = task_queue.poll_stuck(now) {
-                node_state.monitor.give_up(tasks);
+            while let Some((tasks, idle)) = task_queue.poll_stuck(now) {
+                node_state.monitor.give_up(tasks, idle);
             }
             if task_queue.is_wedged(now) {
                 node_state.uplink.tell_host(ToHost::Stuck);

@@ -187,12 +187,12 @@ impl Monitor {
     }
 
     /// Reports that the first task of a batch has failed, since its thread hangs and cannot say so.
-    pub fn give_up(&self, batch: RangeSet) {
+    pub fn give_up(&self, batch: RangeSet, idle: Duration) {
         let (first, batch) = (batch.first().unwrap_or_default(), Work::Map(batch));
         let state = &mut *self.state.lock();
         let oldest = state.running.extract_if(.., |_, entry| entry.attempt.work == batch).next();
         if let Some((_, entry)) = oldest {
-            let message = Failure::stall_message(state.silence_of(&entry));
+            let message = Failure::stall_message(idle);
             let attempt = Attempt { work: Work::Map(first.into()), ..entry.attempt };
             self.record(state, attempt, Cause::Stall, Origin::Idle, message);
         }

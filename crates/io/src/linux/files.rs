@@ -191,16 +191,6 @@ impl FileSystem for Linux {
         let _ = fs::hard_link("/", path);
     }
 
-    fn create_dir_all(&self, path: &Path) -> io::Result<()> {
-        match fs::create_dir_all(path) {
-            // That is also the error if the look at a folder that is there has failed.
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                if fs::metadata(path)?.is_dir() { Ok(()) } else { Err(error) }
-            }
-            made => made,
-        }
-    }
-
     fn remove_dir_all(&self, path: &Path) -> io::Result<()> {
         fs::remove_dir_all(path)
     }

@@ -139,14 +139,21 @@ pub trait FileSystem: Sync {
 
     /// Makes a folder and its parents, unless they exist.
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
+        if path.as_os_str().is_empty() {
+            return Ok(());
+        }
         let created = match (self.create_dir(path), path.parent()) {
             (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
                 self.create_dir_all(parent).and_then(|()| self.create_dir(path))
             }
             (created, _) => created,
         };
-        let is_there = || self.metadata(path, true).is_ok_and(|found| found.is_dir());
-        created.or_else(|error| if is_there() { Ok(()) } else { Err(error) })
+        created.or_else(|error| match self.metadata(path, true) {
+            Ok(found) if found.is_dir() => Ok(()),
+            // It may well be a folder, so the cause is that it cannot be looked at.
+            Err(cause) if error.kind() == ErrorKind::AlreadyExists => Err(cause),
+            _ => Err(error),
+        })
     }
 
     /// Removes a folder with all that it holds.

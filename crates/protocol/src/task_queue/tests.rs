@@ -251,7 +251,7 @@ fn a_hung_task_that_cannot_be_ended_is_started_elsewhere() {
     let mut returned_after = |seconds| {
         let idle = Duration::from_secs(seconds);
         task_queue.handle_idleness(batch, idle, NOW + idle);
-        let stuck = task_queue.poll_stuck(NOW + idle).unwrap_or_default();
+        let (stuck, _) = task_queue.poll_stuck(NOW + idle).unwrap_or_default();
         assert_eq!(task_queue.poll_claims(true, NOW + idle).returned, stuck);
         stuck
     };

@@ -29,7 +29,7 @@ const LOST_HOSTS: usize = 4;
 /// A task must fail on this many hosts, or on all, to fail for good.
 const HOSTS: usize = 3;
 
-/// During an outage, when all tasks fail, a task has this many errors or timeouts.
+/// During an outage, a task has this many errors or timeouts.
 const ERRORS_IN_OUTAGE: usize = 6;
 
 /// A retry goes to the best of this many hosts, which take turns. Every thread may fail at once,
@@ -129,8 +129,8 @@ impl FailedTasks {
         self.bad = self.bad.minus(done);
         self.watched = self.watched.minus(done);
 
-        // If tasks used to succeed and now all fail, the cause may be a passing outage, such as the
-        // file server's. Allow more attempts then.
+        // If tasks used to succeed and now all fail, or one meets I/O errors, the cause may be a passing
+        // outage, such as the file server's. Allow more attempts then.
         let all_fail = self.unsettled() >= members.threads().max(8);
         let is_outage = |case: &Case| {
             // A new leader has seen no success yet, but the hosts remember theirs.
@@ -141,7 +141,9 @@ impl FailedTasks {
                 }
         };
         let is_hopeless = |_: &u64, case: &mut Case| {
-            let error_limit = if is_outage(case) { ERRORS_IN_OUTAGE } else { ERRORS };
+            let has_io_errors = case.failures.iter().any(|it| it.origin == Origin::Io);
+            let error_limit =
+                if has_io_errors || is_outage(case) { ERRORS_IN_OUTAGE } else { ERRORS };
             std::mem::take(&mut case.has_news)
                 && case.is_exhausted(error_limit)
                 && case.is_at_fault(failing, members)

@@ -1,12 +1,12 @@
 # The exact rules for bad tasks, sick hosts and stalls
 
 The operating guide once gave every threshold, and users could not find the few that they can act on. It now says what they will see.
-This is the full text, as it stood at a749b2b2. The durations in force are in `crates/timing`, and the last two paragraphs have since become [one deadline](one-deadline.md).
+These are the rules of 0.2.0. The durations are in `crates/timing`, and [one deadline](one-deadline.md) says why they are so.
 
 **A task that fails** is tried on other hosts. After four errors, or five crashes of its node, the job
 saves what is finished and fails, naming the task, its input and each cause. With `--keep-going` it first does and
 saves all other work, and then names every such task. Running the command again gives them fresh
-attempts. If tasks used to succeed and now all fail, they get 20 s more for the cause to pass. Five crashes of the leader in
+attempts. If tasks used to succeed and now all fail, or one meets I/O errors, they get 20 s more for the cause to pass. Five crashes of the leader in
 the same commit fail the job too. A task or a reducer that takes down its whole host is named after about seven hosts.
 A node that falls silent is replaced. If its task has failed or met a lost node before, or it has been restarted eight times in a row,
 it is first sent `SIGCONT`. Its silence counts as a crash only if that does not help, and only after those eight restarts.
@@ -39,11 +39,10 @@ A host whose mount is wrong exits with that error instead if it sees neither the
 times a task's usual time unless it is a shuffle, and for three times the longest silence that a reducer has come back from.
 A command or a Python reducer that keeps a twentieth of a core busy is not silent, so only `--task-timeout` ends an endless loop.
 The time doubles if many nodes are silent, and starts again when the file server comes back from a stall. The work is then done again in a new epoch, on other nodes
-where it can be. Work that is as silent the second time is probably just long, so it gets ten times as
-long, and so on. A map task that runs far longer than most is also started on an idle thread, unless it is a Python function or a [command](../docs/streaming.md#when-a-command-has-failed), whose files
-a second attempt could spoil. Such a task is ended and tried again once it has used no processor for a minute and for ten times the usual time (ten minutes
-if no task has finished), or has run for ten times that. Each failure lets the next attempt wait ten times as long, and compute for ever.
-Only an attempt that cannot be ended, as in a read that never returns, gets a second beside it. So a slow host holds up the end of such a job.
+where it can be. Work that is as silent the second time is probably just long, so it gets four times as
+long, and so on.
 
-If no thread is free for a second attempt, or the task has crashed before, and no task has ended for a minute and ten times the usual time, the oldest task's node is replaced if
-it has computed nothing in that time. The next such wait is ten times as long. That is not done if `--task-timeout` is set.
+**A map task** that runs far longer than most is also started on an idle thread, unless it is a Python function or a [command](../docs/streaming.md#when-a-command-has-failed), whose files
+a second attempt could spoil. So a slow host holds up the end of such a job. Any task is given up and tried again once it has computed nothing for a minute and for ten times the usual time.
+A command or a Python function gets ten minutes if no task has finished, and is also given up once it has run for ten times its limit. Each time the next attempt may wait four times as long,
+and compute for ever. A hang is not among a task's four errors. A node whose hung threads leave no room for a retry is replaced.

@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_timing::PULL_WINDOW;
+use logstep_timing::BATCH_TIME;
 use serde::{Deserialize, Serialize};
 
 pub use self::chunks::Chunk;
@@ -231,7 +231,7 @@ impl Swarm {
 
     /// When to poll again if nothing happens.
     pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
-        let tick = (!self.is_complete()).then_some(now + PULL_WINDOW);
+        let tick = (!self.is_complete()).then_some(now + BATCH_TIME);
         self.subscribers.next_notice(&self.inventory).into_iter().chain(tick).min()
     }
 

@@ -186,7 +186,7 @@ impl Workload for Benchmark {
         Ok(Launch { id, settings, shared, ..Launch::default() })
     }
 
-    fn check_settings(&self, launch: &Launch) -> Result<()> {
+    fn check_command(&self, launch: &Launch) -> Result<()> {
         let agrees = launch.settings.contains(&self.setting);
         ensure!(agrees, "the hosts were given different benchmarks: run the same command on each");
         Ok(())

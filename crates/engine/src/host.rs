@@ -35,21 +35,16 @@ mod write_coalescer;
 use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
-use logstep_collective::view::Build;
 use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
-use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Sealed};
+use logstep_protocol::message::record::{Halt, Launch};
 use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use self::messages::Ending;
 use crate::{
-    allocator,
-    launch::{
-        Outset,
-        look::{Look, Question},
-        peers::Peers,
-    },
+    JobSpec, allocator,
+    launch::{Outset, peers::Peers},
 };
 
 pub use child::{Bootstrap, HostLine};
@@ -67,9 +62,14 @@ pub trait Workload: Send + Sync + 'static {
     /// The state folder, as an absolute path.
     fn state(&self) -> &Path;
 
+    /// The job, unless this is a benchmark.
+    fn job(&self) -> Option<&JobSpec> {
+        None
+    }
+
     /// The output folder, as an absolute path, if the work has one.
     fn output(&self) -> Option<&Path> {
-        None
+        self.job().map(|job| &*job.output)
     }
 
     /// The shared folder in which several hosts find each other's addresses, and their secret.
@@ -77,66 +77,11 @@ pub trait Workload: Send + Sync + 'static {
         self.state()
     }
 
-    /// The size of the shared files, as far as it is known without planning.
-    fn shared_bytes(&self) -> u64 {
-        0
-    }
-
-    /// The code that decides the answer.
-    fn build(&self) -> Build {
-        Build::default()
-    }
-
     /// Plans a launch, and has its `peers` confirm it. An error is this host's refusal.
     fn prepare(&self, state: &Anchor, outset: Outset, peers: &mut Peers) -> Result<Launch>;
 
-    /// Looks at a launch for another host.
-    fn answer(&self, _state: &Anchor, _question: &Question) -> Option<Look> {
-        None
-    }
-
-    /// Refuses to take part in a running launch of other inputs, going by their names.
-    fn check_input_options(&self, _launch: &Launch) -> Result<()> {
-        Ok(())
-    }
-
-    /// Refuses a launch that has finished, if its inputs are no longer as it found them.
-    fn check_inputs(&self, _launch: &Launch) -> Result<()> {
-        Ok(())
-    }
-
-    /// The same, going only by the inputs that this host can find. It calls `tick` as it gets on.
-    fn check_visible_inputs(&self, _launch: &Launch, _tick: &(dyn Fn() + Sync)) -> Result<()> {
-        Ok(())
-    }
-
-    /// Refuses a launch that is said to have finished, if this host finds no output.
-    fn check_output_shows(&self, _state: &Anchor, _launch: &Launch) -> Result<()> {
-        Ok(())
-    }
-
     /// Refuses to take part in, or follow, a launch of some other work.
-    fn check_settings(&self, _launch: &Launch) -> Result<()> {
-        Ok(())
-    }
-
-    /// Refuses to go on from the saved work of a launch, which may be running or over.
-    fn check_can_resume(&self, launch: &Launch) -> Result<()> {
-        self.check_settings(launch)
-    }
-
-    /// Whether `--overwrite` is to run a finished job again, changed or not. Without that, it may refuse.
-    fn runs_again(&self, _last: &EpochRecord, _sealed: &Sealed) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Tells the user what it means that this command has found the work finished.
-    fn warn_of_earlier_output(&self) {}
-
-    /// Makes sure that a sealed output is in place. Gives false if it has been withdrawn.
-    fn finish(&self, _launch: &Launch, _sealed: &Sealed, _has_taken_part: bool) -> Result<bool> {
-        Ok(true)
-    }
+    fn check_command(&self, launch: &Launch) -> Result<()>;
 }
 
 /// Runs this process as a host, or as `node` if a host has started it. Prints its own errors.

@@ -39,9 +39,7 @@ use self::{
 };
 pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
-    finished::{
-        Disputed, Unpublished, check_inputs, check_output_shows, check_visible_inputs, finish,
-    },
+    finished::{Disputed, Doubts, Unpublished, check_completion, finish},
     planned::name_shared_files,
     rerun::Unchecked,
     survey::is_needless,

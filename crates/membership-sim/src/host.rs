@@ -6,7 +6,7 @@ use logstep_collective::{
     membership::{self, Action, Config, Local, Membership, Message, Reply, Roster, Seat},
     view::{Epoch, Host, HostId, Node, View},
 };
-use logstep_timing::HEARTBEAT;
+use logstep_timing::ROUND;
 use serde::Serialize;
 
 use crate::{
@@ -266,7 +266,7 @@ impl World {
         if self.hosts[pid].entered == Some(epoch) {
             let write = |world: &mut Self| world.server.heartbeat += u64::from(world.succeeds());
             self.request(pid, write, move |world, ()| {
-                world.after_on(pid, HEARTBEAT, move |world| world.write_heartbeats(pid, epoch));
+                world.after_on(pid, ROUND, move |world| world.write_heartbeats(pid, epoch));
             });
         }
     }

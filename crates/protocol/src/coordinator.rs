@@ -51,7 +51,7 @@ pub use host_status::HostStatus;
 use logstep_api::Stage;
 use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{CANCELLATION, CONGESTED, OVERDUE, TOGETHER};
+use logstep_timing::{CANCELLATION, CONGESTED, OVERDUE, SILENCE};
 use map::Map;
 pub use memory::Memory;
 use pacing::Pacing;
@@ -390,7 +390,7 @@ impl Coordinator {
     pub fn admission(&self, now: Duration) -> Admission {
         if self.is_busy() || self.saves.is_under_way() {
             Admission::Closed
-        } else if now < TOGETHER || self.map.is_nearly_done() {
+        } else if now < SILENCE || self.map.is_nearly_done() {
             Admission::OnlyMany
         } else {
             Admission::Open

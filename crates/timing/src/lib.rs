@@ -39,23 +39,16 @@ pub const FALTERING: Duration = seconds(3);
 pub const OVERDUE: Duration = seconds(5);
 
 /// The wait for another's next move: a caller's hello, a killed node's end, a commit's progress, or
-/// a faster node's taking of the last tasks.
+/// a faster node's taking of the last tasks. Hosts that come within it come together.
 pub const SILENCE: Duration = seconds(10);
-
-/// Hosts that come within this time come together. They share a new epoch, or one check of a
-/// finished job's inputs.
-pub const TOGETHER: Duration = seconds(10);
 
 /// Work that has made no progress for this long has stalled. If it stalls again elsewhere it is
 /// probably just long, so it is given four times as long.
 pub const STALL: Backoff = Backoff { first: seconds(20), factor: 4, limit: FOR_EVER };
 
 /// Failures of storage or of a link within this time belong to one outage, which is waited out.
+/// So another host has as long to give a second opinion.
 pub const OUTAGE: Duration = seconds(30);
-
-/// How long another host has to give a second opinion. On a slow link that is full, each round trip
-/// takes seconds.
-pub const SECOND_OPINION: Duration = seconds(30);
 
 /// A task that shows nothing for this long may be hanging, though none has been timed. No host waits
 /// longer to learn whether its failed tasks succeed elsewhere.
@@ -83,7 +76,8 @@ pub const TICK_COST: Duration = Duration::from_micros(25);
 
 // ---- Tasks and waves ----
 
-/// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
+/// Tiny tasks are run in batches of about this long, which are sorted and claimed as one. A supplier
+/// of the shared files is asked for as many chunks as it delivers in this time.
 pub const BATCH_TIME: Duration = milliseconds(40);
 
 /// The least time that a task runs before it may be dealt a second time, and that a chunk of the
@@ -128,25 +122,7 @@ pub const UNSEEN: Backoff = Backoff { first: milliseconds(10), factor: 7, limit:
 /// The pause between looks at something that another process will change, such as a file.
 pub const POLL: Backoff = Backoff { first: milliseconds(20), factor: 2, limit: seconds(1) };
 
-// ---- Loading shared files ----
-
-/// The least time between two notices of new chunks on a link. A notice for each chunk would make
-/// most packets notices.
-pub const NOTICE_GAP: Duration = milliseconds(20);
-
-/// A supplier is asked for as many chunks as it delivers in this long, which lasts until its next
-/// notice has been answered.
-pub const PULL_WINDOW: Duration = NOTICE_GAP.saturating_mul(2);
-
-/// A reader takes on as many chunks as it passes on in this long. It holds up to two such leases,
-/// and should be through both before it counts as straggling.
-pub const LEASE_TIME: Duration = milliseconds(200);
-
 // ---- Hosts and their links ----
-
-/// How often the leader's host rewrites its heartbeat file. Storage that takes longer to answer is in
-/// trouble.
-pub const HEARTBEAT: Duration = seconds(1);
 
 /// The pause before a link that has failed is tried again.
 pub const REDIAL: Backoff = Backoff { first: milliseconds(50), factor: 2, limit: seconds(6) };
@@ -161,17 +137,14 @@ pub const HANDSHAKE: Duration = seconds(120);
 /// What each host adds to the time that a roll call takes, up to a thousand hosts.
 pub const ROLL_CALL_PER_HOST: Duration = milliseconds(3);
 
-/// The time between two probes of storage by a large cluster, taking all its hosts together.
-pub const PROBE_GAP: Duration = milliseconds(10);
-
 /// How long the processes of `srun` or `mpirun` wait for each other. A launcher starts all or none,
 /// so it can be generous.
 pub const RENDEZVOUS: Duration = seconds(300);
 
 // ---- Judging hosts ----
 
-/// Nodes measure their work, and the judge compares them, once in this time. Work that takes less
-/// is not reported as holding anybody up.
+/// Nodes measure their work, the judge compares them, and the heartbeat file is written, once in this
+/// time. Work that takes less holds nobody up, and storage that takes longer to answer is in trouble.
 pub const ROUND: Duration = seconds(1);
 
 /// About what a new epoch costs. A host is excluded only once it has cost more.

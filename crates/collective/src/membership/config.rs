@@ -9,7 +9,7 @@ use std::{
 };
 
 use logstep_timing::{
-    HEARTBEAT, IDLE_TICK, LONGEST_TICK, LOOK_OFTEN, PROBE_GAP, ROLL_CALL_PER_HOST, SHORTEST_TICK,
+    IDLE_TICK, LONGEST_TICK, LOOK_OFTEN, ROLL_CALL_PER_HOST, ROUND, SHORTEST_TICK,
 };
 use serde::{Deserialize, Serialize};
 
@@ -150,28 +150,28 @@ impl Timing {
     pub fn new(config: &Config, view: Option<&View>) -> Self {
         let hosts = config.roster.size().max(view.map_or(0, |view| view.hosts.len())) as u32;
         let suspect_after = config.suspect_after;
-        let beat = (suspect_after / 8).clamp(2 * SHORTEST_TICK, HEARTBEAT / 2);
+        let beat = (suspect_after / 8).clamp(2 * SHORTEST_TICK, ROUND / 2);
         let idle = beat.min(LONGEST_TICK);
         let quiet = 3 * LONGEST_TICK + hosts.min(1000) * ROLL_CALL_PER_HOST;
         Self {
             suspect_after,
-            haste: (suspect_after / 8).max(quiet + HEARTBEAT),
+            haste: (suspect_after / 8).max(quiet + ROUND),
             beat,
             batch: (SHORTEST_TICK / 2 + hosts.min(1000) / 16 * IDLE_TICK).min(idle),
             idle,
             quiet,
             inquiry: 2 * quiet + beat,
-            stale: 3 * quiet + HEARTBEAT,
+            stale: 3 * quiet + ROUND,
             takeover: 2 * suspect_after + 5 * quiet,
             brief: 3 * suspect_after + 10 * quiet,
             probe_often: LOOK_OFTEN,
-            probe_rarely: LOOK_OFTEN.max(hosts * PROBE_GAP),
+            probe_rarely: LOOK_OFTEN.max(hosts * SHORTEST_TICK),
         }
     }
 
     /// How long one side of a partition, with `side` of the `whole` hosts, waits before it proposes
     /// a view. Smaller sides wait longer, so that the largest goes first.
     pub fn handicap(&self, side: usize, whole: usize) -> Duration {
-        2 * self.quiet + HEARTBEAT.mul_f64(1.0 - side as f64 / whole as f64)
+        2 * self.quiet + ROUND.mul_f64(1.0 - side as f64 / whole as f64)
     }
 }

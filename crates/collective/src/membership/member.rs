@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_timing::{FALTERING, REDIAL, SECOND_OPINION};
+use logstep_timing::{FALTERING, OUTAGE, REDIAL};
 
 use super::{
     Admission, HostState, Intent, Seat,
@@ -275,7 +275,7 @@ impl Member {
         if self.index == 0 {
             return Some(FALTERING);
         }
-        (self.called_for > SECOND_OPINION).then_some(SECOND_OPINION)
+        (self.called_for > OUTAGE).then_some(OUTAGE)
     }
 
     pub fn probe_every(&self, host_state: &HostState) -> Duration {

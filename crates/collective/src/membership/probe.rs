@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logstep_timing::{HEARTBEAT, LOOK_OFTEN, OUTAGE};
+use logstep_timing::{LOOK_OFTEN, OUTAGE, ROUND};
 
 #[derive(Debug, Default)]
 pub(super) struct Probe {
@@ -24,7 +24,7 @@ pub(super) struct Probe {
 
 impl Probe {
     pub fn start_if_due(&mut self, now: Duration, period: Duration) -> bool {
-        let period = if self.unanswered_since.is_some() { period.min(HEARTBEAT) } else { period };
+        let period = if self.unanswered_since.is_some() { period.min(ROUND) } else { period };
         let due = !self.under_way && now >= self.last_start + period;
         if due {
             (self.under_way, self.last_start) = (true, now);
@@ -40,7 +40,7 @@ impl Probe {
             self.complaint.1 += since_last.min(LOOK_OFTEN);
             (self.unanswered_since, self.last_answered) = (None, self.last_start);
         }
-        if now > self.last_start + HEARTBEAT {
+        if now > self.last_start + ROUND {
             self.last_trouble = Some(now);
         } else if !answered {
             self.handle_error(now);
@@ -91,11 +91,10 @@ impl Probe {
         // The first answer after a general stall counts for a moment, though it shows nothing.
         self.last_answered > at
             && (has_watched && self.has_been_sound(now, recovery)
-                || answered_for >= recovery + HEARTBEAT && self.has_been_sound(now, Duration::ZERO))
+                || answered_for >= recovery + ROUND && self.has_been_sound(now, Duration::ZERO))
     }
 
     pub fn has_been_sound(&self, now: Duration, time: Duration) -> bool {
-        !self.is_stalled(now, HEARTBEAT)
-            && self.last_trouble.is_none_or(|trouble| now > trouble + time)
+        !self.is_stalled(now, ROUND) && self.last_trouble.is_none_or(|trouble| now > trouble + time)
     }
 }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use logstep_timing::{LEASE_TIME, STRAGGLING};
+use logstep_timing::STRAGGLING;
 
 use super::{Chunk, MOST_READ, pace::Pace};
 use crate::view::HostId;
@@ -66,7 +66,9 @@ impl Reader {
         self.advance(now);
         // A chunk that was read twice may never be asked for.
         self.fresh.retain(|&(_, read)| now < read + patience);
-        let pace = self.passed_on.expected_in(LEASE_TIME, self.busy).min(MOST_READ) + self.reserve;
+        // It holds up to two leases, and should be through both before it counts as straggling.
+        let pace =
+            self.passed_on.expected_in(STRAGGLING * 2 / 5, self.busy).min(MOST_READ) + self.reserve;
         (self.backlog() <= pace).then_some(pace.max(LEAST_LEASE) as u32)
     }
 

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_timing::NOTICE_GAP;
+use logstep_timing::BATCH_TIME;
 
 use super::{Action, Chunk, Notice, chunks::Inventory};
 use crate::view::HostId;
@@ -60,7 +60,8 @@ impl Subscribers {
                 let notices = news.chunks(MOST_IN_A_NOTICE).map(|news| Notice::Have(news.to_vec()));
                 actions.extend(notices.map(|notice| Action::Notify(host, notice)));
                 subscriber.told += news.len();
-                subscriber.next_notice = now + NOTICE_GAP;
+                // A notice for each chunk would make most packets notices.
+                subscriber.next_notice = now + BATCH_TIME / 2;
             }
         }
     }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_timing::{GRACE, HICCUP, PULL_WINDOW};
+use logstep_timing::{BATCH_TIME, GRACE, HICCUP};
 
 use super::{
     Action, Chunk, Request,
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::view::HostId;
 
-/// A supplier is asked for one chunk more than it delivered in [`PULL_WINDOW`], counting up to this.
+/// A supplier is asked for one chunk more than it delivered in [`BATCH_TIME`], counting up to this.
 const MOST_WINDOW: usize = 7;
 /// The rarest chunk is sought among this many.
 const SAMPLE: usize = 256;
@@ -63,7 +63,7 @@ impl Suppliers {
             spare: None,
             copies: vec![0; chunks as usize],
             expected: ChunkSet::new(chunks),
-            usual_wait: PULL_WINDOW,
+            usual_wait: BATCH_TIME,
             hungry_since: now,
             random: fastrand::Rng::with_seed(me.0),
         }
@@ -230,7 +230,7 @@ impl Suppliers {
 
 impl Supplier {
     fn room(&self, now: Duration) -> usize {
-        (1 + self.deliveries.within(PULL_WINDOW, now)).saturating_sub(self.asked.len())
+        (1 + self.deliveries.within(BATCH_TIME, now)).saturating_sub(self.asked.len())
     }
 
     fn new(open: bool, chunks: usize) -> Self {

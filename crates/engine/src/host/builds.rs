@@ -34,3 +34,8 @@ pub(super) fn exclude_others(ours: Build, view: &mut View) {
         view.excluded.push(Exclusion::for_setup(&host, OTHER_BUILD.into()));
     }
 }
+
+/// The build that this host runs.
+pub fn of(workload: &dyn super::Workload) -> Build {
+    workload.job().map(|spec| named_in(&spec.job.settings())).unwrap_or_default()
+}

@@ -31,7 +31,10 @@ use super::{
     signals::Stop,
     witness::Diagnosis,
 };
-use crate::errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in};
+use crate::{
+    errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in},
+    launch::Doubts,
+};
 
 pub(super) struct Conduct {
     pub membership: Membership<LoggedEpoch, Ending>,
@@ -106,17 +109,6 @@ pub(super) enum Command {
     FailIfLatest(Epoch, Error),
     /// `Ok` is how the whole launch ended, and an error ends only this host.
     Exit(Result<Ending>),
-}
-
-/// What a host has yet to make sure of, before it says that a job is complete.
-#[derive(Clone, Copy)]
-pub(super) struct Doubts {
-    /// Whether the launch may have had other inputs than this command names.
-    pub of_inputs: bool,
-    /// Whether the output may have been written to a wrong mount.
-    pub of_output: bool,
-    /// Whether this host cannot be expected to find all of the inputs.
-    pub may_lack_inputs: bool,
 }
 
 impl Conduct {

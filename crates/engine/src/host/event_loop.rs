@@ -2,10 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use anyhow::Result;
@@ -28,7 +25,7 @@ use logstep_protocol::{
     },
 };
 use logstep_store::{anchor::WrongMount, storage::refresh};
-use logstep_timing::{GRACE, SECOND_OPINION};
+use logstep_timing::GRACE;
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -56,7 +53,7 @@ use super::{
     watchdog::alive_period,
     witness::{Diagnosis, Witness},
 };
-use crate::errors::wrong_mount_in;
+use crate::launch;
 
 /// So many of the most senior members [look after the hidden folder](super::hidden_folder).
 const KEEPERS: usize = 16;
@@ -201,36 +198,13 @@ impl EventLoop {
         }
         let (workload, reap_lock) = (Arc::clone(&self.workload), self.reap_lock.clone());
         let state = self.witness.state().clone();
-        let has_advanced = Arc::new(AtomicBool::new(false));
-        let advances = Arc::clone(&has_advanced);
-        let tick = move || advances.store(true, Relaxed);
-        let mut check = detached(move || {
-            if doubts.of_output {
-                workload.check_output_shows(&state, &epoch.launch)?;
+        let check = move || match workload.job() {
+            Some(spec) => {
+                reap_lock.hold(|| launch::check_completion(spec, &state, &epoch.launch, doubts))
             }
-            reap_lock.hold(|| match (doubts.of_inputs, doubts.may_lack_inputs) {
-                (false, _) => Ok(()),
-                (true, false) => match workload.check_inputs(&epoch.launch) {
-                    // It would have been excluded for that, had it met it sooner.
-                    Err(error) if wrong_mount_in(&error).is_some() => {
-                        workload.check_visible_inputs(&epoch.launch, &tick)
-                    }
-                    checked => checked,
-                },
-                (true, true) => workload.check_visible_inputs(&epoch.launch, &tick),
-            })
-        });
-        if doubts.of_inputs && !doubts.may_lack_inputs {
-            return check.await?;
-        }
-        loop {
-            match timeout(SECOND_OPINION, &mut check).await {
-                Ok(checked) => return checked?,
-                Err(_) if has_advanced.swap(false, Relaxed) => {}
-                // A host whose storage hangs ends as the others do.
-                Err(_) => return Ok(()),
-            }
-        }
+            None => Ok(()),
+        };
+        detached(check).await?
     }
 
     async fn turn(&mut self, signals: &mut StopSignals) -> Result<Ending> {
@@ -532,8 +506,7 @@ impl EventLoop {
             Action::End(ending) => {
                 // An outsider may hear of the end of a launch that it never got to join.
                 if let (Ending::Complete, Some(epoch)) = (&ending, self.conduct.latest_epoch()) {
-                    self.workload.check_settings(&epoch.launch)?;
-                    self.workload.check_input_options(&epoch.launch)?;
+                    self.workload.check_command(&epoch.launch)?;
                 }
                 return Ok(Some(ending));
             }
@@ -545,8 +518,7 @@ impl EventLoop {
         let LoggedEpoch { opening, position } = opened.clone();
         tracing::debug!(epoch = %opening.view.epoch, position, "entering");
         self.storage_threads.handle_entry(opening.view.epoch);
-        self.workload.check_settings(&opening.launch)?;
-        self.workload.check_input_options(&opening.launch)?;
+        self.workload.check_command(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
             if index == 0 {
@@ -583,8 +555,7 @@ impl EventLoop {
     }
 
     fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {
-        self.workload.check_settings(&opened.opening.launch)?;
-        self.workload.check_input_options(&opened.opening.launch)?;
+        self.workload.check_command(&opened.opening.launch)?;
         self.files.follow(&opened.opening)?;
         self.offer_files();
         Ok(())

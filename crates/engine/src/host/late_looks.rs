@@ -20,7 +20,7 @@ use std::{
 use logstep_collective::view::{Exclusion, Host, Mounts};
 use logstep_io::task;
 use logstep_protocol::message::record::{EpochRecord, Halt, Launch};
-use logstep_timing::{POLL, ROUND, SECOND_OPINION};
+use logstep_timing::{OUTAGE, POLL, ROUND};
 
 use self::asking::Verdict;
 use super::{
@@ -119,7 +119,7 @@ impl LateLooks {
             looking: BTreeMap::new(),
             failures: BTreeMap::new(),
             seconders: launch.lone_planner.map(|_| Vec::new()),
-            patience: means.suspect_after.max(SECOND_OPINION),
+            patience: means.suspect_after.max(OUTAGE),
             held_at: None,
             wanted_since: None,
             objection: None,
@@ -136,11 +136,11 @@ impl LateLooks {
     pub fn poll<'a>(&mut self, applicants: impl Iterator<Item = &'a Host>, now: Duration) {
         applicants.for_each(|host| self.meet(host.address, host.mounts));
         let since = self.wanted_since.map_or(now, |(since, _)| since);
-        let is_recent = now < since + self.means.suspect_after.max(SECOND_OPINION);
+        let is_recent = now < since + self.means.suspect_after.max(OUTAGE);
         let is_any_wanted = self.wanted().next().is_some();
         self.wanted_since = is_any_wanted.then_some((since, is_recent));
         // A host that hangs is not given up, but another with its mounts is asked as well.
-        let is_prompt = |(_, since): &(&SocketAddr, &Duration)| now < **since + SECOND_OPINION;
+        let is_prompt = |(_, since): &(&SocketAddr, &Duration)| now < **since + OUTAGE;
         let prompt = self.looking.iter().filter(is_prompt).filter_map(|(it, _)| self.hosts.get(it));
         let mut covered = BTreeSet::from_iter(prompt.copied());
         let is_free = |host: &SocketAddr| {

@@ -8,7 +8,7 @@ use std::{
 use logstep_collective::membership::Waiting;
 use logstep_io::time::Instant;
 use logstep_protocol::{message::record::ExcludedHost, saved::progress::Progress};
-use logstep_timing::{FALTERING, HEARTBEAT};
+use logstep_timing::{FALTERING, ROUND};
 
 use super::{console::Console, epoch_log::LoggedEpoch, host_names::HostNames};
 use crate::{
@@ -36,7 +36,7 @@ struct Wait {
 impl ProgressReporter {
     pub fn new(console: Console, host_names: HostNames, suspect_after: Duration) -> Self {
         // Delay the first note, so that a launch that starts at once writes none.
-        let next_heartbeat = Instant::now() + HEARTBEAT / 4;
+        let next_heartbeat = Instant::now() + ROUND / 4;
         Self {
             console,
             host_names,
@@ -120,7 +120,7 @@ impl ProgressReporter {
     /// What to leave for `logstep status` before the first epoch, if it is due.
     pub fn poll_waiting(&mut self, waiting: Option<Waiting>) -> Option<waiting::Waiting> {
         (Instant::now() >= self.next_heartbeat).then(|| {
-            self.next_heartbeat = Instant::now() + HEARTBEAT / 2;
+            self.next_heartbeat = Instant::now() + ROUND / 2;
             let cause = waiting.map_or("the job to be planned".into(), |it| it.to_string());
             waiting::Waiting { cause, unix_ms: unix_ms() }
         })
@@ -134,7 +134,7 @@ impl ProgressReporter {
         }
         let heartbeat =
             self.heartbeat.as_mut().filter(|_| Instant::now() >= self.next_heartbeat)?;
-        self.next_heartbeat = Instant::now() + HEARTBEAT.mul_f64(0.8);
+        self.next_heartbeat = Instant::now() + ROUND.mul_f64(0.8);
         heartbeat.beat += 1;
         heartbeat.unix_ms = unix_ms();
         Some(heartbeat.clone())

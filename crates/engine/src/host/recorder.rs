@@ -11,7 +11,7 @@ use logstep_io::{
     time::{self, Instant},
 };
 use logstep_store::anchor::Anchor;
-use logstep_timing::{GRACE, HEARTBEAT, PROGRESS};
+use logstep_timing::{GRACE, PROGRESS, ROUND};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -22,7 +22,7 @@ use crate::{
 
 const MOST_QUEUED: usize = 1024;
 
-/// Entries are written in batches: after a [`HEARTBEAT`], or once there are this many.
+/// Entries are written in batches: after a [`ROUND`], or once there are this many.
 const BATCH: usize = 64;
 
 const GAP_PER_REPORT_TIME: u32 = 100;
@@ -74,14 +74,14 @@ fn serve(queue: &mpsc::Receiver<Request>, state: &Anchor, mut writer: Writer) {
     loop {
         let request = match batch.is_empty() {
             true => queue.recv().map(Some),
-            false => Ok(queue.recv_timeout(HEARTBEAT).ok()),
+            false => Ok(queue.recv_timeout(ROUND).ok()),
         };
         let Ok(request) = request else { return };
         is_job = is_job || fs::exists(state.home().join("log"));
         let mut flushed = None;
         match request {
             Some(Request::Log(entry)) => {
-                batch_due = if batch.is_empty() { Instant::now() + HEARTBEAT } else { batch_due };
+                batch_due = if batch.is_empty() { Instant::now() + ROUND } else { batch_due };
                 batch.push(entry);
             }
             Some(Request::Report { at_once })

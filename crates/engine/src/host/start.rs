@@ -8,7 +8,7 @@ use logstep_collective::{
     view::{Host, HostId, Mounts, NodeId},
 };
 use logstep_io::{
-    process,
+    fs, process,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{self, Instant},
@@ -26,7 +26,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Workload,
+    Workload, builds,
     detached::detached,
     epoch_log::LoggedEpoch,
     event_loop::EventLoop,
@@ -37,6 +37,7 @@ use super::{
 };
 use crate::{
     errors::{is_trouble, system_errors, wrong_mount_in},
+    launch::again,
     state::{last_check, ownership},
     status::{self, State, Status},
 };
@@ -151,7 +152,7 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         })
     })?;
     if log_status.ending == Some(Ending::Complete) {
-        workload.warn_of_earlier_output();
+        workload.job().into_iter().for_each(again::warn_of_earlier_output);
         return Ok(None);
     }
     // The secret comes first: until there is a log, it is all that marks the folder as a job's.
@@ -183,10 +184,11 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
             synced => synced?,
         }
     }
+    let shared_files = workload.job().map(|spec| spec.job.shared_files()).unwrap_or_default();
     let placement = logstep_launcher::place(
         workload.options(),
         workload.meeting_place(),
-        workload.shared_bytes(),
+        shared_files.into_iter().flat_map(fs::metadata).map(|it| it.len()).sum(),
         &mut || is_under_way(&mut log_client),
     );
     let placement = match placement {
@@ -358,7 +360,7 @@ fn configure(
     let host = Host {
         id,
         address: addresses[placement.index],
-        build: workload.build(),
+        build: builds::of(workload),
         mounts: Mounts(crate::names::roots::table() as u32),
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,

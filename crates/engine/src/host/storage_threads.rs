@@ -46,12 +46,13 @@ use crate::{
     date::unix_ms,
     errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
     launch::{
-        Disputed, Outset, Unchecked, Unpublished, agreement::Objection, is_needless, look::Outcome,
-        overwrite::Unconfirmed, peers::Peer,
+        self, Disputed, Outset, Unchecked, Unpublished, again, agreement::Objection, is_needless,
+        look::Outcome, overwrite::Unconfirmed, peers::Peer,
     },
     state::{
         commit_log::CommitLog,
         heartbeat::{Heartbeat, HeartbeatReader},
+        last_check,
         waiting::Waiting,
     },
 };
@@ -260,7 +261,8 @@ impl LogClient {
         }
         *self.overwritable.lock() = latest.filter(|_| self.workload.options().overwrite);
         if let Some((last, sealed)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
-            && self.workload.runs_again(&last.opening, sealed)?
+            && let Some(spec) = self.workload.job()
+            && again::is_wanted(spec, &last.opening, sealed)?
         {
             self.epoch_log.outdate_seal();
         }
@@ -349,7 +351,7 @@ impl LogClient {
         if let Next::Launch = next {
             let last =
                 self.epoch_log.opened().map(|it| builds::named_in(&it.opening.launch.settings));
-            if builds::is_outvoted(self.workload.build(), &view, last) {
+            if builds::is_outvoted(builds::of(&*self.workload), &view, last) {
                 let refusal = anyhow!(
                     "the first hosts run another build of logstep than most: compare `logstep --version`"
                 );
@@ -358,7 +360,7 @@ impl LogClient {
                     Some(builds::OTHER_BUILD.into()),
                 ));
             }
-            builds::exclude_others(self.workload.build(), &mut view);
+            builds::exclude_others(builds::of(&*self.workload), &mut view);
         }
         let began = Instant::now();
         let launch = match &next {
@@ -517,33 +519,34 @@ impl LogClient {
             && patiently(is_hidden).unwrap_or_else(|error| is_trouble(&error.into()))
     }
 
-    /// Runs the job's own code.
-    fn call<T>(&self, call: impl FnOnce(&dyn Workload) -> T) -> T {
-        self.reap_lock.hold(|| call(&*self.workload))
-    }
-
     fn log_status(
         &mut self,
         heartbeat: Option<&Heartbeat>,
     ) -> Result<LogStatus<LoggedEpoch, Ending>> {
         if let Some(opened) = self.epoch_log.opened().filter(|_| !self.may_overwrite()) {
-            match self.workload.options().overwrite {
+            let launch = &opened.opening.launch;
+            match self.workload.job() {
+                None => self.workload.check_command(launch)?,
                 // A newer command has launched. Even if that dies with nothing saved, this host must
                 // not go on to replace the output.
-                true => self.workload.check_settings(&opened.opening.launch)?,
-                false => self.workload.check_can_resume(&opened.opening.launch)?,
+                Some(spec) if spec.options.overwrite => launch::check_settings(spec, launch)?,
+                Some(spec) => launch::check_can_resume(spec, launch)?,
             }
         }
         if let Some(sealed) = self.epoch_log.sealed()
             && let Some(opened) = self.epoch_log.opened()
             && let has_taken_part = self.is_named_in(opened.as_ref())
-            && !self.call(|it| it.finish(&opened.opening.launch, sealed, has_taken_part)).or_else(
-                |error| {
-                    // If the state folder is no longer the shared one, that is the cause.
-                    self.anchor.find(self.anchor.home())?;
-                    Err(error)
-                },
-            )?
+            && let Some(spec) = self.workload.job()
+            && let finish = (|| {
+                last_check::showing(&spec.state, |traffic| {
+                    launch::finish(spec, &opened.opening.launch, sealed, has_taken_part, traffic)
+                })
+            })
+            && !self.reap_lock.hold(finish).or_else(|error| {
+                // If the state folder is no longer the shared one, that is the cause.
+                self.anchor.find(self.anchor.home())?;
+                Err(error)
+            })?
         {
             self.epoch_log.void_seal();
         }

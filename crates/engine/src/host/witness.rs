@@ -31,14 +31,14 @@ use logstep_store::{
     log::Log,
     storage::{refresh, sync_dir},
 };
-use logstep_timing::{OVERDUE, SECOND_OPINION};
+use logstep_timing::{OUTAGE, OVERDUE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::{Workload, detached::detached, peers::is_refusal, supervisor::ReapLock};
 use crate::{
     launch::{
-        look::{Look, Outcome, Question},
+        look::{self, Look, Outcome, Question},
         peers::{Answers, Peer, Peers},
     },
     names::{self, Name},
@@ -234,7 +234,7 @@ impl Witness {
         for _ in 0..2 {
             let patience = match trouble {
                 None => break,
-                Some(Trouble::Error(_)) => SECOND_OPINION,
+                Some(Trouble::Error(_)) => OUTAGE,
                 // Storage may be slow for all, so only a witness that is far quicker shows anything.
                 Some(Trouble::Hang) => OVERDUE,
             };
@@ -318,7 +318,7 @@ impl Witness {
             }
             Ok(took)
         };
-        timeout(SECOND_OPINION, detached(attempt)).await.ok()?.ok()
+        timeout(OUTAGE, detached(attempt)).await.ok()?.ok()
     }
 
     /// Succeeds if this host has all of the inputs of `launch` that a `peer` still has. If files have come
@@ -355,7 +355,7 @@ impl Witness {
             }
             Ok::<_, LinkError>(began.elapsed())
         };
-        timeout(SECOND_OPINION, exchange).await.ok()?.ok()
+        timeout(OUTAGE, exchange).await.ok()?.ok()
     }
 
     /// Has a host look, which may be this one.
@@ -409,7 +409,7 @@ impl Witness {
         request: &Request,
     ) -> Result<(Sender, Receiver), LinkError> {
         let label = Label { epoch: Epoch(0), channel: Channel::Witness, from: self.me.0 };
-        let link = self.endpoint.dial(peer, None, label, SECOND_OPINION).await?;
+        let link = self.endpoint.dial(peer, None, label, OUTAGE).await?;
         let (mut sender, receiver) = link.split(TRIAL_BYTES);
         sender.send(&postcard::to_stdvec(request).map_err(io::Error::other)?).await?;
         Ok((sender, receiver))
@@ -417,10 +417,10 @@ impl Witness {
 
     async fn answer(self: Arc<Self>, link: Link) -> Option<()> {
         let (mut sender, mut receiver) = link.split(TRIAL_BYTES);
-        let request = timeout(SECOND_OPINION, receiver.recv()).await.ok()?.ok()?;
+        let request = timeout(OUTAGE, receiver.recv()).await.ok()?.ok()?;
         match postcard::from_bytes(&request).ok()? {
             Request::Echo => loop {
-                let block = timeout(SECOND_OPINION, receiver.recv()).await.ok()?.ok()?;
+                let block = timeout(OUTAGE, receiver.recv()).await.ok()?.ok()?;
                 sender.send(&block).await.ok()?;
             },
             request => sender.send(&self.serve(request).await?).await.ok(),
@@ -461,7 +461,7 @@ impl Witness {
             Question::Draft { overwrites: Some(it), .. } if Some(*it) != *overwritable.lock() => {
                 None
             }
-            _ => reap_lock.hold(|| workload.answer(&self.state, question)),
+            _ => reap_lock.hold(|| look::answer(workload.job()?, &self.state, question)),
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::{
     JobSpec,
     output::{self, Whereabouts},
     report,
-    state::{files::RERUNS, refusal::refuse},
+    state::{files::RERUNS, refusal::refuse, relocation::seal_of},
     used,
 };
 
@@ -33,6 +33,7 @@ pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<
     if spec.job.uncompared().is_none() {
         return Ok(false);
     }
+    let sealed = &seal_of(sealed, &spec.state, Some(&spec.output));
     let changes = changes_while_staged(spec, last.launch.id, sealed)?;
     if !spec.options.overwrite {
         return refuse(&spec.state, changes).map(|()| false);

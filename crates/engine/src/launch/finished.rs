@@ -1,12 +1,17 @@
 //! Making sure that a finished job is the one asked for, and that its output is in place.
 
-use std::{path::Path, sync::Arc};
+use std::{io::ErrorKind, path::Path, sync::Arc};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Changed, Plan, Source};
 use logstep_io::fs;
 use logstep_protocol::message::record::{Launch, Sealed};
-use logstep_store::{anchor::Anchor, run::Traffic};
+use logstep_store::{
+    anchor::Anchor,
+    run::Traffic,
+    storage::{patiently, sync_dir},
+};
+use logstep_timing::OUTAGE;
 
 use super::{
     command::check_is_same_job,
@@ -18,7 +23,7 @@ use super::{
 };
 use crate::{
     JobSpec,
-    errors::{is_not_found, outlast_trouble},
+    errors::{is_not_found, outlast_trouble, wrong_mount_in},
     listing::checks::{self},
     names::{self, Comparison, file::Reader},
     output::{self, Fate, Whereabouts},
@@ -35,15 +40,52 @@ use crate::{
     used,
 };
 
+/// What a host has yet to make sure of, before it says that a job is complete.
+#[derive(Clone, Copy)]
+pub struct Doubts {
+    /// Whether the launch may have had other inputs than this command names.
+    pub of_inputs: bool,
+    /// Whether the output may have been written to a wrong mount.
+    pub of_output: bool,
+    /// Whether this host cannot be expected to find all of the inputs.
+    pub may_lack_inputs: bool,
+}
+
+/// Makes sure that a `launch` which other hosts have called complete is this command's.
+pub fn check_completion(
+    spec: &JobSpec,
+    state: &Anchor,
+    launch: &Launch,
+    doubts: Doubts,
+) -> Result<()> {
+    if doubts.of_output {
+        check_output_shows(spec, state, launch)?;
+    }
+    if !doubts.of_inputs {
+        return Ok(());
+    }
+    if !doubts.may_lack_inputs {
+        match check_inputs(spec, launch) {
+            // It would have been excluded for that, had it met it sooner.
+            Err(error) if wrong_mount_in(&error).is_some() => {}
+            checked => return checked,
+        }
+    }
+    let (spec, launch) = (spec.clone(), launch.clone());
+    let check = move |tick: Tick| check_visible_inputs(&spec, &launch, tick);
+    // A host whose storage hangs ends as the others do.
+    rerun::while_it_advances(OUTAGE, check)?.unwrap_or(Ok(()))
+}
+
 /// Refuses to call a finished `launch` this command's, if the inputs have changed since it was planned.
-pub fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
+fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     if launch.input_options.is_empty()
         && plan(spec).is_ok_and(|it| it.dependencies.inputs.is_empty())
     {
         return Ok(());
     }
     let commit_log = CommitLog::open(&spec.state, "checker");
-    let check = || check_is_unchanged(spec, launch, &commit_log);
+    let check = || check_is_unchanged(spec, launch, &commit_log, &|| {});
     share_check(spec, launch, check_of_inputs(spec), check)
 }
 
@@ -75,7 +117,7 @@ fn share_check(
             pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
                 Look::Full => outlast_trouble(|| {
                     let commit_log = CommitLog::open(&spec.state, "checker");
-                    check_is_unchanged(&spec, &launch, &commit_log)
+                    check_is_unchanged(&spec, &launch, &commit_log, tick)
                 }),
                 Look::Visible => check_has_nothing_new(&spec, &launch, tick)
                     .and_then(|()| check_visible_receipts(&spec, tick)),
@@ -90,7 +132,7 @@ fn share_check(
 /// since it may lack a mount. But no missing mount adds an input, or changes one.
 ///
 /// `tick` is called as it gets on.
-pub fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
     let sources = check_visible_plan(spec, launch)?.unwrap_or_default();
     let check = |tick: Tick| check_visible_items(spec, &sources, tick).map(drop);
     match logstep_launcher::host_number(&spec.options) {
@@ -188,7 +230,7 @@ fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result
 
 /// Refuses the word of other hosts that the job is complete, if this one finds no output. It takes
 /// their word if its storage fails, or if it knows its own mount to be wrong.
-pub fn check_output_shows(spec: &JobSpec, anchor: &Anchor, launch: &Launch) -> Result<()> {
+fn check_output_shows(spec: &JobSpec, anchor: &Anchor, launch: &Launch) -> Result<()> {
     // Without the launch's plan, an output here would be an earlier one.
     let (plan, list) = (plans::basis_path(&spec.state, launch.id), output::checksums::LIST);
     let is_there = || anyhow::Ok(is_seen(&plan)? && is_seen(&spec.output.join(list))?);
@@ -220,7 +262,16 @@ pub fn finish(
     traffic: Arc<Traffic>,
 ) -> Result<bool> {
     let (state, anchor) = (&spec.state, &Anchor::new(&spec.state));
+    let sealed = &relocation::seal_of(sealed, state, Some(&spec.output));
     if output::is_withdrawn(anchor, sealed)? {
+        // Whoever withdrew it may have failed to make that durable, and records are about to follow.
+        let out = sealed.staging.parent().unwrap_or(state);
+        let sync = || match sync_dir(out) {
+            // Others have finished meanwhile, and have cleared it away.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            synced => synced,
+        };
+        patiently(sync).with_context(|| format!("cannot sync {}", out.display()))?;
         return Ok(false);
     }
     let commit_log = CommitLog::anchored(anchor, "finisher").expecting(launch.log);
@@ -230,7 +281,7 @@ pub fn finish(
     let mut fate = None;
     let check_and_publish = || {
         if !has_taken_part {
-            check_is_unchanged(spec, launch, &commit_log)?;
+            check_is_unchanged(spec, launch, &commit_log, &|| {})?;
             check_can_pass_alone(spec, launch)?;
             report::warn(&super::deliveries::check_finished(spec, launch.id)?);
         }
@@ -262,14 +313,19 @@ pub fn finish(
 }
 
 /// As [`check_finished`], with a new plan, unless the job goes by its output.
-fn check_is_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
+fn check_is_unchanged(
+    spec: &JobSpec,
+    launch: &Launch,
+    commit_log: &CommitLog,
+    tick: Tick,
+) -> Result<()> {
     if may_take_in_an_output(spec, launch) && check_by_output(spec, launch.id, commit_log)? {
         return Ok(());
     }
-    match plan(spec) {
+    match plan(spec).inspect(|_| tick()) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
             refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
-            check_files(spec, commit_log, &planned)
+            check_files(spec, commit_log, &planned, tick)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
         Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
@@ -309,11 +365,16 @@ pub(crate) fn check_finished(
 ) -> Result<()> {
     resume::check_finished(&spec.state, launch, &planned.dependencies)?;
     refuse(&spec.state, used::changes_since_finished(spec, launch)?)?;
-    check_files(spec, commit_log, planned)
+    check_files(spec, commit_log, planned, &|| {})
 }
 
 /// Refuses any change to the files of a finished job's sources, and to what its tasks have read.
-fn check_files(spec: &JobSpec, commit_log: &CommitLog, planned: &Planned) -> Result<()> {
+fn check_files(
+    spec: &JobSpec,
+    commit_log: &CommitLog,
+    planned: &Planned,
+    tick: Tick,
+) -> Result<()> {
     let Planned { plan: Plan { sources, .. }, dependencies, .. } = planned;
     if sources.is_empty() && dependencies.stamps.is_empty() {
         return Ok(());
@@ -323,11 +384,13 @@ fn check_files(spec: &JobSpec, commit_log: &CommitLog, planned: &Planned) -> Res
     // A finished job has saved work, so a log that says otherwise is not the job's.
     let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
     let ledger = &commit_log.ledger(records)?.ok_or_else(hidden)?;
+    tick();
     checks::all(&*spec.job, sources, Some(ledger), &spec.state)?;
+    tick();
     let findings = review::of_finished(
         spec,
         Work { commit_log, records, ledger, planned: dependencies },
-        &|| {},
+        tick,
     )?;
     report::warn(receipts::warning_of(&findings.gone).as_slice());
     refuse(&spec.state, receipts::differences(&findings))

@@ -33,7 +33,7 @@ use logstep_io::{
     time::Instant,
 };
 use logstep_store::storage::{refresh, replace};
-use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, ROUND, SECOND_OPINION, TOGETHER};
+use logstep_timing::{Backoff, FOR_EVER, OUTAGE, OVERDUE, POLL, ROUND, SILENCE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -174,28 +174,19 @@ impl Pass {
         signature: u64,
         look: impl FnOnce(Look, Tick) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let patience = 3 * self.took + SECOND_OPINION;
+        let patience = 3 * self.took + OUTAGE;
         let may_stand = self.is_alike && !self.is_earlier;
-        let ((sender, result), has_advanced) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
-        let (advances, (passes, own_pass)) = (Arc::clone(&has_advanced), mpsc::channel());
-        thread::spawn("second-look", move || {
+        let (passes, own_pass) = mpsc::channel();
+        let take_part = move |tick: Tick| {
             let look = |kind, tick: Tick| look(kind, tick).inspect(|()| _ = passes.send(()));
-            let tick = || advances.store(true, Relaxed);
-            let mounts = with_own_mounts(0);
-            let _ = sender.send(self.look_again_for((mounts, signature), &tick, look));
-        })?;
-        // It is counted in rounds, so that a pause of this host costs only one.
-        let mut idle = Duration::ZERO;
-        let trouble = loop {
-            match result.recv_timeout(ROUND) {
-                Ok(Err(error)) if is_storage_failure(&error) => break error,
-                Ok(looked) => return looked.context(Disputed),
-                Err(_) if has_advanced.swap(false, Relaxed) => idle = Duration::ZERO,
-                Err(_) if idle < patience => idle += ROUND,
-                // Only the telling of the others hangs.
-                Err(_) if own_pass.try_recv().is_ok() => return Ok(()),
-                Err(_) => break anyhow!("its look does not get on"),
-            }
+            self.look_again_for((with_own_mounts(0), signature), tick, look)
+        };
+        let trouble = match while_it_advances(patience, take_part)? {
+            Some(Err(error)) if is_storage_failure(&error) => error,
+            Some(looked) => return looked.context(Disputed),
+            // Only the telling of the others hangs.
+            None if own_pass.try_recv().is_ok() => return Ok(()),
+            None => anyhow!("its look does not get on"),
         };
         if !may_stand {
             return Err(trouble.context(Unchecked));
@@ -228,6 +219,26 @@ impl Pass {
             look(if self.is_earlier { Look::Full } else { Look::Visible }, tick)
         })
     }
+}
+
+/// Runs `work` on another thread, and abandons it once it has not ticked for as long as `patience`.
+pub fn while_it_advances<T: Send + 'static>(
+    patience: Duration,
+    work: impl FnOnce(Tick) -> T + Send + 'static,
+) -> io::Result<Option<T>> {
+    let ((sender, result), has_advanced) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
+    let advances = Arc::clone(&has_advanced);
+    thread::spawn("check", move || sender.send(work(&|| advances.store(true, Relaxed))))?;
+    // It is counted in rounds, so that a pause of this host costs only one.
+    let mut idle = Duration::ZERO;
+    while idle <= patience {
+        match result.recv_timeout(ROUND) {
+            Ok(done) => return Ok(Some(done)),
+            Err(_) if has_advanced.swap(false, Relaxed) => idle = Duration::ZERO,
+            Err(_) => idle += ROUND,
+        }
+    }
+    Ok(None)
 }
 
 fn with_own_mounts(seed: u64) -> u64 {
@@ -400,7 +411,7 @@ impl Rounds<'_> {
         let date = |path: PathBuf| fs::metadata(path).ok().map(|metadata| metadata.modified);
         let dates =
             date(self.signature(round, self.host)).zip(date(self.path(round).join("verdict")));
-        dates.is_none_or(|(now, verdict)| now <= verdict + TOGETHER)
+        dates.is_none_or(|(now, verdict)| now <= verdict + SILENCE)
     }
 
     fn signature(&self, round: u64, host: u64) -> PathBuf {

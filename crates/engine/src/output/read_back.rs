@@ -30,7 +30,7 @@ use logstep_store::{
     storage::refresh,
     sum::Sum,
 };
-use logstep_timing::HEARTBEAT;
+use logstep_timing::ROUND;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -214,7 +214,7 @@ impl Bookmarks {
         put: impl Fn(Bookmark),
         progress: Progress,
     ) -> Result<Sum, Error> {
-        let (began, mut due, mut marked) = (Instant::now(), HEARTBEAT, mark.read.bytes);
+        let (began, mut due, mut marked) = (Instant::now(), ROUND, mark.read.bytes);
         let (mut outcome, first) = (Ok(()), mark.read.bytes);
         while outcome.is_ok() && stretch.start + mark.read.bytes < stretch.end {
             if mark.read.bytes > marked

@@ -15,7 +15,7 @@ use logstep_io::{
     thread,
 };
 use logstep_store::{run::Traffic, storage::replace};
-use logstep_timing::{HEARTBEAT, OVERDUE};
+use logstep_timing::{OVERDUE, ROUND};
 
 use super::{files::RERUNS, waiting::Waiting};
 use crate::date::unix_ms;
@@ -30,7 +30,7 @@ pub fn showing<T>(state: &Path, check: impl FnOnce(Arc<Traffic>) -> T) -> T {
     let (state, counted) = (state.to_owned(), traffic.clone());
     let _ = thread::spawn("last check", move || {
         let mut shown = 0;
-        while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
+        while ended.recv_timeout(ROUND) == Err(RecvTimeoutError::Timeout) {
             let read = counted.read.load(Relaxed);
             if read == 0 {
                 continue;

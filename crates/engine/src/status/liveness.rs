@@ -19,7 +19,7 @@ use logstep_io::{
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, LinkError};
-use logstep_timing::{GRACE, HEARTBEAT, OVERDUE, POLL};
+use logstep_timing::{GRACE, OVERDUE, POLL, ROUND};
 
 use super::LogTail;
 use crate::{
@@ -32,7 +32,7 @@ use crate::{
 /// the rest are alive.
 const HOSTS_TRIED: usize = 16;
 /// A sign of life that has not been renewed for this long has stopped.
-const STILL: Duration = HEARTBEAT.saturating_mul(2);
+const STILL: Duration = ROUND.saturating_mul(2);
 /// The same for the sign of the last check, whose writes queue behind its own reading.
 const STILL_CHECKING: Duration = OVERDUE.saturating_mul(3);
 

@@ -17,7 +17,7 @@ use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
 use failing::FailingHosts;
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{FORGIVEN, OVERDUE, ROUND, SECOND_OPINION};
+use logstep_timing::{FORGIVEN, OUTAGE, OVERDUE, ROUND};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -274,7 +274,7 @@ impl Health {
         // Failed work has only a few tries. They must not be spent on a host that is about to resign.
         let awaits_check =
             self.is_checking_mount && matches!(cause, Cause::Failure | Cause::LastSave);
-        let due = if awaits_check { at + SECOND_OPINION } else { at };
+        let due = if awaits_check { at + OUTAGE } else { at };
         (now >= due).then(|| self.end_epoch(members, &scheduler.some_done()))
     }
 

@@ -11,7 +11,7 @@ use super::{
 };
 
 /// How many records ahead of the one being copied to prefetch.
-const LOOK_AHEAD: usize = 12;
+const LOOK_AHEAD: usize = 64;
 
 /// So few records are sorted by comparing them.
 const FEW: usize = 8;
@@ -25,7 +25,7 @@ pub struct Sorter {
     limit: usize,
     ties: Ties,
     records: Records,
-    /// While sorting, a word for each record: its index, and above that a digest of its place.
+    /// A word for each record: where it starts and, while sorting, a digest of its place above that.
     words: Vec<u64>,
     /// The bytes of all values, which no coding can save.
     value_bytes: usize,
@@ -46,21 +46,21 @@ pub enum Ties {
 
 #[derive(Default)]
 struct Records {
-    entries: Vec<Entry>,
-    /// For each record: its key's length and whether it is large, how its unit differs from the first,
-    /// its sequence number, its key unless the entry has all of that, and its value.
+    /// For each record: its [`Entry`]; as varints, its key's length and whether it is large, how its unit differs
+    /// from the first, its sequence number and its value's length; its key, unless the entry has all of that; and
+    /// its value. They lie together so that they miss the cache only once.
     bytes: Vec<u8>,
     first_unit: u64,
 }
 
 /// What sorting needs of most records.
+#[derive(Clone, Copy, PartialEq)]
 struct Entry {
-    /// The key's [`Prefix`].
-    head: [u8; 16],
+    prefix: Prefix,
     order: u64,
-    start: u32,
-    end: u32,
 }
+
+const ENTRY_BYTES: usize = 24;
 
 impl Sorter {
     /// A sorter that is full at `limit` bytes. Memory is taken only as it fills.
@@ -86,85 +86,76 @@ impl Sorter {
             }
         };
         let sequence = if self.ties == Ties::ByArrival { emptied.into() } else { record.sequence };
+        self.words.push(self.records.bytes.len() as u64);
         self.records.push(&Record { unit, sequence, ..*record });
         self.value_bytes += record.value.len();
-        if self.records.entries.len() == MANY {
-            let Records { entries, bytes, .. } = &mut self.records;
-            // Growing by steps would copy them, and leave their starts in small pages.
-            entries.reserve(self.limit.min(MOST_RESERVED) / size_of::<Entry>());
-            bytes.reserve(self.limit.min(MOST_RESERVED));
+        if self.words.len() == MANY {
+            // Growing by steps would copy them, and leave their start in small pages.
+            self.records.bytes.reserve(self.limit.min(MOST_RESERVED));
         }
     }
 
     /// Whether it is time to empty it.
     #[inline]
     pub fn is_full(&self) -> bool {
-        let Records { entries, bytes, .. } = &self.records;
-        bytes.len() + entries.len() * (size_of::<Entry>() + size_of::<u64>()) >= self.limit
+        self.records.bytes.len() + size_of_val(&*self.words) >= self.limit
     }
 
     /// Whether it holds no record.
     pub fn is_empty(&self) -> bool {
-        self.records.entries.is_empty()
+        self.words.is_empty()
     }
 
     /// Forgets its records and their units.
     pub fn clear(&mut self) {
-        self.records.entries.clear();
+        self.words.clear();
         self.records.bytes.clear();
         (self.value_bytes, self.latest) = (0, None);
     }
 
     /// Sorts its records into a run. The latest unit may go on afterwards.
     pub fn drain(&mut self) -> MemoryRun {
-        let count = self.records.entries.len();
-        let index_mask = count.next_power_of_two() as u64 - 1;
-        self.words.clear();
-        self.words.extend(0..count as u64);
-
+        let count = self.words.len();
         let (unit, emptied) = self.latest.unwrap_or_default();
-        let most = self.records.bytes.len() + count * (MAX_FRAMING_BYTES + size_of::<Prefix>());
+        let most = self.records.bytes.len() + count * MAX_FRAMING_BYTES;
         let bytes = self.value_bytes + count..most;
         let seed = unit.rotate_left(32) ^ u64::from(emptied) ^ (bytes.end as u64) << 8;
         let mut run = MemoryBuilder::new(bytes, seed);
-        self.copy_sorted(index_mask, &mut run);
+        self.copy_sorted(&mut run);
         let latest = self.latest.map(|(unit, emptied)| (unit, emptied + 1));
         self.clear();
         self.latest = latest;
         run.finish()
     }
 
-    /// Sorts the words roughly, and each group of them finely just before it is copied. So an entry
+    /// Sorts the words roughly, and each group of them finely just before it is copied. So a record
     /// misses the cache only once.
-    fn copy_sorted(&mut self, index_mask: u64, run: &mut MemoryBuilder) {
-        let (Records { entries, bytes, .. }, words) = (&self.records, &mut *self.words);
-        let is_rough = self.records.sort_roughly(words, index_mask, self.ties);
+    fn copy_sorted(&mut self, run: &mut MemoryBuilder) {
+        let Self { records, words, ties, .. } = self;
+        let start_mask = records.bytes.len().next_power_of_two() as u64 - 1;
+        let is_rough = records.sort_roughly(words, start_mask, *ties);
         let mut sorted = if is_rough { 0 } else { words.len() };
-        let (mut before, mut tie) = (None::<(&Entry, Record)>, 0);
-        let index = |word: &u64| (word & index_mask) as usize;
+        let usual_bytes = (records.bytes.len() / words.len().max(1)).min(128);
+        let (mut before, mut tie) = (None::<(Entry, Record)>, 0);
         for at in 0..words.len() {
-            if let Some(later) = words.get(at + 8 * LOOK_AHEAD) {
-                prefetch(entries, index(later));
-            }
-            while sorted < words.len().min(at + LOOK_AHEAD + 1) {
-                let is_alike = |word: &&u64| *word ^ words[sorted] <= index_mask;
-                let alike = 1 + words[sorted + 1..].iter().take_while(is_alike).count();
-                if alike > 1 {
-                    self.records.sort(&mut words[sorted..][..alike], index_mask, self.ties);
+            if let Some(later) = words.get(at + LOOK_AHEAD) {
+                for offset in [0, usual_bytes / 2, usual_bytes] {
+                    prefetch(&records.bytes, (later & start_mask) as usize + offset);
                 }
-                sorted += alike;
             }
-            if let Some(&Entry { start, end, .. }) =
-                words.get(at + LOOK_AHEAD).map(|it| &entries[index(it)])
-            {
-                [start, start + 64, end - 1].iter().for_each(|&at| prefetch(bytes, at as usize));
+            if at == sorted {
+                let is_alike = |word: &&u64| *word ^ words[at] <= start_mask;
+                sorted += 1 + words[at + 1..].iter().take_while(is_alike).count();
+                if sorted > at + 1 {
+                    records.sort(&mut words[at..sorted], start_mask, *ties);
+                }
             }
-            let entry = &entries[index(&words[at])];
-            let mut record = self.records.get(entry);
-            if self.ties == Ties::ByArrival {
+            let start = words[at] & start_mask;
+            let (entry, mut record) = (records.entry(start), records.get(start));
+            if *ties == Ties::ByArrival {
                 let is_tie = before.replace((entry, record)).is_some_and(|(other, before)| {
-                    (other.order, other.head, before.unit) == (entry.order, entry.head, record.unit)
-                        && (entry.prefix().is_whole_key() || before.key == record.key)
+                    (other, before.unit) == (entry, record.unit)
+                        && (entry.prefix.is_whole_key() || before.key == record.key)
                 });
                 tie = if is_tie { tie + 1 } else { 0 };
                 record.sequence = record.sequence << 32 | tie;
@@ -174,77 +165,80 @@ impl Sorter {
     }
 }
 
-impl Entry {
-    #[inline]
-    fn prefix(&self) -> Prefix {
-        Prefix::from_bytes(self.head)
-    }
-}
-
 impl Records {
     #[inline]
     fn push(&mut self, record: &Record) {
-        let (prefix, start) = (Prefix::of(record.key), self.bytes.len() as u32);
-        if start == 0 {
+        let (prefix, bytes) = (Prefix::of(record.key), &mut self.bytes);
+        if bytes.is_empty() {
             self.first_unit = record.unit;
         }
-        varint::put(&mut self.bytes, (record.key.len() as u64) << 1 | u64::from(record.large));
-        varint::put(&mut self.bytes, record.unit ^ self.first_unit);
-        varint::put(&mut self.bytes, record.sequence);
+        bytes.extend_from_slice(&prefix.to_bytes());
+        bytes.extend_from_slice(&record.order.to_le_bytes());
+        varint::put(bytes, (record.key.len() as u64) << 1 | u64::from(record.large));
+        varint::put(bytes, record.unit ^ self.first_unit);
+        varint::put(bytes, record.sequence);
+        varint::put(bytes, record.value.len() as u64);
         if !prefix.is_whole_key() {
-            self.bytes.extend_from_slice(record.key);
+            bytes.extend_from_slice(record.key);
         }
-        self.bytes.extend_from_slice(record.value);
-        let (head, end) = (prefix.to_bytes(), self.bytes.len() as u32);
-        self.entries.push(Entry { head, order: record.order, start, end });
+        bytes.extend_from_slice(record.value);
+    }
+
+    #[inline]
+    fn entry(&self, start: u64) -> Entry {
+        let bytes = &self.bytes[start as usize..][..ENTRY_BYTES];
+        let (prefix, order) = bytes.first_chunk().zip(bytes.last_chunk()).expect("it has both");
+        Entry { prefix: Prefix::from_bytes(*prefix), order: u64::from_le_bytes(*order) }
     }
 
     #[inline(always)]
-    fn get<'a>(&'a self, entry: &'a Entry) -> Record<'a> {
-        let mut rest = &self.bytes[entry.start as usize..entry.end as usize];
+    fn get(&self, start: u64) -> Record<'_> {
+        let (entry, mut rest) = self.bytes[start as usize..].split_at(ENTRY_BYTES);
         let mut number = || varint::get(&mut rest).expect("the sorter wrote it");
         let (tagged, unit, sequence) = (number(), number() ^ self.first_unit, number());
-        let (key, value) = match (tagged >> 1) as usize {
-            whole @ ..16 => (&entry.head[..whole], rest),
+        let (order, value_len) = (self.entry(start).order, number() as usize);
+        let (key, rest) = match (tagged >> 1) as usize {
+            whole @ ..16 => (&entry[..whole], rest),
             long => rest.split_at(long),
         };
-        Record { key, order: entry.order, unit, sequence, large: tagged & 1 == 1, value }
+        Record { key, order, unit, sequence, large: tagged & 1 == 1, value: &rest[..value_len] }
     }
 
-    /// Sorts words, whose indexes must ascend, by their records.
+    /// Sorts words, whose starts must ascend, by their records.
     ///
     /// Sorting plain words is several times as fast as comparing entries. So the words are sorted
     /// by digests, and then each group that has the same digest is sorted likewise by finer ones.
-    fn sort(&self, words: &mut [u64], index_mask: u64, ties: Ties) {
-        if self.sort_roughly(words, index_mask, ties) {
-            let groups = words.chunk_by_mut(|a, b| a ^ b <= index_mask);
-            groups.filter(|group| group.len() > 1).for_each(|it| self.sort(it, index_mask, ties));
+    fn sort(&self, words: &mut [u64], start_mask: u64, ties: Ties) {
+        if self.sort_roughly(words, start_mask, ties) {
+            let groups = words.chunk_by_mut(|a, b| a ^ b <= start_mask);
+            groups.filter(|group| group.len() > 1).for_each(|it| self.sort(it, start_mask, ties));
         }
     }
 
     /// Says whether it has gone only by digests, and not by whole records.
-    fn sort_roughly(&self, words: &mut [u64], index_mask: u64, ties: Ties) -> bool {
-        let entry = |word: u64| &self.entries[(word & index_mask) as usize];
+    fn sort_roughly(&self, words: &mut [u64], start_mask: u64, ties: Ties) -> bool {
+        let entry = |word: u64| self.entry(word & start_mask);
         let entries = || words.iter().map(|&word| entry(word));
         let Some(digester) = (words.len() > FEW).then(|| Digester::new(entries())).flatten() else {
             words.sort_unstable_by(|&a, &b| {
-                let by_index = (a & index_mask).cmp(&(b & index_mask));
-                self.compare(entry(a), entry(b), ties).then(by_index)
+                let (a, b) = (a & start_mask, b & start_mask);
+                self.compare(a, b, ties).then(a.cmp(&b))
             });
             return false;
         };
         for word in &mut *words {
-            *word = digester.digest(entry(*word)) & !index_mask | *word & index_mask;
+            *word = digester.digest(entry(*word)) & !start_mask | *word & start_mask;
         }
         words.sort_unstable();
         true
     }
 
     #[inline]
-    fn compare(&self, a: &Entry, b: &Entry, ties: Ties) -> Ordering {
-        a.prefix().cmp(&b.prefix()).then_with(|| match ties {
-            Ties::ByArrival if a.prefix().is_whole_key() => a.order.cmp(&b.order),
-            Ties::ByArrival => (self.get(a).key, a.order).cmp(&(self.get(b).key, b.order)),
+    fn compare(&self, a: u64, b: u64, ties: Ties) -> Ordering {
+        let (of_a, of_b) = (self.entry(a), self.entry(b));
+        of_a.prefix.cmp(&of_b.prefix).then_with(|| match ties {
+            Ties::ByArrival if of_a.prefix.is_whole_key() => of_a.order.cmp(&of_b.order),
+            Ties::ByArrival => (self.get(a).key, of_a.order).cmp(&(self.get(b).key, of_b.order)),
             Ties::ByContent => self.get(a).cmp(&self.get(b)),
         })
     }

@@ -170,7 +170,7 @@ proptest! {
 /// Three units' pairs, with many ties, from a sorter that is often emptied.
 fn small_runs(count: u32) -> (Vec<Pair>, Vec<Piece>) {
     let (mut sorter, mut rng) =
-        (Sorter::new(900 << 10, Ties::ByArrival), fastrand::Rng::with_seed(1));
+        (Sorter::new(785 << 10, Ties::ByArrival), fastrand::Rng::with_seed(1));
     let (mut pairs, mut pieces) = (Vec::new(), Vec::new());
     for number in 0..count {
         let (key, order) = (rng.u64(..300).to_be_bytes(), rng.u64(..100));

@@ -21,14 +21,14 @@ struct Field {
 
 impl Digester {
     /// Gives nothing if the entries do not differ. Otherwise the digests' top bits do.
-    pub fn new<'a>(mut entries: impl Iterator<Item = &'a Entry>) -> Option<Self> {
+    pub fn new(mut entries: impl Iterator<Item = Entry>) -> Option<Self> {
         let first = entries.next()?;
-        let (mut varying, mut keys_are_whole) = ([0; 4], first.prefix().is_whole_key());
+        let (mut varying, mut keys_are_whole) = ([0; 4], first.prefix.is_whole_key());
         let first = words_of(first);
         for entry in entries {
             let words = words_of(entry);
             varying = std::array::from_fn(|at| varying[at] | words[at] ^ first[at]);
-            keys_are_whole &= entry.prefix().is_whole_key();
+            keys_are_whole &= entry.prefix.is_whole_key();
         }
         // The order counts only after the whole key.
         let words = if keys_are_whole { 4 } else { 3 };
@@ -43,7 +43,7 @@ impl Digester {
     }
 
     #[inline]
-    pub fn digest(&self, entry: &Entry) -> u64 {
+    pub fn digest(&self, entry: Entry) -> u64 {
         let placed =
             |(field, word): (&Field, u64)| (word & field.mask) << field.skipped >> field.taken;
         self.0.iter().zip(words_of(entry)).map(placed).fold(0, |all, bits| all | bits)
@@ -51,8 +51,8 @@ impl Digester {
 }
 
 #[inline]
-fn words_of(entry: &Entry) -> [u64; 4] {
-    let [high, low] = entry.prefix().words();
+fn words_of(entry: Entry) -> [u64; 4] {
+    let [high, low] = entry.prefix.words();
     // The count stands apart, or one shorter key would bring all the zeros before it into the digest.
     [high, low >> 8, low & 0xff, entry.order]
 }

@@ -17,6 +17,9 @@ struct Appending {
     /// How often each key is emitted, with a kilobyte.
     #[arg(long, default_value_t = 1)]
     values: usize,
+    /// Chain many bytes, and fail one call of the first group at its very end.
+    #[arg(long)]
+    stumble: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -38,6 +41,7 @@ impl Job for Appending {
     }
 
     fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+        let mut has_first_key = false;
         while let Some(values) = pairs.next_key()? {
             let (group, key) = (values.key()[0], values.key()[1]);
             let lines = [143_000, 0, 7, 1000][usize::from(group)];
@@ -46,6 +50,13 @@ impl Job for Appending {
                 format!("{group} {key:4}\n").repeat(lines).as_bytes(),
             )?;
             out.emit(&[group], &[key])?;
+            if self.stumble && group == 0 {
+                (0..20).try_for_each(|_| out.emit(&[group], &[key; 10_000]))?;
+                has_first_key |= key == 0;
+            }
+        }
+        if has_first_key && fs::File::create_new("stumbled").is_ok() {
+            return Err(std::io::Error::other("it stumbled").into());
         }
         Ok(())
     }

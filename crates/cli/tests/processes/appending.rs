@@ -45,6 +45,16 @@ fn files_and_groups_may_be_larger_than_memory() {
 }
 
 #[test]
+fn what_a_failed_call_has_had_written_ahead_does_not_count() {
+    let job = Job::new().args(["appending", "--stumble"]).answered_by("cat part-*; cksum files/*");
+    job.run("--serial").assert_success();
+    job.sh("(cd out; cat part-*; cksum files/*) >expected; rm stumbled");
+    job.reset();
+    job.check("--nodes 1 --threads 4 --memory 256MiB");
+    assert!(job.path("stumbled").exists());
+}
+
+#[test]
 fn a_damaged_file_costs_only_its_own_group() {
     let (_turn, job) = (machine::take_turn(4), job());
     let hosts = start_and_hold(&job);

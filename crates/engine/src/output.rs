@@ -190,8 +190,9 @@ pub fn stage(
     let names = named.iter().map(|(name, _)| &**name).chain(appended.iter().map(|it| &*it.name));
     let names = names.chain(finish.shards.iter().map(|(name, _)| &**name));
     let dates = make_folder(&folder, names.chain(finish.files.iter().map(|(name, _)| &**name)))?;
-    let files = finish.files.into_iter().map(|(name, bytes)| write_file(&folder, name, &bytes));
-    let files: Vec<_> = files.collect::<Result<_>>()?;
+    let files =
+        parallel::map(&finish.files, |(name, bytes)| write_file(&folder, name.clone(), bytes));
+    let files: Vec<_> = files.into_iter().collect::<Result<_>>()?;
 
     let mut makings = match layout {
         Layout::Parts => assembly::part_files(&bodies, assembly::MOST_PART_FILES),

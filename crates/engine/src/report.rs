@@ -7,7 +7,7 @@ mod provenance;
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
-use logstep_api::{Counters, Setting, Table};
+use logstep_api::{Counters, Setting, Table, parallel};
 use logstep_io::process;
 use logstep_protocol::{
     message::{
@@ -165,7 +165,7 @@ pub enum EventKind {
     Sealed,
 }
 
-/// The report's files, in the order in which they are written.
+/// The report's files.
 pub(crate) const FILES: [&str; 4] = [provenance::NAME, multiqc::NAME, PAGE, "report.json"];
 
 /// The only one that an unfinished job has.
@@ -179,16 +179,16 @@ pub(crate) fn write(commit_log: &CommitLog, sealed: &Sealed) {
     let Ok(report) = Reader::default().report(commit_log, Some(sealed)).map_err(complain) else {
         return;
     };
-    let files = [
-        json(&provenance::Provenance::of(&report, state.home())),
-        json(&multiqc::content(&report)),
-        Ok(html::page(&report).into_bytes()),
-        json(&report),
+    let contents: [&(dyn Fn() -> Result<Vec<u8>> + Sync); 4] = [
+        &|| json(&provenance::Provenance::of(&report, state.home())),
+        &|| json(&multiqc::content(&report)),
+        &|| Ok(html::page(&report).into_bytes()),
+        &|| json(&report),
     ];
-    for (name, bytes) in FILES.into_iter().zip(files) {
-        let written = bytes.and_then(|bytes| replace(state, name, bytes));
-        written.unwrap_or_else(complain);
-    }
+    let write = |&at: &usize| contents[at]().and_then(|bytes| replace(state, FILES[at], bytes));
+    // The last one says that the others are there.
+    let written = parallel::map_on(3, &[0, 1, 2], write).into_iter().chain([write(&3)]);
+    written.for_each(|it| it.unwrap_or_else(complain));
 }
 
 /// The same for a job that is complete, if there was no room for its report as it ended.

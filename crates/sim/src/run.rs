@@ -145,6 +145,9 @@ fn prepare(job: &Spec) {
         note!(Events, "storage: {:?}, {:?}", server.latency, server.caching);
         reference::inputs(job).into_iter().for_each(|(path, bytes)| server.put(&path, bytes));
         server.put("/shared/readme".as_ref(), Vec::new());
+        if job.delivers && chance::one_in(3) {
+            server.mount(crate::deliveries::DESTINATION.as_ref());
+        }
     });
     network::set_latency(Duration::from_micros(chance::among([1000, 5000, 20_000])));
     checker(|checker| *checker = Checker::new(job));

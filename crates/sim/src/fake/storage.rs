@@ -71,6 +71,12 @@ impl Server {
         self.set_durably(path, Some(new));
     }
 
+    /// Makes a folder on another shared file system.
+    pub fn mount(&mut self, path: &Path) {
+        let folder = self.tree.add(Content::Folder(BTreeMap::new()), 0o755, self.tree.next_mount());
+        self.set_durably(path, Some(folder));
+    }
+
     /// Moves a file or a folder durably, if it is there.
     pub fn rename(&mut self, from: &Path, to: &Path) {
         if let Some(inode) = self.tree.find(from) {

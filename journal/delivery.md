@@ -49,6 +49,11 @@ A file that is over four times one node's share is now read by all nodes, as joi
 
 A wrong guess: I gave each folder the output's last check as it was. That reads all of any output under 128 MiB, so the same job with `--deliver` was served 3.15 GB. A folder's check now goes by the bookmarks of a moment before.
 
+## What the independent check found
+- The first version trusted any whole folder of a sample that the ledger had delivered. After a resume with another `--deliver`, that could be another person's. Hence the sums of the lists in the log.
+- On a cluster, a reused CRAM lost its note, so its folder's manifest denied having one. My tests compared everything but `evidence/`, and never reused such a folder in its turn.
+- A damaged folder went round the guard on a sample's only CRAM, a new job adopted an edited folder, and a setgid destination's group could not read links.
+
 ## What it costs
 - An edit of the sheet restarts stage 2. The delivered gVCFs and evidence stay, and the output gets new ones, so those lie on storage twice. CRAMs never do.
 - A delivered file keeps its date, so the leader's last check reads each one of under 1 MiB.

@@ -109,6 +109,9 @@ pub fn prepare(
         )?;
     }
     let is_seconded = shared_folders::is_out_shared(spec, anchor, &out, witnesses > 1, peers)?;
+    let copies = deliveries::make_destination(spec, &out, |hidden| {
+        shared_folders::is_out_shared(spec, anchor, hidden, witnesses > 1, peers).map(drop)
+    })?;
     let sight = planned.sight(&out, None)?;
     frozen.warn();
     if let Some(discard) = &discard {
@@ -130,7 +133,6 @@ pub fn prepare(
     };
     let witness = folders.leave_witness(sealed, id)?;
     witness.iter().for_each(|witness| copies::note(&out, witness));
-    let copies = deliveries::make_destination(spec, &out)?;
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
         combine: plan.combine,

@@ -3,7 +3,7 @@
 use crate::harness::{
     Job, Signal,
     file_faults::{Calls, Fault},
-    wait_until,
+    machine, wait_until,
 };
 
 const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv --cram --gvcf";
@@ -99,6 +99,7 @@ fn a_folder_of_other_inputs_or_settings_is_refused_at_the_start_and_replaced_on_
         (MAKE_P0001_A_MAN, "dir/P0001 was made from other inputs or settings: its sex was NA"),
         ("cp reads/P0003/00000_* reads/P0002", "dir/P0002 was made from other inputs"),
         ("rm dir/P0001/P0001.g.vcf.gz", "P0001.g.vcf.gz is damaged"),
+        ("printf edit | dd of=dir/P0001/P0001.cram bs=1 seek=900 conv=notrunc", "has been edited"),
     ];
     for (edit, refusal) in edits {
         job.reset();
@@ -124,6 +125,10 @@ fn overwrite_deletes_nothing_of_the_users_and_no_input() {
 
     job.sh(&format!("{MAKE_P0001_A_MAN}; touch dir/P0001/mine"));
     job.run("--nodes 1 --overwrite").assert_refused(&["did not write dir/P0001/mine"]);
+    job.sh("rm -r dir/P0001/mine dir/P0003/*.tbi reads/P0003");
+    let without_cram =
+        CALL.replace("--cram", "--reuse dir --deliver dir --output other --overwrite");
+    job.sh(&format!("{without_cram} 2>&1 | grep 'would delete its CRAM file in dir/P0003'"));
     job.reset();
     job.write("sheet.csv", "patient,sample,lane,cram\nP0002,P0002,other,dir/P0002/P0002.cram\n");
     job.run("--nodes 1 --overwrite")
@@ -197,7 +202,10 @@ fn reuse_takes_a_folder_or_all_of_them_and_what_is_reused_is_delivered() {
     ] {
         job.run(options).assert_success();
         assert_as_fresh(&job);
-        job.sh("test dir/P0001/P0001.cram -ef fresh/samples/P0001.cram && rm -rf dir reads");
+        job.sh(&format!(
+            "test dir/P0001/P0001.cram -ef fresh/samples/P0001.cram && rm -rf reads &&
+             {CALL} --reuse dir --serial --output again && rm -r dir again"
+        ));
         job.reset();
     }
 }
@@ -215,6 +223,14 @@ fn a_job_that_reuses_its_own_destination_resumes() {
     }
     assert_as_fresh(&job);
     assert_eq!((facts(&job, "dir/P0001"), job.reported("tasks_run")), (reused, 1.0));
+
+    // A folder that it replaces is no input either.
+    job.reset();
+    job.sh("cp reads/P0003/00000_* reads/P0002; rm -r fresh fresh-dir/P0002");
+    job.sh(&format!("{CALL} --serial --reuse fresh-dir --output fresh --deliver fresh-dir"));
+    for options in ["--nodes 1 --overwrite", "--nodes 1"] {
+        job.run(options).assert_success();
+    }
 
     job.sh("rm -r out reads");
     job.run("--nodes 1 --overwrite").assert_success();
@@ -334,5 +350,34 @@ fn two_jobs_share_a_destination_until_one_replaces_a_folder_of_the_other() {
     ));
     job.run("--nodes 1").assert_refused(&["dir/P0001 was made from other inputs", "--overwrite"]);
     job.run("--nodes 1 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn a_destination_of_another_group_gets_copies_that_the_group_can_read() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
+    for options in ["--serial", "--nodes 1"].into_iter().filter(|_| machine::have_root()) {
+        job.sh(&format!(
+            "rm -rf dir out; mkdir -m 2770 dir; chgrp 12345 dir; umask 007; {CALL} --output out --deliver dir {options}"
+        ));
+        assert_eq!(job.sh("find dir ! -gid 12345 -o ! -perm -040; find out -gid 12345"), "");
+    }
+}
+
+#[test]
+fn folders_go_to_the_destination_that_most_hosts_see() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = campaign();
+    run_afresh(&job);
+    job.sh("mkdir dir");
+    let options = format!("{} --threads 1", Job::loopback_hosts(3));
+    let blind = ["unshare", "-m", "sh", "-c", "mount -t tmpfs none dir && exec \"$@\"", "sh"];
+    let hosts = [&blind[..], &[], &[]].into_iter().enumerate();
+    let hosts = Vec::from_iter(
+        hosts.map(|(at, it)| job.start_under(it, &format!("{options} --host-index {at}"))),
+    );
+    hosts.into_iter().rev().take(2).for_each(|host| host.wait().assert_success());
     assert_as_fresh(&job);
 }

@@ -15,7 +15,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     ranges::RangeSet,
-    storage::{create_dir_durably, patiently, refresh},
+    storage::{patiently, refresh},
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,10 +32,10 @@ use crate::{
         checksums::LIST,
         delivery::{
             outbox,
-            parcel::{Occupant, REMEDY, describe_misfit, is_edited, mark_of},
+            parcel::{Occupant, REMEDY, describe_misfit, mark_of},
         },
     },
-    panics,
+    panics, report,
     state::{
         commit_log::{CommitLog, unless_lost},
         files, ownership, plans,
@@ -45,6 +45,8 @@ use crate::{
 
 /// How the name of the hidden folder starts in which copies are made ready.
 const HIDDEN: &str = ".deliver.logstep-";
+
+const OTHERS_READ: u32 = 0o004;
 
 const RECORDS_AT_ONCE: u64 = 32;
 
@@ -56,7 +58,8 @@ const MOST_NAMED: usize = 1000;
 pub struct Deliveries {
     /// As an absolute path.
     destination: PathBuf,
-    /// The slots that had no folder there when this launch or an earlier one was planned.
+    /// The slots that had no folder there when this launch or an earlier one was planned, or one that
+    /// is to be made afresh.
     own: RangeSet,
     /// Those that earlier launches have delivered, and that are not to be delivered again.
     pub standing: RangeSet,
@@ -118,18 +121,22 @@ pub fn admit(
     );
     let (slots, destination) = (&dependencies.slots, absolute(delivery)?);
     let delivered = &saved.map(|it| it.delivered().clone()).unwrap_or_default();
-    let found = Inventory::take(spec, delivery, slots, delivered)?;
-    found.check_can_replace(spec, &plan.sources)?;
-
     let earlier = saved_by(&spec.state)?.and_then(|it| it.deliveries);
     let is_as_before = earlier.as_ref().is_some_and(|it| it.destination == destination);
+    let found = Inventory::take(spec, delivery, slots, (delivered, is_as_before))?;
+    let remade = found.check_can_replace(spec, &plan.sources)?;
+
     let taken_away = match is_as_before && !may_overwrite {
         true => delivered.within(&found.vacant),
         false => RangeSet::default(),
     };
     let misfits = found.misfits.iter().map(|&(slot, ..)| slot..slot + 1).collect();
     let standing = delivered.minus(&misfits).minus(&found.vacant).plus(&taken_away);
-    let own = earlier.map(|it| it.own).unwrap_or_default().plus(&found.vacant);
+    let own = earlier
+        .map(|it| it.own)
+        .unwrap_or_default()
+        .plus(&found.vacant)
+        .plus(&remade.within(&misfits));
     let warnings = found.warnings(&destination, slots, &taken_away);
     dependencies.deliveries = Some(Deliveries { destination, own, standing });
     Ok(warnings)
@@ -138,7 +145,7 @@ pub fn admit(
 /// The same for the reference run, which has no saved work.
 pub fn admit_serial(spec: &JobSpec, slots: &Slots, sources: &[Source]) -> Result<Vec<String>> {
     let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
-    let found = Inventory::take(spec, delivery, slots, &RangeSet::default())?;
+    let found = Inventory::take(spec, delivery, slots, (&RangeSet::default(), false))?;
     found.check_can_replace(spec, sources)?;
     Ok(found.warnings(delivery.destination(), slots, &RangeSet::default()))
 }
@@ -150,8 +157,8 @@ pub fn check_finished(spec: &JobSpec, launch: u64) -> Result<Vec<String>> {
     let (planned, destination) =
         (plans::read_dependencies(&spec.state, launch)?, absolute(delivery)?);
     let is_as_before = planned.deliveries.is_some_and(|it| it.destination == destination);
-    let delivered = if is_as_before { planned.slots.taken() } else { RangeSet::default() };
-    let found = Inventory::take(spec, delivery, &planned.slots, &delivered)?;
+    let found =
+        Inventory::take(spec, delivery, &planned.slots, (&planned.slots.taken(), is_as_before))?;
 
     let mut differences = Vec::from_iter(found.misfits.iter().map(|(.., problem)| problem.clone()));
     if spec.options.overwrite || !is_as_before {
@@ -165,31 +172,57 @@ pub fn check_finished(spec: &JobSpec, launch: u64) -> Result<Vec<String>> {
     Ok(found.warnings(&destination, &planned.slots, &found.vacant))
 }
 
-/// Makes the destination. Unless a folder can be renamed to there from `out`, this also makes and gives a
-/// hidden folder in it, where copies are made ready.
-pub fn make_destination(spec: &JobSpec, out: &Path) -> Result<Option<PathBuf>> {
+/// Makes the destination, and a hidden folder in it that `check_is_shared` may write in. That stays, and is
+/// given, if the files in `out` cannot be linked into the destination. Copies are then made ready there.
+pub fn make_destination(
+    spec: &JobSpec,
+    out: &Path,
+    check_is_shared: impl FnOnce(&Path) -> Result<()>,
+) -> Result<Option<PathBuf>> {
     let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(None) };
-    patiently(|| create_dir_durably(&destination))
-        .with_context(|| format!("cannot create {}", destination.display()))?;
     let hidden = files::out_beside(&destination.join("deliver"), &spec.state);
-    // It is named as an old epoch's file, so a sweep deletes it too.
-    let probe = out.join(format!("0-{:016x}.probe", fastrand::u64(..)));
-    let is_within_reach = can_rename(&probe, &hidden.with_added_extension("probe"));
-    let _ = fs::remove_dir(probe);
-    if is_within_reach? {
-        return Ok(None);
+    ownership::claim(&hidden)?;
+    // They are named as an old epoch's files, so a sweep deletes them too.
+    let probes = [out, &hidden].map(|it| it.join(format!("0-{:016x}.probe", fastrand::u64(..))));
+    let can_link = check_is_shared(&hidden).and_then(|()| can_link(&probes, &destination));
+    files::delete_all(
+        &[files::leftovers(&hidden, |it| it.ends_with(".probe")), probes.into()].concat(),
+    );
+    if matches!(can_link, Ok(false)) {
+        return Ok(Some(hidden));
     }
-    ownership::claim(&hidden).map(|()| Some(hidden))
+    let _ = patiently(|| fs::remove_dir(&hidden));
+    can_link.map(|_| None)
+}
+
+/// Tries, under two new names, whether a link from the first's folder to the second's would do for a copy.
+fn can_link([from, to]: &[PathBuf; 2], destination: &Path) -> Result<bool> {
+    let is_as_good = || {
+        fs::write(from, "").and_then(|()| fs::write(to, ""))?;
+        Ok(fs::metadata(from)?.mode & OTHERS_READ != 0 || fs::have_same_access(from, to)?)
+    };
+    let destination = destination.display();
+    if !can_rename(from, to)? {
+        return Ok(false);
+    }
+    let is_as_good =
+        patiently(is_as_good).with_context(|| format!("cannot write in {destination}"))?;
+    if !is_as_good {
+        report::warn(&[format!(
+            "--deliver copies each file, since {destination} gives its files another group or ACL than the output's"
+        )]);
+    }
+    Ok(is_as_good)
 }
 
 impl Inventory {
     /// The user is free to spoil a folder that the saved work has `delivered`, so such a one is a misfit
-    /// only under `--overwrite`.
+    /// only under `--overwrite`, provided that the destination `is_as_before`.
     fn take(
         spec: &JobSpec,
         delivery: &dyn Delivery,
         slots: &Slots,
-        delivered: &RangeSet,
+        (delivered, is_as_before): (&RangeSet, bool),
     ) -> Result<Self> {
         let (destination, groups) = (delivery.destination(), slots.names());
         check_places(spec, destination, &groups)?;
@@ -201,37 +234,36 @@ impl Inventory {
             groups.into_iter().partition(|(_, name)| entries.remove(&destination.join(name)));
 
         let vacant = absent.into_iter().map(|(slot, _)| slot..slot + 1).collect();
-        let (mut found, mut whole) = (Self { vacant, ..Self::default() }, Vec::new());
+        let (mut found, mut listed) = (Self { vacant, ..Self::default() }, Vec::new());
         let marks = marks_of(delivered, &spec.state)?;
         let occupant = |(slot, name): &(u64, &str)| {
             let place = destination.join(name);
             let is_as_delivered =
                 marks.get(slot).is_some_and(|&mark| mark_of(&place) == Some(mark));
-            let occupant = match Occupant::of(&place)? {
-                Occupant::Whole if spec.options.overwrite && is_edited(&place)? => {
-                    Occupant::Damaged(format!("a file in {} has been edited", place.display()))
-                }
-                occupant => occupant,
-            };
+            let occupant = Occupant::of(&place, spec.options.overwrite || !is_as_delivered)?;
             anyhow::Ok((occupant, is_as_delivered))
         };
         for (&(slot, name), occupant) in present.iter().zip(parallel::map(&present, occupant)) {
             let (occupant, is_from_saved_work) = occupant?;
             match occupant {
                 Occupant::None => found.vacant.add(&slot.into()),
-                Occupant::Whole => whole.push((slot, Delivered { name, is_from_saved_work })),
-                _ if delivered.contains(slot) && !spec.options.overwrite => {
+                Occupant::Whole => {
+                    listed.push(((slot, None), Delivered { name, is_from_saved_work }))
+                }
+                _ if is_as_before && delivered.contains(slot) && !spec.options.overwrite => {
                     found.vacant.add(&slot.into())
                 }
-                Occupant::Damaged(flaw) => found.misfits.push((slot, destination.join(name), flaw)),
+                Occupant::Damaged(flaw) => {
+                    listed.push(((slot, Some(flaw)), Delivered { name, is_from_saved_work }))
+                }
                 Occupant::Foreign(refusal) => bail!(refusal),
             }
         }
-        let (slots, whole): (Vec<_>, Vec<_>) = whole.into_iter().unzip();
-        let differences = panics::catch("check", || delivery.check(&whole))?;
-        for ((slot, it), difference) in slots.into_iter().zip(whole).zip(differences) {
+        let (slots, listed): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
+        let differences = panics::catch("check", || delivery.check(&listed))?;
+        for (((slot, flaw), it), difference) in slots.into_iter().zip(listed).zip(differences) {
             let place = destination.join(it.name);
-            match difference.map(|difference| describe_misfit(&place, &difference)) {
+            match flaw.or(difference.map(|it| describe_misfit(&place, &it))) {
                 Some(problem) if fs::exists(&place) => found.misfits.push((slot, place, problem)),
                 // The user has taken it away just now.
                 Some(_) => found.vacant.add(&slot.into()),
@@ -249,7 +281,8 @@ impl Inventory {
         Ok(found)
     }
 
-    fn check_can_replace(&self, spec: &JobSpec, sources: &[Source]) -> Result<()> {
+    /// If there is any misfit, this gives the groups that take in no earlier work.
+    fn check_can_replace(&self, spec: &JobSpec, sources: &[Source]) -> Result<RangeSet> {
         let (places, problems): (Vec<_>, Vec<_>) =
             self.misfits.iter().map(|(_, place, problem)| (place.clone(), problem.clone())).unzip();
         ensure!(

@@ -14,7 +14,10 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Input, Item, Job, NoFiles, Plan, Source, parallel};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{Launch, OldOutput, Record, SharedFile};
-use logstep_store::storage::{patiently, refresh};
+use logstep_store::{
+    ranges::RangeSet,
+    storage::{patiently, refresh},
+};
 use logstep_timing::{FALTERING, LOOK_OFTEN};
 
 use super::{Planned, overwrite::History, resume::changed_settings, settings};
@@ -76,29 +79,43 @@ pub fn check_none_lies_in(
 
 /// Refuses to replace any of the delivered `folders` that holds an input of the job's. What an item
 /// [verifies by itself](Job::checksum_of) is earlier work, and the new folder will have it too.
-pub fn check_none_is_read(folders: &[PathBuf], job: &dyn Job, sources: &[Source]) -> Result<()> {
+/// Gives the groups whose items are of any other kind.
+pub fn check_none_is_read(
+    folders: &[PathBuf],
+    job: &dyn Job,
+    sources: &[Source],
+) -> Result<RangeSet> {
     let real = |path: &Path| {
         patiently(|| fs::resolve(path)).with_context(|| format!("cannot read {}", path.display()))
     };
     let doomed: HashSet<_> =
         parallel::map(folders, |it| real(it)).into_iter().collect::<Result<_>>()?;
-    let check_item = |_, item: Item| {
-        for (file, _) in item.files.iter().filter(|_| job.checksum_of(&item).is_none()) {
-            ensure!(
-                !real(&job.path_of(file))?.ancestors().any(|it| doomed.contains(it)),
-                "--overwrite would delete the input {} with the folder that it was delivered in: copy it \
-                 elsewhere first, or choose another folder for --deliver",
-                file.display()
-            );
-        }
+    let check = |file: &Path| {
+        ensure!(
+            !real(&job.path_of(file))?.ancestors().any(|it| doomed.contains(it)),
+            "--overwrite would delete the input {} with the folder that it was delivered in: copy it \
+             elsewhere first, or choose another folder for --deliver",
+            file.display()
+        );
         Ok(())
     };
-    let sources = Vec::from_iter((0..).zip(sources).filter(|_| !doomed.is_empty()));
-    let check_source = |&source: &(u32, &Source)| match listing::list(job, source, check_item) {
-        Err(error) if error.chain().any(|it| it.is::<NoFiles>()) => Ok(()),
-        listed => listed.map(drop),
+    let check_source = |&source @ (_, &Source { group, .. }): &(u32, &Source)| {
+        let mut readers = RangeSet::default();
+        let listed = listing::list(job, source, |_, item| match job.checksum_of(&item) {
+            Some(_) => Ok(()),
+            None => {
+                readers = group.into();
+                item.files.iter().try_for_each(|(file, _)| check(file))
+            }
+        });
+        match listed {
+            Err(error) if !error.chain().any(|it| it.is::<NoFiles>()) => Err(error),
+            _ => Ok(readers),
+        }
     };
-    parallel::map_on(THREADS, &sources, check_source).into_iter().collect()
+    let sources = Vec::from_iter((0..).zip(sources).filter(|_| !doomed.is_empty()));
+    let readers = parallel::map_on(THREADS, &sources, check_source);
+    Ok(readers.into_iter().collect::<Result<Vec<_>>>()?.iter().collect())
 }
 
 /// The folders of an old output.

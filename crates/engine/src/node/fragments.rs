@@ -113,10 +113,8 @@ impl Gatherer {
     pub fn adopt(&self, files: Vec<(String, Content)>) {
         let Gathered { fragments, group, .. } = &mut *self.state.lock();
         for (name, Content { file, sum, .. }) in files {
-            fragments.0.insert(
-                (*group, name),
-                Chunks { sum, written_to: Some(file), ..Chunks::default() },
-            );
+            let chunks = fragments.0.entry((*group, name)).or_default();
+            (chunks.sum, chunks.written_to) = (sum, Some(file));
         }
     }
 

@@ -24,7 +24,7 @@ pub fn deliver<'a>(
     cx: &Context,
 ) -> Result<()> {
     let Some(delivery) = spec.job.delivery() else { return Ok(()) };
-    let copies = make_destination(spec, scratch)?;
+    let copies = make_destination(spec, scratch, |_| Ok(()))?;
     let folder = Folder::new(copies.as_deref().unwrap_or(scratch), Arc::default());
     let outbox = folder.child(&format!("serial-{:016x}", fastrand::u64(..)));
     let depot = &Depot {
@@ -54,7 +54,11 @@ pub fn deliver<'a>(
 fn fetch(original: &Path, path: &Path, as_a_copy: bool) -> std::io::Result<()> {
     fs::create_dir_all(path.parent().unwrap_or(path))?;
     match as_a_copy {
-        true => fs::copy(original, path).and_then(|_| fs::File::open(path)?.sync_all()),
+        // Unlike `fs::copy`, this leaves the permissions to the destination.
+        true => {
+            let mut copy = fs::File::create_new(path)?;
+            std::io::copy(&mut fs::File::open(original)?, &mut copy).and_then(|_| copy.sync_all())
+        }
         false => fs::hard_link(original, path),
     }
 }

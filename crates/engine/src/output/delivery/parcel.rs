@@ -145,16 +145,15 @@ impl Courier<'_> {
     /// Whether the `new` folder is to replace what is in its `place`. Fails if it ought to, and may not.
     fn must_replace(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<bool> {
         refresh(self.delivery.destination());
-        let problem = match Occupant::of(place)? {
+        let problem = match Occupant::of(place, true)? {
             Occupant::None => bail!("{} keeps changing", place.display()),
             Occupant::Foreign(refusal) => bail!(refusal),
             Occupant::Damaged(flaw) => flaw,
             Occupant::Whole => {
                 let compare = || self.delivery.compare(parcel.slot, place, new, self.cx);
-                match (panics::catch("compare", compare)?, self.overwrite) {
-                    (Some(difference), _) => describe_misfit(place, &difference),
-                    (None, true) => return is_edited(place),
-                    (None, false) => return Ok(false),
+                match panics::catch("compare", compare)? {
+                    Some(difference) => describe_misfit(place, &difference),
+                    None => return Ok(false),
                 }
             }
         };
@@ -168,22 +167,25 @@ pub const REMEDY: &str = "Give --overwrite to deliver afresh, or move what is in
                           another folder for --deliver";
 
 impl Occupant {
-    pub fn of(place: &Path) -> Result<Self> {
+    /// If it is `thorough`, it also finds a file that has been edited.
+    pub fn of(place: &Path, thorough: bool) -> Result<Self> {
         let describe = |path: &Path| files::describe(path).with_context(|| unreadable(path));
         let Some(found) = describe(place)? else { return Ok(Self::None) };
-        let flawed =
-            if found.is_dir() && describe(&place.join(LIST))?.is_some_and(|it| it.is_file()) {
-                match check_sizes(place) {
-                    Ok(()) => return Ok(Self::Whole),
-                    Err(error) if is_trouble(&error) => return Err(error),
-                    Err(error) => Self::Damaged(format!("{error:#}")),
-                }
-            } else {
-                Self::Foreign(format!(
-                    "{} exists, and is no folder that --deliver has made: move it elsewhere",
-                    place.display()
-                ))
-            };
+        let flawed = if found.is_dir()
+            && describe(&place.join(LIST))?.is_some_and(|it| it.is_file())
+        {
+            match check_sizes(place).and_then(|()| Ok(thorough && is_edited(place)?)) {
+                Ok(false) => return Ok(Self::Whole),
+                Ok(true) => Self::Damaged(format!("a file in {} has been edited", place.display())),
+                Err(error) if is_trouble(&error) => return Err(error),
+                Err(error) => Self::Damaged(format!("{error:#}")),
+            }
+        } else {
+            Self::Foreign(format!(
+                "{} exists, and is no folder that --deliver has made: move it elsewhere",
+                place.display()
+            ))
+        };
         let is_free = match patiently(|| is_empty(place)) {
             Ok(is_empty) => is_empty,
             Err(error) => error.kind() == ErrorKind::NotFound,
@@ -204,7 +206,7 @@ pub fn describe_misfit(place: &Path, difference: &str) -> String {
 
 /// Whether a file has been changed since its folder was delivered. Only those that are no older than the
 /// list are read.
-pub fn is_edited(place: &Path) -> Result<bool> {
+fn is_edited(place: &Path) -> Result<bool> {
     let folder = Folder::new(place, Arc::default());
     let ((list, _), (_, listed)) = (List::read(&folder)?, folder.open(LIST)?.size_and_date()?);
     for ((name, &sum), date) in list.0.iter().zip(inspection::dates(&list, &folder)) {

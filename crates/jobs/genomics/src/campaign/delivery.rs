@@ -10,7 +10,7 @@ use std::{
     sync::PoisonError,
 };
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use logstep_api::{Context, Delivered, Delivery, Result, parallel};
 
 use super::{
@@ -59,6 +59,11 @@ impl Delivery for Campaign {
                 SampleNote::ArchivedCram(_) | SampleNote::Inputs(_) => {}
             }
         }
+        ensure!(
+            crams.is_empty() != self.options.cram,
+            "the CRAM file of {} has no checksums",
+            sample.name
+        );
         files.push(Manifest::write(study, column as usize..column as usize + 1, receipts, &crams)?);
         Ok(files)
     }
@@ -72,10 +77,18 @@ impl Delivery for Campaign {
         let sets = sheet.row_sets();
         let samples = study.samples.iter().zip(sets.chunk_by(|a, b| a.sample() == b.sample()));
         let samples: HashMap<_, _> = samples.map(|it| (it.0.name.as_str(), it)).collect();
+        let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let reused = match found.iter().all(|it| it.is_from_saved_work) {
+            true => Vec::new(),
+            false => outputs_to_reuse(&study, &self.options, &own)?,
+        };
+        // A finished job can do without what it has reused.
+        let reused = unless_trouble(Catalogue::open(&reused, None))?.ok();
         let check = |folder: &Delivered| {
             let &(sample, sets) =
                 samples.get(folder.name).context("the sheet has changed just now")?;
-            self.check_folder(*folder, sample, sets, &study)
+            let is_reused = reused.as_ref().is_none_or(|it| !it.find(sample, false).is_empty());
+            self.check_folder(*folder, sample, sets, &study, is_reused)
         };
         parallel::map(found, check).into_iter().collect()
     }
@@ -94,7 +107,7 @@ impl Delivery for Campaign {
                     _ => old.archived.receipt.has_the_evidence_of(&new.archived.receipt),
                 };
             let has_same_cram = old.maker != new.maker || old.archived.cram == new.archived.cram;
-            anyhow::ensure!(has_same_reads && has_same_cram, "its reads are not the same");
+            ensure!(has_same_reads && has_same_cram, "its reads are not the same");
             Ok(())
         };
         Ok(unless_trouble(compare())?.err().map(|difference| format!("{difference:#}")))
@@ -106,33 +119,45 @@ impl Delivery for Campaign {
 }
 
 impl Campaign {
-    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows.
+    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows. Its
+    /// files may be gone if it `is_reused`.
     fn check_folder(
         &self,
         Delivered { name, is_from_saved_work }: Delivered,
         sample: &Sample,
         sets: &[RowSet],
         study: &Study,
+        is_reused: bool,
     ) -> Result<Option<String>> {
-        let (folder, options) = (self.destination().join(name), &self.options);
+        let (folder, mut options) = (self.destination().join(name), self.options.clone());
+        options.reuse.retain(|_| is_reused);
+        let options = &options;
         let evidence = match unless_trouble(evidence_in(&folder, sample, options))? {
             Ok(evidence) => evidence,
-            Err(flaw) => return Ok(Some(flaw.root_cause().to_string())),
+            Err(flaw) => {
+                let [cram, _] = cram::names(name).map(|it| folder.join(self.rename(&it)));
+                let is_doomed = options.replaces.is_some() && !options.cram && cram.try_exists()?;
+                ensure!(
+                    !is_doomed,
+                    "--overwrite would delete {}: move it, or give --cram",
+                    cram.display()
+                );
+                return Ok(Some(flaw.root_cause().to_string()));
+            }
         };
         let fits = check_settings(&folder, sample, study, options)
             .and(evidence.maker.check("it", options));
         let unfit = unless_trouble(fits)?.err().map(|difference| format!("{difference:#}"));
-        if is_from_saved_work {
-            return Ok(unfit);
-        }
         let candidates = vec![evidence];
         let difference = match unfit {
-            None => finished::change_in(sample, sets, candidates.clone(), options, &self.folders)?,
+            None if !is_from_saved_work => {
+                finished::change_in(sample, sets, candidates.clone(), options, &self.folders)?
+            }
             unfit => unfit,
         };
         if difference.is_some() && options.replaces.is_some() {
             // This refuses to replace what may be all that is left of some reads.
-            let is_named = !options.reuse.is_empty();
+            let is_named = is_reused || is_from_saved_work;
             let fitting = unless_trouble(Catalogue::open(&[folder], Some(study)))?;
             let candidates = fitting.map_or(candidates, |it| it.find_by_name(sample, options.cram));
             Replaced { candidates, ..Replaced::default() }.choose(
@@ -169,11 +194,7 @@ pub fn outputs_to_reuse(
     let samples = HashSet::<_>::from_iter(study.samples.iter().map(|it| it.name.as_str()));
     let mut outputs = Vec::new();
     for named in &options.reuse {
-        let is_same = |other: &PathBuf| {
-            other == named
-                || other.canonicalize().is_ok_and(|it| named.canonicalize().ok() == Some(it))
-        };
-        let is_destination = options.deliver.as_ref().is_some_and(is_same);
+        let is_destination = is_destination(named, options);
         let names = match Manifest::is_in(named)? {
             true => Vec::new(),
             false => names_in(named)
@@ -198,6 +219,12 @@ pub fn outputs_to_reuse(
         }
     }
     Ok(outputs)
+}
+
+/// Whether a `folder` is that of `--deliver`.
+pub fn is_destination(folder: &Path, options: &Options) -> bool {
+    let real = |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path)).ok();
+    options.deliver.as_deref().is_some_and(|it| real(it) == real(folder))
 }
 
 /// Those of a folder's entries, ascending. It has none if it is not there.
@@ -246,7 +273,7 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     };
     let differences =
         Vec::from_iter(settings(sample, study, options)?.into_iter().filter_map(difference));
-    anyhow::ensure!(differences.is_empty(), differences.join("; "));
+    ensure!(differences.is_empty(), differences.join("; "));
     Ok(())
 }
 

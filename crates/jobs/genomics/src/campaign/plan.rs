@@ -156,10 +156,17 @@ fn sources(
     own: &BTreeSet<String>,
 ) -> Result<Vec<Source>> {
     let candidates = reuse::Outputs::open(study, options, own)?.find(&study.samples)?;
+    let replaces_its_input =
+        options.reuse.iter().any(|it| super::delivery::is_destination(it, options));
     let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());
     for ((number, sample), candidates) in (0..).zip(&study.samples).zip(candidates) {
         let sets = std::iter::from_fn(|| sets.next_if(|set| set.sample() == number)).collect();
-        sources.extend(Rows::sources(&sample.name, sets, candidates, options)?);
+        sources.extend(Rows::sources(
+            &sample.name,
+            sets,
+            (candidates, replaces_its_input),
+            options,
+        )?);
     }
     Ok(sources)
 }

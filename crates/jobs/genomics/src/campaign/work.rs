@@ -33,15 +33,16 @@ const LANE: u8 = 0;
 const ARCHIVED: u8 = 1;
 
 impl Rows {
-    /// The sources of the sample `name`, which has these `sets` of rows.
+    /// The sources of the sample `name`, which has these `sets` of rows. It has only one if it `may_change_candidates`,
+    /// so that its tasks keep their numbers.
     pub fn sources(
         name: &str,
         sets: Vec<RowSet>,
-        candidates: Candidates,
+        (candidates, may_change_candidates): (Candidates, bool),
         options: &Options,
     ) -> Result<Vec<Source>> {
         let numbers_groups = options.cram && sets.iter().any(RowSet::has_bam);
-        let all = match candidates.is_empty() && !numbers_groups {
+        let all = match candidates.is_empty() && !numbers_groups && !may_change_candidates {
             false => vec![Self { sets, candidates }],
             true => sets
                 .into_iter()

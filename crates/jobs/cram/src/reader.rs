@@ -82,7 +82,7 @@ impl<'a> Reader<'a> {
         let mut magic = [0; 4];
         ensure!(size >= magic.len() as u64, OTHER_FORMAT);
         file.read_exact_at(&mut magic, 0)?;
-        let file = input::File::new(Box::new(file), size);
+        let file = input::Source::new(Box::new(file), size);
         let (first, origins, format) = if magic == *b"CRAM" {
             let (cram, origins) = Cram::open(file, reference, limits)?;
             (cram.first(), origins, Format::Cram(cram))

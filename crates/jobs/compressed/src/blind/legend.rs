@@ -54,41 +54,21 @@ mod x86 {
     /// Translates whole vectors by the placeholders' `table`, of which so many are `used`.
     /// Says how many bytes those had.
     pub fn translate(table: &[u8], used: usize, symbols: &[u8], text: &mut [u8]) -> usize {
-        let mut done = 0;
-        if is_x86_feature_detected!("avx512vbmi") && is_x86_feature_detected!("avx512bw") {
-            // SAFETY: The processor has these instructions.
-            done = unsafe { with_avx512(table, symbols, text) };
-        }
+        let with_avx2 = match used.div_ceil(16) {
+            ..=2 => with_avx2::<2>,
+            3..=4 => with_avx2::<4>,
+            _ => with_avx2::<8>,
+        };
+        // SAFETY: The processor has these instructions.
         if is_x86_feature_detected!("avx2") {
-            let with_avx2 = match used.div_ceil(16) {
-                ..=2 => with_avx2::<2>,
-                3..=4 => with_avx2::<4>,
-                _ => with_avx2::<8>,
-            };
-            // SAFETY: As above.
-            done += unsafe { with_avx2(table, &symbols[done..], &mut text[done..]) };
+            unsafe { with_avx2(table, symbols, text) }
+        } else {
+            0
         }
-        done
     }
 
     /// Symbols come from main memory, and the processor does not fetch ahead past a page's end.
     const AHEAD_BYTES: usize = 8 << 10;
-
-    #[target_feature(enable = "avx512vbmi,avx512bw")]
-    fn with_avx512(table: &[u8], symbols: &[u8], text: &mut [u8]) -> usize {
-        // SAFETY: Both types are 64 bytes of integers.
-        let load = |bytes: &[u8; 64]| unsafe { transmute::<[u8; 64], __m512i>(*bytes) };
-        let [low, high] = [0, 1].map(|half| load(&table.as_chunks().0[half]));
-        for (symbols, text) in symbols.as_chunks().0.iter().zip(text.as_chunks_mut().0) {
-            _mm_prefetch::<_MM_HINT_T1>(symbols.as_ptr().wrapping_add(AHEAD_BYTES).cast());
-            let symbols = load(symbols);
-            let unknown = _mm512_movepi8_mask(symbols);
-            let bytes = _mm512_mask2_permutex2var_epi8(low, symbols, unknown, high);
-            // SAFETY: As above.
-            *text = unsafe { transmute::<__m512i, [u8; 64]>(bytes) };
-        }
-        symbols.len() / 64 * 64
-    }
 
     /// A shuffle looks in one row of 16, and gives 0 for a negative index. So each row holds its
     /// difference from the one before, and those up to a placeholder's own add up to its byte.

@@ -1,7 +1,5 @@
 //! BAM's header and records.
 
-use super::input::File;
-
 use anyhow::{Context, Result, bail, ensure};
 use memchr::memchr;
 
@@ -11,7 +9,7 @@ use super::{
     bgzf::Bgzf,
     cram::genome::{Genome, Letters},
     header::Origins,
-    input::{Input, split, split_until},
+    input::{Input, Source, split, split_until},
     text,
 };
 use crate::flags;
@@ -36,7 +34,7 @@ pub struct Bam<'a> {
 impl<'a> Bam<'a> {
     /// Reads the header.
     pub fn open(
-        file: File,
+        file: Source,
         reference: &'a dyn Reference,
         limits: Limits<'a>,
     ) -> Result<(Self, Origins)> {

@@ -2,8 +2,6 @@
 
 use std::mem;
 
-use super::input::File;
-
 use anyhow::{Context, Result, ensure};
 use libdeflater::Decompressor;
 
@@ -31,8 +29,7 @@ pub struct Bgzf {
 }
 
 impl Bgzf {
-    pub fn open(file: File) -> Result<Self> {
-        let mut source = Source::new(file);
+    pub fn open(mut source: Source) -> Result<Self> {
         ensure!(source.file_bytes() >= END_MARKER.len() as u64, OTHER_FORMAT);
         packed_bytes(&source.array()?).context(OTHER_FORMAT)?;
         source.seek(source.file_bytes() - END_MARKER.len() as u64)?;

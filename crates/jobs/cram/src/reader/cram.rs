@@ -11,8 +11,6 @@ mod scheme;
 
 use std::ops::Range;
 
-use super::input::File;
-
 use anyhow::{Context, Result, anyhow, ensure};
 
 use self::{
@@ -84,7 +82,7 @@ struct SliceHead {
 impl<'a> Cram<'a> {
     /// Reads the header, and gives its samples.
     pub fn open(
-        file: File,
+        file: Source,
         reference: &'a dyn Reference,
         limits: Limits<'a>,
     ) -> Result<(Self, header::Origins)> {
@@ -186,8 +184,7 @@ impl<'a> Cram<'a> {
 }
 
 impl Containers {
-    fn open(file: File) -> Result<Self> {
-        let mut source = Source::new(file);
+    fn open(mut source: Source) -> Result<Self> {
         let [.., major, minor] = source.array::<6>()?;
         ensure!(
             major == 2 || major == 3,

@@ -1,9 +1,6 @@
 //! Numbers as BAM and CRAM write them, from memory or from the file.
 
-use std::{
-    io::{self, BufReader, Read, Seek, SeekFrom},
-    os::unix::fs::FileExt,
-};
+use std::{ops::Range, os::unix::fs::FileExt};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -104,44 +101,17 @@ pub fn split_until<'a>(bytes: &mut &'a [u8], stop: u8) -> Result<&'a [u8]> {
 
 /// The file, and a place in it.
 pub struct Source {
-    file: BufReader<File>,
+    file: Box<dyn FileExt + Send>,
     size: u64,
     offset: u64,
-}
-
-/// Anything of a known size that can be read at an offset.
-pub struct File {
-    bytes: Box<dyn FileExt + Send>,
-    size: u64,
-    offset: u64,
-}
-
-impl File {
-    pub fn new(bytes: Box<dyn FileExt + Send>, size: u64) -> Self {
-        Self { bytes, size, offset: 0 }
-    }
-}
-
-impl Read for File {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.bytes.read_at(buffer, self.offset).inspect(|&read| self.offset += read as u64)
-    }
-}
-
-impl Seek for File {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.offset = match to {
-            SeekFrom::Start(offset) => offset,
-            SeekFrom::Current(by) => self.offset.saturating_add_signed(by),
-            SeekFrom::End(by) => self.size.saturating_add_signed(by),
-        };
-        Ok(self.offset)
-    }
+    buffer: Box<[u8]>,
+    /// The bytes of the file that the buffer holds.
+    held: Range<u64>,
 }
 
 impl Source {
-    pub fn new(file: File) -> Self {
-        Self { size: file.size, file: BufReader::with_capacity(32 << 10, file), offset: 0 }
+    pub fn new(file: Box<dyn FileExt + Send>, size: u64) -> Self {
+        Self { file, size, offset: 0, buffer: vec![0; 32 << 10].into(), held: 0..0 }
     }
 
     pub fn file_bytes(&self) -> u64 {
@@ -154,21 +124,26 @@ impl Source {
 
     pub fn seek(&mut self, offset: u64) -> Result<()> {
         ensure!(offset <= self.size, CORRUPT);
-        self.file.seek_relative(offset as i64 - self.offset as i64)?;
         self.offset = offset;
         Ok(())
     }
 }
 
 impl Input for Source {
-    fn fill(&mut self, bytes: &mut [u8]) -> Result<()> {
+    fn fill(&mut self, mut bytes: &mut [u8]) -> Result<()> {
         ensure!(bytes.len() as u64 <= self.size - self.offset, CORRUPT);
-        if let Err(error) = self.file.read_exact(bytes) {
-            // It is used again after a guess has failed.
-            self.offset = std::io::Seek::stream_position(&mut self.file)?;
-            return Err(error.into());
+        while !bytes.is_empty() {
+            if !self.held.contains(&self.offset) {
+                // It is used again after a guess has failed.
+                self.held = self.offset..self.offset;
+                let count = (self.size - self.offset).min(self.buffer.len() as u64);
+                self.file.read_exact_at(&mut self.buffer[..count as usize], self.offset)?;
+                self.held.end += count;
+            }
+            let [start, end] =
+                [self.offset, self.held.end].map(|it| (it - self.held.start) as usize);
+            self.offset += std::io::Write::write(&mut bytes, &self.buffer[start..end])? as u64;
         }
-        self.offset += bytes.len() as u64;
         Ok(())
     }
 }

@@ -46,6 +46,9 @@ impl<'a> LaneReads<'a> {
         for (_, letter) in called.filter(|&(&base, _)| base != b'N') {
             (*least, *best) = ((*least).min(letter - b'!'), (*best).max(letter - b'!'));
             self.bases += 1;
+            if *best >= USABLE_QUALITY {
+                return Ok(());
+            }
         }
         if !batch.is_empty() || self.bases < MANY_BASES {
             return Ok(());

@@ -47,7 +47,11 @@ impl<'a> Packer<'a> {
         read.qualities.extend_from_slice(&[0; LANES]);
         let poor_quality = self.list_marks(read, span.clone(), quality);
         let turn = read.turn.saturating_sub(span.start).min(u16::MAX.into()) as u16;
-        self.write(span, envelope, turn, [quality, probe, poor_quality], out).map(Some)
+        let (gap_bytes, mismatch_bytes) = (self.lists[0].len(), self.lists[1].len());
+        Envelope { length: (span.end - span.start) as u16, ..envelope }.write(span.start, out)?;
+        Head { quality, probe, turn, poor_quality, gap_bytes, mismatch_bytes }.write(out)?;
+        self.lists.iter().filter(|list| !list.is_empty()).for_each(|it| out.extend_from_slice(it));
+        Ok(Some(Written { span, mean_quality: quality }))
     }
 
     /// The same for a [plain](crate::read::Fragment::plain) read, without a copy of it or a look at the
@@ -104,25 +108,6 @@ impl<'a> Packer<'a> {
         let (mut segment, mut value) = (Segment::default(), Vec::new());
         segment.load(read);
         self.pack(&mut segment, envelope, &mut value).map(|_| value)
-    }
-
-    /// Appends the read whose lists have been made.
-    #[inline(always)]
-    fn write(
-        &self,
-        span: Range<u64>,
-        envelope: Envelope,
-        turn: u16,
-        [quality, probe, poor_quality]: [u8; 3],
-        out: &mut Vec<u8>,
-    ) -> Result<Written> {
-        let (gap_bytes, mismatch_bytes) = (self.lists[0].len(), self.lists[1].len());
-        let head = Head { quality, probe, turn, poor_quality, gap_bytes, mismatch_bytes };
-        let envelope = Envelope { length: (span.end - span.start) as u16, ..envelope };
-        envelope.write(span.start, out)?;
-        head.write(out)?;
-        self.lists.iter().filter(|list| !list.is_empty()).for_each(|it| out.extend_from_slice(it));
-        Ok(Written { span, mean_quality: quality })
     }
 
     fn list_gaps(&mut self, read: &Segment, start: u64) -> Result<()> {

@@ -117,7 +117,7 @@ impl<const N: usize> Window<N> {
             let from = (end as u32 & masks[done]).wrapping_add(sources[done]) as usize;
             let length = lengths[done] as usize;
             if from + STRIDE <= SIZE {
-                buffer.copy_within(from..from + STRIDE, end);
+                copy_stride(buffer, from, end);
             } else if from.wrapping_sub(UNUSUAL as usize) < end {
                 cold_path();
                 copy_any(buffer, from - UNUSUAL as usize, end, length);
@@ -152,6 +152,13 @@ impl Copies {
     }
 }
 
+/// `copy_within` is not always inlined, and then calls `memmove`.
+#[inline(always)]
+fn copy_stride<T: Copy>(buffer: &mut [T; SIZE], from: usize, to: usize) {
+    let stride: [T; STRIDE] = *buffer[from..].first_chunk().expect("the buffer has a margin");
+    *buffer[to..].first_chunk_mut().expect("the buffer has a margin") = stride;
+}
+
 /// Copies as deflate does: what has been copied may be copied again.
 #[inline(always)]
 fn copy_any<T: Copy>(buffer: &mut [T; SIZE], from: usize, to: usize, length: usize) {
@@ -165,11 +172,11 @@ fn copy_any<T: Copy>(buffer: &mut [T; SIZE], from: usize, to: usize, length: usi
         return;
     }
     while step == STRIDE && done < LONG_STRIDE {
-        buffer.copy_within(from + done..from + done + STRIDE, to + done);
+        copy_stride(buffer, from + done, to + done);
         done += STRIDE;
     }
     while done < length {
-        buffer.copy_within(from + done..from + done + STRIDE, to + done);
+        copy_stride(buffer, from + done, to + done);
         done += step;
     }
 }

@@ -19,6 +19,38 @@ The scratch files are a cache: a task that misses one reads that slice again.
 Hash order has a second use. The insert size is estimated from a task's first 256 pairs. In a file sorted by
 position, the first pairs to be complete would be the shortest, from one spot of the genome.
 
+### Chunks
+
+A CRAM's reads take 30 times its size once they are sorted, so a real file's slices never fitted, and every read went through storage. Our tests had had small slices or ample memory.
+Now a slice is sorted in chunks of 48 MiB. A sliced BAM has one chunk a slice, since it is read from a guess.
+
+Pairing in file order would spare the sort, and a gather that costs 0.3 µs a pair. We did not build it, because an amplicon's first pairs would all have one insert size.
+
+These are CPU seconds of whole jobs on 2 million pairs, with 2 GiB a thread and AVX2. They are single runs on a crowded machine, the first with whole lanes and the second with slices of 11 MiB.
+
+| | gzip FASTQ | BAM | CRAM 3.0 | CRAM 3.1 |
+| --- | --- | --- | --- | --- |
+| Before | 12.0 | 17.9 | 20.2 | 23.9 |
+| With chunks, fixed tables in rANS, and letters that are not packed in between | 9.7 | 10.5 | 11.2 | 11.9 |
+
+The decoders stay our own. The htscodecs that comes as a crate is that of htslib 1.19.1, and no `Allowance` could bound what it allocates.
+
+### Do the same reads give the same calls?
+
+A BAM and a CRAM of the same reads had differed at 261 of 121,840 sites. We traced that on 100 Mb at 6x, which has 123,000 calls:
+
+| | Records that differ at all | Genotypes |
+| --- | --- | --- |
+| FASTQ in slices of 7 and of 8 MiB | 363 | 1 |
+| BAM likewise | 344 | 1 |
+| and with one insert size forced on all tasks | 147 | 1 |
+| FASTQ against BAM, with that size and `--keep-duplicates` | 8,028 | 124 |
+
+So over half comes from each task's own estimate, whose deviation varied from 95 to 123. For one genotype, we left it so.
+
+**The last row was a bug.** A task trusts improper pairs if most of its pairs are so, as in a mate-pair library. In a file sorted by position, the tasks that pair strays get all chimeras and little else.
+They now count the marks of the whole pairs first.
+
 ## CRAM without a second copy of the reference
 
 The decoder is our own, since htslib [cannot be trusted with a file from outside](bugs/security-05-cram-overflows-heap.md). It
@@ -42,13 +74,12 @@ Every form gave the same 6,728 sites and genotypes. One run each on a busy machi
 
 The collated CRAM is slow because each of its containers needs letters from all over the reference.
 
-**Not done.** A BAM slice is inflated twice, once to find its end. Reads that are paired already are sorted all the
-same, and spill on a small node. hts-sys 2.2 defines the wrong macro for its LZMA feature, so such CRAMs are refused.
+**Not done.** Reads that are paired already are sorted all the same, and spill on a small node. hts-sys 2.2 defines the wrong macro for its LZMA feature, so such CRAMs are refused.
 
 ## In detail
 
-A slice's reads are sorted by name in a 24th of `--memory`, divided by the node's threads,
-and spill to the state folder beyond that. Reads whose mates lie in another slice go through the state folder
+A chunk's reads are sorted by name in a 16th of `--memory`, divided by the node's threads,
+and spill to the state folder beyond that. Reads whose mates lie in another chunk go through the state folder
 too. In a file sorted by name or by position those are few. In a shuffled file they are nearly all, and take
 about 2.5 bytes a base there until the job is complete. Each thread's decoder holds one BAM record or CRAM
 slice, of up to 8 MiB or an eighth of the thread's share of `--memory`. Larger ones, as in samtools' `archive` profile, are decoded

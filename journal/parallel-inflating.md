@@ -5,6 +5,30 @@ before the next could start. So a lane went as fast as one core inflates, and th
 cluster then had an eighth as many patients open as it had threads, and their aligned reads went to storage and came
 back. On one host of 32 cores the same chain left nearly half of the cores idle.
 
+## Smaller slices, and a shorter step
+
+[Our own inflater](inflater.md) has since replaced zlib. A genome's slices have 12 MiB, not 64, so that their text fits in 1.4 GiB a thread and none is inflated twice.
+An item of a listing keeps the number of tasks with which work was saved, and the slices follow from that number.
+
+We then timed the step that later tasks wait for, on 32 quiet cores of Zen 3, with slices of 12 MiB. Each publication was held back by 10 ms, so that every task had finished its tally.
+These are medians in ms, of one run each.
+
+| | First file's walk | Second file's walk | Handover |
+| --- | --- | --- | --- |
+| 091957ff | 2.0 | 5.0 | 0.7 |
+| 44150549 | 1.0 | 2.4 | 0.7 |
+
+**So one genome's pair keeps about 200 threads busy, and the goal of 1,024 is missed:** a slice takes about 0.6 s, and its step 3.1 ms. Slices of 64 MiB, which files of over 270 GB have, would just reach it.
+But with 1,024 threads in one node, on slices of 768 KiB that slept for 3 s, only 116 to 578 were asleep at a time once it had got going, where 091957ff stayed at its limit of 256. A tenth of the handovers then took over 16 ms.
+We suspect the node's one event loop, which had 2,048 links, but have not shown it. A lane now gets a thread for every eight of its slices, from 128 to 1,024, and more only if they would be idle.
+
+- **The walk made up to five requests to storage,** for the last block and the second file's margins. On a saturated MooseFS each took 30 ms. They are now fetched with the slice.
+- **The guess at the second file took the unevenness of blocks for a drift,** and so widened its stretch five times. Each time starts blind anew, and leaves the walk 350 KB to spell. Real files drift, so theirs will stay slower.
+- **We had thought that waiting made the tally free.** On 32 threads it was 0.19 µs a pair, and other tasks could have borrowed those cores. It is now made only behind a queue of over a quarter of the node's threads.
+  We have not timed that change on 32 cores.
+- One weight for each 16 places made the tally a sixth quicker, but only once its rows were padded. Without that it was a sixth slower.
+- Writing the text round the caches gained nothing on Zen 5, and was not kept.
+
 ## With zlib, and a byte for each symbol
 
 [The first design](#the-first-design-b9b2884) had an inflater of our own, and was 2.3 times the work of inflating in order. But the unknown bytes soon descend from very few.
@@ -38,8 +62,7 @@ The symbols are kept, and a table in vector registers turns them into text as th
 
 Sixteen sums for each symbol instead of eight then took the tally from 421 to 312, at best of three, and 32 gained no more.
 
-**One lane still gets 128 threads, and 256 at most.** By these walks, slices of 64 MiB might keep 1,000 busy in the first file, and half that in the second, whose margins are inflated while others wait.
-That is an estimate. The limits were not raised on it, since threads beyond the true number would wait while other lanes had work.
+One lane then got 128 threads, and 256 at most.
 
 ## The first design (b9b2884)
 

@@ -31,3 +31,16 @@ For 2 million unaligned pairs:
   The cursor then proves the guess, or else the task does as before.
 - **Each record made an error** at the end of its tags. With `RUST_BACKTRACE=1` that took the job from 16 CPU s to 38.
 - **Sorted reads lie anywhere in memory.** Prefetching them took copying and comparing from 1,980 to 1,120.
+
+## A second pass over FASTQ
+
+From one profile each of 40 million pairs, on 32 quiet cores with AVX2:
+
+| | 091957ff | 44150549 | What changed |
+| --- | --- | --- | --- |
+| Parsing | 196 | 157 | A line's first wrong letter must be its end, so one search does for two. |
+| Routing and packing | 504 | 398 | Lists are written straight after the head, each in one loop over all its bits. |
+
+The symbols of these loops have no names of their own, so we matched them by their sizes in a profile with line numbers.
+We blamed cache misses for the hash of the bases, but it cost nearly the same straight after parsing. It now adds up vectors first.
+Of the packing, a third is for the few pairs whose mates overlap, or have gaps.

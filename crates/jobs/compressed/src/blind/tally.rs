@@ -1,21 +1,14 @@
 //! Adds up where each symbol occurs, which gives a text's lines and checksum once its placeholders
 //! are known.
 
-use std::sync::LazyLock;
-
 use super::{Legend, crc::Polynomial};
 
 /// Neighbouring places have sums of their own. Otherwise each addition in a run of one symbol would
 /// wait for the one before.
 const LANES: usize = 16;
 
-const CHUNK_BYTES: usize = 64 << 10;
-
-/// The weight of each place in a chunk, and of the place after it.
-static WEIGHTS: LazyLock<Vec<Polynomial>> = LazyLock::new(|| {
-    let weights = std::iter::successors(Some(Polynomial::ONE), |it| Some(it.next_weight()));
-    weights.take(CHUNK_BYTES + 1).collect()
-});
+/// A cache line more than there are symbols, or one symbol's sums would all fall in two sets of the cache.
+const ROW_SUMS: usize = 256 + 8;
 
 pub struct Tally {
     /// How much text it has taken.
@@ -33,7 +26,36 @@ impl Tally {
 
     /// Takes the next symbols.
     pub fn add(&mut self, symbols: &[u8]) {
-        symbols.chunks(CHUNK_BYTES).for_each(|chunk| self.add_chunk(chunk));
+        symbols.chunks(1 << 30).for_each(|chunk| self.add_chunk(chunk));
+    }
+
+    fn add_chunk(&mut self, symbols: &[u8]) {
+        let after = |weight, places| (0..places).fold(weight, |it, _| Polynomial::next_weight(it));
+        let [next_place, next_group] = [1, LANES].map(|it| after(Polynomial::ONE, it).multiplier());
+        // Each count is in the upper half. The lower adds up the weights of the groups' first places.
+        let mut sums = [[0u64; ROW_SUMS]; LANES];
+        let mut add_group = |symbols: &[u8], weight: Polynomial| {
+            for (sums, &symbol) in sums.iter_mut().zip(symbols) {
+                let sum = &mut sums[usize::from(symbol)];
+                *sum = (*sum ^ u64::from(weight.0)) + (1 << 32);
+            }
+        };
+        let ((groups, rest), mut weight) = (symbols.as_chunks::<LANES>(), self.weight);
+        for group in groups {
+            add_group(group, weight);
+            weight = next_group(weight);
+        }
+        add_group(rest, weight);
+
+        for (symbol, (count, total)) in self.totals.iter_mut().enumerate() {
+            let lanes = sums.iter().map(|sums| sums[symbol]);
+            if lanes.clone().any(|sum| sum != 0) {
+                *count += lanes.clone().map(|sum| sum >> 32).sum::<u64>();
+                *total ^=
+                    lanes.rfold(Polynomial(0), |all, sum| next_place(all) ^ Polynomial(sum as u32));
+            }
+        }
+        (self.weight, self.bytes) = (after(weight, rest.len()), self.bytes + symbols.len() as u64);
     }
 
     /// The checksum after the text, if this is the `checksum` before it, and the text's newlines.
@@ -44,28 +66,5 @@ impl Tally {
             newlines += if legend.byte(symbol) == b'\n' { count } else { 0 };
         }
         (!(register * Polynomial::shift(self.bytes)).0, newlines)
-    }
-
-    fn add_chunk(&mut self, chunk: &[u8]) {
-        // Each symbol's count is in the upper half, and its weight in the lower.
-        let mut sums = [[0u64; LANES]; 256];
-        let mut add_group = |symbols: &[u8], weights: &[Polynomial]| {
-            for (lane, (&symbol, weight)) in (0..LANES).zip(symbols.iter().zip(weights)) {
-                let sum = &mut sums[usize::from(symbol)][lane];
-                *sum = (*sum ^ u64::from(weight.0)) + (1 << 32);
-            }
-        };
-        let symbols = chunk.as_chunks::<LANES>();
-        let weights = WEIGHTS[..chunk.len()].as_chunks::<LANES>();
-        symbols.0.iter().zip(weights.0).for_each(|(symbols, weights)| add_group(symbols, weights));
-        add_group(symbols.1, weights.1);
-
-        let scale = self.weight.multiplier();
-        for ((count, weight), sums) in self.totals.iter_mut().zip(&sums) {
-            *count += sums.iter().map(|sum| sum >> 32).sum::<u64>();
-            *weight ^= scale(Polynomial(sums.iter().fold(0, |all, sum| all ^ sum) as u32));
-        }
-        self.weight = self.weight * WEIGHTS[chunk.len()];
-        self.bytes += chunk.len() as u64;
     }
 }

@@ -33,6 +33,7 @@ These are CPU seconds of whole jobs on 2 million pairs, with 2 GiB a thread and 
 | Before | 12.0 | 17.9 | 20.2 | 23.9 |
 | With chunks, fixed tables in rANS, and letters that are not packed in between | 9.7 | 10.5 | 11.2 | 11.9 |
 
+A later round gave 9.2, 12.1, 12.5 and 12.7, so **BAM and CRAM are still a tenth to a third slower than FASTQ.** Most of that is the gather, and 0.5 µs of rANS.
 The decoders stay our own. The htscodecs that comes as a crate is that of htslib 1.19.1, and no `Allowance` could bound what it allocates.
 
 ### Do the same reads give the same calls?
@@ -49,7 +50,10 @@ A BAM and a CRAM of the same reads had differed at 261 of 121,840 sites. We trac
 So over half comes from each task's own estimate, whose deviation varied from 95 to 123. For one genotype, we left it so.
 
 **The last row was a bug.** A task trusts improper pairs if most of its pairs are so, as in a mate-pair library. In a file sorted by position, the tasks that pair strays get all chimeras and little else.
-They now count the marks of the whole pairs first.
+They now count the marks of the whole pairs first, which leaves 670 records and 5 genotypes, with no size forced.
+
+**Without `--keep-duplicates`, FASTQ and a sorted BAM still differ** in 12,194 records and 216 genotypes, since the first of two equally good duplicates is kept. Neither answer is the better.
+Four bits of the name's hash in a read's order should remove most of that, for about half a byte a read in the shuffle. We have not tried it.
 
 ## CRAM without a second copy of the reference
 

@@ -164,8 +164,8 @@ impl Codes {
 }
 
 /// A code whose table has the words of up to `BITS` bits. The rest of its `SIZE` never changes.
-struct Code<T, const BITS: usize, const SIZE: usize> {
-    table: [T; SIZE],
+pub struct Code<T, const BITS: usize, const SIZE: usize> {
+    pub table: [T; SIZE],
     /// In the order of their words.
     entries: [T; 288],
     /// How many words there are of each length.
@@ -173,13 +173,13 @@ struct Code<T, const BITS: usize, const SIZE: usize> {
 }
 
 impl<T: Copy, const BITS: usize, const SIZE: usize> Code<T, BITS, SIZE> {
-    const fn filled(entry: T) -> Self {
+    pub const fn filled(entry: T) -> Self {
         Self { table: [entry; _], entries: [entry; _], counts: [0; _] }
     }
 
     /// Becomes the code whose symbols have words of these `lengths`, which a header has checked. The table
     /// gets `other` wherever it has no word. `entry` takes a symbol and the length of its word.
-    fn build(&mut self, lengths: &[u8], other: T, entry: impl Fn(u32, u32) -> T) {
+    pub fn build(&mut self, lengths: &[u8], other: T, entry: impl Fn(u32, u32) -> T) {
         let used = || (0..).zip(lengths).filter(|&(_, &length)| length > 0);
         self.counts = [0; _];
         used().for_each(|(_, &length)| self.counts[usize::from(length)] += 1);

@@ -1,5 +1,7 @@
 //! The header of a deflate block (RFC 1951, 3.2.3 to 3.2.7).
 
+use super::code::Code;
+
 /// No header is longer.
 pub const HEADER_BYTES: usize = 600;
 
@@ -50,12 +52,13 @@ fn own_codes(bits: &mut Bits) -> Option<Body> {
         return None;
     }
 
-    let mut symbols: [u8; ORDER.len()] = std::array::from_fn(|symbol| symbol as u8);
-    symbols.sort_by_key(|&symbol| outer[usize::from(symbol)].wrapping_sub(1));
-    let words = symbols.map(|symbol| (symbol, outer[usize::from(symbol)]));
+    let mut code = Code::<_, 7, 128>::filled((0, 0));
+    code.build(&outer, (0, 0), |symbol, word_bits| (symbol as u8, word_bits as u8));
     let mut all = Vec::with_capacity(lengths + distances);
     while all.len() < lengths + distances {
-        let (length, times) = match bits.decode(&words)? {
+        let (symbol, word_bits) = code.table[bits.take(7)?];
+        bits.position -= usize::from(7 - word_bits);
+        let (length, times) = match symbol {
             16 => (*all.last()?, 3 + bits.take(2)?),
             17 => (0, 3 + bits.take(3)?),
             18 => (0, 11 + bits.take(7)?),
@@ -91,22 +94,5 @@ impl Bits<'_> {
         let value = word as usize >> (self.position % 8) & ((1 << count) - 1);
         self.position += count;
         Some(value)
-    }
-
-    /// The next symbol of a Huffman code. Its symbols come in the order of their `words`, each with
-    /// its word's length.
-    fn decode(&mut self, words: &[(u8, u8)]) -> Option<u8> {
-        // How far the bits so far lie past the word in hand.
-        let (mut rank, mut taken) = (0, 0);
-        for &(symbol, length) in words {
-            for _ in taken..length {
-                rank = 2 * rank + self.take(1)?;
-            }
-            if rank == 0 {
-                return Some(symbol);
-            }
-            (rank, taken) = (rank - 1, length);
-        }
-        None
     }
 }

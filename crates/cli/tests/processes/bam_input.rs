@@ -242,3 +242,27 @@ fn chimeras_are_doubted_as_they_are_in_fastq() {
     });
     assert!(fastq < 57.0 && (fastq - bam).abs() < 0.3, "mapping qualities: {fastq} and {bam}");
 }
+
+#[test]
+fn mates_meet_across_the_chunks_of_a_slice_in_any_memory() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,in\n");
+    // With a long read group, few reads fill two chunks.
+    job.sh("logstep simulate --output . --patients 1 --genome-size 30k --depth 20 && logstep index ref.fa &&
+            logstep call --reference ref.fa --samples samples.csv --serial --cram --output old &&
+            samtools view -T ref.fa -u old/samples/*.cram |
+                samtools addreplacerg -r ID:$(printf %029000d 0) -o all.bam -");
+    let reads =
+        |output| job.sh(&format!("REF=ref.fa; cat {output}/samples/*.cram | {READS} | cksum"));
+    for (format, task_size) in [("bam", "1GiB"), ("cram", "1GiB"), ("cram", "50KiB")] {
+        job.reset();
+        job.sh(&format!("samtools view -T ref.fa -O {format},seqs_per_slice=300 all.bam >in"));
+        job.run(&format!("--cram --task-size {task_size} --serial")).assert_success();
+        job.sh("rm -rf serial; mv out serial");
+        job.run(&format!("--cram --task-size {task_size} --threads 2 --memory 64MiB"))
+            .assert_success();
+        job.sh("cmp serial/samples/s.cram out/samples/s.cram");
+        assert_eq!(reads("out"), reads("old"), "{format} in slices of {task_size}");
+    }
+    assert!(!reads("old").trim().ends_with(" 0"));
+}

@@ -22,7 +22,7 @@ pub use self::{
 };
 use crate::{
     bookmark::{Block, State},
-    deflate::{Inflater, Next, TRUNCATED, WINDOW_BYTES},
+    inflater::{Inflater, Next, TRUNCATED, WINDOW_BYTES},
     input::Input,
 };
 

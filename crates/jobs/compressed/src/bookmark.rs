@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use serde::{Deserialize, Serialize};
 
-use crate::deflate::WINDOW_BYTES;
+use crate::inflater::WINDOW_BYTES;
 
 /// A place in a file's text. The default is the start. In the middle of a gzip member it takes
 /// about 10 KB, and elsewhere a few bytes.

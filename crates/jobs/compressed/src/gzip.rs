@@ -6,7 +6,7 @@ use libdeflater::Decompressor;
 
 use crate::{
     bookmark::State,
-    deflate::{CORRUPT, Inflater, Next, TRUNCATED},
+    inflater::{CORRUPT, Inflater, Next, TRUNCATED},
     input::Input,
 };
 

@@ -10,10 +10,10 @@
 mod blind;
 mod bookmark;
 mod decoder;
-mod deflate;
 pub mod deflater;
 mod format;
 mod gzip;
+mod inflater;
 mod input;
 mod reader;
 mod skim;

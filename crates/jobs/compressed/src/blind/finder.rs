@@ -1,6 +1,6 @@
 //! Guesses where decoding can start in the middle of a gzip file.
 
-use crate::deflate::header;
+use crate::inflater::header;
 
 /// What seems to start at some bit.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -59,8 +59,8 @@ mod x86 {
             3..=4 => with_avx2::<4>,
             _ => with_avx2::<8>,
         };
-        // SAFETY: The processor has these instructions.
         if is_x86_feature_detected!("avx2") {
+            // SAFETY: The processor has these instructions.
             unsafe { with_avx2(table, symbols, text) }
         } else {
             0

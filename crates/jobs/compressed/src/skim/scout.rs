@@ -9,7 +9,7 @@ use super::{Skim, Text};
 use crate::{
     blind::{self, Guess, Indexed, Legend, Outline, Place},
     bookmark::{Block, State},
-    deflate::header::HEADER_BYTES,
+    inflater::header::HEADER_BYTES,
     input::Input,
 };
 
@@ -20,7 +20,7 @@ const CUTS: [u64; 2] = [2 << 20, 256 << 10];
 /// Fewer bytes than this take the walk no longer than a leap would.
 const LEAST_EXTENSION: u64 = 64 << 10;
 
-/// Placeholders usually [suffice](Inflater::settle) after a tenth of this. They never do if the same few
+/// Placeholders usually [suffice](blind::settle) after a tenth of this. They never do if the same few
 /// reads come again and again.
 const LONGEST_INDEXED: u64 = 4 << 20;
 

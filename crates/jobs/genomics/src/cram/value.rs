@@ -55,6 +55,9 @@ const IS_SECOND: u8 = 4;
 const HAS_LIBRARY: u8 = 8;
 const IS_SPLIT: u8 = 16;
 
+/// In place of the distance to the mate, this says that its start follows.
+const FAR: i16 = i16::MIN;
+
 /// In place of the length of the caller's value, this says that it is all there is.
 const ONLY_FOR_CALLER: u8 = u8::MAX;
 
@@ -112,9 +115,14 @@ impl<'a> Records<'a> {
             postcard::to_io(&self.split, &mut *out)?;
         }
         let [own, mate] = &self.placements;
-        own.write(own.start, out);
+        own.write(out);
         if self.number.is_some() {
-            mate.write(own.start, out);
+            let distance = i16::try_from(mate.start.wrapping_sub(own.start) as i64).unwrap_or(FAR);
+            out.extend_from_slice(&distance.to_le_bytes());
+            if distance == FAR {
+                out.extend_from_slice(&mate.start.to_le_bytes());
+            }
+            mate.write(out);
         }
         for text in [name, self.bodies[0], self.bodies[1]] {
             out.extend_from_slice(text);
@@ -138,7 +146,13 @@ impl<'a> Records<'a> {
         let number = (bits & IS_PAIRED != 0).then_some(usize::from(bits & IS_SECOND != 0));
         let own = Placement::read(rest, start)?;
         let mate = match number {
-            Some(_) => Placement::read(rest, start)?,
+            Some(_) => {
+                let start = match i16::from_le_bytes(take(rest)?) {
+                    FAR => u64::from_le_bytes(take(rest)?),
+                    distance => start.wrapping_add_signed(distance.into()),
+                };
+                Placement::read(rest, start)?
+            }
             None => Placement::default(),
         };
         let name = rest.split_off(..usize::from(name_bytes))?;

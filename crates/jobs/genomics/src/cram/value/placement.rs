@@ -1,4 +1,4 @@
-//! Where a read lies: all that its own record and its mate's need to know, in five bytes for most.
+//! Where a read lies: all that its own record and its mate's need to know, in three bytes for most.
 
 use logstep_align::{Hit, Operation};
 
@@ -26,9 +26,6 @@ const IS_MAPPED: u8 = 1;
 const IS_REVERSE: u8 = 2;
 const IS_PROPER: u8 = 4;
 const HAS_CIGAR: u8 = 8;
-
-/// In place of the distance from the value's start, this says that the start itself follows.
-const FAR: i16 = i16::MIN;
 
 impl<'a> Placement<'a> {
     /// That of a read of this `length`. Its CIGAR goes into `text`.
@@ -67,16 +64,11 @@ impl<'a> Placement<'a> {
         self.start + u64::from(self.span)
     }
 
-    /// Appends it to a value that starts at `origin`.
+    /// Appends all but its start.
     #[inline(always)]
-    pub(super) fn write(&self, origin: u64, out: &mut Vec<u8>) {
-        let distance = i16::try_from(self.start.wrapping_sub(origin) as i64).unwrap_or(FAR);
-        let [low, high] = distance.to_le_bytes();
-        out.extend_from_slice(&[self.bits, self.quality, low, high]);
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&[self.bits, self.quality]);
         write_number(self.length, out);
-        if distance == FAR {
-            out.extend_from_slice(&self.start.to_le_bytes());
-        }
         if self.bits & HAS_CIGAR != 0 {
             for number in [self.span, self.clipped, self.cigar.len() as u32] {
                 write_number(number, out);
@@ -86,12 +78,8 @@ impl<'a> Placement<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn read(bytes: &mut &'a [u8], origin: u64) -> Option<Self> {
-        let ([bits, quality, low, high], length) = (take(bytes)?, read_number(bytes)?);
-        let start = match i16::from_le_bytes([low, high]) {
-            FAR => u64::from_le_bytes(take(bytes)?),
-            distance => origin.wrapping_add_signed(distance.into()),
-        };
+    pub(super) fn read(bytes: &mut &'a [u8], start: u64) -> Option<Self> {
+        let ([bits, quality], length) = (take(bytes)?, read_number(bytes)?);
         let span = if bits & IS_MAPPED != 0 { length } else { 0 };
         let plain = Self { start, span, length, clipped: 0, quality, bits, cigar: &[] };
         if bits & HAS_CIGAR == 0 {

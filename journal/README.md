@@ -93,6 +93,7 @@ a MooseFS file server on one machine.
 - [The sample as the unit of saved work](sample-as-the-unit.md): slots, and why a third stage keeps an edit of the sheet from costing the others.
 - [A CRAM for each sample](cram.md): one file from many reducers, without a chromosome in memory.
 - [The CRAM's columns](cram-columns.md): one form of a read from the aligner on, and the codecs.
+- [What `--cram` costs](cram-lanes.md): rANS on sixteen lanes, and names deflated without a search.
 - [One large pair of gzip files](large-files.md): spread over the cluster, and read once.
 - [Parsing, packing and BAM input](parsing-and-packing.md): reads used where they lie, and masks that were not one instruction.
 - [An inflater of our own](inflater.md): lanes that synchronise themselves.

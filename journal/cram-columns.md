@@ -1,6 +1,7 @@
 # One form of a read, from the aligner to the CRAM's columns
 
-Code: `crates/jobs/genomics/src/cram` and `crates/jobs/cram/src/encoder`. [cram.md](cram.md) says how many reducers write one file.
+Code: `crates/jobs/genomics/src/cram` and `crates/jobs/cram/src/encoder`. [cram.md](cram.md) says how many reducers write one file,
+and [cram-lanes.md](cram-lanes.md) what has replaced the codecs of 3.0 below.
 
 ## The problem
 In 0.1.0, `--cram` added 13.5 µs a pair to a job of 7.5, and by a profile the codecs were a fifth of that. A read was coded bit by bit, decoded to letters,

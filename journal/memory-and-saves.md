@@ -32,8 +32,19 @@ It would need a ledger that knows of a stage whose pairs are only in memory.
 | **A node's own range is read in place** | Kept. It spares a merge, a copy and the copy's page faults. Large spills are read in place too. |
 | Free runs as they are sent | Not built. It would double a large cluster's waves. But any failure in a wave would then cost all nodes' tasks, and a host that is told to leave could not save its own. |
 
-A 30x genome has about 37 GB of pairs. The default for `call` is now nine tenths of the free memory, or 52 GB on a 64 GiB host with the index. **That it fits is arithmetic,** in a unit test.
-The largest real run was a `stream` job at a quarter of that size: 8.9 GB of pairs in 13.1, with no spill and a peak of 9.04.
+The default for `call` is now nine tenths of the free memory, or 52 GB on a 64 GiB host with the index. A lone node of 32 threads keeps about 40 GB of map output in that.
+A 30x genome has 310 million pairs. **We have run an eighth of it,** with `--cram --gvcf`, at f13c9fb9 and just before:
+
+| Million pairs | Threads | `--memory`, GB | Shuffled, GB | The node's peak, GB | Spilled |
+| --- | --- | --- | --- | --- | --- |
+| 2.0 | 4 | 7.0 | 0.22 | 0.54 | 0 |
+| 10.2 | 4 | 7.0 | 1.11 | 1.41 | 0 |
+| 40.3 | 8 | 6.9, about in proportion | 4.40 | 5.13 | 0 |
+| 10.2 | 4 | 1.8, in proportion | 1.12 | 1.25 | 0.97 GB |
+| 10.2 | 4 | 2.0 | 1.11 | 1.37 | 0 |
+
+The peak grows by 106 to 124 bytes a pair, which makes 33 to 39 GB. On a reference of 3.1 Gb more keys are written, and a pair took 115 bytes, which makes 36 GB.
+So there is room for about 130 bytes a pair. These reads have 5 unusual qualities each, and every further one adds 2 to 3 bytes a pair: with more than about 11, the genome would spill.
 In small nodes the working buffers weigh more. The genome spilled in 1.5 GiB, and did not in three nodes of 1 GiB.
 
 Two things had been safe only because so much memory went unused:

@@ -1,7 +1,7 @@
 //! CRAM 3.0's rANS, for the same column of several containers at once.
 //!
 //! The format gives a block only four states, each of which waits some twenty cycles for its last symbol.
-//! Four blocks have sixteen, which fill two vectors. See `journal/cram-columns.md`.
+//! Four blocks have sixteen, which fill two vectors. See `journal/cram-lanes.md`.
 
 mod states;
 

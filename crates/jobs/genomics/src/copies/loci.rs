@@ -117,11 +117,13 @@ impl Candidate {
             self.unusable += usize::from(depth == Depths::UNUSABLE);
         }
 
-        // An event that mostly lies outside the locus is another allele. If it covers the locus, changes count
-        // from its copies. Otherwise its bins are left out.
+        // An event that is unlike the locus is another allele, unless it may be a part of it whose ends were
+        // missed. If it covers the locus, changes count from its copies. Otherwise its bins are left out.
         let own = own.iter().map(|(_, event)| event);
-        let others =
-            own.clone().filter(|it| it.share_of(span) > 0.0 && self.event.share_of(&it.span) < 0.5);
+        let is_part = |it: &Event| it.sharp_ends < 2 && self.event.share_of(&it.span) >= 0.5;
+        let others = own
+            .clone()
+            .filter(|it| it.share_of(span) > 0.0 && !it.is_like(&self.event) && !is_part(it));
         let (around, beside): (Vec<_>, Vec<_>) =
             others.partition(|it| it.share_of(span) >= COVERING);
         let length = |it: &&Event| it.span.end - it.span.start;
@@ -129,8 +131,7 @@ impl Candidate {
 
         let (copies, bins) = if span.end - span.start > MARGIN {
             // The tract lacks most of its depths. But no sample misses an event of this length by itself.
-            let event =
-                own.filter(|it| it.share_of(span).min(self.event.share_of(&it.span)) >= 0.5);
+            let event = own.filter(|it| it.is_like(&self.event));
             (
                 event.max_by_key(length).map_or(background, |it| it.copies).into(),
                 (MARGIN / BIN) as f32,

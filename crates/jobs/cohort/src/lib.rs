@@ -5,5 +5,4 @@ pub mod score;
 pub mod simulate;
 
 mod allele;
-mod chunks;
 mod fasta;

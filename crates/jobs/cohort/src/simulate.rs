@@ -5,6 +5,7 @@
 
 mod coverage;
 mod genome;
+mod lanes;
 mod options;
 mod population;
 mod sequencer;
@@ -13,7 +14,6 @@ mod truth;
 
 use std::fmt;
 use std::fs;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -22,11 +22,11 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::coverage::Coverage;
+use self::lanes::Lane;
 pub use self::options::Options;
 use self::population::Population;
 use self::sequencer::Sequencer;
 use self::territory::Territory;
-use crate::chunks::{self, Chunk};
 
 /// What was written.
 #[derive(Debug)]
@@ -57,22 +57,20 @@ pub fn run(options: &Options) -> Result<Cohort> {
     let sequencer = Sequencer::new(&territory, &population, &coverage, options);
 
     let tasks = cut_tasks(&coverage, options);
+    let write =
+        |lane: &Lane| lane.write(folder, sequencer.sequence(lane.patient, lane.pairs.clone()));
     let truth = folder.join(TRUTH);
     let (truth_written, reads_written) = rayon::join(
         || truth::write(&truth, &territory, &population),
-        || {
-            tasks.par_iter().try_for_each(|task| {
-                task.chunk.write(folder, &sequencer.sequence(task.patient, task.pairs.clone()))
-            })
-        },
+        || tasks.par_iter().try_for_each(write),
     );
     truth_written.and(reads_written)?;
-    chunks::write_sheet(folder, tasks.iter().map(|task| &task.chunk))?;
+    lanes::write_sheet(folder, &tasks)?;
 
     let pairs: u64 = tasks.iter().map(|task| task.pairs.end - task.pairs.start).sum();
     Ok(Cohort {
         reference,
-        sheet: folder.join(chunks::SHEET),
+        sheet: folder.join(lanes::SHEET),
         truth,
         patients: options.patients,
         tasks: tasks.len(),
@@ -99,12 +97,6 @@ const MARK: &str = "simulated.txt";
 
 const BASES: [u8; 4] = *b"ACGT";
 
-struct Task {
-    patient: u32,
-    pairs: Range<u64>,
-    chunk: Chunk,
-}
-
 /// Whether anything has this name, even a link that leads nowhere.
 pub(crate) fn is_taken(path: &Path) -> Result<bool> {
     match fs::symlink_metadata(path) {
@@ -126,33 +118,27 @@ pub(crate) fn refuse_taken(paths: impl IntoIterator<Item = PathBuf>) -> Result<(
 fn claim(options: &Options) -> Result<()> {
     let folder = &options.output;
     let reference = options.reference.is_none().then_some(REFERENCE);
-    let outputs = [chunks::SHEET, chunks::READS, TRUTH].into_iter().chain(reference);
+    let outputs = [lanes::SHEET, lanes::READS, TRUTH].into_iter().chain(reference);
     if !is_taken(&folder.join(MARK))? {
         refuse_taken(outputs.map(|name| folder.join(name)))?;
     }
     // An old sheet must never list files that are half rewritten.
-    let sheet = folder.join(chunks::SHEET);
+    let sheet = folder.join(lanes::SHEET);
     fs::create_dir_all(folder)
         .and_then(|()| fs::write(folder.join(MARK), format!("{options:#?}\n")))
         .and_then(|()| if sheet.try_exists()? { fs::remove_file(sheet) } else { Ok(()) })
         .with_context(|| format!("writing in {}", folder.display()))
 }
 
-fn cut_tasks(coverage: &Coverage, options: &Options) -> Vec<Task> {
+fn cut_tasks(coverage: &Coverage, options: &Options) -> Vec<Lane> {
     let mut tasks = Vec::new();
     for patient in 0..options.patients {
-        let name = population::name(patient);
         let pairs = coverage.pairs(patient);
         let count = pairs.div_ceil(options.task_pairs);
-        tasks.extend((0..count).map(|number| Task {
+        tasks.extend((0..count).map(|number| Lane {
             patient,
+            number,
             pairs: pairs * number / count..pairs * (number + 1) / count,
-            chunk: Chunk {
-                patient: name.clone(),
-                sample: name.clone(),
-                lane: format!("{number:05}"),
-                paired: true,
-            },
         }));
     }
     tasks

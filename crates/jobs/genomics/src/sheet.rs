@@ -5,6 +5,7 @@ mod headings;
 mod lane;
 mod mates;
 mod origin;
+mod overlap;
 mod pattern;
 mod phenotype;
 mod read_group;
@@ -26,7 +27,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use self::{file_columns::FileColumns, headings::Headings, pattern::Glob, phenotype::Phenotypes};
+use self::{file_columns::FileColumns, headings::Headings, overlap::Glob, phenotype::Phenotypes};
 pub use logstep_reads::Library;
 
 pub use self::{

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     fs, io, mem,
-    path::{self, Component, Path, PathBuf},
+    path::{Path, PathBuf},
     sync::{Arc, Mutex, OnceLock, PoisonError},
 };
 
@@ -15,7 +15,7 @@ use logstep_api::FrozenNames;
 const MOST_NAMES: usize = 50_000;
 const MOST_FOLDERS: usize = 2048;
 
-const WILDCARDS: [char; 3] = ['*', '?', '['];
+pub const WILDCARDS: [char; 3] = ['*', '?', '['];
 
 /// The folders listed lately.
 pub struct Folders {
@@ -40,60 +40,6 @@ pub enum DeadLinks {
     Refuse,
     /// Its files count as gone.
     Skip,
-}
-
-/// A path or a pattern, in a form in which it can be compared with others.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Glob {
-    text: String,
-    /// The length of the part before its first wildcard.
-    stem: usize,
-}
-
-impl Glob {
-    /// For the text of a cell, in a sheet whose relative paths start from `root`.
-    pub fn new(root: &Path, cell: &str) -> Self {
-        let text = normalized(root, cell.as_ref()).to_string_lossy().into_owned();
-        Self { stem: text.find(WILDCARDS).unwrap_or(text.len()), text }
-    }
-
-    pub fn text(&self) -> &str {
-        &self.text
-    }
-
-    /// What every path that it stands for starts with.
-    pub fn stem(&self) -> &str {
-        &self.text[..self.stem]
-    }
-
-    pub fn has_wildcard(&self) -> bool {
-        self.stem < self.text.len()
-    }
-
-    /// False if no path can match both, going by how each of their steps starts and ends.
-    pub fn may_overlap(&self, other: &Self) -> bool {
-        let head = |step: &str| step.find(WILDCARDS).unwrap_or(step.len());
-        let tail = |step: &str| step.len() - step.rfind(['*', '?', ']']).map_or(0, |at| at + 1);
-        let agree = |(a, b): (&str, &str)| match a.contains(WILDCARDS) || b.contains(WILDCARDS) {
-            false => a == b,
-            true => {
-                let same = |(x, y): (u8, u8)| x == y;
-                a.bytes().zip(b.bytes()).take(head(a).min(head(b))).all(same)
-                    && a.bytes().rev().zip(b.bytes().rev()).take(tail(a).min(tail(b))).all(same)
-            }
-        };
-        let [ours, theirs] = [self, other].map(|glob| glob.text.split('/'));
-        ours.clone().count() == theirs.clone().count() && ours.zip(theirs).all(agree)
-    }
-
-    /// Tells the paths that it stands for.
-    pub fn matcher(self, root: &Path) -> impl Fn(&Path) -> bool {
-        let pattern = Pattern::new(&self.text).unwrap_or_default();
-        move |path| {
-            let path = normalized(root, path);
-            path == Path::new(&self.text) || pattern.matches_path_with(&path, options())
-        }
-    }
 }
 
 impl Folders {
@@ -213,16 +159,9 @@ pub fn tail(pattern: &Path) -> PathBuf {
 }
 
 /// As in a shell.
-fn options() -> MatchOptions {
+pub fn options() -> MatchOptions {
     let usual = MatchOptions::new();
     MatchOptions { require_literal_leading_dot: true, require_literal_separator: true, ..usual }
-}
-
-/// Without `.` or doubled slashes, and relative if it lies below `root`. It touches no storage.
-fn normalized(root: &Path, path: &Path) -> PathBuf {
-    let root = path.is_absolute().then(|| path::absolute(root.join(".")).ok()).flatten();
-    let path = root.and_then(|root| path.strip_prefix(root).ok()).unwrap_or(path);
-    path.components().filter(|step| *step != Component::CurDir).collect()
 }
 
 /// A folder's names, once they have been read. An error is not kept, so the next to ask tries again.

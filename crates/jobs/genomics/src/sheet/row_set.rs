@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cell, Format, Lane, Place, Row, mates,
     origin::{self, Alias, LaneFile, Source},
-    pattern::{DeadLinks, Folders, Glob},
+    overlap::{self, Glob},
+    pattern::{DeadLinks, Folders},
     stamps,
 };
 
@@ -31,25 +32,15 @@ impl RowSet {
     /// Divides the sorted rows of a sheet whose relative paths start from `root`.
     pub(super) fn all(rows: &[Row], root: &Path) -> Vec<Self> {
         let cells = rows.iter().flat_map(|row| row.files.iter().map(move |cell| (row, cell)));
-        let mut cells: Vec<_> =
-            cells.map(|(row, it)| (Glob::new(root, &it.text), row, it)).collect();
-        cells.sort_by(|a, b| a.0.cmp(&b.0));
-        let rivals_of = |row: &Row| {
-            let globs = row.files.iter().map(|cell| Glob::new(root, &cell.text));
-            let mut rivals = Vec::new();
-            for glob in globs.filter(Glob::has_wildcard) {
-                // Of two that overlap, one starts with the other's stem, so one of them looks.
-                let near =
-                    &cells[cells.partition_point(|(other, ..)| other.text() < glob.stem())..];
-                let near =
-                    near.iter().take_while(|(other, ..)| other.text().starts_with(glob.stem()));
-                let is_rival = |(other, its_row, _): &&(_, &Row, _)| {
-                    !std::ptr::eq(*its_row, row) && glob.may_overlap(other)
-                };
-                rivals.extend(near.filter(is_rival).map(|&(.., cell)| cell.clone()));
+        let cells = Vec::from_iter(cells);
+        let globs = Vec::from_iter(cells.iter().map(|(_, cell)| Glob::new(root, &cell.text)));
+        let mut rivals = HashMap::<_, Vec<Cell>>::new();
+        for pair in overlap::rivals(&globs) {
+            let [(row, _), (other, cell)] = pair.map(|place| cells[place]);
+            if !std::ptr::eq(row, other) {
+                rivals.entry(row.first_path().to_owned()).or_default().push(cell.clone());
             }
-            rivals
-        };
+        }
         // The leader keeps a record for each source, so a row for each lane must not make one each.
         let go_together = |a: &Row, b: &Row| a.sample == b.sample && a.is_plain() && b.is_plain();
         let samples = rows.chunk_by(|a, b| a.sample == b.sample);
@@ -58,7 +49,8 @@ impl RowSet {
         let set = |rows: &[Row]| {
             let own_steps = rows[0].own_steps(shared[&rows[0].sample], root);
             let source = Source { own_steps, pattern: rows[0].pattern() };
-            Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), source }
+            let rivals = rivals.remove(rows[0].first_path()).unwrap_or_default();
+            Self { rows: rows.to_vec(), rivals, source }
         };
         rows.chunk_by(go_together).map(set).collect()
     }

@@ -54,7 +54,7 @@ fn share_of(node: u32) -> Result<Note> {
         note.summary.add_profile(sample, from_value(profile)?);
         let receipt = json!({
             "file": format!("{sample:08}.evidence"), "offset": 0, "bytes": 1 << 30,
-            "xxh128": "f".repeat(32), "reads": {"lanes": 1000, "digest": u64::MAX},
+            "xxh128": "f".repeat(32), "reads": {"files": u64::MAX, "read_groups": u64::MAX},
             "inventory_bytes": 9000, "inventory_xxh64": u64::MAX,
             "contents_bytes": 9000, "contents_xxh64": u64::MAX,
         });

@@ -59,13 +59,13 @@ pub struct Genotyper<'a> {
     /// The window and the sample of each value of the spool.
     spooled: Vec<(u32, usize)>,
     evidence: Evidence,
-    /// Each census takes several samples at a time, or its memory would leave the cache between them.
+    /// Each locus takes several samples at a time, or its memory would leave the cache between them.
     readings: Vec<Reading>,
     /// By position.
     suggestions: BTreeMap<(u64, Kind), Suggestions>,
     /// Those that wait for the model.
     batch: Vec<Candidate>,
-    /// What those and the censuses that will join them take, and how much makes a batch.
+    /// What those and the loci that will join them take, and how much makes a batch.
     batch_bytes: usize,
     batch_limit: usize,
 }
@@ -169,19 +169,19 @@ impl<'a> Genotyper<'a> {
         take: &mut impl FnMut(Variant) -> Result<()>,
     ) -> Result<()> {
         let end = grid::window_start(window + 1);
-        let mut censuses = Vec::new();
+        let mut loci = Vec::new();
         while let Some(next) = self.suggestions.first_entry().filter(|next| next.key().0 < end) {
             let ((position, kind), Suggestions { alleles, count }) = next.remove_entry();
             let Some(locus) = self.shortlist(position, kind, alleles) else { continue };
             let bytes = Candidate::bytes(self.study.samples.len(), count);
             if self.batch_bytes + bytes > self.batch_limit {
-                self.observe(values.clone(), mem::take(&mut censuses))?;
+                self.observe(values.clone(), mem::take(&mut loci))?;
                 self.call_batch(take)?;
             }
             self.batch_bytes += bytes;
-            censuses.push(Census::new(locus, self.study));
+            loci.push(locus);
         }
-        self.observe(values, censuses)
+        self.observe(values, loci)
     }
 
     /// The locus with every allele that is worth genotyping, strongest first, if any is.
@@ -207,28 +207,26 @@ impl<'a> Genotyper<'a> {
     }
 
     /// Asks each sample about some loci of one window, and adds them to the batch.
-    fn observe(&mut self, values: Range<usize>, mut censuses: Vec<Census>) -> Result<()> {
-        if censuses.is_empty() {
+    fn observe(&mut self, values: Range<usize>, loci: Vec<Locus>) -> Result<()> {
+        if loci.is_empty() {
             return Ok(());
         }
-        let mut filled = 0;
+        let has_many = loci.len() >= MANY_LOCI;
+        let (mut census, mut filled) = (Census::new(loci, self.study), 0);
         self.spool.for_each(values.clone(), |number, bytes| {
             let ((window, sample), reading) = (self.spooled[number], &mut self.readings[filled]);
             (reading.sample, reading.sex) = (sample, self.study.samples[sample].sex);
             reading.evidence.decode(bytes)?;
             reading.evidence.ignore_deleted_unknown_bases(self.genome, window);
-            reading.plain_depths = match censuses.len() {
-                ..MANY_LOCI => [NOT_PLAIN; _],
-                _ => reading.evidence.plain_depths(),
-            };
+            reading.plain_depths =
+                if has_many { reading.evidence.plain_depths() } else { [NOT_PLAIN; _] };
             filled += 1;
             if filled == self.readings.len() || number + 1 == values.end {
-                let readings = &self.readings[..mem::take(&mut filled)];
-                censuses.iter_mut().for_each(|census| census.count(readings));
+                census.count(&self.readings[..mem::take(&mut filled)]);
             }
             Ok(())
         })?;
-        self.batch.extend(censuses.into_iter().map(Census::finish));
+        self.batch.extend(census.finish());
         Ok(())
     }
 

@@ -6,7 +6,8 @@ use logstep_align::Genome;
 use smallvec::SmallVec;
 
 use super::{
-    Depth, Evidence, Phase, Site, Support, Weight, doubt, genotype_index, genotypes, weight,
+    Depth, Evidence, Phase, Site, StrayGap, Support, Weight, doubt, genotype_index, genotypes,
+    weight,
 };
 use crate::{
     allele::{Allele, Kind},
@@ -178,7 +179,11 @@ impl Evidence {
                 let alleles = alleles.iter().map(|(allele, reads)| (locus.number(allele), *reads));
                 Observation { phase, ..Observation::new(*depth, alleles, likelihoods) }
             }
-            None => self.infer(offset, locus),
+            None => {
+                let strays = self.strays_at(offset).map(|it| [it.base, it.quality]);
+                let gaps = self.stray_gaps.iter().filter(|gap| gap.offset == offset);
+                self.depths(offset, locus).infer(strays, gaps, locus)
+            }
         }
     }
 
@@ -220,10 +225,27 @@ impl Evidence {
             stray: None,
         }
     }
+}
+
+impl Plain {
+    /// That of a byte of [`Evidence::plain_depths`].
+    pub fn of_depth(depth: u32) -> Self {
+        Self { depth, crossing: Depth { sure: depth, unsure: 0 }, is_doubtful: false, stray: None }
+    }
+
+    /// What [`Evidence::observe`] would say.
+    pub fn observe(self, locus: &Locus) -> Observation {
+        self.infer(self.stray.into_iter(), [].iter(), locus)
+    }
 
     /// Where the reads were not weighed, every one that crosses the locus and is not a stray shows
     /// the reference.
-    fn infer(&self, offset: u32, locus: &Locus) -> Observation {
+    fn infer<'a>(
+        self,
+        strays: impl Iterator<Item = [u8; 2]>,
+        gaps: impl Iterator<Item = &'a StrayGap>,
+        locus: &Locus,
+    ) -> Observation {
         let mut weights = SmallVec::<[Weight; 4]>::from_slice(&[Weight::default()]);
         let mut numbers = SmallVec::<[Option<u32>; 4]>::from_slice(&[Some(0)]);
         let mut add_stray = |number: Option<usize>, weight| {
@@ -237,20 +259,18 @@ impl Evidence {
         };
         let alleles = || locus.alleles.iter();
         match locus.kind {
-            Kind::Snp => self.strays_at(offset).for_each(|stray| {
-                let number = alleles().position(|allele| *allele == Allele::Base(stray.base));
-                add_stray(number, Weight::of(1, stray.quality));
+            Kind::Snp => strays.for_each(|[base, quality]| {
+                let number = alleles().position(|allele| *allele == Allele::Base(base));
+                add_stray(number, Weight::of(1, quality));
             }),
-            Kind::Indel => {
-                self.stray_gaps.iter().filter(|gap| gap.offset == offset).for_each(|gap| {
-                    let number = alleles().skip(1).position(|allele| allele.change() == gap.change);
-                    add_stray(number.map(|it| it + 1), Weight::of_slips(gap.reads, gap.quality));
-                })
-            }
+            Kind::Indel => gaps.for_each(|gap| {
+                let number = alleles().skip(1).position(|allele| allele.change() == gap.change);
+                add_stray(number.map(|it| it + 1), Weight::of_slips(gap.reads, gap.quality));
+            }),
         }
 
         let strays: u32 = weights.iter().map(|weight| weight.reads).sum();
-        let Plain { depth, crossing, is_doubtful, .. } = self.depths(offset, locus);
+        let Plain { depth, crossing, is_doubtful, .. } = self;
         let matching = (crossing.sure + crossing.unsure).saturating_sub(strays);
         let doubtful = crossing.unsure.min(matching);
         weights[0] +=

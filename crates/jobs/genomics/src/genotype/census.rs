@@ -1,6 +1,10 @@
-//! Sorts the samples of one locus into classes as their evidence goes by.
+//! Sorts the samples of each locus of a window into classes.
+//!
+//! The evidence comes sample by sample, and a large cohort has hundreds of loci in a window. Their tables
+//! would not fit the cache together. So at first each locus only lists a *mark* for each sample, from one table
+//! that all share. Then one locus after another turns its marks into classes.
 
-use std::{hash::BuildHasher, sync::LazyLock};
+use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -13,22 +17,17 @@ use crate::{
     study::{Inheritance, Ploidy, Study},
 };
 
-/// A [`Candidate`] in the making.
+/// Some [`Candidate`]s in the making.
 pub struct Census<'a> {
-    locus: Locus,
     study: &'a Study,
-    inheritance: Inheritance,
-    classes: Vec<Class>,
-    /// For the samples that have been counted, which come in order.
-    class_of: Vec<u32>,
-    /// Most samples have nothing but the reference here, and find their class by their depth alone.
-    by_depth: FxHashMap<(Plain, Ploidy), u32>,
-    /// At a SNP, a quicker way to most of those: by ploidy, and then by [`Evidence::plain_depths`].
-    by_byte: Box<[[Option<u16>; NOT_PLAIN as usize]; 3]>,
-    by_hash: FxHashMap<u64, u32>,
+    rolls: Vec<Roll>,
+    /// Nearly all samples have little but the reference at a locus. A number below [`NOT_PLAIN`] is such a
+    /// sample's [depth](Evidence::plain_depths), and the next numbers stand for these summaries.
+    plains: Vec<Plain>,
+    numbers: FxHashMap<Plain, u32>,
 }
 
-/// One sample's evidence for the window that is being counted.
+/// One sample's evidence for the window.
 pub struct Reading {
     pub sample: usize,
     pub sex: Sex,
@@ -36,6 +35,18 @@ pub struct Reading {
     /// See [`Evidence::plain_depths`]. Any offset may be left as [`NOT_PLAIN`].
     pub plain_depths: [u8; WINDOW],
 }
+
+/// The samples that have been counted at one locus.
+struct Roll {
+    locus: Locus,
+    inheritance: Inheritance,
+    /// The number of each one's reads, and its ploidy in the lowest two bits.
+    marks: Vec<u32>,
+    /// The reads of those whose number is [`UNUSUAL`].
+    unusual: Vec<Observation>,
+}
+
+const UNUSUAL: u32 = u32::MAX >> 2;
 
 impl Default for Reading {
     fn default() -> Self {
@@ -45,75 +56,87 @@ impl Default for Reading {
 }
 
 impl<'a> Census<'a> {
-    pub fn new(locus: Locus, study: &'a Study) -> Self {
-        let inheritance = study.karyotype.at(locus.position);
-        let (classes, by_depth, by_hash) = Default::default();
-        let by_byte = Box::new([[None; _]; _]);
-        let class_of = Vec::with_capacity(study.samples.len());
-        Self { locus, study, inheritance, classes, class_of, by_depth, by_byte, by_hash }
-    }
-
-    /// Counts some more samples. Any that are skipped have no reads.
-    pub fn count(&mut self, readings: &[Reading]) {
-        let offset = self.locus.position as usize % WINDOW;
-        for Reading { sample, sex, evidence, plain_depths } in readings {
-            self.skip_to(*sample);
-            self.count_next(*sex, evidence, offset as u32, plain_depths[offset]);
-        }
-    }
-
-    pub fn finish(mut self) -> Candidate {
-        self.skip_to(self.study.samples.len());
-        self.class_of.iter().for_each(|&class| self.classes[class as usize].samples += 1);
-        Candidate { locus: self.locus, classes: self.classes, class_of: self.class_of }
-    }
-
-    #[inline(always)]
-    fn skip_to(&mut self, sample: usize) {
-        static NO_READS: LazyLock<Evidence> = LazyLock::new(Evidence::default);
-        while self.class_of.len() < sample {
-            self.count_next(self.study.samples[self.class_of.len()].sex, &NO_READS, 0, 0);
-        }
-    }
-
-    #[inline(always)]
-    fn count_next(&mut self, sex: Sex, evidence: &Evidence, offset: u32, plain_depth: u8) {
-        let ploidy = self.inheritance.ploidy(sex);
-        let class = match self.by_byte[ploidy.copies()].get(usize::from(plain_depth)) {
-            Some(&Some(class)) => class.into(),
-            _ => self.find_class(evidence, offset, plain_depth, ploidy),
+    pub fn new(loci: Vec<Locus>, study: &'a Study) -> Self {
+        let roll = |locus: Locus| Roll {
+            inheritance: study.karyotype.at(locus.position),
+            locus,
+            marks: Vec::with_capacity(study.samples.len()),
+            unusual: Vec::new(),
         };
-        self.class_of.push(class);
+        let (plains, numbers) = Default::default();
+        Self { study, rolls: loci.into_iter().map(roll).collect(), plains, numbers }
     }
 
-    #[inline(never)]
-    fn find_class(
-        &mut self,
-        evidence: &Evidence,
-        offset: u32,
-        plain_depth: u8,
-        ploidy: Ploidy,
-    ) -> u32 {
-        let key = evidence.plain(offset, &self.locus).map(|plain| (plain, ploidy));
-        let class = key.and_then(|key| self.by_depth.get(&key).copied()).unwrap_or_else(|| {
-            let class = self.class_with(evidence.observe(offset, &self.locus), ploidy);
-            self.by_depth.extend(key.map(|key| (key, class)));
-            class
-        });
-        if let Some(known) = self.by_byte[ploidy.copies()].get_mut(usize::from(plain_depth)) {
-            *known = u16::try_from(class).ok().filter(|_| self.locus.kind == Kind::Snp);
+    /// Counts some more samples, which come in order. Any that are skipped have no reads.
+    pub fn count(&mut self, readings: &[Reading]) {
+        for roll in &mut self.rolls {
+            let (offset, is_snp) =
+                (roll.locus.position as usize % WINDOW, roll.locus.kind == Kind::Snp);
+            for Reading { sample, sex, evidence, plain_depths } in readings {
+                roll.skip_to(*sample, self.study);
+                let number = if is_snp && plain_depths[offset] != NOT_PLAIN {
+                    plain_depths[offset].into()
+                } else if let Some(plain) = evidence.plain(offset as u32, &roll.locus) {
+                    *self.numbers.entry(plain).or_insert_with(|| {
+                        self.plains.push(plain);
+                        u32::from(NOT_PLAIN) + self.plains.len() as u32 - 1
+                    })
+                } else {
+                    roll.unusual.push(evidence.observe(offset as u32, &roll.locus));
+                    UNUSUAL
+                };
+                roll.push(number, *sex);
+            }
         }
-        class
     }
 
-    fn class_with(&mut self, reads: Observation, ploidy: Ploidy) -> u32 {
-        let new = self.classes.len() as u32;
-        let found = *self.by_hash.entry(FxBuildHasher.hash_one((&reads, ploidy))).or_insert(new);
-        let is_alike = |class: &Class| class.reads == reads && class.ploidy == ploidy;
-        if self.classes.get(found as usize).is_some_and(is_alike) {
-            return found;
+    pub fn finish(self) -> impl Iterator<Item = Candidate> {
+        self.rolls.into_iter().map(move |mut roll| {
+            roll.skip_to(self.study.samples.len(), self.study);
+            roll.into_candidate(&self.plains)
+        })
+    }
+}
+
+impl Roll {
+    #[inline(always)]
+    fn push(&mut self, number: u32, sex: Sex) {
+        self.marks.push(number << 2 | self.inheritance.ploidy(sex).copies() as u32);
+    }
+
+    #[inline(always)]
+    fn skip_to(&mut self, sample: usize, study: &Study) {
+        while self.marks.len() < sample {
+            self.push(0, study.samples[self.marks.len()].sex);
         }
-        self.classes.push(Class { reads, ploidy, samples: 0 });
-        new
+    }
+
+    fn into_candidate(self, plains: &[Plain]) -> Candidate {
+        let Self { locus, marks: mut class_of, unusual, .. } = self;
+        let (mut classes, mut by_hash) = (Vec::<Class>::new(), FxHashMap::default());
+        let mut by_mark = vec![None; (usize::from(NOT_PLAIN) + plains.len()) << 2];
+        let mut unusual = unusual.into_iter();
+        for mark in &mut class_of {
+            let known = by_mark.get_mut(*mark as usize);
+            *mark = if let Some(&mut Some(class)) = known {
+                class
+            } else {
+                let reads = match (*mark >> 2).checked_sub(NOT_PLAIN.into()) {
+                    _ if known.is_none() => unusual.next().unwrap_or_default(),
+                    Some(place) => plains[place as usize].observe(&locus),
+                    None => Plain::of_depth(*mark >> 2).observe(&locus),
+                };
+                let ploidy = [Ploidy::Absent, Ploidy::Haploid, Ploidy::Diploid][*mark as usize & 3];
+                let new = classes.len() as u32;
+                let found = *by_hash.entry(FxBuildHasher.hash_one((&reads, ploidy))).or_insert(new);
+                let is_alike = |class: &Class| class.reads == reads && class.ploidy == ploidy;
+                let is_new = !classes.get(found as usize).is_some_and(is_alike);
+                classes.extend(is_new.then_some(Class { reads, ploidy, samples: 0 }));
+                let class = if is_new { new } else { found };
+                known.map_or(class, |known| *known.insert(class))
+            };
+            classes[*mark as usize].samples += 1;
+        }
+        Candidate { locus, classes, class_of }
     }
 }

@@ -79,6 +79,8 @@ a MooseFS file server on one machine.
 - [Copy number](copy-number.md): from the depths and breakpoints in the evidence.
 - [The caller's cost](callers-cost.md): one decoding of the evidence, and a joint stage for 100,000 samples.
 - [Shards](shards.md): the VCF as many files, joined from the same parts.
+- [Wide VCFs](wide-vcfs.md): deflating columns whose repeats are known.
+- [A release](release.md): 10,000 samples added to 90,000, and what that costs at the real size.
 - [Kinship](kinship.md): a sketch of each sample, and all pairs shared among the reducers.
 - [Records that said more than the reads](gvcf-records.md): deletions, targets, the mitochondrion, the gVCF's readers, and imprecise lengths.
 - [Divergent haplotypes](divergent-haplotypes.md): guessed seeds, assembly and breakpoints, and what minibwa's index earns.

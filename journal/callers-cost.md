@@ -109,7 +109,7 @@ The class of a sample with one stray is remembered too, which was not timed by i
 
 **A release.** 10,000 samples of 2 kb at 8x were added to 90,000 and 500 withdrawn, with `--shards 4`, in 46 s on three cores and 1.4 GB. That showed one more square: each batch of listings
 decoded all the sources before it, for 5 s in all. Planning and publishing take about 0.2 ms a sample on one or two threads, so with so little data a sample most cores idle.
-A window of 1,024 bases is also one key, so the joint stage needs several windows for each thread. We have not run 10,000 samples with enough data to show 90% of 32 cores busy.
+A window of 1,024 bases is also one key, so the joint stage needs several windows for each thread. [A later rehearsal](release.md) has more.
 
 **Tiny samples.** 2,000 samples of 3 kb from their reads take 5.5 CPU s, against 4.5 for 0.1.0, which has LTO. About four fifths of the difference is in the map.
 The rest is in the reducers, which have a stage more, and a file of evidence for each sample.

@@ -25,16 +25,36 @@ The first GC curve let rare classes borrow from their neighbours. On the tuning 
 Precision was 98.0% as counted, but only 71% at a real genome's density of events, so the dense test alone would have hidden it. Bins are now unusable if their class is rare or has under half the usual depth.
 Seeds 1 and 2 then had no false call and no miss. Nothing else was tuned.
 
+## A harder test
+
+`bench/copies` then gained inversions and mobile elements as decoys, events that overlap other people's, and short events between repeats of 300 bases. Precision on the tuning seed fell to 89.1%, with 140 false calls.
+
+| Cause | False calls | Fix |
+| --- | --- | --- |
+| A few odd bins cut one sample's long event in two. The fragment became a locus, and every carrier was called there too | About 125 | An event is a stretch with at most, or at least, some copies, across gaps of up to 100 fragments |
+| A sample was called at another person's event, which its own overlaps | About 13 | The shared bins are left out. If its own covers the locus, `CN` stays its total, and the new `GT` is `0/0` |
+| On seed 73519, carriers of a short event were called at one twice as long around it | 8 | The same, if the short one has both breakpoints |
+
+The score leaves out a call whose `GT` is `0/0`. One that went by `CN` alone would still count those that a longer event covers as false.
+
+Three changes failed. Bridging any gap under half its neighbours' length joined events 15 kb apart. Refunding the cost of two breakpoints that face each other found one more event, and made one or two false ones.
+A higher penalty for a missing breakpoint, tried with it, lost two and removed none.
+
 ## Figures
 
-[The guide](../docs/caller.md#copy-number) has those of a fresh seed: one miss and one false call in 1,251 events. The figure at a genome's density rests on that one call, so it is rough.
-delly ran on each sample alone, with every place marked as mappable, and its merging and filtering might do better. CNVkit was not run.
+[The guide](../docs/caller.md#copy-number) has those of seed 73519, from before the last fix above, which that seed prompted.
 
-Without events there was no record: in 100 Mb at 30x with a genome's load of repeats (before the change above), and in six people of `logstep simulate` over 2 Mb, whose depth wanders between 0.4 and 1.
+**Private events miss the goal of 98%,** at 95.3% and 97.1% on the two dense seeds. Of seed 73519's nine misses, six have hidden junctions, and the other three are under 2.6 kb at 15x to 18x.
+A kilobase of one chromosome has 25 fragments at 15x, so depth alone gives a gain about three standard deviations, which chance reaches thousands of times in a genome.
+
+The rivals ran on each sample alone, and their cohort modes might do better. delly had every place marked as mappable. Windows of 250 bases did no better than 1,000, and its `LowQual` calls cost more precision than they gave recall.
+CNVkit 0.9.14 had a flat reference and bins of 500 bases. On one sample, smoothing over three bins took it from 47% recall at 72% precision to 62% at 95%, so it has that.
+
+Without events there was no record: in 400 Mb at 15x and 100 Mb at 30x with a genome's load of repeats, in the real reads of 27 people at 2x to 52x over 100 kb each, and in six people of `logstep simulate` over 2 Mb, whose depth wanders between 0.4 and 1.
 With that much wobble, two of four samples at 12x were judged too uneven to call.
 
 ## Doubts
 
 - The biases and the chimeras are made up, and the author of the caller wrote them.
-- Every simulated event under 5 kb has a visible junction. Real ones in tandem repeats do not.
-- The loci reach the process that finishes the output in its notes, at up to 8 bytes for each call that differs from its neighbour's. That suits thousands of genomes, and not 100,000: those need the file written in parts.
+- Real events in tandem repeats and segmental duplications are harder than any of these.
+- The real reads come to 2.7 Mb, so they rule out only a rate of over one false call a megabase.

@@ -55,7 +55,7 @@ A wrong guess: I gave each folder the output's last check as it was. That reads 
 - A damaged folder went round the guard on a sample's only CRAM, a new job adopted an edited folder, and a setgid destination's group could not read links.
 
 ## What it costs
-- An edit of the sheet restarts stage 2. The delivered gVCFs and evidence stay, and the output gets new ones, so those lie on storage twice. CRAMs never do.
+- An edit of the sheet restarts stage 2. So gVCFs and evidence lie on storage twice, until the output takes the delivered ones instead (`output/delivery/twins.rs`). It does not for a sample of several waves.
 - A delivered file keeps its date, so the leader's last check reads each one of under 1 MiB.
 - Damage that moves no date goes unseen between a sample's delivery and the output, within one launch. `verify` finds it.
 - A job that 0.1.0 has begun cannot deliver, since its stage 2 is one group.

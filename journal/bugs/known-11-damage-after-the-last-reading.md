@@ -5,7 +5,7 @@
 **Found by.** The review of the known issues, at bc4a6a6.
 
 **Cause.** The window begins when logstep last reads the byte. For up to 1,000 files and 128 MiB, that is in the last check, just before the rename. In a larger output it is when a node reads the file back, before the seal.
-That is in some epoch of the launch that seals the output, with one exception. If two earlier launches have both read the byte without reaching the seal, the later reading counts, until it is ten times as old as the first was then.
+That may be as soon as the last task is dealt or, with `--deliver`, as the sample is delivered. It is in some epoch of the launch that seals the output, with one exception. If two earlier launches have both read the byte without reaching the seal, the later reading counts, until it is ten times as old as the first was then.
 A later launch that finds a seal reads nothing again. From then to the last check's look at the file's size and date,
 only damage that changes neither passes. After that look, any does.
 

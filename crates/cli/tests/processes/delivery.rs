@@ -39,6 +39,11 @@ pub fn assert_as_fresh(job: &Job) {
             diff -r -x evidence -x checksums.tsv fresh-dir dir/; logstep verify dir");
 }
 
+#[track_caller]
+fn assert_nothing_is_copied(job: &Job) {
+    job.sh("set -e; for file in dir/*/P*; do test $file -ef out/samples/${file##*/}; done");
+}
+
 /// All that shows whether the files below a folder have been touched.
 fn facts(job: &Job, folder: &str) -> String {
     job.sh(&format!("find {folder}/ -type f -printf '%p %i %s %T@\\n' | sort"))
@@ -47,18 +52,18 @@ fn facts(job: &Job, folder: &str) -> String {
 #[test]
 fn a_bad_sample_holds_back_nobody_and_no_file_is_copied_or_touched_again() {
     let job = campaign();
-    run_afresh(&job);
     job.sh(SPOIL);
     job.run("--nodes 2 --threads 1 --keep-going").assert_refused(&["truncated"]);
     assert_eq!(job.sh("ls -A dir"), "P0001\nP0003\n");
     let delivered = facts(&job, "dir/P0003");
 
-    job.sh(&format!("{MEND}; sleep 1"));
+    job.sh(&format!("{MEND}; sleep 1; (head -1 samples.csv; sed 1d samples.csv | tac) >sheet.csv"));
+    run_afresh(&job);
     job.run("--nodes 2 --threads 1").assert_success();
     assert_as_fresh(&job);
     assert_eq!(facts(&job, "dir/P0003"), delivered);
-    job.sh("set -e; for file in dir/*/P*; do test $file -ef out/samples/${file##*/}; done
-            test ! -e out.state/out");
+    assert_nothing_is_copied(&job);
+    assert!(!job.state().join("out").exists());
 
     let names = job.sh("ls dir/P0001").replace('\n', " ");
     assert_eq!(
@@ -172,6 +177,7 @@ fn a_folder_that_is_taken_away_or_edited_spoils_no_output_and_comes_back_only_on
     job.sh("rm -r reads");
     job.run("--nodes 2 --overwrite").assert_success();
     assert_as_fresh(&job);
+    assert_nothing_is_copied(&job);
 }
 
 #[test]
@@ -379,5 +385,17 @@ fn folders_go_to_the_destination_that_most_hosts_see() {
         hosts.map(|(at, it)| job.start_under(it, &format!("{options} --host-index {at}"))),
     );
     hosts.into_iter().rev().take(2).for_each(|host| host.wait().assert_success());
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn the_output_copies_a_delivered_file_that_may_no_longer_be_linked() {
+    let job = campaign();
+    run_afresh(&job);
+    let refused = Fault::Error(rustix::io::Errno::PERM);
+    job.start_faulty(Calls::all("linkat", "*.staging/*"), refused, "--nodes 1")
+        .wait()
+        .assert_success();
+    assert!(job.matching_calls() > 0);
     assert_as_fresh(&job);
 }

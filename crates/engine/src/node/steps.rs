@@ -10,7 +10,7 @@ use logstep_protocol::{
     message::{
         answer::{Answer, Damage, Opinions, Shuffled, Survey},
         health::Work,
-        orders::{AssemblyOp, Parcel, Step, WriteId},
+        orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
         record::Launch,
         splitters::Splitters,
     },
@@ -38,7 +38,7 @@ use crate::errors::{is_storage_error, origin_of};
 use crate::{
     output::{
         assembly::{self, Site},
-        delivery::{Depot, outbox, parcel::Courier},
+        delivery::{Depot, outbox, parcel::Courier, twins},
     },
     receipts,
     state::{cleanup, commit_log::CommitLog, files},
@@ -210,6 +210,11 @@ impl Steps {
                 };
                 let assemble = move || assemble(launch, (depot, &name), &assembly, &cx, &runtime);
                 (blocking(assemble).await?, WaveState::Idle)
+            }
+            (Step::Share(twins), _) => {
+                let launch = self.launch;
+                blocking(move || share(&twins, launch, &cx, &runtime)).await;
+                (Answer::Assembled(Vec::new()), WaveState::Idle)
             }
             (Step::Deliver { write_id, parcels }, _) => {
                 let names = (
@@ -392,10 +397,7 @@ fn assemble(
     let staging = depot.folder.child(name);
     let bookmarks = depot.bookmarks.shared_by(assembly.len(), node_state.budget);
     let site = Site { folders, staging, bookmarks, launch };
-    let progress = || {
-        node_state.monitor.note_progress();
-        if cx.is_cancelled() { Err(run::Error::Cancelled) } else { Ok(()) }
-    };
+    let progress = || go_on(cx, runtime);
     let run = |(_, op): &(_, AssemblyOp)| assembly::run(op.clone(), &site, &progress);
     let (mut assembled, mut errors) = (Vec::new(), Vec::new());
     for done in parallel::map_on(runtime.node_state.budget.threads, assembly, run) {
@@ -405,6 +407,21 @@ fn assemble(
         }
     }
     if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(errors.into()) }
+}
+
+fn share(twins: &[(Rank, Twins)], launch: u64, cx: &Context, runtime: &JobRuntime) {
+    let (Some(delivery), depot) = (runtime.job().delivery(), runtime.depot()) else { return };
+    let share =
+        |(_, it): &(_, Twins)| twins::share(it, delivery, &depot, launch, &|| go_on(cx, runtime));
+    parallel::map_on(runtime.node_state.budget.threads, twins, |it| {
+        go_on(cx, runtime).map(|()| share(it))
+    });
+}
+
+/// Notes that a long reading gets on, and fails if it is no longer wanted.
+fn go_on(cx: &Context, runtime: &JobRuntime) -> Result<(), run::Error> {
+    runtime.node_state.monitor.note_progress();
+    if cx.is_cancelled() { Err(run::Error::Cancelled) } else { Ok(()) }
 }
 
 fn deliver(
@@ -479,8 +496,10 @@ fn work_of(step: &Step) -> Work {
         Step::Survey { .. } | Step::Sample(..) | Step::Verify(_) => Work::Plan,
         Step::Shuffle { .. } | Step::Write { .. } => Work::Shuffle,
         Step::Reduce { .. } => Work::Store,
-        Step::Audit(_) | Step::Assemble { .. } | Step::Deliver { .. } | Step::Publish(_) => {
-            Work::Assemble
-        }
+        Step::Audit(_)
+        | Step::Share(_)
+        | Step::Assemble { .. }
+        | Step::Deliver { .. }
+        | Step::Publish(_) => Work::Assemble,
     }
 }

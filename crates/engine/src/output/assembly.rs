@@ -18,6 +18,7 @@ use logstep_store::{
     storage::{patiently, refresh},
     sum::{Sum, Summer},
 };
+use rustix::io::Errno;
 
 use super::{
     begun,
@@ -210,7 +211,24 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 }
                 read => read,
             }?;
-            link(&part.file, &name, site)?;
+            match link(&part.file, &name, site) {
+                Err(Error::Io { cause, .. }) if is_given_away(&cause) => {
+                    let sources = vec![(Body::File(part.clone()), 0..sum.bytes)];
+                    carry_out(
+                        AssemblyOp::Copy {
+                            name: name.clone(),
+                            offset: 0,
+                            sources,
+                            is_thorough: true,
+                        },
+                        site,
+                        progress,
+                    )?;
+                    bookmarks
+                        .read_back(&Reading { folder: staging, file: &name, ..reading }, progress)
+                }
+                linked => linked,
+            }?;
             Ok(Content { file: name, ..part })
         }
         AssemblyOp::Copy { name, offset, sources, is_thorough } => {
@@ -251,6 +269,11 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
             Ok(Content { file: name, offset: range.start, sum: read.unwrap_or_default() })
         }
     }
+}
+
+/// Whether a link is refused as one to another account's file is. The user may `chown` what has been delivered.
+pub fn is_given_away(error: &std::io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::PERM)
 }
 
 /// Gives a part a name in the staging folder. The leader will delete its saved name, so the new one

@@ -7,6 +7,7 @@
 
 pub mod outbox;
 pub mod parcel;
+pub mod twins;
 
 use std::{collections::BTreeMap, path::Path};
 

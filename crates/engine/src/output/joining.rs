@@ -433,12 +433,13 @@ impl Workshop {
         Begun::start((&self.staging, &recipe.name), recipe.key, open, &self.bookmarks)
     }
 
-    /// Gives a file a name in the staging folder, unless it is gone.
+    /// Gives a file a name in the staging folder, unless it is gone, or no longer the user's.
     fn link(&self, kept: &Path, name: &str) -> Result<bool> {
         let path = self.staging.path_of(name);
         // No other process makes this name. If it exists, an earlier try made it.
         match patiently(|| fs::hard_link(kept, &path)) {
             Err(error) if error.kind() == ErrorKind::NotFound && !fs::exists(&path) => Ok(false),
+            Err(error) if assembly::is_given_away(&error) && !fs::exists(&path) => Ok(false),
             Err(error) if error.kind() != ErrorKind::AlreadyExists => {
                 Err(error).with_context(|| format!("cannot create {}", path.display()))
             }

@@ -159,6 +159,7 @@ impl Branch {
                 bytes_per_pair: *bytes_per_pair,
             },
             Step::Verify(damage) => Step::Verify(addressed(ranks, damage)),
+            Step::Share(twins) => Step::Share(addressed(ranks, twins)),
             Step::Audit(readings) => Step::Audit(addressed(ranks, readings)),
             Step::Publish(ops) => Step::Publish(addressed(ranks, ops)),
             Step::Deliver { write_id, parcels } => {

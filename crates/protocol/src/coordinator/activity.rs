@@ -207,6 +207,12 @@ impl Coordinator {
                 let step = Step::Assemble { write_id, assembly, is_for_delivery: false };
                 self.start_step(step, Activity::Assembling(None));
             }
+            (OutputOutcome::Sharing(twins), &Activity::Staging(write_id)) => {
+                self.start_step(
+                    Step::Share(self.members.spread(twins)),
+                    Activity::Joining(write_id, None),
+                );
+            }
             (OutputOutcome::Packed(parcels), &Activity::Staging(write_id)) => {
                 let parcels = self.members.spread(parcels);
                 self.start_step(Step::Deliver { write_id, parcels }, Activity::Delivering(None));
@@ -221,6 +227,7 @@ impl Coordinator {
                 | OutputOutcome::Joining(_)
                 | OutputOutcome::Staged(_)
                 | OutputOutcome::Packed(_)
+                | OutputOutcome::Sharing(_)
                 | OutputOutcome::Objection(_)
                 | OutputOutcome::Damaged(_),
                 _,

@@ -7,7 +7,7 @@ use logstep_store::ranges::RangeSet;
 use crate::{
     message::{
         answer::Damage,
-        orders::{AssemblyOp, Parcel, WriteId},
+        orders::{AssemblyOp, Parcel, Twins, WriteId},
         record::Halt,
     },
     saved::{
@@ -77,6 +77,8 @@ pub enum OutputOutcome {
     Damaged(Vec<Damage>),
     /// The nodes are first to hold these readings against their files.
     Auditing(Vec<Reading>),
+    /// The nodes are first to put delivered files in the place of saved ones. That counts as a round of joining.
+    Sharing(Vec<Twins>),
     /// The nodes are to join a few files in the folder, or to read them back.
     Joining(Vec<AssemblyOp>),
     /// The folder lacks only these operations.

@@ -209,6 +209,8 @@ pub enum Step {
         /// Whether it is to hold only the files of some groups, for their parcels.
         is_for_delivery: bool,
     },
+    /// Have the output share the files of folders that were delivered before their groups were last reduced.
+    Share(Vec<(Rank, Twins)>),
     /// Pack the files that have been assembled into a folder for each group, and publish those.
     Deliver {
         /// Names the folder in which they were assembled.
@@ -242,6 +244,15 @@ pub struct Parcel {
     pub files: BTreeMap<String, Sum>,
     /// Their notes.
     pub notes: Vec<Vec<u8>>,
+}
+
+/// Some of one group's saved files. Its delivered folder may have a twin of each, with the same bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Twins {
+    /// The group's name.
+    pub group: String,
+    /// Each with its name in the job's output.
+    pub files: Vec<(String, Content)>,
 }
 
 /// One node's share in assembling the output.

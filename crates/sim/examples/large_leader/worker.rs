@@ -233,9 +233,11 @@ impl Worker {
                 Answer::Assembled(done.collect())
             }
             Step::Write { .. } => Answer::Shuffled(Shuffled::default()),
-            Step::Audit(_) | Step::Deliver { .. } | Step::Publish(_) | Step::Verify(_) => {
-                Answer::Mismatched
-            }
+            Step::Audit(_)
+            | Step::Share(_)
+            | Step::Deliver { .. }
+            | Step::Publish(_)
+            | Step::Verify(_) => Answer::Mismatched,
         }
     }
 

@@ -294,7 +294,7 @@ impl Committer {
             return self.stage_delivery(&name, &groups);
         }
         disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
-        if let Some(dispatch) = self.dispatch.take() {
+        if let Some(dispatch) = &mut self.dispatch {
             dispatch.close(&self.writer, runtime)?;
         }
         let staging = Staging {
@@ -308,11 +308,20 @@ impl Committer {
         };
         let parts =
             manifests::saved_output(self.phases.ledger(), &runtime.folders).map_err(Error::from);
+        let twins = self
+            .dispatch
+            .as_ref()
+            .zip(parts.as_ref().ok())
+            .map(|(it, saved)| it.twins_of(&saved.appended));
         let staged =
             parts.and_then(|it| output::stage(staging, it, || runtime.pack(view.epoch, write_id)));
-        match staged {
-            Ok(staged) => Ok(self.next_round(name, Box::new(staged), Vec::new())?),
-            Err(error) => self.report_damage(error),
+        match (staged.map(Box::new), twins.filter(|it| !it.is_empty())) {
+            (Ok(staged), None) => Ok(self.next_round(name, staged, Vec::new())?),
+            (Ok(staged), Some(twins)) => {
+                self.output = Output::Staged(name, staged);
+                Ok(Outcome::Output(OutputOutcome::Sharing(twins)))
+            }
+            (Err(error), _) => self.report_damage(error),
         }
     }
 

@@ -7,8 +7,9 @@ use logstep_collective::view::Epoch;
 use logstep_io::fs;
 use logstep_protocol::{
     coordinator::{Outcome, OutputOutcome},
+    message::orders::Twins,
     saved::{
-        files::{Change, Content},
+        files::{AppendedFile, Change, Content},
         progress::Progress,
     },
 };
@@ -18,7 +19,7 @@ use super::{Committer, EpochWriter, Output, Stop};
 use crate::{
     launch::slots::Slots,
     node::runtime::JobRuntime,
-    output::delivery::{Batch, Depot, outbox},
+    output::delivery::{Batch, Depot, outbox, twins},
     state::{files, manifests, plans},
 };
 
@@ -57,8 +58,12 @@ impl Dispatch {
         files::delete_all(&litter);
     }
 
+    pub fn twins_of(&self, files: &[AppendedFile]) -> Vec<Twins> {
+        if self.depot.takes_copies { Vec::new() } else { twins::among(files, &self.slots) }
+    }
+
     /// Leaves nothing behind, once every group has been delivered.
-    pub fn close(mut self, writer: &EpochWriter, runtime: &JobRuntime) -> Result<()> {
+    pub fn close(&mut self, writer: &EpochWriter, runtime: &JobRuntime) -> Result<()> {
         close_outboxes_before(Epoch(writer.opening.view.epoch.0 + 1), writer, runtime)?;
         self.clear_up();
         if self.depot.takes_copies {

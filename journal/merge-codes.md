@@ -21,6 +21,16 @@ Each match compared four words. The compiler had not made a chain of subtraction
 | Sorting, with `--cram`: short keys kept only in their entries, and groups sorted just before they are copied | 219 | 210 |
 
 **The sorter hardly gained.** We had guessed that it missed the cache twice for each entry, and it did. But half of its copying loop waits at the prefetches themselves,
-so the limit is how many misses a core can have under way. A record does take 54 bytes in it instead of 69, so there are fewer runs to merge.
+so the limit is how many misses a core can have under way.
 
-The engine's own functions now take about 270 by default, and 440 with `--cram`. Its share of `memcpy` and of page faults is an estimate: another 100 and 200.
+**So a record now lies in one place,** with its entry before its value, and takes 50 bytes instead of 69. By `cargo run --release --example runs`, in nanoseconds a record, in two alternating rounds:
+
+| Runs, records each, bytes a value | Sort: at first | entries apart | in one place | Merge: at first | now |
+| --- | --- | --- | --- | --- | --- |
+| 100, 300,000, 14 | 172, 95 | 156, 162 | 65, 59 | 55, 73 | 32, 29 |
+| 60, 170,000, 55 | 108, 78 | 141, 83 | 66, 62 | 39, 42 | 21, 19 |
+| 2,000, 5,000, 14 | 72, 62 | 58, 52 | 55, 49 | 92, 72 | 40, 39 |
+
+We feared that text would tie too often. Counting 24 million words of uneven frequency with `stream` took 10.9 and 10.7 s of user time before, and 10.4 and 9.6 after.
+
+Before that last step, the engine's own functions took about 270 by default, and 440 with `--cram`. Its share of `memcpy` and of page faults is an estimate: another 100 and 200.

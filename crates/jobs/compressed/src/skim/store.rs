@@ -20,8 +20,12 @@ impl Store {
         if bytes == 0 {
             return Self(None);
         }
-        let spare = SPARES.with_borrow_mut(Vec::pop).filter(|spare| spare.len() == bytes);
-        Self(spare.or_else(|| {
+        // The two files of a pair ask for slightly different sizes. If neither fits, the older is freed.
+        let spare = SPARES.with_borrow_mut(|spares| {
+            let at = spares.iter().position(|spare| spare.len() == bytes).unwrap_or(0);
+            (at < spares.len()).then(|| spares.remove(at))
+        });
+        Self(spare.filter(|spare| spare.len() == bytes).or_else(|| {
             let memory = MmapMut::map_anon(bytes).ok()?;
             // Faulting in small pages took half as long as inflating. Advice may be refused.
             let _ = memory.advise(Advice::HugePage);

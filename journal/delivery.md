@@ -44,7 +44,7 @@ With storage as the limit, the output's reading took the last 10 s of a job, aft
 | Read each file as its sample ends, in every job | Not built. Storage that is busy with the input gains nothing, each later launch would read it again, and a bit that flips in the next days would pass. |
 | **Read large files once the last task is dealt** | Chosen (`coordinator/unread.rs`). They only leave bookmarks, so no step waits for them. |
 
-For eight gzip pairs on six hosts of the rig, with MooseFS at 50 MB/s and three busy cores, the server's last stretch of pure reading fell from 10 s to about 3 s at a third of the rate. It served the same 2.64 GB. That is one run each.
+For eight gzip pairs on six hosts of the rig, with MooseFS at 50 MB/s and three busy cores, the server's last stretch of pure reading fell from 10 s to 4 s at a third of the rate. It served the same 2.64 GB. That is one run each.
 A file that is over four times one node's share is now read by all nodes, as joined files were.
 
 A wrong guess: I gave each folder the output's last check as it was. That reads all of any output under 128 MiB, so the same job with `--deliver` was served 3.15 GB. A folder's check now goes by the bookmarks of a moment before.

@@ -35,7 +35,7 @@ pub struct Deliveries {
     pub standing: RangeSet,
 }
 
-/// See [`Delivery::note_own`].
+/// See [`logstep_api::Delivery::note_own`].
 pub fn note_own(spec: &JobSpec) -> Result<()> {
     let Some(delivery) = spec.job.delivery() else { return Ok(()) };
     let is_sealed = || CommitLog::open(&spec.state, "planner").last_seal().map(|it| it.is_some());

@@ -46,6 +46,7 @@ their frequencies. The quotient comes from floats, and one comparison makes it e
 | AVX2, with the bytes collected afterwards from bit masks | 0.62 | 0.79 |
 | **AVX2, with the bytes shuffled out at each step** | 0.57 | 0.52 |
 | The same, with the next round's look-ups between the steps | 0.60 | 0.57 |
+| The same as the bold row, with a branch past the shuffle if no state gives a byte | 0.81 | 0.63 |
 | One container alone | 1.3 | 1.0 |
 | Without vectors, as on ARM | about 1.6 | about 1.2 |
 
@@ -66,6 +67,9 @@ The [VCF's deflater](wide-vcfs.md) codes the result.
 | --- | --- | --- | --- | --- |
 | libdeflate, level 2 | 4.43 | 6.40 | 7.21 | 3.06 |
 | Now | 4.60 | 5.38 | 5.38 | 3.74 |
+
+Seven other styles of name then showed a gap: with a barcode at the end of each, the file was 36% larger than 0.1.0's. So a name's end is also compared with the last one's, and libdeflate
+gets a try where a name still takes over 12 bytes. All seven files are now 2% to 6% larger than 0.1.0's.
 
 ## Sizes
 A container costs about 3 KB of heads, tables and mates that it parts, so none is cut smaller than 3,000 reads for the lanes' sake. Beside 0.1.0's files:

@@ -65,7 +65,10 @@ impl Codecs {
                     Simd::detect().specialize(
                         #[inline(always)]
                         |simd| match usual {
-                            None => gzip::names(simd, text, names, out),
+                            None => {
+                                gzip::names(simd, text, names, out);
+                                gzip::improve(text, names, out);
+                            }
                             Some(usual) => gzip::tags(simd, text, usual, out),
                         },
                     );

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use libdeflater::{CompressionLvl, Compressor};
 use logstep_align::Simd;
 use logstep_compressed::deflater::{self, Repeat};
 
@@ -15,11 +16,14 @@ struct Beginnings([u32; 1 << HASH_BITS]);
 
 const HASH_BITS: u32 = 11;
 
+/// A sequencer's name for a pair takes no more than this.
+const USUAL_BYTES: usize = 12;
+
 /// It says deflate, and gives no date, name or system.
 const GZIP_HEAD: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 
-/// Appends the `text` of some `names`. Each gets one repeat at most. That starts with the zero before the
-/// name, so the first name serves none.
+/// Appends the `text` of some `names`. Each may get a repeat at both of its ends. The first starts with the
+/// zero before the name, so the first name serves none.
 #[inline(always)]
 pub fn names(simd: Simd, text: &[u8], names: &[Name], out: &mut Vec<u8>) {
     let (mut beginnings, mut index) = (Beginnings([0; _]), 2);
@@ -39,10 +43,25 @@ pub fn names(simd: Simd, text: &[u8], names: &[Name], out: &mut Vec<u8>) {
                     _ => beginnings.search(simd, text, own.clone(), distance_to(1)),
                 };
                 repeats.extend(repeat(&piece, own.start, length, distance));
+                if length < own.len() {
+                    let ending = shared_ending(simd, text, own.clone()).min(own.len() - length);
+                    repeats.extend(repeat(&piece, end - ending, ending, own.len()));
+                }
                 index += 1;
             }
         },
     );
+}
+
+/// Replaces what has been `packed` of some `names` if it is unusually long, and a library's search does better.
+pub fn improve(text: &[u8], names: &[Name], packed: &mut Vec<u8>) {
+    if packed.len() > USUAL_BYTES * names.iter().filter(|name| name.repeats == 0).count() {
+        let mut library = Compressor::new(CompressionLvl::new(2).unwrap_or_default());
+        let mut shorter = vec![0; packed.len()];
+        if let Ok(bytes) = library.gzip_compress(text, &mut shorter) {
+            shorter[..bytes].clone_into(packed);
+        }
+    }
 }
 
 /// Appends the `text` of some tags, most of which are the same, and have the `usual` length.
@@ -99,6 +118,15 @@ fn alike(simd: Simd, text: &[u8], stretch: Range<usize>, distance: usize) -> usi
         }
     }
     end.min(stretch.end) - stretch.start
+}
+
+/// How many of a `name`'s last bytes the one before it ends with too.
+#[inline(always)]
+fn shared_ending(simd: Simd, text: &[u8], name: Range<usize>) -> usize {
+    match (text[..name.end].last_chunk(), text[..name.start].last_chunk()) {
+        (Some(own), Some(other)) => simd.equal(own, other).leading_ones() as usize,
+        _ => 0,
+    }
 }
 
 impl Beginnings {

@@ -49,6 +49,7 @@ fn any_text_comes_back_from_gzip_as_names_or_as_tags() {
             } else {
                 text.extend(prefix.bytes());
                 text.extend((0..rng.usize(1..=longest)).filter_map(|_| rng.choice(b"01:~")));
+                text.extend(prefix.bytes().take(8));
             }
             names.push(Name { start, length: text.len() as u32 - start, repeats });
             text.push(0);
@@ -62,4 +63,27 @@ fn any_text_comes_back_from_gzip_as_names_or_as_tags() {
             assert!(unpacked == text);
         }
     }
+}
+
+#[test]
+fn words_that_all_names_have_cost_little_wherever_they_stand() {
+    let size = |[middle, end]: [&str; 2]| {
+        let (mut rng, mut text, mut names) = (Rng::with_seed(1), Vec::new(), Vec::new());
+        for _ in 0..1000 {
+            let name = format!("read{}{middle}{}{end}\0", rng.u16(..), rng.u16(..));
+            names.push(Name {
+                start: text.len() as u32,
+                length: name.len() as u32 - 1,
+                repeats: 0,
+            });
+            text.extend(name.bytes());
+        }
+        let mut packed = Vec::new();
+        gzip::names(Simd::detect(), &text, &names, &mut packed);
+        gzip::improve(&text, &names, &mut packed);
+        packed.len()
+    };
+    let plain = size([":", ""]);
+    assert!(size([":", "#GATCAGCT"]) < plain * 3 / 2);
+    assert!(size(["_of_the_first_library_", ""]) < plain * 3 / 2);
 }

@@ -265,7 +265,7 @@ impl Coordinator {
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, self.map.scheduler.time_left(), now);
             let mut wave = wave.sized_by(self.pacing.limit(stage, now), each);
-            wave.group_overhead = self.group_overhead;
+            wave.group_overhead = if stage == Stage::FIRST { self.group_overhead } else { 0 };
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if is_map_over

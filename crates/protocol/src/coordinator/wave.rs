@@ -49,7 +49,7 @@ const LOADS: usize = 129;
 pub struct Wave {
     /// The answers so far to the step under way.
     pub answers: Option<Answers>,
-    /// What reducing each group of the first stage costs beyond its bytes.
+    /// What reducing each group costs beyond its bytes.
     pub group_overhead: u64,
     step: Kind,
     scope: Scope,
@@ -230,11 +230,8 @@ impl Wave {
                 let reducers = self.chosen.clone().unwrap_or_else(|| members.reducers());
                 let spare = room.saturating_mul(reducers.len() as u64).saturating_sub(bytes);
                 let group_of = |key: &[u8]| ledger.shape().group_of_key(self.scope.stage, key);
-                // A later stage's group may be a single key. Two should not share a node while another has none.
-                let is_first = self.scope.stage == Stage::FIRST;
-                let overhead = if is_first { self.group_overhead } else { heaviest };
                 let costs = (self.group_overhead > 0 && reducers.len() > 1)
-                    .then(|| splitters::by_cost(&sketch, (overhead, spare), group_of));
+                    .then(|| splitters::by_cost(&sketch, (self.group_overhead, spare), group_of));
                 let starts = splitters::ranges(
                     costs.as_ref().unwrap_or(&sketch),
                     &self.scope.keys.from,

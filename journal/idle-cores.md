@@ -43,16 +43,28 @@ Four patients of 1x, 2x, 12x and 3x, on four hosts of eight cores, with both opt
 - Ranges were cut by bytes, but a position costs about as much as two bytes of reads, however shallow its sample. `Job::group_overhead` says so. The first stage's reducers lost 1,386 before, and 557 after.
   Their CPU time grew by a seventh meanwhile, probably because two of these cores share a physical one. So idle time overstates what can be gained.
 - **A wave that fills the map's tail was a wrong guess.** It started once the last tasks were dealt, and gained 70. But the last patient then needed a wave of its own, whose shuffle and writes cost about 200. It was removed.
-- One thread served all links of the allgather, at about 1 GB/s, and loading lost 1,200. Each link of a large load now has a thread.
+- One thread served all links of the allgather, at about 1 GB/s, and loading lost 1,200. Each link of a large load now has a thread, and it loses 340.
+- In the second stage one host ends a second after the others. We guessed that it had two samples, and counted each sample as at least half the heaviest. That changed nothing, and was removed.
+
+That job still idles 23% of its cores, against 27% at first. The first stage's reducers lost 700 to 850 in the last runs, so their weights are only roughly right. Writing other hosts' fragments loses 520.
+
+## The kernel's time
+
+A thread was meant to keep the memory for a slice's text. But the two files of a pair asked for slightly different sizes, so it never did, and the kernel cleared new pages for every task.
+A count of `munmap` calls by size showed it. By default the job went from 11.38, 11.55 and 11.37 s to 10.53, 10.79 and 11.00, in alternating rounds, and the kernel's time from 16 s to 9.4.
+With both options that fell from 17.3 to 12.8, but the one round showed no gain in wall time.
+
+A fifth of `logstep bench shuffle` was the waking of threads, so the router now hands over several blocks at a time. No gain could be told from noise.
+Two hosts of four of these cores exchange 1.45 to 1.8 GB/s each way, against a goal of 3.
 
 ## What is left
 
-One patient still loses 11% to 13%, against a goal of 5%.
+One patient still loses 15% by default and 12% with both options, against a goal of 5%. The loss has fallen from 2.6 and 3.0 s to 1.6 and 1.7, but the job has shrunk as much.
 
 | | |
 | --- | --- |
-| The second stage, which is one call a sample | 610 to 640 |
-| The map's tail, and its start | 350 to 450 |
-| Assembling and publishing | 150 to 190 |
-| Planning and loading, which could run side by side | 230 |
-| Waves' planning, commits, the last calls of each stage, and the exit | 290 |
+| The map: its start, its tail, and tasks that wait for cursors, which later changes have made more common | 750 to 800 |
+| The second stage, which is one call a sample | 190 to 250 |
+| Planning and loading, which could run side by side | 210 |
+| Assembling and publishing | 100 to 200 |
+| Waves' planning, commits, the last calls of each stage, and the exit | 260 |

@@ -119,9 +119,7 @@ impl<'f> Part<'f> {
                 start = self.wait_for(start.slice)?;
             }
             if start.slice < index {
-                start = self.scout(&mut skim, start, self.slice.range())?;
-            }
-            if start.slice < index {
+                self.scout(&mut skim, self.slice.range())?;
                 start = self.wait_for(index)?;
             }
         }
@@ -147,11 +145,9 @@ impl<'f> Part<'f> {
                 self.fetch(sure.clone(), BLOCK_BYTES)?;
                 is_fetched = !sure.is_empty();
             }
-            start = self.scout(&mut skim, start, sure)?;
+            self.scout(&mut skim, sure)?;
             near = index - (lead + 2) / 4;
-            if start.slice < near {
-                start = self.wait_for(near)?;
-            }
+            start = self.wait_for(near)?;
         }
         if start.slice < index {
             let missed = End::Records(records.start.saturating_sub(start.records));
@@ -180,18 +176,14 @@ impl<'f> Part<'f> {
         Skim::new(self.file.clone(), self.file.bytes(), memory_bytes, self.check_wanted)
     }
 
-    /// Gives the `latest` cursor as it is afterwards. No task waits for the last, which need not skim.
-    fn scout(&mut self, skim: &mut Skim, latest: Start, bytes: Range<u64>) -> Result<Start> {
+    /// No task waits for the last, which need not skim.
+    fn scout(&mut self, skim: &mut Skim, bytes: Range<u64>) -> Result<()> {
         if self.slice.is_last() {
-            return Ok(latest);
+            return Ok(());
         }
-        skim.scout(bytes, &mut || self.handover.has_come())?;
-        let latest = self.wait_for(latest.slice)?;
-        // In a short queue the core is better left to the node's other tasks, which borrow idle ones.
-        if self.slice.index - latest.slice > self.cx.threads() as u64 / 4 {
-            skim.tally(&mut || self.handover.has_come())?;
-        }
-        Ok(latest)
+        let can_walk = &mut || self.handover.has_come();
+        skim.scout(bytes, can_walk)?;
+        skim.tally(can_walk)
     }
 
     fn wait_for(&mut self, least: u64) -> Result<Start> {

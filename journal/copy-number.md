@@ -43,6 +43,7 @@ A higher penalty for a missing breakpoint, tried with it, lost two and removed n
 ## Figures
 
 [The guide](../docs/caller.md#copy-number) has those of seed 73519, from before the last fix above, which that seed prompted.
+At a genome's density, 12 people of 60 Mb have about 200 events. Seed 2, which was seen in tuning, had no miss and one false call. A fresh seed had three misses and one false call: 98.4% at 99.4%.
 
 **Private events miss the goal of 98%,** at 95.3% and 97.1% on the two dense seeds. Of seed 73519's nine misses, six have hidden junctions, and the other three are under 2.6 kb at 15x to 18x.
 A kilobase of one chromosome has 25 fragments at 15x, so depth alone gives a gain about three standard deviations, which chance reaches thousands of times in a genome.

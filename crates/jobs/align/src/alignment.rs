@@ -42,14 +42,14 @@ pub struct Alignments {
     /// Each hit's CIGAR is a range of `operations`.
     hits: Vec<Option<(Hit<'static>, Range<usize>)>>,
     operations: Vec<Operation>,
-    methods: Vec<Method>,
-    mismatches: Vec<Option<[u64; 4]>>,
+    pub(crate) methods: Vec<Method>,
+    pub(crate) mismatches: Vec<Option<[u64; 4]>>,
 }
 
 /// What it took to decide where a read or a pair lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Method {
-    /// A few look-ups in the seed table proved that every other place is clearly worse.
+    /// A few look-ups in the seed table left no doubt.
     Proof,
     /// All of its seeds were looked up, and the places of the rarest compared.
     Search,
@@ -122,16 +122,6 @@ impl Alignments {
         self.methods.resize(reads, Method::Minibwa);
         self.mismatches.clear();
         self.mismatches.resize(reads, None);
-    }
-
-    #[inline]
-    pub(crate) fn set_mismatches(&mut self, read: usize, mismatches: [u64; 4]) {
-        self.mismatches[read] = Some(mismatches);
-    }
-
-    #[inline]
-    pub(crate) fn set_method(&mut self, read: usize, method: Method) {
-        self.methods[read] = method;
     }
 
     #[inline(always)]

@@ -124,7 +124,7 @@ impl<'a> Group<'a> {
             let (reads, name) = (&mut self.reads[read..read + mates], queries[read].name);
             let Some(method) = self.search.run(reads, name, insert, reference) else { continue };
             for (mate, seeds) in reads.iter().enumerate() {
-                out.set_method(first + read + mate, method);
+                out.methods[first + read + mate] = method;
                 self.search.report(mate, seeds, reference, (out, first + read + mate));
             }
         }

@@ -5,7 +5,7 @@
 //! | A read that is too long | Its end is clipped |
 //! | A read that is too short | It is unmapped, and its mate is aligned alone |
 //! | A read that runs off its contig | It is clipped there |
-//! | A gap that is wider than the band | The read is clipped there, for the caller to assemble |
+//! | A gap of 64 bases or more | The read is clipped there, for the caller to assemble |
 //! | A read that only an ALT contig has | It is unmapped |
 
 use std::ops::Range;
@@ -44,12 +44,12 @@ impl<'a> Aligner<'a> {
         self.singles.reset(left.len());
         self.fast.align(&left, None, &mut self.singles);
         for (single, &read) in numbers.iter().enumerate() {
-            self.batch.set_method(read, Method::Search);
+            self.batch.methods[read] = Method::Search;
             self.singles.get(single).into_iter().for_each(|hit| self.batch.set(read, hit));
         }
 
         for read in 0..reads.len() {
-            out.set_method(read, self.batch.method(read));
+            out.methods[read] = self.batch.method(read);
             let Some(mut hit) = self.batch.get(read) else { continue };
             hit.clipped[usize::from(!hit.reverse)] +=
                 (reads[read].bases.len() - cut[read].bases.len()) as u32;

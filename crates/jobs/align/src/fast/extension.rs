@@ -111,7 +111,7 @@ impl Extender {
                 [[u8::MAX; 64]; (2 * LONGEST_READ + (MOST_GAPS + 2) * WIDEST_GAP) / 64];
             for (number, block) in (0..).zip(&mut genome[1..part.len().div_ceil(64) + 2]) {
                 let distance = 64 * if is_left { -number - 1 } else { number };
-                *block = codes(reference.table.words::<1>(edge + distance)[0]);
+                *block = codes(reference.table.planes::<1>(edge + distance)[0]);
                 if is_left {
                     block.reverse();
                 }

@@ -16,6 +16,9 @@ use crate::InsertSize;
 /// Of the candidates that come together, so many become places. More would tell nothing.
 const BEST_CANDIDATES: usize = 8;
 
+/// Beside how many places one round may seek the mate.
+const RESCUES: usize = 3;
+
 /// So many diagonals are prefetched at once.
 const CHUNK: usize = 64;
 
@@ -134,19 +137,13 @@ impl Findings {
         }
     }
 
-    /// Tries gaps, pairs the places, and seeks each mate beside up to `rescues` of the other's.
+    /// Tries gaps, pairs the places, and seeks each mate beside the best of the other's.
     #[inline(always)]
-    pub fn settle(
-        &mut self,
-        reads: &[Seeds],
-        insert: Option<InsertSize>,
-        rescues: u32,
-        reference: &Reference,
-    ) {
-        for rescues_left in (0..=rescues).rev() {
+    pub fn settle(&mut self, reads: &[Seeds], insert: Option<InsertSize>, reference: &Reference) {
+        for rescues_left in (0..=RESCUES).rev() {
             let mut has_news = false;
             for (mate, read) in self.mates.iter_mut().zip(reads) {
-                if rescues_left == rescues || !mate.is_settled {
+                if rescues_left == RESCUES || !mate.is_settled {
                     mate.settle(read, &mut self.extender, reference);
                     has_news = true;
                 }

@@ -118,7 +118,12 @@ impl Lookup {
                     }
                 };
                 match guess {
-                    Guess::Exact => add(window, window.lowest(3) & new & !taken.window(start)),
+                    Guess::Exact => {
+                        let offsets = ones((window.lowest(3) & new).into());
+                        offsets
+                            .filter(|it| !taken.get(start + it))
+                            .for_each(|it| add(window, 1 << it));
+                    }
                     Guess::Transition => {
                         let (mut offsets, mut any) = ([0; WINDOW], 0);
                         for (changed, offsets) in offsets.iter_mut().enumerate() {

@@ -104,10 +104,11 @@ impl Mate {
             };
             let place = &mut self.places[index];
             let strand = &read.strands[usize::from(place.reverse)];
+            let tried = place.origins[0];
             extender.extend(place, strand, reference, &mut self.cigars);
             self.least = self.least.min(place.penalty());
             if !place.cigar.is_empty() {
-                self.absorb(index, read, reference);
+                self.absorb(index, tried, read, reference);
             }
         }
         // It must differ in each window whose places have all been checked.
@@ -121,9 +122,10 @@ impl Mate {
     }
 
     /// Drops the places that are only a part of the one at `index`, which has gaps. But if its anchor
-    /// lay in a tandem repeat, the diagonal of one of its ends may do better on its own.
+    /// lay in a tandem repeat, the diagonal of one of its ends may do better on its own
+    /// than that of the anchor, which has been `tried`.
     #[inline(always)]
-    fn absorb(&mut self, index: usize, read: &Seeds, reference: &Reference) {
+    fn absorb(&mut self, index: usize, tried: i64, read: &Seeds, reference: &Reference) {
         let mut best = self.places.swap_remove(index);
         let (reverse, rescued) = (best.reverse, best.rescued);
         for origin in best.origins {
@@ -131,7 +133,8 @@ impl Mate {
             self.places
                 .retain(|other| other.penalty() < best.penalty() || !other.lies_on(diagonal));
             let mismatches = read.mismatches(diagonal, &reference.table);
-            if penalty::estimate(mismatches) < 2 * best.penalty()
+            if origin != tried
+                && penalty::estimate(mismatches) < 2 * best.penalty()
                 && let plain = Place::ungapped(diagonal, mismatches, best.len)
                 && plain.penalty() < best.penalty()
             {
@@ -200,7 +203,9 @@ fn weigh_seeds(best: &Place, read: &Seeds) -> (i32, i32) {
     let differences = best.differences.within(aligned.start.saturating_sub(1)..aligned.end + 1);
     let (mut disjoint, mut from) = (0, aligned.start);
     let intact = starts[1].zip(differences.spread_down(K - 1), |starts, spoilt| starts & !spoilt);
-    while let Some(start) = intact.within(from..(aligned.end + 1).saturating_sub(K)).first() {
+    while let Some(start) =
+        intact.within(from..(aligned.end + 1).saturating_sub(K)).ascending().next()
+    {
         (disjoint, from) = (disjoint + 1, start + K);
     }
     let is_exposed = |&at: &usize| {

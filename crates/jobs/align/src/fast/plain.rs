@@ -85,9 +85,9 @@ pub fn place(
         let (start, end) = (origin as u64, fit.end as u64);
         let cigar = &[Operation::Match((end - start) as u32)];
         let hit = Hit { start, end, clipped: [0; 2], reverse, proper: true, quality: 60, cigar };
-        out.set_method(first + mate, Method::Proof);
+        out.methods[first + mate] = Method::Proof;
         out.set(first + mate, hit);
-        out.set_mismatches(first + mate, fit.mismatches.0);
+        out.mismatches[first + mate] = Some(fit.mismatches.0);
     }
     Ok(())
 }

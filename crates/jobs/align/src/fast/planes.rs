@@ -1,7 +1,7 @@
 //! Sequences as bit planes: one bit string has the low bit of each base, and another the high bit.
 //! With A, C, G and T as 0 to 3, two XORs and an OR compare 64 bases.
 
-use std::{hint::select_unpredictable, iter, ops::Range};
+use std::{iter, ops::Range};
 
 use crate::Simd;
 
@@ -17,8 +17,7 @@ const UNKNOWN: u8 = 4 << 3;
 pub struct Bits(pub [u64; WORDS]);
 
 /// The low and the high plane of each 64 bases, for as many as a read can have.
-#[derive(Clone, Copy, Default)]
-pub struct Planes(pub [[u64; 2]; WORDS]);
+type Planes = [[u64; 2]; WORDS];
 
 /// A read, or its reverse complement.
 #[derive(Clone, Copy, Default)]
@@ -74,16 +73,6 @@ impl Bits {
         self.0[at / 64 % WORDS] |= 1 << (at % 64);
     }
 
-    /// The position of the lowest set bit.
-    #[inline(always)]
-    pub fn first(self) -> Option<usize> {
-        let mut zeros = 0;
-        for word in self.0.into_iter().rev() {
-            zeros = word.trailing_zeros() as usize + select_unpredictable(word == 0, zeros, 0);
-        }
-        (zeros < LONGEST_READ).then_some(zeros)
-    }
-
     /// Also sets the bits that are up to `reach` below a set one.
     #[inline(always)]
     pub fn spread_down(mut self, reach: usize) -> Self {
@@ -130,13 +119,6 @@ impl Bits {
             },
         )
     }
-
-    /// The 32 bits from `at` on, which must all lie within.
-    #[inline(always)]
-    pub fn window(&self, at: usize) -> u32 {
-        let [a, b, c, d] = self.within(at..at + 32).0;
-        (a | b | c | d).rotate_right(at as u32) as u32
-    }
 }
 
 impl Strand {
@@ -158,9 +140,9 @@ impl Strand {
             let start = last.min(64 * word);
             let skipped = 64 * word - start;
             let [low, high, known] = simd.planes(forward[start..][..64].as_chunks().0[0], false);
-            strands[0].planes.0[word] = [low >> skipped, high >> skipped];
+            strands[0].planes[word] = [low >> skipped, high >> skipped];
             let [low, high, _] = simd.planes(backward[last - start..][..64].as_chunks().0[0], true);
-            strands[1].planes.0[word] = [!low >> skipped, !high >> skipped];
+            strands[1].planes[word] = [!low >> skipped, !high >> skipped];
             has_unknown |= known != u64::MAX;
         }
         for strand in &mut *strands {
@@ -180,7 +162,7 @@ impl Strand {
     pub fn mismatches(&self, other: &Planes) -> Bits {
         let mut differs = Bits::default();
         for word in 0..WORDS {
-            let ([low, high], [other_low, other_high]) = (self.planes.0[word], other.0[word]);
+            let ([low, high], [other_low, other_high]) = (self.planes[word], other[word]);
             differs.0[word] = (low ^ other_low) | (high ^ other_high) | self.unknown.0[word];
         }
         differs.zip(self.extent, |differs, extent| differs & extent)
@@ -189,7 +171,7 @@ impl Strand {
     /// Both planes of the 32 bases from `at` on.
     #[inline(always)]
     pub fn window(&self, at: usize) -> [u32; 2] {
-        let (this, next) = (&self.planes.0[at / 64 % WORDS], &self.planes.0[(at / 64 + 1) % WORDS]);
+        let (this, next) = (&self.planes[at / 64 % WORDS], &self.planes[(at / 64 + 1) % WORDS]);
         [funnel(this[0], next[0], at) as u32, funnel(this[1], next[1], at) as u32]
     }
 
@@ -204,7 +186,7 @@ impl Strand {
     pub fn codes(&self) -> [u8; LONGEST_READ] {
         let mut bytes = [0; LONGEST_READ];
         for word in 0..self.len.div_ceil(64) {
-            bytes.as_chunks_mut().0[word] = codes(self.planes.0[word]);
+            bytes.as_chunks_mut().0[word] = codes(self.planes[word]);
         }
         self.unknown.ascending().for_each(|at| bytes[at] = UNKNOWN);
         bytes
@@ -230,24 +212,16 @@ pub fn funnel(low: u64, high: u64, shift: usize) -> u64 {
 /// A byte for each of the 64 bases that have these planes. The XOR of two that differ is at least 8.
 #[inline(always)]
 pub fn codes([low, high]: [u64; 2]) -> [u8; 64] {
+    const EACH: u64 = u64::from_le_bytes([1; 8]);
+    // Each byte keeps its own bit of the eight, and adding 127 carries that to its top.
+    let unpack =
+        |bits: u64| ((((bits & 255) * EACH) & 0x8040_2010_0804_0201) + 127 * EACH) >> 7 & EACH;
     let mut bytes = [0; 64];
-    for (index, eight) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
-        let unpack =
-            |plane: u64| u64::from_le_bytes(UNPACKED[(plane >> (8 * index)) as usize & 255]);
-        *eight = (unpack(low) << 3 | unpack(high) << 4).to_le_bytes();
+    for (first, eight) in (0..64).step_by(8).zip(bytes.as_chunks_mut().0) {
+        *eight = (unpack(low >> first) << 3 | unpack(high >> first) << 4).to_le_bytes();
     }
     bytes
 }
-
-/// A byte for each bit.
-static UNPACKED: [[u8; 8]; 256] = {
-    let (mut table, mut i) = ([[0; 8]; 256], 0);
-    while i < 256 * 8 {
-        table[i / 8][i % 8] = ((i / 8) >> (i % 8) & 1) as u8;
-        i += 1;
-    }
-    table
-};
 
 /// Entry `n` has its first `n` bits set.
 static PREFIXES: [Bits; LONGEST_READ + 1] = {

@@ -54,7 +54,7 @@ pub fn scan(
             let (strand, probes) = (&read.strands[usize::from(reverse)], read.len() / PROBE);
             for word in (origins.start >> 6..(origins.end + 63) >> 6).step_by(WORDS) {
                 let first = word << 6;
-                let (genome, mut seen) = (Stretch::new(reference.table.words(first)), [0; WORDS]);
+                let (genome, mut seen) = (Stretch::new(reference.table.planes(first)), [0; WORDS]);
                 // Each mismatch spoils only one probe.
                 let mut tried = 0;
                 while tried < probes && MISMATCH * (tried as i32) < limit {

@@ -27,8 +27,6 @@ struct Effort {
     longest_list: usize,
     /// ...rarest first, until it has had this many.
     places: usize,
-    /// Beside how many places it may seek the mate.
-    rescues: u32,
     /// How many places it tries of each read's rarest unchecked seed.
     sample: usize,
 }
@@ -45,15 +43,15 @@ enum Seeding {
 }
 
 const ROUNDS: [Effort; 9] = [
-    Effort { longest_list: 2, ..Effort::rare(Sparse, 2) },
-    Effort::rare(Sparse, 2),
-    Effort::rare(Dense, 2),
-    Effort { seeding: Dense, longest_list: 40, places: 50, rescues: 3, sample: 4 },
-    Effort { seeding: Dense, longest_list: COMMON, places: 1, rescues: 3, sample: 0 },
-    Effort { seeding: Dense, longest_list: COMMON, places: 150, rescues: 3, sample: 0 },
-    Effort { seeding: Dense, longest_list: COMMON, places: 300, rescues: 4, sample: 32 },
-    Effort::rare(Guessed(Guess::Exact), 3),
-    Effort::rare(Guessed(Guess::Transition), 3),
+    Effort { longest_list: 2, ..Effort::rare(Sparse) },
+    Effort::rare(Sparse),
+    Effort::rare(Dense),
+    Effort { seeding: Dense, longest_list: 40, places: 50, sample: 4 },
+    Effort { seeding: Dense, longest_list: COMMON, places: 1, sample: 0 },
+    Effort { seeding: Dense, longest_list: COMMON, places: 150, sample: 0 },
+    Effort { seeding: Dense, longest_list: COMMON, places: 300, sample: 32 },
+    Effort::rare(Guessed(Guess::Exact)),
+    Effort::rare(Guessed(Guess::Transition)),
 ];
 
 /// With this [margin](Mate::margin), more seeds would tell nothing about a mate.
@@ -88,8 +86,8 @@ pub struct Search {
 
 impl Effort {
     /// A round that checks the rare seeds only.
-    const fn rare(seeding: Seeding, rescues: u32) -> Self {
-        Self { seeding, longest_list: RARE, places: 0, rescues, sample: 0 }
+    const fn rare(seeding: Seeding) -> Self {
+        Self { seeding, longest_list: RARE, places: 0, sample: 0 }
     }
 }
 
@@ -111,7 +109,7 @@ impl Search {
         self.verdict = Verdict::default();
         let mut has_enough = false;
         for effort in &ROUNDS {
-            let Effort { seeding, longest_list, places, rescues, sample } = *effort;
+            let Effort { seeding, longest_list, places, sample } = *effort;
             let (doubtful, mut has_news) = (self.doubtful_mates(reads.len()), false);
             match seeding {
                 Sparse | Dense if has_enough => continue,
@@ -133,7 +131,7 @@ impl Search {
             has_news |= self.queues.add_sample(reads, doubtful, sample, name);
             if has_news {
                 self.found.check(&mut self.queues.diagonals, reads, reference);
-                self.found.settle(reads, insert, rescues, reference);
+                self.found.settle(reads, insert, reference);
                 self.verdict = Verdict::new(&self.found.mates, &self.found.pairs, name);
                 if self.is_final(reads.len()) {
                     break;
@@ -181,7 +179,7 @@ impl Search {
         out.set(number, hit);
         let is_whole = place.cigar.is_empty() && hit.clipped == [0; 2];
         if is_whole && !read.strands[0].has_unknown && reference.ordinary.contains(place.span()) {
-            out.set_mismatches(number, place.differences.0);
+            out.mismatches[number] = Some(place.differences.0);
         }
     }
 
@@ -303,7 +301,7 @@ impl Search {
     }
 
     /// Whether the verdict can stand. It cannot if nothing was found, if a read runs off
-    /// its contig, or if one may have a gap that is wider than the band.
+    /// its contig, or if one may have a gap of [`WIDEST_GAP`] or more.
     #[inline(always)]
     fn is_sound(&self, reference: &Reference) -> bool {
         let (mut contig, mut middle) = (None, None);

@@ -8,10 +8,7 @@ use std::{hint::select_unpredictable, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 
-use super::{
-    minimizer::Kmer,
-    planes::{Planes, funnel},
-};
+use super::{minimizer::Kmer, planes::funnel};
 use crate::{Simd, genome::code_of_unknown, mapping::Mapping, simd::prefetch};
 
 /// The planes have this many bases before the genome and after it, for reads that hang over.
@@ -137,15 +134,9 @@ impl<'a> SeedTable<'a> {
         if is_exact { list } else { key.list(list) }
     }
 
-    /// The genome from `position` on.
-    #[inline(always)]
-    pub fn planes(&self, position: i64) -> Planes {
-        Planes(self.words(position))
-    }
-
     /// Both planes of `N` times 64 bases from `position` on. Far outside the genome they are all A.
     #[inline(always)]
-    pub fn words<const N: usize>(&self, position: i64) -> [[u64; 2]; N] {
+    pub fn planes<const N: usize>(&self, position: i64) -> [[u64; 2]; N] {
         let at = (position + PADDING as i64) as usize;
         let mut planes = [[0; 2]; N];
         if let Some(words) = self.planes.get(at / 64 * 2..(at / 64 + N + 1) * 2) {

@@ -31,9 +31,9 @@ impl Simd {
     }
 
     fn choose() -> Self {
-        // Setting it gains no speed: a pair takes 4.4 µs on the portable path, 2.4 with AVX2 and
-        // 2.2 with AVX-512. So it is off. Set it to test a narrower path, or to rule out a
-        // processor's fault. See journal/aligner-speed.md.
+        // Setting it gains no speed: aligning takes as long with AVX2 as with AVX-512, and longer
+        // without either. So it is off. Set it to test a narrower path, or to rule out a
+        // processor's fault. See journal/aligner-work.md.
         let wanted = env::var("LOGSTEP_SIMD").unwrap_or_default();
         let available = Self::available();
         let named = available.iter().find(|simd| simd.name() == wanted);

@@ -126,6 +126,10 @@ impl Search {
                 }
                 Guessed(_) => break,
             }
+            // Without a mate to vouch for a place, the last lists may overlap those before them.
+            if longest_list == COMMON && sample > 0 && !self.verdict.proper {
+                self.queues.reset();
+            }
             has_news |= self.queues.add_rare(reads, &self.found.mates, longest_list.min(RARE));
             has_news |= self.queues.add_common(reads, doubtful.clone(), longest_list, places);
             has_news |= self.queues.add_sample(reads, doubtful, sample, name);

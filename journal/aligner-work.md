@@ -3,7 +3,17 @@
 **The problem.** After [tuning](aligner-speed.md), aligning was still the largest part of a job, and no one step of it was large. The aim was half its time with AVX2,
 on references of 1,000 Mb and more and on real reads, with the same index.
 
-**It takes 50% to 55% of the time.** Old and new were linked into one program and took turns, on one core of a crowded machine.
+**We just missed it: 50% to 59% of the time is left.** Old and new were linked into one program and took turns, on one core of a crowded machine. So the ratios are better known than the times.
+The real reads cover 100 kb, and were aligned again and again.
+
+| With AVX2, three runs | 1,000 Mb | 3.1 Gb | µs a pair at 3.1 Gb, in the quickest run |
+| --- | --- | --- | --- |
+| 300,000 pairs of `bench/patient` | 0.53, 0.53, 0.53 | 0.51, 0.50, 0.53 | 1.40 for 2.80 |
+| HG002 | 0.56, 0.54, 0.59 | 0.58, 0.54, 0.59 | 2.37 for 4.38 |
+| NA12878 | 0.53, 0.57, 0.56 | 0.54, 0.52, 0.54 | 1.13 for 2.16 |
+
+In single runs, a whole job at 3.1 Gb spent 0.54 of its old time in the aligner. At 1,000 Mb the portable path has 0.50 and AVX-512 0.55. Reads of 75 bases have 0.54. Single reads have 0.72, and so have pairs that are
+5% or 10% from the reference. Checking a 3.1 Gb index as it opens takes 0.38 CPU seconds for 0.56, over 16 threads. Building it took 1,140 CPU seconds, of which the seed table is a sixth; at 100 Mb that fell by 7%.
 
 ## Where the time was
 
@@ -20,7 +30,7 @@ Counting pairs by the round that ended their search told more than a profile. At
 
 **The limit is pages, not lines.** In a C loop over the table, in huge pages, a random address cost 10 ns at 1.3 GB and 24 ns at 4 GB. The next line of the same page was free.
 That time adds to all other work. With one prefetch every 200 instructions an address cost 170 ns, with 4 in a row 60, and with 32 or more 30. So a software pipeline is
-the worst layout on this virtual machine. A pair touched about 32 pages and now touches 15, which is 0.36 µs at 3.1 Gb: over a quarter of what is left.
+the worst layout on this virtual machine. A pair now touches about 15 pages, which is 0.36 µs at 3.1 Gb: over a quarter of what is left.
 
 ## What each change gains
 
@@ -33,7 +43,8 @@ These are shares of the old time, at 3.1 Gb. The parts of a row were not timed a
 | No minibwa for a wide gap in a tandem repeat | 0.70 | 0.65 |
 | No minibwa for a chance match, three mismatches for a gap, cheaper packing and look-ups | 0.55 | 0.57 |
 | Stopping at a lasting tie, and no more seeds for a mate that has three | 0.54 (at 1,000 Mb, from 0.61 to 0.555) | 0.56 |
-| Short lists prefetched by the group, fewer second passes for gaps, and small things | 0.50 | 0.52 |
+| Short lists prefetched by the group, fewer second passes for gaps, and small things | 0.51 (at 1,000 Mb) | 0.52 (likewise) |
+| More care for reads that fit poorly: see below | 0.51 | 0.56 |
 
 - **Two seeds.** The old proof asked for two more unique windows than mismatches. But once two unique seeds lead to a pair, another place can be the true one only if an error or a variant
   made each of them. So seeds are looked up in waves, one a mate, and 55% of the pairs need only the first. A mate that shows any repeat still needs the proof, or a scan beside the other.
@@ -41,14 +52,27 @@ These are shares of the old time, at 3.1 Gb. The parts of a row were not timed a
 - **The mate at the same distance.** Copies of a long repeat mostly have the mate where the best pair has it, in the same page. So candidates are ranked as pairs, and only 8 are aligned, where 48 were.
   That deleted the columns of places. It also makes a tenth more of a satellite's reads sure and right.
 - **Gaps.** For one gap, the best score from each base on is worked out backwards, on 128 diagonals that do not depend on each other. A second pass tries a detour on the way to the best diagonal.
-  That is exact for one gap, and greedy for more. Against the banded program it altered 6 of 586,000 sure simulated reads, and 15 of HG002's 20,800. Of those 15, 8 lie in one long imperfect tandem repeat and got worse.
+  That is exact for one gap, and greedy for more. Against the banded program it altered 6 of 586,000 sure simulated reads, and 15 of HG002's 20,800. Of those 15, 8 lie in one long imperfect tandem repeat, and most of these are now clipped.
   The others got a gap where they had been clipped, since the old test for adapters is gone.
 - **Chance matches.** A random pair shares a 21-mer with a 3.1 Gb genome one time in four, and then went to minibwa for 300 µs. Small references had hidden that.
-- **Clipped ends,** which `--cram` aligns again, are mostly noise in real reads, and went to minibwa. Now they stay on the fast path.
+- **Clipped ends,** which `--cram` aligns again, are mostly noise in real reads, and went to minibwa. Now they stay on the fast path. On HG002 they add 0.7 µs a pair, for 1.8.
 
 ## What it cost
 
-Of reads that are 10% from a 3.1 Gb reference, 92.6% are sure and right, where 93.5% were. Half of that loss had reached minibwa by a chance match.
+"Sure" is a mapping quality of 10 or more.
+
+| Reads at 3.1 Gb | Sure and right, before | Now | Sure and wrong, before | Now |
+| --- | --- | --- | --- | --- |
+| 600,000 from all over | 585,696 | 586,058 | 47 (17 at a quality of 30) | 64 (7) |
+| 460,000 from the real chromosome 20 | 456,626 | 456,654 | 31 | 31 |
+| The same, unpaired | 454,502 | 454,576 | 69 | 91 |
+| 40,000 that are 5% from it | 39,508 | 39,493 | 31 | 26 |
+| 40,000 that are 10% from it | 37,381 | 37,174 | 124 | 149 |
+
+Most of the last row's loss had reached minibwa only by a chance match.
+
+In `bench/accuracy`, two seeds showed no workload worse beyond its noise, but for `hla`. **Its SNP errors rose by 1.7% over 20 seeds:** by 26 to 35 of about 300 in three, while they fell by 26 in one.
+The swings that we looked into were single loci, where the caller finds or loses a second haplotype. In one, reads of an inserted Alu had found a better fit than before. The old banded program in the new search gave the same swings.
 
 ## What failed, and wrong guesses
 

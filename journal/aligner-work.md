@@ -71,7 +71,7 @@ These are shares of the old time, at 3.1 Gb. The parts of a row were not timed a
 
 Most of the last row's loss had reached minibwa only by a chance match.
 
-In `bench/accuracy`, two seeds showed no workload worse beyond its noise, but for `hla`. **Its SNP errors rose by 1.7% over 20 seeds:** by 26 to 35 of about 300 in three, while they fell by 26 in one.
+In `bench/accuracy`, three seeds showed no workload worse beyond its noise, but for `hla`, and delly found the same 201 breakpoints. **Its SNP errors rose by 1.7% over 20 seeds:** by 26 to 35 of about 300 in three, while they fell by 26 in one.
 The swings that we looked into were single loci, where the caller finds or loses a second haplotype. In one, reads of an inserted Alu had found a better fit than before. The old banded program in the new search gave the same swings.
 
 ## What failed, and wrong guesses

@@ -161,8 +161,8 @@ impl Strand {
     #[inline(always)]
     pub fn mismatches(&self, other: &Planes) -> Bits {
         let mut differs = Bits::default();
-        for word in 0..WORDS {
-            let ([low, high], [other_low, other_high]) = (self.planes[word], other[word]);
+        for (word, [other_low, other_high]) in other.iter().enumerate() {
+            let [low, high] = self.planes[word];
             differs.0[word] = (low ^ other_low) | (high ^ other_high) | self.unknown.0[word];
         }
         differs.zip(self.extent, |differs, extent| differs & extent)

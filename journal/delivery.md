@@ -55,6 +55,9 @@ A wrong guess: I gave each folder the output's last check as it was. That reads 
 - A damaged folder went round the guard on a sample's only CRAM, a new job adopted an edited folder, and a setgid destination's group could not read links.
 
 ## What it costs
+On the rig as above, with a later build, the job with `--deliver` was served 2.75 GB, and took 1.34 times the floor.
+Each sample takes about 110 more requests: 5,000 samples of 3 kb took 12.5 s against 4.6 s on three busy cores. It was 30 s while each folder's check started a thread for each file.
+
 - An edit of the sheet restarts stage 2. So gVCFs and evidence lie on storage twice, until the output takes the delivered ones instead (`output/delivery/twins.rs`). It does not for a sample of several waves.
 - A delivered file keeps its date, so the leader's last check reads each one of under 1 MiB.
 - Damage that moves no date goes unseen between a sample's delivery and the output, within one launch. `verify` finds it.
@@ -62,4 +65,4 @@ A wrong guess: I gave each folder the output's last check as it was. That reads 
 
 ## How it was checked
 The simulator's seeds from 700,000,000,000 deliver, and judge each rename into the destination. `file_sweep` fails or kills each call that replaces a folder.
-Seven campaigns of 24 samples on three hosts got a kill or a pause every 1.5 to 5 s, with links, joins or copies. Each folder passed `verify` as it appeared, kept its inodes and dates, and equalled `--serial`'s.
+Eleven campaigns of 24 samples on three hosts got a kill or a pause every 1.5 to 5 s, with links, joins or copies. Each folder passed `verify` as it appeared, kept its inodes and dates, and equalled `--serial`'s.

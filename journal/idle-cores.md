@@ -59,12 +59,14 @@ Two hosts of four of these cores exchange 1.45 to 1.8 GB/s each way, against a g
 
 ## What is left
 
-One patient still loses 15% by default and 12% with both options, against a goal of 5%. The loss has fallen from 2.6 and 3.0 s to 1.6 and 1.7, but the job has shrunk as much.
+One patient still loses 13% by default and 12% with both options, against a goal of 5%. The loss has fallen from 2.6 and 3.0 s to 1.5 and 1.7, but the job has shrunk as much.
 
 | | |
 | --- | --- |
-| The map: its start, its tail, and tasks that wait for cursors, which later changes have made more common | 750 to 800 |
+| The map: its start, its tail, and tasks that wait for cursors | 550 to 750 |
 | The second stage, which is one call a sample | 190 to 250 |
 | Planning and loading, which could run side by side | 210 |
 | Assembling and publishing | 100 to 200 |
 | Waves' planning, commits, the last calls of each stage, and the exit | 260 |
+
+Idle time is not always lost time. Where a task that waits for its cursor did not tally its text meanwhile, 15.4% of the cores idled instead of 12.9%. But the job took 11.2 to 11.7 s instead of 11.3 to 11.6, in four alternating rounds.

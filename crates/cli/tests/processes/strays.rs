@@ -100,6 +100,7 @@ fn expect_no_saved_task_dealt(job: &Job, hosts: Vec<Host>, waking: Waking) {
         attempts(job) == before
     });
     let by_strays = attempts(job);
+    assert!(by_strays <= TASKS, "the strays were dealt a task again");
     let wake = || hosts.iter().for_each(|host| host.signal_all(Signal::CONT));
     if waking == Waking::DuringTheJob {
         wake();

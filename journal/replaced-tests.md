@@ -47,5 +47,5 @@ Six of the 148 scripts that reproduce [the old bugs](bugs/README.md) rely on som
 | `drained-for-ever`, `stop-without-saving` | They steer their mappers by a variable and by files, which are now given as `--host-var` and `--host-path` | Both still fail |
 | `duplication-genotype-at-300x` | It counts records that are filtered as `Imprecise` too | Still fails |
 | `alt-list-missed` | Only the planner is struck, since nodes no longer open that file | Still fails |
-| `slow-host-held-against-itself` | `--save-every 200ms` brings about the save that it waits for | Passed in one run. The original passes one in four there |
+| `slow-host-held-against-itself` | `--save-every 200ms` brings about the save that it waits for | **Passes too,** four times of four. So the copy shows nothing, and this bug is only known not to arise as it did |
 | `python-stranger-takes-worker-socket` | It looks for the engine among the watcher's children too | Not run |

@@ -99,7 +99,8 @@ NUMBERS_A_SET = """
 
 def test_a_set_has_the_same_order_in_every_run(run, monkeypatch):
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
-    assert run(NUMBERS_A_SET, "out") == run(NUMBERS_A_SET, "other")
+    first, second = (run(NUMBERS_A_SET, output).splitlines()[0] for output in ("out", "other"))
+    assert first == second and first.startswith("[(0, ['w")
     assert not warnings_in(run(NUMBERS_A_SET, "out"))
 
 

@@ -25,7 +25,7 @@ We suspect the node's one event loop, which had 2,048 links, but have not shown 
 - **The walk made up to five requests to storage,** for the last block and the second file's margins. On a saturated MooseFS each took 30 ms. They are now fetched with the slice.
 - **The guess at the second file took the unevenness of blocks for a drift,** and so widened its stretch five times. Each time starts blind anew, and leaves the walk 350 KB to spell. Real files drift, so theirs will stay slower.
 - **On 32 threads the tally is 0.19 µs a pair.** We tried making it only behind a queue of over a quarter of the node's threads (77a15323), so that other tasks could borrow the cores.
-  The map of 600 Mb then lost 750 to 850 ms to idle cores, against 525 to 590, and its CPU time was no lower, though on another machine. So that was undone.
+  In four alternating rounds that saved 2% of the CPU time, but idle cores rose from 12.9% to 15.4%, and the job took 11.51 s for 11.43. So it was undone.
 - One weight for each 16 places made the tally a sixth quicker, but only once its rows were padded. Without that it was a sixth slower.
 - Writing the text round the caches gained nothing on Zen 5, and was not kept.
 

@@ -52,6 +52,7 @@ A wrong guess: I gave each folder the output's last check as it was. That reads 
 ## What the independent check found
 - The first version trusted any whole folder of a sample that the ledger had delivered. After a resume with another `--deliver`, that could be another person's. Hence the sums of the lists in the log.
 - On a cluster, a reused CRAM lost its note, so its folder's manifest denied having one. My tests compared everything but `evidence/`, and never reused such a folder in its turn.
+- Equal checksums of the inputs passed for equal reads, though the sheet had paired the files otherwise. The windows of the two folders are now compared too.
 - A damaged folder went round the guard on a sample's only CRAM, a new job adopted an edited folder, and a setgid destination's group could not read links.
 
 ## What it costs

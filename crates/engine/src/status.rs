@@ -225,7 +225,7 @@ impl LogTail {
             done_tasks: self.saved.saved_tasks,
             total_tasks: match opening.launch.tasks {
                 0 => self.saved.total_tasks,
-                planned => planned,
+                planned => planned.max(self.saved.saved_tasks),
             },
             ..Status::default()
         }

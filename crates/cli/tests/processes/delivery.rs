@@ -399,3 +399,32 @@ fn the_output_copies_a_delivered_file_that_may_no_longer_be_linked() {
     assert!(job.matching_calls() > 0);
     assert_as_fresh(&job);
 }
+
+#[test]
+fn a_folder_is_replaced_if_the_same_files_are_paired_otherwise_but_not_if_they_are_touched() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
+    let call = CALL.replace("--cram", "--output out --deliver dir --nodes 1 --overwrite");
+    job.write(
+        "sheet.csv",
+        "patient,sample,lane,fastq_1,fastq_2\nP0001,P0001,1,reads/P0001/*.gz,\n",
+    );
+    job.sh(&format!(
+        "{call} && cp samples.csv sheet.csv && {call} && cmp dir/P0001/*.gz out/samples/*.gz"
+    ));
+    let before = facts(&job, "dir");
+    job.sh(&format!("rm -r out out.state; touch -d yesterday reads/*/*; {call}"));
+    assert_eq!(facts(&job, "dir"), before);
+}
+
+#[test]
+fn a_finished_job_whose_reads_are_gone_takes_no_other_jobs_folder_for_its_own() {
+    let job = campaign();
+    job.sh(&format!(
+        "{CALL} --serial --output old --deliver dir; cp reads/P0003/00000_* reads/P0002"
+    ));
+    run_afresh(&job);
+    job.sh(&format!("{CALL} --nodes 1 --output out --deliver other && rm -r reads"));
+    job.run("--nodes 1").assert_refused(&["has not delivered", "dir/P0002"]);
+    job.run("--nodes 1 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}

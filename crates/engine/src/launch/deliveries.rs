@@ -77,7 +77,8 @@ pub fn admit(
         false => RangeSet::default(),
     };
     let misfits = found.misfits.iter().map(|&(slot, ..)| slot..slot + 1).collect();
-    let standing = delivered.minus(&misfits).minus(&found.vacant).plus(&taken_away);
+    let standing =
+        delivered.minus(&misfits).minus(&found.unfamiliar).minus(&found.vacant).plus(&taken_away);
     let own = earlier
         .map(|it| it.own)
         .unwrap_or_default()
@@ -107,6 +108,12 @@ pub fn check_finished(spec: &JobSpec, launch: u64) -> Result<Vec<String>> {
         Inventory::take(spec, delivery, &planned.slots, (&planned.slots.taken(), is_as_before))?;
 
     let mut differences = Vec::from_iter(found.misfits.iter().map(|(.., problem)| problem.clone()));
+    for (_, name) in
+        planned.slots.names().into_iter().filter(|(slot, _)| found.unfamiliar.contains(*slot))
+    {
+        differences
+            .push(format!("this job has not delivered {}", destination.join(name).display()));
+    }
     if spec.options.overwrite || !is_as_before {
         let lacking =
             planned.slots.names().into_iter().filter(|(slot, _)| found.vacant.contains(*slot));

@@ -43,6 +43,9 @@ pub struct Inventory {
     pub vacant: RangeSet,
     /// Each folder that only `--overwrite` may replace, with its slot and what is wrong with it.
     pub misfits: Vec<(u64, PathBuf, String)>,
+    /// The slots whose folders seem to fit, but are not those that the job has delivered. Only a delivery
+    /// can tell for sure.
+    pub unfamiliar: RangeSet,
     /// The names of the folders that are no group's.
     pub strays: Vec<String>,
 }
@@ -99,7 +102,8 @@ impl Inventory {
                 Some(problem) if fs::exists(&place) => found.misfits.push((slot, place, problem)),
                 // The user has taken it away just now.
                 Some(_) => found.vacant.add(&slot.into()),
-                None => {}
+                None if it.is_from_saved_work => {}
+                None => found.unfamiliar.add(&slot.into()),
             }
         }
 

@@ -55,9 +55,9 @@ impl Receipt {
         Ok(())
     }
 
-    /// Whether the two sections have the same windows and the same tally.
-    pub fn has_the_evidence_of(&self, other: &Self) -> bool {
-        self.xxh128 == other.xxh128
+    /// That of the section's windows and tally.
+    pub fn checksum(&self) -> &str {
+        &self.xxh128
     }
 }
 

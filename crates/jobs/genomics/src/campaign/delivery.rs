@@ -12,13 +12,14 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 use logstep_api::{Context, Delivered, Delivery, Result, parallel};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{
     Campaign, finished, joint::SampleNote, plan, replaced::Replaced, reuse::unless_trouble,
 };
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Manifest},
+    archive::{self, Candidate, Catalogue, Chunk, Manifest},
     cram, digests, qc,
     sheet::RowSet,
     study::{self, Provenance, Sample, Study},
@@ -101,13 +102,11 @@ impl Delivery for Campaign {
             let (old, new) =
                 (evidence_in(old, sample, options)?, evidence_in(new, sample, options)?);
             old.maker.check("it", options)?;
-            let has_same_reads =
-                match (old.archived.contents()?.sums(), new.archived.contents()?.sums()) {
-                    (Some(old), Some(new)) if old == new => true,
-                    _ => old.archived.receipt.has_the_evidence_of(&new.archived.receipt),
-                };
             let has_same_cram = old.maker != new.maker || old.archived.cram == new.archived.cram;
-            ensure!(has_same_reads && has_same_cram, "its reads are not the same");
+            ensure!(
+                has_same_cram && has_same_evidence([&old, &new], cx)?,
+                "its reads are not the same"
+            );
             Ok(())
         };
         Ok(unless_trouble(compare())?.err().map(|difference| format!("{difference:#}")))
@@ -275,6 +274,30 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
         Vec::from_iter(settings(sample, study, options)?.into_iter().filter_map(difference));
     ensure!(differences.is_empty(), differences.join("; "));
     Ok(())
+}
+
+/// Whether two pieces of evidence are of the same files, used in the same way. Only their stamps may differ.
+fn has_same_evidence([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
+    if old.archived.receipt.checksum() == new.archived.receipt.checksum() {
+        return Ok(true);
+    }
+    let sums = old.archived.contents()?.sums();
+    if sums.is_none() || sums != new.archived.contents()?.sums() {
+        return Ok(false);
+    }
+    let read = |Candidate { archived, .. }: &Candidate| {
+        let mut windows = Xxh3::new();
+        let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
+            for window in Chunk::windows(chunk) {
+                let (number, bytes) = window?;
+                [&number.to_le_bytes(), bytes].into_iter().for_each(|it| windows.update(it));
+            }
+            Ok(())
+        })?;
+        anyhow::Ok((tally.reads, tally.pairs, windows.digest128()))
+    };
+    // Another caller version weighs the same reads otherwise.
+    Ok(old.maker.other_version() != new.maker.other_version() || read(old)? == read(new)?)
 }
 
 fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {

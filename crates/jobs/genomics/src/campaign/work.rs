@@ -99,7 +99,7 @@ impl Work {
     pub fn checksum_of(item: &Item) -> Option<u64> {
         let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
         let (slot, Archived { receipt, cram, .. }) = postcard::from_bytes::<(u32, _)>(data).ok()?;
-        Some(xxh3_64(&postcard::to_stdvec(&(slot, receipt, cram)).ok()?))
+        Some(xxh3_64(&postcard::to_stdvec(&(slot, receipt.checksum(), cram)).ok()?))
     }
 
     /// That of an item's task of this `index`.

@@ -399,8 +399,9 @@ fn assemble(
     let site = Site { folders, staging, bookmarks, launch };
     let progress = || go_on(cx, runtime);
     let run = |(_, op): &(_, AssemblyOp)| assembly::run(op.clone(), &site, &progress);
+    let threads = assembly::threads_for(assembly.iter().map(|it| &it.1), node_state.budget.threads);
     let (mut assembled, mut errors) = (Vec::new(), Vec::new());
-    for done in parallel::map_on(runtime.node_state.budget.threads, assembly, run) {
+    for done in parallel::map_on(threads, assembly, run) {
         match done {
             Ok(content) => assembled.push(content),
             Err(more) => errors.extend(more),

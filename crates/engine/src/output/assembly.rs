@@ -158,6 +158,19 @@ pub fn stretch_of(op: &AssemblyOp) -> Option<Range<u64>> {
     Some(*offset..offset + sources.iter().map(|(_, it)| it.end - it.start).sum::<u64>())
 }
 
+/// On how many threads a node that has `threads` does these operations. Linking a small file takes ten
+/// round trips, and hardly any memory or CPU, so many such get more.
+pub fn threads_for<'a>(
+    ops: impl ExactSizeIterator<Item = &'a AssemblyOp>,
+    threads: usize,
+) -> usize {
+    let all = ops.len();
+    let is_small =
+        |it: &&AssemblyOp| matches!(it, AssemblyOp::Link { part, .. } if part.sum.bytes < 64 << 10);
+    let small = ops.filter(is_small).count();
+    if all - small > threads { threads } else { threads.max((small / 32).min(8)) }
+}
+
 /// Does an operation, and gives what it has put in the staging folder, or found there. It fails
 /// with an error for each damaged part.
 pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Vec<Error>> {

@@ -42,6 +42,7 @@ pub use self::{
     finished::{Disputed, Doubts, Unpublished, check_completion, finish},
     planned::name_shared_files,
     rerun::Unchecked,
+    safeguards::is_still_running,
     survey::is_needless,
 };
 pub(crate) use self::{

@@ -378,6 +378,12 @@ impl LogClient {
                     match self.epoch_log.consider(&view, heartbeat.as_ref())? {
                         Next::Yield => None,
                         _ if self.is_log_hidden() => None,
+                        // A former member has the job's own command, though a shared file may have a new date.
+                        _ if launch::is_still_running(&refusal)
+                            && *self.entered.lock() > Epoch(0) =>
+                        {
+                            None
+                        }
                         _ => return Ok(self.weigh_refusal(refusal)),
                     }
                 }

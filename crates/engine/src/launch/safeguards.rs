@@ -149,6 +149,14 @@ impl Doomed {
     }
 }
 
+const STILL_RUNNING: &str =
+    "is still running, so this changed command leaves it alone: stop it first";
+
+/// Whether a refusal says only that the launch which this one would undo is alive.
+pub fn is_still_running(refusal: &anyhow::Error) -> bool {
+    format!("{refusal:#}").contains(STILL_RUNNING)
+}
+
 /// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it
 /// takes to replace a leader. This command undoes it if it `discards` work, or [is another](is_another_command).
 /// A job that is only paused is fenced then, and its work can be [taken back](super::undo).
@@ -202,10 +210,7 @@ pub fn await_stillness(
         let began = Instant::now();
         thread::sleep(LOOK_OFTEN);
         if look()? != first || commit_log.count()? > *records {
-            bail!(
-                "the job in {} is still running, so this changed command leaves it alone: stop it first",
-                state.display()
-            );
+            bail!("the job in {} {STILL_RUNNING}", state.display());
         }
         // While storage does not answer, the heartbeat cannot move.
         still_for += began.elapsed().min(2 * LOOK_OFTEN);

@@ -99,3 +99,19 @@ For its sake alone the log was `async` code over a trait, with a blocking wrappe
 | --- | --- |
 | Run its scenarios in `sim`, and delete it | Not built. It runs 8,000 hosts, and 785 hours of faults in minutes. In `sim` each host has dozens of stacks, and ticks a hundred times a second. |
 | **Give it a model of the log: a list** | Chosen. It now depends on `collective` alone. The log is one blocking type, where it was three and a trait. |
+
+`Workload` had a method for each step of a launch, though only jobs have those. It now gives the job, if there is one. Two loops that wait while another host's check advances are one.
+Seven durations had the value and the job of another, so 40 are left of 47. Fewer would give one name to unrelated things.
+
+**The aim was 4,000 lines, and about 600 went.** No dead or copied code was found. These looked like one job done twice, and were kept. None of the merges was built:
+
+| Kept | Because |
+| --- | --- |
+| `freeze` and `agreement`, beside `late_looks` | The first two let a job start without its slowest host. The last holds the output for a host with other mounts that comes later. Each alone breaks a promise. |
+| The rounds of a rerun's check | `views` has a scenario for each. One level would save about 100 lines. |
+| A second listing of each source | It is the only guard against a host that sees an old copy. |
+| The judge, beside `health` | One compares rates, and the other counts failures. Without its gauges of nodes, links and writes, a slow one of each holds up the job. |
+| `orphans` and `lost_reducers` | They bound what a task or a reducer that takes down hosts can do. |
+| Gateways, and the host's coalescing of writes | Both won their measurements. |
+
+So a much smaller control plane must promise less. Most would go with two promises: that hosts which see different files are found out, and that slow hosts are excluded.

@@ -6,8 +6,8 @@
 
 **Cause.** Its retries made it slow, and only the host that overtook it was asked whether storage had been in trouble.
 
-**Fix.** A planner whose own probes have failed lately gives way without asking to be excluded. If neither host's probe
-meets an error, the first is still excluded, and returns by its trial.
+**Fix.** A planner whose own probes have failed lately gives way without asking to be excluded. So does one that has met errors in writing the inputs' names. If neither host's probe
+meets an error of any other call, the first is still excluded, and returns by its trial.
 
 **Test.** `membership::tests::a_planner_that_errors_have_held_up_gives_way_and_does_not_ask_to_be_excluded`.
 

@@ -165,6 +165,11 @@ impl Anchor {
         self.0.has_met_trouble.swap(false, Relaxed)
     }
 
+    /// As [`patiently`], and [notes](Self::take_trouble) the errors that it has waited out.
+    pub fn patiently<T>(&self, call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        patiently(|| call().inspect_err(|error| self.note(error)))
+    }
+
     pub(crate) fn note(&self, error: &io::Error) {
         self.0.has_met_trouble.fetch_or(is_trouble(error), Relaxed);
     }

@@ -16,7 +16,7 @@ use logstep_io::fs::{self, File};
 use logstep_store::{
     anchor::Anchor,
     run::Extent,
-    storage::{patiently, refresh, replace_within, until_seen},
+    storage::{refresh, replace_within, until_seen},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,7 +68,7 @@ pub fn write(anchor: &Anchor, launch: u64, bytes: &[u8]) -> Result<()> {
         // A rename goes by paths, so a wrong mount that came and went may have taken it.
         anchor.find(&path)
     };
-    let written = until_seen(|| patiently(write)).map(drop);
+    let written = until_seen(|| anchor.patiently(write)).map(drop);
     written.with_context(|| format!("cannot write the plan in {}", folder.display()))
 }
 

@@ -172,7 +172,8 @@ impl Planner {
             }
         }
         let mut faults = Vec::new();
-        let is_over = |_: &_, errand: &mut Errand| errand.wanted(members) == 0;
+        let is_over =
+            |_: &_, errand: &mut Errand| errand.wanted(members) == 0 && !errand.is_paused(now);
         for (key, errand) in Vec::from_iter(self.errands.extract_if(.., is_over)) {
             // Stop waiting for its other attempts, which may have hung.
             self.attempts.retain(|_, attempt| attempt.errand != key);

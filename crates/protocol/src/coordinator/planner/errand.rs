@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{POLL, UNSEEN};
+use logstep_timing::{OUTAGE, POLL, UNSEEN};
 
 use crate::{
     members::{MemberHost, Members},
@@ -33,7 +33,7 @@ pub struct Errand {
     /// Each host's listing of each source.
     found: Vec<(SocketAddr, Vec<Listing>)>,
     failures: Vec<(SocketAddr, String)>,
-    /// When hosts first gave it up, and before when none is asked again.
+    /// When hosts first gave it up, and before when it is neither asked for again nor concluded.
     pause: Option<(Duration, Duration)>,
 }
 
@@ -69,9 +69,11 @@ impl Errand {
             return false;
         }
         let lister = members.hosts().iter().position(|it| Some(it.address) == self.lone_lister());
-        let may_list_again = !self.is_review() || lister.is_some();
-        let is_split = may_list_again && self.found.len() > 1 && self.have_same_sizes();
-        if is_split || self.failed_hosts() > self.found.len() {
+        let is_split = self.found.len() > 1 && self.have_same_sizes();
+        if is_split && self.is_review() && lister.is_none() {
+            // Only that host can show that it has no old copy. If it comes back, the new epoch asks it.
+            self.pause.get_or_insert((now, now + OUTAGE));
+        } else if is_split || self.failed_hosts() > self.found.len() {
             let since = self.pause.map_or(now, |(since, _)| since);
             if now < since + UNSEEN.limit {
                 self.pause = Some((since, now + POLL.limit));

@@ -190,6 +190,29 @@ fn a_source_may_be_touched_between_a_lone_hosts_listing_and_its_review() {
 }
 
 #[test]
+fn if_that_host_has_gone_the_job_waits_for_it_and_then_fails() {
+    let mut bench = Bench::on(1, Bench::new().ledger);
+    bench.list_all(&[]).unwrap();
+    let lone_lister = Some(([127, 0, 0, 9], 1).into());
+    let moved = bench.ledger.listings().map(|it| Listing { lone_lister, ..it.clone() }).collect();
+    bench.ledger.apply(Entry::Listed(moved));
+    let mut bench = Bench::on(2, bench.ledger);
+    let mut results = Vec::new();
+    let error = loop {
+        bench.now += LOOK_OFTEN;
+        assert!(bench.now < 2 * logstep_timing::OUTAGE);
+        if let Err(error) = bench.planner.handle_results(results, &bench.members, bench.now) {
+            break error;
+        }
+        let batches = bench.planner.poll_batches(&bench.ledger, &bench.members, bench.now);
+        results = batches.iter().map(|(_, batch)| bench.result(batch, 5)).collect();
+        let listings = results.iter_mut().flat_map(|it| it.listings.iter_mut().flatten());
+        listings.for_each(|it| it.totals.digest = 1);
+    };
+    assert!(error.contains("see different files") && bench.now > logstep_timing::OUTAGE);
+}
+
+#[test]
 fn a_batch_that_stalls_is_listed_elsewhere_and_counts_once() {
     let mut bench = Bench::new();
     let mut batches = bench.batches();

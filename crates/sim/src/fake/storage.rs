@@ -105,8 +105,8 @@ impl Server {
     /// Every name that a file has under a folder.
     pub fn hard_links(&self, file: &Path, folder: &Path) -> Vec<PathBuf> {
         let inode = self.tree.find(file);
-        let names = self.tree.files(folder).into_iter();
-        names.filter(|&(_, it)| Some(it) == inode).map(|(name, _)| name).collect()
+        let names = self.tree.files_among(folder, &|it| Some(it) == inode);
+        names.into_iter().map(|(name, _)| name).collect()
     }
 
     /// The bytes of every file at or below a path.

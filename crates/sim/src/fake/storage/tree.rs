@@ -134,13 +134,26 @@ impl Tree {
 
     /// Every file at or below a path.
     pub fn files(&self, path: &Path) -> Vec<(PathBuf, Inode)> {
+        self.files_among(path, &|_| true)
+    }
+
+    /// Those of them that are `wanted`.
+    pub fn files_among(
+        &self,
+        path: &Path,
+        wanted: &dyn Fn(Inode) -> bool,
+    ) -> Vec<(PathBuf, Inode)> {
         let Some(inode) = self.find(path) else { return Vec::new() };
         match &self.nodes[inode].content {
-            Content::File(_) => vec![(path.to_owned(), inode)],
-            Content::Folder(names) => {
-                names.keys().flat_map(|it| self.files(&path.join(it))).collect()
-            }
-            Content::Symlink(_) => Vec::new(),
+            Content::File(_) if wanted(inode) => vec![(path.to_owned(), inode)],
+            Content::Folder(names) => names
+                .iter()
+                .filter(|&(_, &it)| {
+                    wanted(it) || matches!(self.nodes[it].content, Content::Folder(_))
+                })
+                .flat_map(|(name, _)| self.files_among(&path.join(name), wanted))
+                .collect(),
+            _ => Vec::new(),
         }
     }
 

@@ -101,12 +101,12 @@ One patient on 16 hosts, with storage at 6.5 MB/s and a kill every 20 s, took 56
 
 | | Time | Over the calm time |
 | --- | --- | --- |
-| 091957ff | 560 s | 3.2x |
+| 091957ff | 560 s | 3.3x |
 | Small blocks, the save first, and no further cut of a wave that took up to twice its time | 504 s | 2.9x |
-| **Small blocks, the save first, and a lone group cut at once** | **374 s** | **2.1x** |
+| **Small blocks, the save first, and a lone group cut at once** | **374 s** | **2.2x** |
 | The same, without the early save of [the rule of two gaps](memory-and-saves.md#--save-every-auto) | 421 s | 2.4x |
 
-Each is one run, and gave the right answer. The calm time, 175 s, is an earlier one, and the same kills had then cost 444 s. So single runs differ by a quarter, and the changes' own gains are not told apart.
+Each is one run, and gave the right answer. The calm job takes 172 s now, and took 175 at an earlier build, when the same kills cost 444 s. So single runs differ by a quarter, and the changes' own gains are not told apart.
 Bytes are steadier: reads fell from 2,124 MB to 766. The second row's last rule led to two attempts at a whole wave, and was dropped. That run also lost its join twice.
 
 **The goal of 1.5x is missed, and this design cannot meet it.** Mapping and saving end at 217 s, the waves at 298, and joining and reading back take the rest.
@@ -118,7 +118,8 @@ By their bytes alone, the lanes, the save and the join need about 1.95x. These w
 | Parts that are committed over unsaved tasks | 1.55x to 1.7x | A task that runs again must give the same pairs. |
 | One whole wave, whose write outlives the epoch | 1.25x to 1.45x | Files would no longer belong to one epoch. It gains nothing where every host writes. |
 
-On MooseFS, with the second row's build, a kill every 10 s now takes 201 s: **1.31x**, against a goal of 1.25x. The server receives 208 MB, in place of 362. Pauses were not run again.
+On MooseFS the calm job takes 159 s. A kill every 10 s takes 218 s, or **1.37x**, against a goal of 1.25x. The second row's build took 201 s. The server received 293 and 208 MB, in place of 362.
+A pause every 10 s has not gained: 249 s, or **1.57x**, on a machine with a load of over 200. Even the calm job spends 40 s on its output, in which the server sends 240 MB for 132 of output. We have not found out why.
 
 ## What is left
 

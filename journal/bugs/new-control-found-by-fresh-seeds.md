@@ -30,7 +30,7 @@ That exit is allowed only after three times `--suspect-after` without storage. A
 
 **Open.** `make simulate` has not been seen to pass. Of the 100,000 seeds from 20,000,000, run on four builds as those last fixes went in, nine failed. None gave a wrong answer or lost work.
 Four were of bugs that are now mended, three of the simulator's expectations above, and one [an outrun planner](new-control-sound-host-is-excluded.md).
-In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator still takes for a new one.
+In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator took for a new one.
 Two of the next 7,000 failed too. In one, a host whose writes hung passed on the failure of the only other, as designed.
 The other, 20106342, is mended: a retry that had to run alone was given back at every tick, and was counted against the free thread that a hung task needed.
 So did two of 20,000 at 4324aa40. Seed 20109310 is the first case below: a node's listing still showed only the earlier of two withdrawn folders, so a sound group was done again.
@@ -52,12 +52,29 @@ With [one deadline and one table](../one-deadline.md), 12 of 105,300 seeds faile
 - A task that had waited out a stall of storage set the usual time, so a hung reducer got five minutes.
 - A cached listing hid the folder that had just been withdrawn. That one is now looked up by its name.
 
-A task that crashes the leader during a commit no longer gets that host excluded, either. What is left:
+A task that crashes the leader during a commit no longer gets that host excluded, either.
+
+From 091957ff on, 16 of about 210,000 runs of `make simulate`'s seeds failed, on three builds. None gave a wrong answer. These causes were mended, with no new excuse:
+
+- A task that met a few seconds of I/O errors was given up after four attempts. It now has the six of an outage.
+- A withdrawal of the output was not synced, if its own host had failed to.
+- A second look at all inputs did not show that it was advancing.
+- A folder that could not be looked at was said to be in the way.
+- A hung task was said to have made no progress for 0 s.
+- A node with one thread took minutes to link 1,200 tiny files. It now links up to eight at once.
+- A host that rejoined after a shared file had been restored took itself for a changed command. That seed took another course on the next build, so the fix was not seen to work.
+- [A planner was excluded](new-control-planner-excluded-for-errors-of-all.md) for errors that it had waited out.
+- The inputs were restored after one host had listed them alone, and it was out of the job during the review. It now gets 30 s to come back. If it does not, the launch still fails, since nobody can tell that from an old copy.
+- The simulator judged a repeated exclusion twice, and ran out of time in looking for hard links.
+
+What is left:
 
 - A client that keeps its cached listing does not find a folder that an earlier epoch has withdrawn, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for four times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
+- A lone host's task fails four times in a fault of two seconds. The job reports that a minute later, after another task's hang, and does not try it again first.
+- Under a kill every 8 s, nodes of 256 KB that save every 100 ms leave so many packs that no wave ends for minutes.
 - A long task may be blamed for taking down hosts, if by chance it was on four machines as they were lost, soon after a leader was.
 
 **Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last has none.

@@ -64,7 +64,8 @@ test-promises:
 	check/odd_reads.py target/tmp/promises/reads --binary target/debug/logstep --count 3
 ifdef IS_ROOT
 	check/campaigns.py target/tmp/promises/histories --binary target/debug/logstep --count 3 \
-		--promises right_answer outputs_stay_whole saved_stays_saved finishes
+		--promises right_answer outputs_stay_whole saved_stays_saved finishes \
+		deliveries_are_right deliveries_are_final
 else
 	@echo "*** SKIPPED the campaigns' histories: they need root ***"
 endif

@@ -40,10 +40,12 @@ def verdict(path: Path, promises: list[str]) -> bool:
 
 def sum_up(paths: list[Path]) -> None:
     events = [event for path in paths for event in record.load(path)]
-    for kind in ("history", "launch", "exit", "reuse", "fault", "edit", "chore"):
+    for kind in ("history", "launch", "exit", "reuse", "deliver", "fault", "edit", "chore"):
         names = Counter(it.get("name", it.get("status")) for it in record.select(events, kind))
         details = ", ".join(f"{name}: {n}" for name, n in names.most_common() if name is not None)
         print(f"{kind}: {sum(names.values())}", f"({details})" * bool(details))
+    arrivals = [it for it in record.select(events, "folder", when="during") if it["files"]]
+    print(f"folders seen to appear: {len(arrivals)}")
 
 
 def run_apart(seed: int, options: argparse.Namespace, last_start: float) -> bool | None:

@@ -337,15 +337,26 @@ def many_files(trial):
     assert Call.read(trial.output) == Call.read(trial.folder / "serial"), "a wrong answer"
 
 
+def go_on_with(build, trial, job, saved):
+    """Has every host run that build, until it has added to the `saved` tasks."""
+    counts = []
+
+    def has_added():
+        counts.append(trial.status()["saved_tasks"])
+        return counts[-1] > saved
+
+    _, said = trial.launch(job, faults=0, until=has_added, builds=dict.fromkeys(range(4), build))
+    assert has_added() and min(counts) == saved, (saved, set(counts), said[-600:])
+
+
 def upgraded_stream(trial):
-    """Another build is refused saved work, even with --overwrite. A stale host maps nothing."""
+    """Another build keeps saved work, even with --overwrite. A stale host maps nothing."""
     job = trial.stream("printenv HOST >>hosts") + trial.rng.choice([[], ["--overwrite"]])
-    other, digest = trial.other_build("stream")
+    other, _ = trial.other_build("stream")
     trial.launch(job, until=lambda: trial.status()["saved_tasks"] > 5)
     saved = trial.status()["saved_tasks"]
-    if not trial.output.exists():
-        assert digest in trial.fail(job, builds=dict.fromkeys(range(4), other))
-    assert trial.status()["saved_tasks"] == saved
+    if saved < 40:
+        go_on_with(other, trial, job, saved)
     (trial.folder / "hosts").write_text("")
     stale = trial.rng.randrange(3)
     statuses, said = trial.launch(job, builds={stale: other})
@@ -355,7 +366,7 @@ def upgraded_stream(trial):
 
 
 def upgraded_campaign(trial):
-    """New code for the evidence is refused. New code for the last stage keeps the evidence."""
+    """New code for the evidence is refused finished samples. That for the last stage keeps all."""
     job, old_answer, _ = campaign(trial)
     part = trial.rng.choice(["joint", "joint", "evidence", "cram"])
     other, digest = trial.other_build(part)
@@ -363,11 +374,16 @@ def upgraded_campaign(trial):
     everywhere, goal = dict.fromkeys(range(4), other), trial.rng.choice([1, 30, 55])
     trial.launch(job, until=lambda: trial.status()["saved_tasks"] > goal)
     before = trial.status()
+    is_unlike = part == "evidence" or (part == "cram" and "--cram" in job)
     if trial.output.exists():
         assert Call.read(trial.output) == old_answer, "a wrong answer"
-    elif part == "evidence" or (part == "cram" and "--cram" in job):
+    elif is_unlike:
         overwrite = trial.rng.choice([[], ["--overwrite"]])
-        assert digest in trial.fail(job + overwrite, builds=everywhere)
+        statuses, said = trial.launch(job + overwrite, builds=everywhere)
+        if not any(statuses) and all(it["state"] != "done" for it in before["samples"]):
+            assert Call.read(trial.output) == Call.read(trial.folder / "upgraded"), "builds were mixed"
+            return
+        assert 0 not in statuses and not trial.output.exists() and digest in said, said[-600:]
         assert trial.status()["saved_tasks"] == before["saved_tasks"]
         trial.succeed(job)
         assert Call.read(trial.output) == old_answer, "a wrong answer"
@@ -379,17 +395,16 @@ def upgraded_campaign(trial):
 
 
 def upgraded_python(trial):
-    """So it is with a step in Python: another build is refused, and a stale host maps nothing."""
+    """So it is with a step in Python: another build resumes, and a stale host maps nothing."""
     (trial.folder / "inputs").mkdir()
     log, trial.program = trial.folder / "mappers.log", Python.program
     workload = Python(trial.rng, trial.binary, trial.folder / "inputs", log)
     job = workload.arguments + trial.rng.choice([[], ["--overwrite", "yes"]])
-    other, digest = trial.other_build("python")
+    other, _ = trial.other_build("python")
     trial.launch(job, faults=0, until=lambda: trial.status()["saved_tasks"] > 0)
     before = trial.status()
     if before["saved_tasks"] < before["total_tasks"] == 40:
-        assert digest in trial.fail(job, builds=dict.fromkeys(range(4), other))
-        assert trial.status()["saved_tasks"] == before["saved_tasks"]
+        go_on_with(other, trial, job, before["saved_tasks"])
     log.write_text("")
     stale = trial.rng.randrange(3)
     statuses, said = trial.launch(job, faults=0, builds={stale: other})

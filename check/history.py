@@ -7,9 +7,11 @@ import random
 import subprocess
 import time
 from pathlib import Path
+from typing import Iterator
 
+from deliveries import Watcher
 from launch import ENDINGS, FAULTS, Launch, wait_until
-from project import CHORES, EDITS, JOINT_OPTIONS, Edit, Project, digests, run
+from project import CHORES, EDITS, JOINT_OPTIONS, Answer, Edit, Project, digests, run
 from record import Record
 
 
@@ -18,6 +20,8 @@ class History:
         self, seed: int, program: Path, release: Path | None, folder: Path, without: list[str]
     ) -> None:
         self.rng, self.program, self.without = random.Random(seed), program, without
+        # A generator of its own leaves the histories that do not deliver as they were.
+        self.delivery_rng = random.Random(f"delivery {seed}")
         self.release = release if self.rng.random() < 0.25 else None
         if self.release:
             # Its state folder has no checksums of lanes, so any that are in doubt are refused.
@@ -31,6 +35,7 @@ class History:
         self.launches = 0
         self.is_finished = False
         self.is_overwriting = False
+        self.spoilt: tuple[str, Path] | None = None  # A sample, and its bad file.
         self.originals: dict[Path, dict[str, str]] = {}
 
     def note_edit(self, name: str, edit: Edit) -> None:
@@ -85,8 +90,12 @@ class History:
         overwrite |= self.is_overwriting
         line = [str(self.program), *project.arguments(), *["--overwrite"] * overwrite]
         line += ["--mix-callers"] * bool(self.release)
+        line += ["--keep-going"] * bool(self.spoilt)
         launch = Launch(self.launches, project, self.record, line, self.shim)
         launch.note("launch", overwrite=overwrite, is_calm=is_calm, hosts=launch.host_count)
+        if self.spoilt:
+            launch.note("fault", name="bad_sample", sample=self.spoilt[0], file=self.spoilt[1].name)
+        watcher = launch.destination and Watcher(self.program, launch.destination, launch.note)
         hosts = rng.sample(range(launch.host_count), launch.host_count)
         if not is_calm and len(hosts) > 1 and rng.random() < 0.15:
             if "lack_a_mount" not in self.without:
@@ -100,12 +109,14 @@ class History:
             wait_until(lambda: not launch.running(), rng.choice([5, 25]))
             launch.kill_all()
         elif not is_calm:
-            if rng.random() < 0.1 and "edit_while_running" not in self.without:
+            if rng.random() < 0.1 and "edit_while_running" not in self.without and not self.spoilt:
                 wait_until(lambda: launch.share_saved() or not launch.running(), 10)
-                launch.note("answer", files=project.serial_answer(self.program))
+                launch.note("answer", **project.serial_answer(self.program)._asdict())
                 self.note_edit("edit_while_running", project.edit_in_secret())
             self.torment(launch, to_the_end)
         launch.await_end()
+        if watcher:
+            watcher.stop()
         self.take_stock(launch)
         self.is_finished = 0 in launch.statuses
         # An output that is being replaced takes the same command until it has been.
@@ -130,18 +141,48 @@ class History:
         launch.reads.write_text("\n".join(self.project.lane_names()))
         self.take_stock(launch)
 
-    def answer(self) -> dict[str, str]:
-        if self.release:
-            return self.project.mixed_answer(self.program, self.release)
-        return self.project.serial_answer(self.program)
+    def launch_with_a_bad_sample(self) -> None:
+        """The job is to fail under `--keep-going`. The user then mends the file."""
+        project, sample = self.project, self.rng.choice(self.project.samples)
+        answer = project.serial_answer(self.program)
+        del answer.folders[sample.name]
+        path, whole = project.spoil(sample)
+        self.spoilt = sample.name, path
+        self.launch(to_the_end=True)
+        self.record.add("answer", launch=self.launches, files={"none": ""}, folders=answer.folders)
+        self.spoilt = None
+        path.write_bytes(whole)
+        # If the launch failed before it came to the flaw, this is an edit like any other.
+        is_named = any(path.name in it.get("text", "") for it in self.record.events)
+        self.note_edit("mend", Edit(sample.lane_names(), takes_overwrite=not is_named))
+
+    def deliver_to(self, name: str) -> None:
+        """Chooses a destination in the project, or on another file system."""
+        self.project.destination = name
+        if self.delivery_rng.random() < 0.3:
+            mount = self.project.folder / f"mount-{name}"
+            mount.mkdir()
+            run("mount", "-t", "tmpfs", "none", mount)
+            self.project.destination = str(mount / "project-delivered")
+        self.record.add("deliver", name="beside" if self.project.destination == name else "apart")
+
+    def answers(self, launch: Launch) -> Iterator[Answer]:
+        """Until there is an output to tell, either version may have aligned a delivered sample."""
+        project, is_finished = self.project, 0 in launch.statuses
+        if is_finished and self.release:
+            yield project.mixed_answer(self.program, self.release)
+        elif (is_finished or launch.destination) and not self.spoilt:
+            yield project.serial_answer(self.program)
+            if self.release:
+                yield project.upgraded_answer(self.program, self.release, None)
 
     def take_stock(self, launch: Launch) -> None:
         launch.note("reads", aligned=sorted(set(launch.reads.read_text().split())))
         line = [str(self.program), "status", f"{launch.output}.state", "--json"]
         status = subprocess.run(line, capture_output=True, text=True)
         launch.note("status", reply=json.loads(status.stdout or "null"), text=status.stderr)
-        if 0 in launch.statuses:
-            launch.note("answer", files=self.answer())
+        for answer in self.answers(launch):
+            launch.note("answer", **answer._asdict())
         for output in sorted(self.project.root.glob("out*/checksums.tsv")):
             if output.parent.suffix != ".state":
                 line = [str(self.program), "verify", str(output.parent)]
@@ -165,17 +206,27 @@ class History:
 
     def run(self) -> None:
         """The campaign is finished, edited, and finished again: in its place, or by `--reuse`."""
-        project = self.project
+        project, chance = self.project, self.delivery_rng.random
+        delivers = "deliver" not in self.without and chance() < 0.75
         if self.release:
             self.launch_release()
             self.meddle(least_edits=0)
         else:
             project.joint_options = {it for it in JOINT_OPTIONS if self.rng.random() < 0.6}
+            if delivers:
+                self.deliver_to("delivered")
+                if "bad_sample" not in self.without and chance() < 0.3:
+                    self.launch_with_a_bad_sample()
         self.finish_a_job()
         if self.is_finished:
             if self.rng.random() < 0.5:
                 project.reused, project.output = [project.output], "out2"
-                self.record.add("reuse")
+                takes_folders = bool(project.destination) and chance() < 0.6
+                if takes_folders:
+                    project.reused = [project.destination]
+                self.record.add("reuse", name="folders" if takes_folders else "output")
+                if delivers and (not project.destination or chance() < 0.5):
+                    self.deliver_to("delivered2")
             self.meddle(least_edits=1)
             self.finish_a_job()
         for root, files in self.originals.items():

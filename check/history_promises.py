@@ -6,6 +6,7 @@ import re
 from typing import Any, Callable, Dict, Iterator, List
 
 from launch import STOP_SIGNALS
+from project import NOT_COMPARED
 from record import select
 
 Event = Dict[str, Any]
@@ -49,18 +50,93 @@ def outputs_stay_whole(events: Events) -> Iterator[str]:
             yield f"a copy's job changed {original['changed'][:4]} in {original['root']}"
 
 
+def comparable(folder: Event) -> dict[str, str]:
+    files = folder["files"].items()
+    return {name: digest for name, digest in files if name.split("/")[0] not in NOT_COMPARED}
+
+
+def sightings(own: Events) -> Iterator[tuple[Event | None, Event]]:
+    """Each change to a delivered folder in one launch, after what had been there."""
+    last = {it["sample"]: it for it in select(own, "folder", when="before")}
+    for now in select(own, "folder"):
+        was = last.get(now["sample"])
+        if not was or (was["inode"], was["files"]) != (now["inode"], now["files"]):
+            yield was, now
+        last[now["sample"]] = now
+
+
+def deliveries_are_right(events: Events) -> Iterator[str]:
+    """A folder is whole and the serial run's as it appears, and status 0 means that all have.
+
+    So does the failure that a bad sample causes under `--keep-going`, but for that sample's.
+    """
+    for launch, own in launches(events):
+        start = f"launch {launch['launch']}"
+        answers = [answer["folders"] for answer in select(own, "answer")]
+        for _, now in sightings(own):
+            is_right = any(comparable(now) == it.get(now["sample"]) for it in answers)
+            if now["inode"] and (now["flaw"] or not is_right):
+                yield f"{start} delivered a wrong {now['sample']} {now['flaw']}"
+        ends = [end["folders"] for end in select(own, "exit", status=0)]
+        if any(names_the_bad_file(own, end) for end in select(own, "exit", status=1)):
+            after = select(own, "folder", when="after")
+            ends.append({it["sample"]: comparable(it) for it in after})
+        for folders in ends:
+            wrong = [[name for name in it if folders.get(name) != it[name]] for it in answers]
+            if all(wrong):
+                yield f"{start} ended without the right folders of {wrong}"
+                break
+
+
+def deliveries_are_final(events: Events) -> Iterator[str]:
+    """Only `--overwrite` replaces a folder, for an edit. A dropped sample's stays, and is named."""
+    for launch, own in launches(events):
+        start = f"launch {launch['launch']}"
+        answers = [answer["folders"] for answer in select(own, "answer")]
+        for was, now in sightings(own):
+            if was and was["inode"]:
+                name = now["sample"]
+                since = select(events, "folder", sample=name, files=was["files"])[0]["launch"]
+                edits = between(
+                    events, "edit", select(events, "launch", launch=since)[0]["t"], now["t"]
+                )
+                is_outdated = any(it.get(name) != comparable(was) for it in answers)
+                is_outdated |= any(it["costs"] or it["name"] == "change_sex" for it in edits)
+                if not (launch["overwrite"] and is_outdated and any(name in it for it in answers)):
+                    yield f"{start} changed or deleted the folder of {name}"
+        said = "\n".join(line["text"] for line in select(own, "stderr"))
+        for end in select(own, "exit", status=0)[: launch["is_calm"]]:
+            for name in end["folders"]:
+                if name not in answers[-1] and name not in said:
+                    yield f"{start} did not name the folder of {name}, which was dropped"
+
+
+def names_the_bad_file(own: Events, end: Event) -> bool:
+    error = "".join(line["text"] for line in select(own, "stderr", command=end["command"])[-3:])
+    return any(it["file"] in error for it in select(own, "fault", name="bad_sample"))
+
+
 def may_be_refused(events: Events, launch: Event, end: Event) -> bool:
     """Whether an edit that takes `--overwrite` has come since the job last accepted its inputs."""
-    settled, is_finished = 0.0, False
+    settled, delivered, is_finished = 0.0, 0.0, False
     for earlier, own in launches(events):
         if earlier["launch"] < launch["launch"]:
             if select(own, "exit", status=0):
-                settled, is_finished = earlier["t"], True
+                settled, delivered, is_finished = earlier["t"], earlier["t"], True
             elif earlier["overwrite"] and any("saved phase" in it.get("text", "") for it in own):
                 settled = earlier["t"]
             is_finished |= any(
                 it["reply"] and it["reply"]["state"] == "complete" for it in select(own, "status")
             )
+    # A delivered folder is as final as an output, for another job too.
+    if select(events, "folder", launch=launch["launch"], when="before"):
+        lines = select(events, "stderr", launch=launch["launch"], command=end["command"])
+        if not launch["overwrite"] and any(
+            "other inputs or settings" in it["text"] for it in lines
+        ):
+            edits = between(events, "edit", delivered, end["t"])
+            if any(it["costs"] or it["name"] in ("change_sex", "toggle_gvcf") for it in edits):
+                return True
     settled = max([settled, *(it["t"] for it in between(events, "reuse", 0, launch["t"]))])
     if between(events, "edit", launch["t"], end["t"]):
         return True
@@ -83,6 +159,7 @@ def honest_exits(events: Events) -> Iterator[str]:
                 is_excused = bool(said) and bool(lacks_mount or may_be_refused(events, launch, end))
                 errors = [f"os error {it['number']})" for it in select(own, "bad storage")]
                 is_excused |= any(error in text for error in errors for text in said[-3:])
+                is_excused |= names_the_bad_file(own, end)
             elif status == -9:
                 is_excused = "KILL" in sent
             else:
@@ -149,6 +226,7 @@ def saved_work_rests(events: Events) -> Iterator[str]:
 
 PROMISES: list[Callable[[Events], Iterator[str]]] = [right_answer, outputs_stay_whole, honest_exits]
 PROMISES += [finishes, saved_stays_saved, saved_work_rests]
+PROMISES += [deliveries_are_right, deliveries_are_final]
 
 
 def judge(events: Events) -> list[tuple[str, str]]:
@@ -160,11 +238,11 @@ def unnoticed_forgeries(events: Events) -> list[str]:
     end = select(events, "exit", status=0)[-1]
     last = {"launch": end["launch"], "t": events[-1]["t"] + 1}
     first = min(end["output"])
-    early = {"t": 0.1, "launch": 0, "overwrite": False}
+    early = {"t": 0.1, "launch": 0, "overwrite": False, "is_calm": False}
     claim = {**early, "kind": "stderr", "text": "saved phase 1: 5 of 9 tasks", "command": 0}
     reply = {"state": "stopped", "total_tasks": 9999}
     status = {**early, "kind": "status", "reply": {**reply, "saved_tasks": 4}}
-    after = {**last, "kind": "launch", "launch": 999, "overwrite": True}
+    after = {**last, "kind": "launch", "launch": 999, "overwrite": True, "is_calm": False}
     said = {**after, "kind": "stderr", "command": 0, "text": "the job has changed"}
     reads = {"kind": "reads", "aligned": ["lane-forged"]}
     forgeries: list[tuple[str, str, Events]] = [
@@ -179,6 +257,18 @@ def unnoticed_forgeries(events: Events) -> list[str]:
         ("saved_stays_saved", "a lost task", [{**early, "kind": "launch"}, claim, status]),
         ("saved_work_rests", "a lane aligned again", [{**reads, **early}, {**reads, **last}]),
     ]
+    for folder in select(events, "folder", launch=end["launch"], when="after")[:1]:
+        gone, stranger = {**folder, "inode": 0, "files": {}}, {**folder, "sample": "stranger"}
+        forgeries += [
+            ("deliveries_are_right", "a folder of nobody", [stranger]),
+            ("deliveries_are_right", "a flawed folder", [{**folder, "inode": -1, "flaw": "short"}]),
+            ("deliveries_are_right", "0 with no folders", [{**end, "folders": {}}]),
+            (
+                "deliveries_are_final",
+                "a deleted folder",
+                [stranger, {**gone, "sample": "stranger"}],
+            ),
+        ]
     missed = [what for name, what, added in forgeries if name not in dict(judge(events + added))]
     # The judge is blind if the library did not see lanes being aligned.
     seen = {lane for reads in select(events, "reads") for lane in reads["aligned"]}

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Callable
 
 import processes
-from project import RUNNING_CHORES, Project, digests, run
+from project import RUNNING_CHORES, Project, delivered, digests, run
 from record import Record
 from storage_errors import StorageErrors
 
@@ -61,8 +61,9 @@ class Command:
         listener.start()
         status = self._process.wait()
         output = digests(launch.output) if status == 0 else None
+        folders = delivered(launch.destination) if status == 0 else None
         listener.join(2)
-        launch.note("exit", command=self.number, status=status, output=output)
+        launch.note("exit", command=self.number, status=status, output=output, folders=folders)
         launch.statuses.append(status)
         self.is_running = False
 
@@ -80,6 +81,7 @@ class Launch:
         self.number, self.project, self._record, self._line = number, project, record, line
         self.rng = rng = project.rng
         self.output = project.root / project.output
+        self.destination = project.root / project.destination if project.destination else None
         self.commands: list[Command] = []
         self.said: list[str] = []
         self.statuses: list[int] = []

@@ -2,7 +2,8 @@
 """Gives `logstep call --cram` odd but valid reads in odd but valid files, and then damages those.
 
 Each seed must give the plain files' serial output on any cluster and instruction set, samtools must
-read every read back, and a damaged gzip file must be refused. A seed that fails keeps its folder.
+read every read back, also after a second run from that CRAM or a BAM, bcftools must read every
+record, and a damaged gzip file must be refused. A seed that fails keeps its folder.
 """
 
 from __future__ import annotations
@@ -20,6 +21,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator, NamedTuple
 
+import odd_deflate
 from project import digests
 
 COMPLEMENT = bytes.maketrans(b"ACGTRYKMBVDH", b"TGCAYRMKVBHD")
@@ -135,7 +137,13 @@ def gzip_member(rng: random.Random, text: bytes, is_bgzf: bool) -> bytes:
     flushes = [zlib.Z_NO_FLUSH, zlib.Z_SYNC_FLUSH, zlib.Z_FULL_FLUSH, zlib.Z_PARTIAL_FLUSH]
     parts = pieces(rng, text, rng.choice([700, 100_000, 10**9]))
     body = b"".join(coder.compress(part) + coder.flush(rng.choice(flushes)) for part in parts)
-    body += coder.flush() + struct.pack("<II", zlib.crc32(text), len(text))
+    body += coder.flush()
+    # A generator of its own leaves the rest of the seed as it was.
+    own_rng = random.Random(zlib.crc32(body))
+    if not is_bgzf and len(text) < 10**6 and own_rng.random() < 0.3:
+        body = odd_deflate.deflate(own_rng, text)
+        assert zlib.decompress(body, -15) == text
+    body += struct.pack("<II", zlib.crc32(text), len(text))
     if is_bgzf:
         return (
             b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\6\0BC\2\0" + struct.pack("<H", len(body) + 17) + body
@@ -246,6 +254,28 @@ class Case:
             if int(self.run(*view, "-c", contig.decode()).stdout or 0) != len(places):
                 yield f"the index misses reads of {contig!r}"
 
+    def faults_of_vcfs(self, output: str) -> Iterator[str]:
+        for path in sorted((self.folder / output).rglob("*.vcf.gz")):
+            lines = [it for it in gzip.decompress(path.read_bytes()).splitlines() if it[:1] != b"#"]
+            contigs = dict.fromkeys(line.split(b"\t")[0].decode() for line in lines)
+            done = self.run("bcftools", "view", "-H", "-r", ",".join(contigs) or "chr1", path)
+            if done.returncode or done.stderr or len(done.stdout.splitlines()) != len(lines):
+                yield f"bcftools misses records of {path.name}: {done.stderr[-300:]!r}"
+
+    def faults_as_input(self, cram: str, options: list[object]) -> Iterator[str]:
+        """Every read must come through again, from the `cram` or from samtools' copy of it."""
+        forms = ["", "bam,level=0", "bam,level=1", "bam,level=9", "cram,version=2.1", "cram,no_ref"]
+        forms += ["cram,version=3.1,archive", "cram,embed_ref,seqs_per_slice=99"]
+        form, folder = self.rng.choice(forms), self.folder / "aligned"
+        column = form.partition(",")[0] or "cram"
+        folder.mkdir()
+        (folder / "sheet.csv").write_text(f"patient,sample,lane,{column}\np,s,1,s.{column}\n")
+        convert = ["samtools", "view", "-T", "ref.fa", "-O", form, cram, "-o"]
+        self.run(*(convert if form else ["cp", cram]), folder / f"s.{column}").check_returncode()
+        status, said = self.call("aligned", "again", *options)
+        faults = [f"status {status}: {said[-500:]}"] if status else self.faults_of_cram("again")
+        yield from (f"from {form or 'its own CRAM'}, {fault}" for fault in faults)
+
     def faults(self) -> Iterator[str]:
         self.write_inputs()
         rng = self.rng
@@ -274,6 +304,8 @@ class Case:
         status, said = self.call("odd", "damaged", *rng.choice(places), *options)
         if status != 1 or path.name not in said or "panicked" in said:
             yield f"a damaged {path.name} gave status {status}: {said[-500:]}"
+        yield from self.faults_of_vcfs("out")
+        yield from self.faults_as_input("out/samples/s.cram", [*cluster, *options])
 
 
 def main() -> bool:

@@ -34,6 +34,21 @@ def digests(folder: Path, without: tuple[str, ...] = NOT_COMPARED) -> dict[str, 
     }
 
 
+def delivered_folders(destination: Path) -> list[Path]:
+    return sorted(destination.glob("[!.]*"))
+
+
+def delivered(destination: Path | None) -> dict[str, dict[str, str]]:
+    return {it.name: digests(it) for it in delivered_folders(destination)} if destination else {}
+
+
+class Answer(NamedTuple):
+    """The digests of an output's files, and of those in each sample's own folder."""
+
+    files: dict[str, str]
+    folders: dict[str, dict[str, str]]
+
+
 @dataclass
 class Sample:
     name: str
@@ -75,6 +90,7 @@ class Project:
         self.is_absolute = rng.random() < 0.3
         self.output = "out"
         self.reused: list[str] = []
+        self.destination = ""  # That of --deliver, if any.
         self._serial_number = 0
         self._simulated = folder / "simulated"
         patients = rng.choice([4, 7, 10])
@@ -138,29 +154,36 @@ class Project:
         words = ["call", "--reference", path("ref.fa"), "--samples", path(sheet)]
         words += [*self.options, *sorted(self.joint_options)]
         words += ["--output", output or path(self.output)]
+        words += ["--deliver", path(self.destination)] * bool(self.destination and not output)
         return words + [
             word for old in self.reused if not output for word in ("--reuse", path(old))
         ]
 
-    def serial_answer(self, program: Path, *options: object) -> dict[str, str]:
-        output = self.folder / "serial"
+    def serial_answer(self, program: Path, *options: object, may_deliver: bool = True) -> Answer:
+        output, destination = self.folder / "serial", self.folder / "serial-delivered"
+        options += ("--deliver", destination) * bool(self.destination and may_deliver)
         run(program, *self.arguments(str(output)), "--serial", *options, cwd=self.root)
-        answer = digests(output)
+        answer = Answer(digests(output), delivered(destination))
         shutil.rmtree(output)
+        shutil.rmtree(destination, ignore_errors=True)
         return answer
 
-    def mixed_answer(self, program: Path, release: Path) -> dict[str, str]:
+    def mixed_answer(self, program: Path, release: Path) -> Answer:
         """The answer if the release aligns from scratch what the output's header says it did."""
         output = self.root / self.output
         vcf = min(output.glob("cohort/*.vcf.gz"), default=output / "cohort.vcf.gz")
         with gzip.open(vcf, "rt") as file:
             header = "".join(line for line in file if line.startswith("##"))
         if RELEASE_HEADER in header:
-            return self.serial_answer(release)
+            return self.serial_answer(release, may_deliver=False)
         old_samples = re.findall(r"##logstepCallerVersion=2 for (.*)", header)
         if not old_samples:
             return self.serial_answer(program)
-        self.write_sheet("old.csv", only=old_samples)
+        return self.upgraded_answer(program, release, old_samples)
+
+    def upgraded_answer(self, program: Path, release: Path, only: list[str] | None) -> Answer:
+        """The answer if the release aligns `only` those samples, or else all."""
+        self.write_sheet("old.csv", only)
         old = self.folder / "serial-old"
         words = [word for word in self.arguments(str(old), "old.csv") if word not in JOINT_OPTIONS]
         run(release, *words, "--serial", cwd=self.root)
@@ -168,6 +191,13 @@ class Project:
         shutil.rmtree(old)
         (self.root / "old.csv").unlink()
         return answer
+
+    def spoil(self, sample: Sample) -> tuple[Path, bytes]:
+        """Cuts off the end of one of its files, and returns that file with what it held."""
+        path = self.rng.choice(self._files(sample, self.rng.choice(sample.lanes)))
+        whole = path.read_bytes()
+        path.write_bytes(whole[: -self.rng.choice([5, 100])])
+        return path, whole
 
     # Edits. Each leaves the sheet to be written.
 

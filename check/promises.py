@@ -13,7 +13,7 @@ DROPS_UNNAMED = 3
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
 KEPT_FILES = re.compile(
-    r"heartbeat|waiting|secret|report\.(html|json)|provenance\.json|logstep_mqc\.json"
+    r"heartbeat|waiting|warnings|secret|report\.(html|json)|provenance\.json|logstep_mqc\.json"
     r"|(log|plans|receipts|used)/.+|listings/.+\.listing|(listings|out)/\.logstep/\d+"
     r"|logs/\w+\.jsonl|reruns/(\w+/\d+/)+(host-\d+|envoy-\d|verdict.*)|reruns/overwrite-\w+/\w+"
     r"|reruns/again-\w+/(host-\d+|new-run|resumed)|reruns/(\w+/)*(progress|placed)"

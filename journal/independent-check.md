@@ -392,7 +392,7 @@ Most of the wrong answers needed no fault, and were found by hand. All these had
 The other failures:
 
 - **A full disk was reported as "No such file or directory"** (11 schedules). Fixed in 799e27a.
-- **A host that woke after the job had ended left reads in `STATE/scratch`** (3). Fixed in 5fa8a01.
+- **A host that woke after the job had ended left reads in `Open/scratch`** (3). Fixed in 5fa8a01.
 - **A host started two saved tasks 3 s after it had heard that it was left out** (`Files`, seed 12229). They seem to have
   been dealt before the cut, and to have waited for storage. The promise allows that, and the guide now says so. The rule is unchanged.
 - **Not fixed: a wrong answer from a bit flipped 0.3 s before the job ended,** on MooseFS (`Files`, seed 12013). We
@@ -670,3 +670,56 @@ Schedule 5400034 is put down to the checker. One host's exit sets off its power 
 
 Real reads, NFS, Slurm, over ten hosts, and CRAM readers other than samtools 1.16. The histories' genomes have no planted changes of copy number, so they show that `--cnv` is repeatable, and not that it is accurate.
 A history's cut drops only the packets of a host's own address, and its full disk is an error from a preloaded library.
+
+### Its repeat at af13eccb
+
+No run gave a wrong answer. 83 of 83 histories held, 100 of 100 odd inputs, 64 of 65 schedules, and 1 of 3 large samples.
+
+- In schedule 5630009, a flipped byte in a saved part had its sample aligned again.
+- With large samples, a lone host that was struck every second had not finished in 240 s (5620001), and `--cram` passed its memory, as in find 2 (5620000).
+
+## The eleventh check
+
+It followed `--deliver`, the new inflater, deflaters and aligner, and the engine's earlier writes. Its author wrote none of them.
+
+Three histories in four now deliver, some to another file system, some with a bad sample under `--keep-going`, and some with `--reuse` of the folders.
+A watcher looks at the destination every 10 ms, and records each folder as it appears. `odd_reads.py` now also has deflate streams with random codes of up to 15 bits, and feeds the CRAM back as CRAM or BAM.
+
+### What it found
+
+Every wrong answer and loss was in `--deliver`, and none needed a fault. Most came from deciding that a folder which is there already will do.
+
+| No. | Find | Found | State |
+| --- | --- | --- | --- |
+| 1 | **A wrong answer, and lost reads.** Once a sample had been delivered, any whole folder of its name passed for that one, even with another person's reads. `--overwrite` could then delete the only CRAM of reads that were gone | By hand | Mended |
+| 2 | The group of a setgid destination could not read the folders | By hand | Mended |
+| 3 | A new job accepted a folder with an edited CRAM. A damaged reused CRAM held back every sample | By hand | Mended |
+| 4 | With one folder for `--reuse` and `--deliver`, a rerun was refused after `--overwrite` had replaced a sample | Histories | Mended |
+| 5, 6 | **Lost reads.** A reused sample's manifest left out its CRAM. So `--reuse` was refused, and `--overwrite` could delete the only copy | A history's false refusal, and then by hand | Mended |
+| 7 | After a `chown` of a delivered folder, an ordinary user's job could never finish | By hand | Mended |
+| 8 | **A wrong answer.** A finished job whose lanes were gone accepted another destination that held other reads | By hand | Open |
+| 9 | As 4, after a corrected sex | Histories | Open |
+| 10 | **A wrong answer.** The same files in other places counted as the same reads. After mates had been paired anew, `--overwrite` left the old gVCF in the folder | Histories | Open |
+
+The judge at first missed 6, since it leaves `evidence/` out of its comparisons. The watcher now holds the manifest against the folder.
+
+These are smaller, and open:
+
+- `status` once gave 17 saved tasks of 15, after a reused sample's lane was edited as the job started (history 6130017).
+- A host whose mapper kills its nodes may go unnamed in a short job, if it is paused too (`cases.py --case sick_host --seed 6500161`). 091957ff does the same.
+- A Python job whose new logstep is on another `$PATH` counts as changed, unless that is a `host_var`.
+
+### What held by hand
+
+| What | Runs |
+| --- | --- |
+| Power cuts just after a folder appears, on one ext4 image or two | 39 |
+| Real reads from gzip, pigz, libdeflate, igzip, bgzip and 7-Zip, whole and in slices | 11 settings |
+| Damaged or truncated BAM and CRAM files, each refused by name | 100 |
+| `--reuse` for narrower targets, beside indels and the windows' edges, against a run from scratch | 24 |
+| The aligner against 0.1.0's, on 166 kb of paralogues and repeats, with reads of 36 to 1,000 bases. It missed 940 calls for 929, and had 92 false ones for 101 | 10 kinds of reads |
+| 0.1.0's unfinished job with a lane of 3.6 GB, whose slices have changed | 2 |
+| Folders taken away, shredded or edited while the job runs, two jobs with one destination, and hosts that lack its mount | 14 |
+
+Three cases of `cases.py` still asked that another build be refused all saved work, which 0.2.0 no longer promises. They now follow [the guide's table](../docs/operating.md#upgrading), and still check that builds are never mixed.
+A finished state folder may now hold `warnings`, which is a cache of `status`.

@@ -20,7 +20,7 @@ use std::{
 use logstep_collective::view::{Exclusion, Host, Mounts};
 use logstep_io::task;
 use logstep_protocol::message::record::{EpochRecord, Halt, Launch};
-use logstep_timing::{OUTAGE, POLL, ROUND};
+use logstep_timing::{GRACE, OUTAGE, POLL, ROUND};
 
 use self::asking::Verdict;
 use super::{
@@ -81,6 +81,9 @@ pub(super) struct LateLooks {
     /// Since when some host has been wanted for a look, and whether that is no longer than deliveries wait.
     wanted_since: Option<(Duration, bool)>,
     objection: Option<String>,
+    /// When that came, and whether it is still kept back. A lone member's failure does not end a host that
+    /// has yet to join, so that one gets a moment to.
+    objected_at: Option<(Duration, bool)>,
 }
 
 /// What it needs of the host.
@@ -123,6 +126,7 @@ impl LateLooks {
             held_at: None,
             wanted_since: None,
             objection: None,
+            objected_at: None,
         };
         let mut looks = last.filter(|it| it.launch().id == launch.id).unwrap_or_else(fresh);
         looks.epoch = Arc::clone(epoch);
@@ -134,7 +138,10 @@ impl LateLooks {
 
     /// Takes the hosts that are applying to join, and asks any host that is due.
     pub fn poll<'a>(&mut self, applicants: impl Iterator<Item = &'a Host>, now: Duration) {
-        applicants.for_each(|host| self.meet(host.address, host.mounts));
+        let waiting = applicants.inspect(|host| self.meet(host.address, host.mounts)).count();
+        let at = self.objected_at.map_or(now, |(at, _)| at);
+        let is_kept_back = waiting > 0 && self.epoch.view.hosts.len() == 1 && now < at + GRACE;
+        self.objected_at = self.objection.is_some().then_some((at, is_kept_back));
         let since = self.wanted_since.map_or(now, |(since, _)| since);
         let is_recent = now < since + self.means.suspect_after.max(OUTAGE);
         let is_any_wanted = self.wanted().next().is_some();
@@ -241,17 +248,20 @@ impl LateLooks {
         let is_patient = self.wanted_since.is_none_or(|(_, is_recent)| is_recent);
         self.barren_folder().is_some() && is_unconfirmed
             || is_patient && self.wanted().next().is_some()
+            || self.objection.is_some()
     }
 
     /// Whether the output is to wait.
     pub fn is_incomplete(&self) -> bool {
         let may_lack_a_mount = self.barren_folder().is_some();
         !self.patience.is_zero() && (may_lack_a_mount || self.wanted().next().is_some())
+            || self.objection.is_some()
     }
 
     /// How the launch is to end, if it must not go on.
     pub fn objection(&self) -> Option<Halt> {
-        self.objection.clone().map(Halt::Failed)
+        let is_due = self.objected_at.is_none_or(|(_, is_kept_back)| !is_kept_back);
+        self.objection.clone().filter(|_| is_due).map(Halt::Failed)
     }
 
     fn launch(&self) -> &Launch {

@@ -85,6 +85,7 @@ AVX2 and 1.7 with AVX-512. Tests hold the alignments, the index and the VCF equa
 **ARM** takes the portable path. The workspace passes clippy for `aarch64-unknown-linux-gnu`, and under QEMU `--serial --cram --gvcf` gave x86's VCF and gVCF
 records, and its alignments and qualities in the CRAM, for 27 real samples. That was with conda-forge's Rust 1.94, the newest to be had for that target, and so with three small shims
 for what 1.95 added. It has not been run on an ARM machine, where users' processes also cannot be watched.
+We did the same at ea58e5de, unoptimised, for two real samples and a simulated one. The CRAMs of both versions had x86's bytes, but for the source's digest in the header, which the shims change.
 
 ## Doubts
 

@@ -29,6 +29,18 @@ A pair takes 6.8 µs by default and 9.7 with both options. The goals are 5.0 and
 - **Aligning** was then still over a quarter of the default job, and has been tuned since.
 - **Large slices are partly inflated twice** if a thread has under about 110 times their size in memory. The whole genome of 3.1 Gb has larger slices, and was not timed.
 
+## Rivals
+
+CPU seconds for 100 Mb at 30x of simulated reads, with AVX2, on four cores of a crowded machine. Each ran once, and not under the same load. Accuracy was not compared.
+
+| | CPU s |
+| --- | --- |
+| logstep `--cram --gvcf` at ea58e5de, with its index made beforehand | 37 |
+| strobealign 0.19.1, which indexes as it starts | 501 |
+| then samtools 1.16 `fixmate`, `sort` and `markdup` to CRAM | 160 |
+| then `bcftools mpileup` and `call`, without a gVCF | 467 |
+| That pipeline in all | 1,128 |
+
 ## Wrong guesses
 
 - The stages were first tuned on a crowded machine with AVX-512. There the aligner's first step seemed to halve its time. On the quiet cores it saved a fifth: the two builds had been timed under different loads, and AVX2 gained less.

@@ -74,6 +74,9 @@ Most of the last row's loss had reached minibwa only by a chance match.
 In `bench/accuracy`, three seeds showed no workload worse beyond its noise, but for `hla`, and delly found the same 201 breakpoints. **Its SNP errors rose by 1.7% over 20 seeds:** by 26 to 35 of about 300 in three, while they fell by 26 in one.
 The swings that we looked into were single loci, where the caller finds or loses a second haplotype. In one, reads of an inserted Alu had found a better fit than before. The old banded program in the new search gave the same swings.
 
+**On the three seeds of the manual's tables, `het10` is worse than in 0.1.0:** 717 errors for 645, and beyond its noise in one seed. `hom10` is beyond it in that seed too, but level in the sum, at 224 for 223. `hla` has 1,418 for 1,425,
+and the other workloads are level. In our own three seeds, `het10` had 613 errors for 655 before this change.
+
 ## What failed, and wrong guesses
 
 | Tried or considered | Result |

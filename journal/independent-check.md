@@ -685,6 +685,15 @@ It followed `--deliver`, the new inflater, deflaters and aligner, and the engine
 Three histories in four now deliver, some to another file system, some with a bad sample under `--keep-going`, and some with `--reuse` of the folders.
 A watcher looks at the destination every 10 ms, and records each folder as it appears. `odd_reads.py` now also has deflate streams with random codes of up to 15 bits, and feeds the CRAM back as CRAM or BAM.
 
+| Kind | First seed | Before the last fix: runs | Failed | At 268f47e3: runs | Failed |
+| --- | --- | --- | --- | --- | --- |
+| Histories | 6,100,000 | 232 | 61, most for find 6, and 4 for mistakes of the judge | 109 | 1, below |
+| Odd reads | 6,200,000 | 70 | 0 | 60 | 0 |
+| Large samples | 6,300,000 | 12 | 0 | | |
+| Schedules | 6,510,000 | 72 | 5, all for outdated checks | 57 | 0 |
+
+In an earlier batch of schedules, from 6,500,000, only `cases.py` could start. Four of those failed: three outdated checks, and the sick host below.
+
 ### What it found
 
 Every wrong answer and loss was in `--deliver`, and none needed a fault. Most came from deciding that a folder which is there already will do.
@@ -697,15 +706,17 @@ Every wrong answer and loss was in `--deliver`, and none needed a fault. Most ca
 | 4 | With one folder for `--reuse` and `--deliver`, a rerun was refused after `--overwrite` had replaced a sample | Histories | Mended |
 | 5, 6 | **Lost reads.** A reused sample's manifest left out its CRAM. So `--reuse` was refused, and `--overwrite` could delete the only copy | A history's false refusal, and then by hand | Mended |
 | 7 | After a `chown` of a delivered folder, an ordinary user's job could never finish | By hand | Mended |
-| 8 | **A wrong answer.** A finished job whose lanes were gone accepted another destination that held other reads | By hand | Open |
-| 9 | As 4, after a corrected sex | Histories | Open |
-| 10 | **A wrong answer.** The same files in other places counted as the same reads. After mates had been paired anew, `--overwrite` left the old gVCF in the folder | Histories | Open |
+| 8 | **A wrong answer.** A finished job whose lanes were gone accepted another destination that held other reads | By hand | Mended |
+| 9 | As 4, after a corrected sex | Histories | Mended |
+| 10 | **A wrong answer.** The same files in other places counted as the same reads. After mates had been paired anew, `--overwrite` left the old gVCF in the folder | Histories | Mended |
 
 The judge at first missed 6, since it leaves `evidence/` out of its comparisons. The watcher now holds the manifest against the folder.
+`status` once gave 17 saved tasks of 15, which is mended too.
 
 These are smaller, and open:
 
-- `status` once gave 17 saved tasks of 15, after a reused sample's lane was edited as the job started (history 6130017).
+- In history 6150050, a job that was killed just after its seal showed as stopped, and yet dropping `--cnv` took `--overwrite`, as in a finished job. Nothing was aligned again.
+- With reads of 36 or 50 bases, the new aligner misses 3 to 10 more of 630 variants than 0.1.0, which misses about 110, and has 10 fewer false calls in all. From 75 bases on they are level.
 - A host whose mapper kills its nodes may go unnamed in a short job, if it is paused too (`cases.py --case sick_host --seed 6500161`). 091957ff does the same.
 - A Python job whose new logstep is on another `$PATH` counts as changed, unless that is a `host_var`.
 
@@ -713,11 +724,11 @@ These are smaller, and open:
 
 | What | Runs |
 | --- | --- |
-| Power cuts just after a folder appears, on one ext4 image or two | 39 |
+| Power cuts just after a folder appears, on one ext4 image or two | 79 |
 | Real reads from gzip, pigz, libdeflate, igzip, bgzip and 7-Zip, whole and in slices | 11 settings |
 | Damaged or truncated BAM and CRAM files, each refused by name | 100 |
-| `--reuse` for narrower targets, beside indels and the windows' edges, against a run from scratch | 24 |
-| The aligner against 0.1.0's, on 166 kb of paralogues and repeats, with reads of 36 to 1,000 bases. It missed 940 calls for 929, and had 92 false ones for 101 | 10 kinds of reads |
+| `--reuse` for narrower targets, beside indels and the windows' edges, against a run from scratch | 48 |
+| The aligner against 0.1.0's, on 166 kb of paralogues and repeats, with reads of 36 to 1,000 bases | 20 |
 | 0.1.0's unfinished job with a lane of 3.6 GB, whose slices have changed | 2 |
 | Folders taken away, shredded or edited while the job runs, two jobs with one destination, and hosts that lack its mount | 14 |
 

@@ -1,6 +1,6 @@
 # Ten times the messages
 
-Code: `crates/collective/src/router`. The counts come from its `census.rs` at 74314151:
+Code: `crates/collective/src/router`. The counts come from its `census.rs`:
 `cargo test -p logstep-collective messages_by_kind -- --ignored --nocapture`.
 
 **The problem.** On 125 hosts of 64 nodes, an exchange of 256 B a pair took 1.9 times as long as on bare sockets, with ten times the messages.

@@ -13,6 +13,8 @@
 //! `poll_*` after each, until [`poll_finished`](Router::poll_finished) yields.
 
 mod audit;
+#[cfg(test)]
+mod census;
 mod exchange;
 mod inlet;
 mod outlet;

@@ -317,7 +317,7 @@ def main() -> bool:
     options = parser.parse_args()
     is_clean = True
     for seed in range(options.seed, options.seed + options.count):
-        folder = options.work / str(seed)
+        folder = options.work.resolve() / str(seed)
         folder.mkdir(parents=True)
         faults = sorted(set(Case(seed, options.binary.resolve(), folder).faults()))
         print(f"{'FAIL' if faults else 'ok  '} {folder}", *faults, sep="\n     ", flush=True)

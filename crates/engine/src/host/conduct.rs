@@ -187,9 +187,12 @@ impl Conduct {
         if self.mount != Mount::BeingChecked {
             return;
         }
-        if let Diagnosis::Own(reason) = diagnosis {
+        // The last member cannot be excluded, so it would wait for ever with what it has failed at.
+        if let Diagnosis::Own(reason) = &diagnosis
+            && !(self.was_alone() && self.stake.is_some())
+        {
             self.mount = Mount::Bad;
-            return self.resign(reason);
+            return self.resign(reason.clone());
         }
         self.mount = Mount::Trusted;
         match (diagnosis, self.stake.take()) {

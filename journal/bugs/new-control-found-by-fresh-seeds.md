@@ -54,7 +54,7 @@ With [one deadline and one table](../one-deadline.md), 12 of 105,300 seeds faile
 
 A task that crashes the leader during a commit no longer gets that host excluded, either.
 
-From 091957ff on, 16 of about 210,000 runs of `make simulate`'s seeds failed, on three builds. None gave a wrong answer. These causes were mended, with no new excuse:
+From 091957ff on, 21 of about 290,000 runs of `make simulate`'s seeds failed, on four builds. One build ran all 121,000, and 11 failed. None gave a wrong answer. These causes were mended, with no new excuse:
 
 - A task that met a few seconds of I/O errors was given up after four attempts. It now has the six of an outage.
 - A withdrawal of the output was not synced, if its own host had failed to.
@@ -65,6 +65,7 @@ From 091957ff on, 16 of about 210,000 runs of `make simulate`'s seeds failed, on
 - A host that rejoined after a shared file had been restored took itself for a changed command. That seed took another course on the next build, so the fix was not seen to work.
 - [A planner was excluded](new-control-planner-excluded-for-errors-of-all.md) for errors that it had waited out.
 - The inputs were restored after one host had listed them alone, and it was out of the job during the review. It now gets 30 s to come back. If it does not, the launch still fails, since nobody can tell that from an old copy.
+- A host that lacked the shared files became the last member while it asked a witness, and then waited for ever to be excluded. It now fails, and another host takes over.
 - The simulator judged a repeated exclusion twice, and ran out of time in looking for hard links.
 
 What is left:
@@ -73,10 +74,10 @@ What is left:
 - After one stall, an unrelated one in the same step of a wave is waited for four times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
-- A lone host's task fails four times in a fault of two seconds. The job reports that a minute later, after another task's hang, and does not try it again first.
-- Under a kill every 8 s, nodes of 256 KB that save every 100 ms leave so many packs that no wave ends for minutes.
+- A lone host's task fails four times in a fault of two seconds. The job reports that a minute later, after another task's hang, and does not try it again first. That was seed 500000011033.
+- Under a kill every 8 s, nodes of 256 KB that save every 100 ms leave so many packs that no wave ends for minutes. That is seed 400000000441.
 - A long task may be blamed for taking down hosts, if by chance it was on four machines as they were lost, soon after a leader was.
 
-**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last has none.
+**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last three have none. Seeds 93364 and 93496 showed the third case and the last.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

@@ -2,32 +2,52 @@
 
 Each stage has its own page, with what each change gains alone. This one has the sums, on 32 cores that ran nothing else. They have AVX2 and no AVX-512.
 
-    bench/genome prepare --megabases 600 --depth 30 --seed 77103 --no-serial --work data
-    logstep simulate --output small --patients 1000 --genome-size 100k --depth 30 --seed 77103
-    time logstep call --reference DIR/ref.fa --samples DIR/samples.csv --output out [--cram --gvcf]
+    bench/genome prepare --megabases 600 --depth 30 --seed 93307 --no-serial --work data
+    bench/genome prepare --megabases 3100 --depth 8 --seed 90417 --no-serial --work whole
+    logstep simulate --output small --patients 1000 --genome-size 100k --depth 30 --seed 93307
+    bench/timeline logstep call --reference DIR/ref.fa --samples DIR/samples.csv --output out [--cram --gvcf]
 
 Wall seconds, and CPU seconds, in three alternating rounds. Both builds used 74314151's index.
 
 | | Commit | First | Second | Third |
 | --- | --- | --- | --- | --- |
-| One patient, both options | 74314151 | 60.26, 1,700 | 52.47, 1,476 | 50.73, 1,399 |
-| | 76127338 | 24.39, 685 | 20.64, 582 | 20.31, 569 |
-| One patient, neither | 74314151 | 24.06, 659 | 21.42, 601 | 20.07, 559 |
-| | 76127338 | 16.65, 453 | 15.43, 413 | 14.79, 399 |
-| 1,000 patients, both | 74314151 | 9.69, 225 | 9.91, 229 | 9.36, 209 |
-| | 76127338 | 4.49, 99 | 4.26, 92 | 4.24, 92 |
+| 600 Mb, both options | 74314151 | 56.45, 1,536 | 50.45, 1,400 | 50.19, 1,381 |
+| | 68276d99 | 15.03, 429 | 14.38, 406 | 13.45, 380 |
+| 600 Mb, neither | 74314151 | 23.32, 640 | 21.03, 593 | 20.33, 562 |
+| | 68276d99 | 11.12, 306 | 10.25, 282 | 9.92, 275 |
+| 1,000 patients, both | 74314151 | 9.08, 215 | 8.82, 206 | 8.23, 188 |
+| | 68276d99 | 3.15, 69.5 | 2.90, 62.6 | 2.84, 62.2 |
+| 3.1 Gb at 8x, both | 74314151 | 99.46, 2,571 | 98.78, 2,581 | 102.47, 2,610 |
+| | 3a20d35c | 26.42, 761 | 32.34, 880 | 29.46, 834 |
+| 3.1 Gb at 8x, neither | 74314151 | 32.88, 874 | 41.08, 1,070 | 34.55, 932 |
+| | 3a20d35c | 17.59, 482 | 22.51, 572 | 20.96, 545 |
 
-Each build's files were the same in every round. With both options the patient's SNPs scored alike: 728,029 found, 16,763 missed and 61 extra. Indels went from 2,437 missed and 60 extra to 2,433 and 59.
-The input is 8.62 GB, the index 1.70 and the output 2.02. By its report the job read 12.39 GB and wrote 2.41. Its peak of memory fell from 20.4 GB to 14.0.
+In the second and third rounds at 3.1 Gb, the machine's host was busy: its cores waited 39 to 89 s in all, against 1 s in every other run.
+
+Each build's VCF was the same in every round. Of the 747,105 SNPs in 600 Mb, 0.1.0 passed 730,647 and we pass 731,184, each with 81 others. At 3.1 Gb those are 3,479,952 and 3,482,309, with 4,453 and 4,458 others.
+For 600 Mb the input is 8.62 GB, the index 1.70 and the output 2.08. By its report the job read 12.52 GB and wrote 2.31. Its peak of memory fell from 20.7 GiB to 13.2.
+
+## The way there
+
+Each row has its own seed and machine, and gives the worst round's wall time under 74314151's.
+
+| Times as fast | Both options | Neither | 1,000 patients |
+| --- | --- | --- | --- |
+| 76127338: [CRAM columns](cram-columns.md), [fewer saves](memory-and-saves.md), [a tuned aligner](aligner-speed.md) | 2.47 | 1.36 | 2.16 |
+| 34c7dc1e: [less aligning](aligner-work.md), our own inflater, [rANS on lanes](cram-lanes.md), [the caller](callers-cost.md), [idle cores](idle-cores.md) | 3.67 | 1.91 | 2.75 |
+| 68276d99: slices reuse their buffers | 3.51 | 2.05 | 2.88 |
 
 ## What is left
 
-A pair takes 6.8 µs by default and 9.7 with both options. The goals are 5.0 and 8.2 on these cores.
+A pair takes 4.7 µs by default and 6.8 with both options. The map is four fifths of the first.
 
-- **Idle cores** are 12% with both options, and 16% without. At e8266b1e, on 400 Mb, the busy cores in each quarter of a second were 1, 4, 11 and 25, then about 30 for 10 s, then 27, 23, 14 and 17 as the map ended,
-  31 for 4.5 s, and then 23, 1, 0, 10, 12, 11, 12, 5, 12, 12, 0 and 0. So the last two stages, and the save between them, cost most.
-- **Aligning** was then still over a quarter of the default job, and has been tuned since.
-- **Large slices are partly inflated twice** if a thread has under about 110 times their size in memory. The whole genome of 3.1 Gb has larger slices, and was not timed.
+- **Idle cores** are 11% to 12% with both options, 14% without, and 31% to 33% with small patients. The shares have hardly fallen, since the job shrank as fast as its gaps.
+  Of the default's 1,440 ms, the map loses 620, the second stage 240, planning and loading 210, the output 100 and the exit 80.
+- **The second stage** is one call for a sample. For each 100 Mb it fetches for 33 ms and hands on for 29, each on one thread at a time, and decodes for 300 on all.
+- **At 8x** the default gains less than at 30x. More of its time goes by the genome's length there, and a larger index misses more pages. We have not told those two apart.
+  A whole genome at 30x has not been timed.
+- **Where storage is the limit,** 091957ff took 1.09 times the floor for 150 small patients, and 1.31 for eight gzip pairs. That is one run each, on six hosts of the rig at 400 Mbit/s, with both options.
+  After the map of the gzip pairs came 18 s of small waves and saves, with the server half idle, and 10 s of reading back.
 
 ## Rivals
 
@@ -53,4 +73,17 @@ With five to seven runnable threads for each core, three parts of the suite fail
 
 - The emulated NFS hosts ran out of time. They now run after the other parts.
 - A test of `--overwrite` counted attempts where it meant tasks, and found 10 for 9. A straggler's second attempt is the likely cause. It now counts tasks.
-- `strays::the_job_finishes_while_a_replaced_launch_has_only_its_nodes_awake` gives its strays two seconds for 16 tasks, and they had begun 13. It is unchanged.
+- `strays::the_job_finishes_while_a_replaced_launch_has_only_its_nodes_awake` gave its strays two seconds for 16 tasks, and they had begun 13. It now waits until they rest.
+
+With six to sixteen threads for each core, these failed too. Again no answer was wrong.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `watching`: `false \| cat &` | Both close their output before they exit, so the task can end first | It waits for them. See [the limits](../docs/limits.md#your-own-commands) |
+| Python: the order of a set | It compared progress lines too | It compares the result |
+| `bad_tasks` twice, `sick_hosts` | Sound tasks outlasted a `--task-timeout` of 1.5 or 2 s | Unchanged |
+| `bad_input`: what a refused job leaves | A slow start also writes `waiting` | Unchanged |
+| `resume`: a changed input | It assumes that task 0 is saved first | Unchanged |
+| `call`: bytes moved at 6x | It read 1.47 MB more than on an idle machine. That is two tasks' input, so probably second attempts | Unchanged |
+| Python: a reducer that computes for long | It was begun again, probably since it got so little CPU time that it seemed stalled | Unchanged |
+| `bad_tasks` and `streaming`, counts of attempts; `cram`, a dry run's spill | Not traced | Unchanged |

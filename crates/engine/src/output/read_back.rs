@@ -248,9 +248,10 @@ impl Bookmarks {
         if count < 2 {
             return file.stream(part(range.start, self.least()), |_| progress());
         }
+        // A reading that is cancelled keeps all that it has read.
+        progress()?;
         let starts = range.clone().step_by(SHARE_BYTES as usize).take(count as usize);
         let sums = thread::each(starts, |start| file.stream(part(start, SHARE_BYTES), |_| Ok(())));
-        progress()?;
         sums.into_iter().try_fold(Sum::default(), |all, next| Ok(all.followed_by(next?)))
     }
 

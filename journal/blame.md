@@ -1,7 +1,7 @@
 # Bad tasks, failing hosts and stalls
 
 Code: `coordinator/health/` and `attempt_history.rs` in `crates/protocol/src`,
-and `crates/engine/src/node/monitor.rs`.
+and `crates/node/src/monitor.rs`.
 Tests: `bad_tasks.rs`, `sick_hosts.rs` and `stalls.rs` in `crates/cli/tests/processes`, and
 `crates/sim/src/blame.rs`.
 

@@ -1,6 +1,6 @@
 # The commit log
 
-Code: `crates/store/src/log`, `crates/store/src/storage.rs`, `crates/engine/src/host/epoch_log.rs`.
+Code: `crates/store/src/log`, `crates/store/src/storage.rs`, `crates/host/src/epoch_log.rs`.
 
 ## The problem
 Epochs, saved phases and the final output need one order that survives any crash. A process may

@@ -1,6 +1,6 @@
 # The shape of the control plane
 
-Code: `crates/protocol/src/coordinator.rs`, `crates/engine/src/node/leader.rs` and `crates/timing`.
+Code: `crates/protocol/src/coordinator.rs`, `crates/node/src/leader.rs` and `crates/timing`.
 
 ## The problem
 Between the first two versions the engine grew from 24,000 lines to 38,000, one case at a time. A review of 40ce9da counted

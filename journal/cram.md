@@ -1,7 +1,7 @@
 # A CRAM for each sample, written by many nodes
 
 Code: `crates/jobs/cram`, `crates/jobs/genomics/src/cram`, and `Context::append_output` in `crates/api`.
-In the engine: `crates/protocol/src/appended.rs` and `crates/engine/src/node/fragments.rs`.
+In the engine: `crates/protocol/src/appended.rs` and `crates/node/src/fragments.rs`.
 
 ## The problem
 A sample's reads are sorted by thousands of reducers, and must end up as one indexed file whose bytes

@@ -14,7 +14,7 @@ showed in one seed of 7,500.
 
 - **Production code:** membership, the registrar, the commit log, `Director`, `Desk`, `Ledger`, `Shape`, sketches and
   cuts, `Junction`, the tree's `Place`, `Topology`, `Router`, file names and the rule for sweeping.
-- **Models:** the threads, sockets and files of `engine/src/node`. A bug in that folder is not found here. Nor are
+- **Models:** the threads, sockets and files of `node/src`. A bug in that folder is not found here. Nor are
   combiners, large pairs, joined output, the last rename, or a changed plan simulated. Unit tests and the tests on real
   processes cover those.
 

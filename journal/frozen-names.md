@@ -1,6 +1,6 @@
 # Frozen names
 
-Code: `crates/engine/src/names`, `launch/{freeze,agreement,look,peers}` and `host/late_looks`. Tests: `crates/cli/tests/processes/{views,late_looks}.rs`.
+Code: `crates/inputs/src/names`, `launch/{freeze,agreement,look,peers}` and `host/late_looks`. Tests: `crates/cli/tests/processes/{views,late_looks}.rs`.
 
 ## The problem
 A host that lacks a mount sees an empty folder. At 74314151 many hosts worked out the inputs again, at many times, and

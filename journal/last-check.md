@@ -1,6 +1,6 @@
 # The last check of the output
 
-Code: `crates/engine/src/output/publish.rs` and `inspection.rs`.
+Code: `crates/output/src/publish.rs` and `inspection.rs`.
 
 ## The problem
 The independent check got a wrong answer with exit status 0 in 3 of 284 schedules. Each flipped a bit

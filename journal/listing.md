@@ -1,6 +1,6 @@
 # Planning on the nodes
 
-Code: `crates/api/src/listing.rs`, `crates/engine/src/listing/`, `crates/protocol/src/coordinator/planner.rs`.
+Code: `crates/api/src/listing.rs`, `crates/inputs/src/listing/`, `crates/protocol/src/coordinator/planner.rs`.
 
 ## The problem
 One host looked at every input file before any task started, and held a record for each:

@@ -1,7 +1,7 @@
 # Manifests and snapshots
 
-Code: `crates/protocol/src/{manifest,snapshot,ledger}.rs`, `crates/engine/src/state/`, and
-`crates/engine/src/node/saved_pieces.rs`.
+Code: `crates/protocol/src/{manifest,snapshot,ledger}.rs`, `crates/state/src/`, and
+`crates/node/src/saved_pieces.rs`.
 
 ## The problem
 In the first version (1202b75) a phase record listed every piece that the phase wrote: one or more

@@ -1,6 +1,6 @@
 # Membership
 
-Code: `crates/collective/src/membership`, driven by `crates/engine/src/host` and by `crates/membership-sim`.
+Code: `crates/collective/src/membership`, driven by `crates/host/src` and by `crates/membership-sim`.
 This page is about hosts that die or fall silent. "The simulator" in it is `crates/membership-sim`.
 
 ## The problem

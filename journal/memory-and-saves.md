@@ -1,6 +1,6 @@
 # One pool of memory, and saves only when they pay
 
-Code: `protocol/src/budget.rs`, `pacing.rs` and `wave.rs` in `protocol/src/coordinator`, and `pair_memory.rs`, `outbox.rs`, `subranges.rs` and `fragments/heads.rs` in `engine/src/node`.
+Code: `protocol/src/budget.rs`, `pacing.rs` and `wave.rs` in `protocol/src/coordinator`, and `pair_memory.rs`, `outbox.rs`, `subranges.rs` and `fragments/heads.rs` in `node/src`.
 
 Figures are single runs on eight cores of a crowded machine, so bytes can be trusted and times only roughly. *The genome* is 100 Mb at 30x: 1.46 GB of gzip, and with `--cram` 1.0 GB of pairs.
 The changes were built together, and **their times were not measured one by one.** The bytes can be told apart, by the report's timeline.

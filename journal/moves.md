@@ -1,6 +1,6 @@
 # Projects that move
 
-Code: `crates/engine/src/state/relocation.rs` and `launch/out_folder.rs`.
+Code: `crates/state/src/relocation.rs` and `launch/out_folder.rs`.
 
 ## The problem
 After `mv a b`, the same command, all of whose paths were relative, was refused, and `--overwrite` discarded 91 of 91 saved tasks. The output's absolute path was a setting, and so were the names of the inputs.

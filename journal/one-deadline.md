@@ -1,6 +1,6 @@
 # One deadline, one table
 
-Code: `judge.rs`, `task_queue.rs` and `coordinator/health/` in `crates/protocol/src`, and `host/conduct.rs` in `crates/engine/src`.
+Code: `judge.rs`, `task_queue.rs` and `coordinator/health/` in `crates/protocol/src`, and `crates/host/src/conduct.rs`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The output at the campaign's size, and its checksums
 
-Code: `crates/engine/src/output`, and `SavedPart` in `crates/protocol/src/saved/files.rs`.
+Code: `crates/output/src`, and `SavedPart` in `crates/protocol/src/saved/files.rs`.
 
 ## The problem
 Each reducer thread sent its part up the tree with a checksum for every MiB, and with its note. The campaign's note has
@@ -30,7 +30,7 @@ checksums, and the output itself had none: with every part emptied, a rerun exit
 
 ## What grows with what
 N is nodes times waves of the last stage, and F is named files: five a sample with `--cram --gvcf`. The last column is measured by
-`cargo test -p logstep-engine --lib real_campaign -- --ignored --nocapture`, which runs the leader's code on one wave of 8,000 nodes, with 10,000
+`cargo test -p logstep-output --lib real_campaign -- --ignored --nocapture`, which runs the leader's code on one wave of 8,000 nodes, with 10,000
 samples, CRAM files of 200 GB and a VCF of 2.4 TB. Its notes are a model of the campaign's, 36 bytes a sample, and it writes no part's bytes.
 
 | What | Grows with | 8,000 nodes, 10,000 samples |

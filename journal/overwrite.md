@@ -1,6 +1,6 @@
 # `--overwrite`
 
-Code: `crates/engine/src/launch/overwrite.rs`, `output/replacement.rs` and `python/logstep/_output.py`. The guide is
+Code: `crates/planning/src/overwrite.rs`, `output/replacement.rs` and `python/logstep/_output.py`. The guide is
 [docs/workflows.md](../docs/workflows.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # One judge of hosts
 
-Code: `judge.rs`, `judge/` and `probation.rs` in `crates/protocol/src`, and `node/meter.rs` in `crates/engine/src`.
+Code: `judge.rs`, `judge/` and `probation.rs` in `crates/protocol/src`, and `crates/node/src/meter.rs`.
 Tests: `judge/tests.rs`, and `slow_hosts.rs` in `crates/cli/tests/processes`. Benchmark: `bench/sick-hosts`.
 Hosts on which work *fails* are judged here too, by [rules of their own](blame.md).
 

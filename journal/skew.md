@@ -1,7 +1,7 @@
 # Skew, and the memory limit
 
 The figures are of the first version, before 1202b75, in which [every tick waited for a slow node](silent-hosts.md).
-Parking is in `crates/engine/src/node/parking.rs`.
+Parking is in `crates/node/src/parking.rs`.
 
 All on 64 nodes unless noted, with each node's private resident memory read from `/proc` by another
 process. Every output was checked. Times are from a 32-core virtual machine that ran nothing else,

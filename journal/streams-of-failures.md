@@ -1,6 +1,6 @@
 # Streams of failures
 
-Code: `pacing.rs`, `saves.rs` and `activity.rs` in `protocol/src/coordinator`, `verdict.rs` and `haste.rs` in `collective/src/membership`, and `engine/src/output/begun.rs`.
+Code: `pacing.rs`, `saves.rs` and `activity.rs` in `protocol/src/coordinator`, `verdict.rs` and `haste.rs` in `collective/src/membership`, and `output/src/begun.rs`.
 
 ## The problem
 

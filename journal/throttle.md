@@ -1,6 +1,6 @@
 # Not swamping the file system
 
-Code: `crates/protocol/src/coordinator/throttle.rs`, fed by `crates/engine/src/node/leader/latency_probe.rs`.
+Code: `crates/protocol/src/coordinator/throttle.rs`, fed by `crates/node/src/leader/latency_probe.rs`.
 
 ## The problem
 

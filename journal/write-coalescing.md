@@ -1,6 +1,6 @@
 # Who writes a node's share of a phase
 
-Code: `crates/engine/src/host/write_coalescer.rs` and `node/pack.rs`.
+Code: `crates/host/src/write_coalescer.rs` and `node/pack.rs`.
 
 A phase makes one file for each host, its *pack*. At first each node opened that file, wrote its share and synced it. We had counted
 files, and took the number of requests to follow. It follows the nodes.

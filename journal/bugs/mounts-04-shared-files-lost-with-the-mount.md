@@ -14,6 +14,6 @@ Only a host with none of those still uses the state folder.
 
 **Test.** `commands_find_the_shared_files_while_the_state_folder_is_hidden` in `crates/cli/tests/processes/mounts.rs`,
 `a_killed_hosts_links_to_the_shared_files_are_gone_once_the_job_is_complete` in `faults.rs` there, and one in
-`crates/engine/src/shared/tests.rs`.
+`crates/inputs/src/shared/tests.rs`.
 
 **Cost.** A folder of a few links is written on each host.

@@ -9,6 +9,6 @@ one, though the second opinion was under way.
 
 **Fix.** It waits for that.
 
-**Test.** `a_host_that_meets_a_refusal_late_waits_for_the_second_opinion_that_is_under_way` in `crates/engine/src/launch/rerun.rs`.
+**Test.** `a_host_that_meets_a_refusal_late_waits_for_the_second_opinion_that_is_under_way` in `crates/planning/src/rerun.rs`.
 
 **Cost.** None.

@@ -13,20 +13,20 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{FileStamp, Setting};
 use logstep_collective::view::{Epoch, Rank};
+use logstep_host::{
+    self as host, Bootstrap, Workload,
+    messages::{Ending, ToHost, ToNode},
+};
+use logstep_inputs::shared::Loaded;
 use logstep_io::{fs, time};
 use logstep_launcher::options::ClusterOptions;
 use logstep_net::{BrokenLink, Endpoint, LinkError, Tree};
+use logstep_planning::{Outset, peers::Peers};
 use logstep_protocol::message::record::{EpochRecord, Halt, Launch, SharedFile};
 use logstep_store::anchor::Anchor;
 use logstep_timing::{FOR_EVER, ROUND};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::host::{
-    self, Bootstrap, Workload,
-    messages::{Ending, Loaded, ToHost, ToNode},
-};
-use crate::launch::{Outset, peers::Peers};
 
 pub use self::{
     allgather::allgather,

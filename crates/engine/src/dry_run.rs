@@ -11,6 +11,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use logstep_api::{Proportions, Stage, size::format_size};
 use logstep_collective::{topology::Topology, tree::FAN_OUT};
+use logstep_host::secret;
+use logstep_inputs::{
+    listing::checks::{self, Size},
+    names::Frozen,
+};
 use logstep_io::{
     fs::{self, Striping},
     time::Instant,
@@ -20,26 +25,19 @@ use logstep_launcher::{
     options::ClusterOptions,
     resources::{PROGRAM_BYTES, Resources},
 };
+use logstep_planning::{
+    self as planning, Planned,
+    overwrite::{self, Discard, History},
+    safeguards,
+};
 use logstep_protocol::{
     budget::Budget,
     saved::{ledger::Ledger, progress::Progress},
 };
+use logstep_state::{JobSpec, commit_log::CommitLog, ownership, panics, warn};
 use logstep_store::{ranges::RangeSet, storage::sync_dir};
 
 use self::forecast::{Cluster, Workload};
-use crate::{
-    JobSpec,
-    host::secret,
-    launch::{
-        self, Planned,
-        overwrite::{self, Discard, History},
-        safeguards,
-    },
-    listing::checks::{self, Size},
-    names::Frozen,
-    panics, report,
-    state::{commit_log::CommitLog, ownership},
-};
 
 /// For a job that gives no estimates of its own.
 const AS_LARGE_AS_THE_INPUT: Proportions =
@@ -54,13 +52,13 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     if secret::find(state)?.is_none() {
         ownership::check_is_free(state)?;
     }
-    launch::deliveries::note_own(spec)?;
+    planning::deliveries::note_own(spec)?;
     let plan = panics::catch("plan", || spec.job.plan())?;
     let (frozen, looked) = Frozen::look(&*spec.job);
     looked?;
     frozen.warn();
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
-    let mut planned = launch::complete(spec, plan)?;
+    let mut planned = planning::complete(spec, plan)?;
     let ledger = saved_work(spec, &mut planned)?;
     let Planned { plan, dependencies, shared, .. } = planned;
     let Size { tasks, bytes: input } = match &plan.sources[..] {
@@ -136,12 +134,12 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
     let discard = spec.options.overwrite.then(|| overwrite::assess(spec, &history, planned));
     let discards = match (discard.transpose()?.flatten(), &history.finished) {
         (Some(Discard { tasks, account }), _) => {
-            report::warn(&[format!("--overwrite would discard {account}")]);
+            warn(&[format!("--overwrite would discard {account}")]);
             tasks
         }
         (None, Some((launch, _)))
             if (history.has_replaced || spec.options.overwrite)
-                && launch::check_by_output(spec, *launch, &commit_log)? =>
+                && planning::check_by_output(spec, *launch, &commit_log)? =>
         {
             // Its sources are not those that were listed, and nothing of them is left to read.
             let saved = commit_log.ledger(history.records)?;
@@ -150,7 +148,7 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
             return Ok(saved);
         }
         (None, Some((launch, _))) => {
-            launch::check_finished(spec, *launch, &commit_log, planned)?;
+            planning::check_finished(spec, *launch, &commit_log, planned)?;
             return commit_log.ledger(history.records);
         }
         (None, None) => RangeSet::default(),
@@ -158,12 +156,7 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
     overwrite::check_output(spec, history.old_output)?;
     safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
     let saved = planned.resume(spec, &history, &discards)?;
-    report::warn(&launch::deliveries::admit(
-        spec,
-        planned,
-        saved.as_ref(),
-        spec.options.overwrite,
-    )?);
+    warn(&planning::deliveries::admit(spec, planned, saved.as_ref(), spec.options.overwrite)?);
     Ok(saved)
 }
 
@@ -191,7 +184,7 @@ fn try_striping(folder: &Path) -> String {
         Ok(Striping::Progressive) => {
             "Lustre with one stripe, so logstep will stripe large files".to_owned()
         }
-        Err(error) => launch::out_folder::cannot_stripe(&error),
+        Err(error) => planning::out_folder::cannot_stripe(&error),
     }
 }
 

@@ -7,62 +7,40 @@
     warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
 )]
 
-mod allocator;
-mod attempt;
 pub mod bench;
-mod date;
 mod dry_run;
-mod errors;
-mod host;
-mod job_spec;
-mod launch;
-mod listing;
-pub mod logs;
-mod names;
-mod node;
-mod output;
-mod panics;
-mod rate;
-mod receipts;
-mod report;
 mod run;
 pub mod serial;
-mod shared;
-mod state;
-pub mod status;
-mod timeline;
-pub mod used;
 
 /// The parts that the model checker and the simulators drive directly. They are not for jobs.
 #[doc(hidden)]
 pub mod internals {
-    pub use crate::{
+    pub use logstep_host::{
         allocator::tune as tune_allocator,
-        host::{
-            epoch_log::{EpochLog, LoggedEpoch, Next},
-            messages,
-        },
-        launch::{finish, prepare_alone, prepare_to_overwrite},
-        node::lone_leader::LoneLeader,
-        output::{
-            assembly, checksums, notes::merge_all as merge_all_notes,
-            packs::append as append_to_pack, read_back::Bookmarks,
-        },
-        state::{
-            cleanup,
-            commit_log::CommitLog,
-            files::{Folders, pack_name, staging_name},
-            manifests,
-        },
+        epoch_log::{EpochLog, LoggedEpoch, Next},
+        messages,
+    };
+    pub use logstep_node::lone_leader::LoneLeader;
+    pub use logstep_output::{
+        assembly, checksums, notes::merge_all as merge_all_notes, packs::append as append_to_pack,
+        read_back::Bookmarks,
+    };
+    pub use logstep_planning::{finish, prepare_alone, prepare_to_overwrite};
+    pub use logstep_state::{
+        cleanup,
+        commit_log::CommitLog,
+        files::{Folders, pack_name, staging_name},
+        manifests,
     };
 }
 
-pub use allocator::Allocator;
-pub use job_spec::JobSpec;
-pub use launch::undo::undo;
 pub use logstep_api::{self as job, Job};
+pub use logstep_host::{allocator::Allocator, logs, status};
+pub use logstep_inputs::used;
 pub use logstep_launcher::options::{self, ClusterOptions};
-pub use output::{Verification, check_sizes, outputs_in, verify};
-pub use run::run;
+pub use logstep_output::{Verification, check_sizes, outputs_in, verify};
+pub use logstep_planning::undo::undo;
+pub use logstep_state::JobSpec;
 #[doc(hidden)]
-pub use state::ownership;
+pub use logstep_state::ownership;
+pub use run::run;

@@ -2,19 +2,14 @@
 
 use std::{path::Path, process::ExitCode, sync::Arc};
 
-use anyhow::Result;
 use logstep_api::Job;
+use logstep_host as host;
 use logstep_io::process;
 use logstep_launcher::options::ClusterOptions;
-use logstep_protocol::message::record::Launch;
-use logstep_store::anchor::Anchor;
+use logstep_node as node;
+use logstep_state::JobSpec;
 
-use crate::{
-    JobSpec, dry_run,
-    host::{self, Workload},
-    launch::{self, Outset, peers::Peers},
-    node, serial,
-};
+use crate::{dry_run, serial};
 
 /// Runs a job as the options say, and reports any failure on stderr.
 ///
@@ -34,27 +29,4 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
         process::print_line(&format!("logstep: {error:#}"));
         ExitCode::FAILURE
     })
-}
-
-impl Workload for JobSpec {
-    fn options(&self) -> &ClusterOptions {
-        &self.options
-    }
-
-    fn state(&self) -> &Path {
-        &self.state
-    }
-
-    fn job(&self) -> Option<&JobSpec> {
-        Some(self)
-    }
-
-    fn prepare(&self, state: &Anchor, outset: Outset, peers: &mut Peers) -> Result<Launch> {
-        launch::prepare(self, state, outset, peers)
-    }
-
-    fn check_command(&self, launch: &Launch) -> Result<()> {
-        launch::check_settings(self, launch)?;
-        launch::check_input_options(self, launch)
-    }
 }

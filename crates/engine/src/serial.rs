@@ -26,24 +26,27 @@ use logstep_api::{
     Checksum, Context, FileStamp, Input, Job, Layout, NodeContext, Pairs, Part, Plan, Stage,
     TaskId, WrittenPart, parallel,
 };
+use logstep_host::allocator;
+use logstep_inputs::{
+    names::{Frozen, file::Reader},
+    receipts, used,
+};
 use logstep_io::{fs::FileKind, sync::Mutex};
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
+use logstep_node::attempt;
+use logstep_output::{self as output, checksums::LIST};
+use logstep_planning::{self as planning, safeguards};
 use logstep_protocol::{message::orders::Parcel, shape::Shape};
+use logstep_state::{
+    JobSpec,
+    files::{self, rename},
+    ownership, panics,
+    slots::Slots,
+    warn,
+};
 use logstep_store::{ranges::RangeSet, storage::sync_dir, sum::Sum};
 use named_outputs::Appended;
 
-use crate::{
-    JobSpec, allocator, attempt,
-    launch::{self, safeguards, slots::Slots},
-    names::{Frozen, file::Reader},
-    output::{self, checksums::LIST},
-    panics, receipts, report,
-    state::{
-        files::{self, rename},
-        ownership,
-    },
-    used,
-};
 use logstep_protocol::saved::intake::Reading;
 
 /// Runs a job in this process, and commits its output.
@@ -62,10 +65,10 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         let shared = plan.shared.iter().map(|it| Input::of_all_tasks(&it.to_string_lossy(), ""));
         let inputs: Vec<_> = plan.inputs.iter().cloned().chain(shared).collect();
         safeguards::check_none_lies_in(output, &**job, &inputs, &plan)?;
-        report::warn(&[format!("--overwrite replaces {}", output.display())]);
+        warn(&[format!("--overwrite replaces {}", output.display())]);
     }
     let slots = Slots::assign(&mut plan, &Slots::default())?;
-    report::warn(&launch::deliveries::admit_serial(spec, &slots, &plan.sources)?);
+    warn(&planning::deliveries::admit_serial(spec, &slots, &plan.sources)?);
     let name = output.file_name().unwrap_or_default().display();
     let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));
     ownership::claim(&scratch)?;
@@ -77,7 +80,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         let cx = Context::new(serial.node.clone());
         deliveries::deliver(spec, serial.parcels.lock().values(), (&scratch, &staging), &cx)?;
         commit(spec, &staging, &grave)?;
-        report::warn(&warnings);
+        warn(&warnings);
         output::empty_grave(&grave);
         Ok(())
     });
@@ -155,7 +158,7 @@ impl<'a> Serial<'a> {
         let shared = scratch.join("shared");
         fs::create_dir_all(&shared)
             .with_context(|| format!("cannot create {}", shared.display()))?;
-        for (name, file) in launch::name_shared_files(&plan)? {
+        for (name, file) in planning::name_shared_files(&plan)? {
             FileStamp::of(file)?;
             if let Some(checksum) = plan.checksums.get(file) {
                 checksum.check(Checksum::crc32_of(file)?, file)?;

@@ -56,7 +56,7 @@ enum Cli {
         /// Print every call to storage and into the job too
         #[arg(long)]
         calls: bool,
-        /// Print the engine's own log too: a level, or a list such as logstep_engine::host=debug
+        /// Print the engine's own log too: a level, or a list such as logstep_host=debug
         #[arg(long, value_name = "FILTER")]
         log: Option<Targets>,
         /// Print only the verdict

@@ -921,7 +921,8 @@ fn a_host_that_lacks_some_lanes_stays_excluded_until_it_is_mended() {
         let calls = Calls::all("*", "*.staging*");
         job.start_faulty(calls, Fault::Hold, &format!("{list} --host-index {index}"))
     });
-    let script = r#"mount -t tmpfs none data/run2 && LOGSTEP_LOG=logstep_engine::host::event_loop=debug exec "$@""#;
+    let script =
+        r#"mount -t tmpfs none data/run2 && LOGSTEP_LOG=logstep_host::event_loop=debug exec "$@""#;
     let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"];
     let blind = job.start_under(&wrapper, &format!("{list} --host-index 2"));
     wait_until("it has been tried", || blind.stderr().contains("took="));

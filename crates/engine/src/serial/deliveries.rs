@@ -4,17 +4,14 @@ use std::{fs, path::Path, sync::Arc};
 
 use anyhow::{Context as _, Result, bail};
 use logstep_api::Context;
-use logstep_protocol::message::{answer::Arrival, orders::Parcel};
-use logstep_store::run::Folder;
-
-use crate::{
-    JobSpec,
-    launch::deliveries::make_destination,
-    output::{
-        delivery::{Depot, parcel::Courier},
-        read_back::Bookmarks,
-    },
+use logstep_output::{
+    delivery::{Depot, parcel::Courier},
+    read_back::Bookmarks,
 };
+use logstep_planning::deliveries::make_destination;
+use logstep_protocol::message::{answer::Arrival, orders::Parcel};
+use logstep_state::JobSpec;
+use logstep_store::run::Folder;
 
 /// Delivers `parcels`, whose files are in the `output`. That lies in the run's own `scratch` folder.
 pub fn deliver<'a>(

@@ -11,12 +11,11 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_api::{AppendSink, FileSink, NamedOutputs};
 use logstep_io::sync::Mutex;
-use logstep_store::{run::Folder, storage::sync_dir, sum::Summer};
-
-use crate::output::{
+use logstep_output::{
     checksums::List,
     linked::{Linked, Linker},
 };
+use logstep_store::{run::Folder, storage::sync_dir, sum::Summer};
 
 /// What one reducer appends to files, and to their notes.
 #[derive(Default)]

@@ -4,9 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Item, Items, Job, NodeContext, Plan, TaskId};
+use logstep_inputs::listing;
 use logstep_store::ranges::RangeSet;
-
-use crate::listing;
 
 /// Every item, by its first task.
 struct AllItems(BTreeMap<u64, Item>);

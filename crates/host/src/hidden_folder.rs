@@ -1,0 +1,74 @@
+//! Making a launch's [witness](Folders::leave_witness) again, if a purge of old files takes it.
+//!
+//! Without that file, a process that starts later cannot tell the hidden folder from an old copy. A host
+//! that has seen it, and has kept the mount open since, still can.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use logstep_io::{
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+};
+use logstep_state::{commit_log::CommitLog, files::Folders, plans};
+use logstep_store::anchor::Anchor;
+use logstep_timing::ROUND;
+
+/// The witness of one launch.
+struct Watch {
+    folders: Folders,
+    witness: PathBuf,
+}
+
+/// Starts a thread that looks after the witness of the launch that it was last sent, if any. A process
+/// that misses the file looks again for some rounds.
+pub(super) fn keep(state: &Path) -> io::Result<mpsc::Sender<Option<u64>>> {
+    let ((launches, queue), state) = (mpsc::channel(), Anchor::new(state));
+    thread::spawn("hidden-folder", move || {
+        let (mut launch, mut watch) = (None, None);
+        loop {
+            let is_needed = launch.is_some_and(|launch| {
+                look(&state, launch, &mut watch).unwrap_or_else(|error| {
+                    tracing::debug!(%error, "cannot look after the hidden folder");
+                    true
+                })
+            });
+            let next = match is_needed {
+                true => queue.recv_timeout(ROUND),
+                false => queue.recv().map_err(|_| RecvTimeoutError::Disconnected),
+            };
+            match next {
+                Ok(next) if next != launch => (launch, watch) = (next, None),
+                Err(RecvTimeoutError::Disconnected) => return,
+                _ => {}
+            }
+        }
+    })?;
+    Ok(launches)
+}
+
+/// Says whether there is reason to look again before the next epoch.
+fn look(state: &Anchor, launch: u64, watch: &mut Option<Watch>) -> Result<bool> {
+    if watch.is_none() {
+        let plan = plans::read_node_plan(state.home(), launch)?;
+        *watch = plan.witness.map(|witness| Watch {
+            folders: Folders::with_witness(state, &plan.out, &witness, Arc::default()),
+            witness,
+        });
+    }
+    let Some(Watch { folders, witness }) = watch else { return Ok(false) };
+    // This fails unless the witness has once been seen on the mount that is there now.
+    if folders.out.anchor().find(witness)?.is_some() {
+        return Ok(true);
+    }
+    // After a seal, it is the clean-up that has taken it.
+    let is_running = CommitLog::anchored(state, "keeper").last_seal()?.is_none();
+    if is_running {
+        folders.renew_witness(witness)?;
+    }
+    Ok(is_running)
+}

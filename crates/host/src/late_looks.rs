@@ -1,0 +1,382 @@
+//! Hearing the hosts that had no say before the launch.
+//!
+//! The names of the inputs are frozen, so a host that lacks some can only fail, and is excluded. But one
+//! with other mounts may find more. So the leader's host asks one host for each table
+//! of mounts that has not been heard, be it a member, excluded or waiting to join. If the planner was alone,
+//! it asks another host to plan too. All that runs beside the work, and only the output waits for it.
+//!
+//! A slow host cannot be told from one that hangs for good, so that wait has a limit. The output then goes
+//! ahead with a warning, unless some folder is barren. That is how a missing mount looks, so the job stops.
+
+mod asking;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use logstep_collective::view::{Exclusion, Host, Mounts};
+use logstep_io::task;
+use logstep_planning::{
+    agreement::describe_dispute,
+    look::{Look, Outcome, Question},
+};
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch};
+use logstep_timing::{GRACE, OUTAGE, POLL, ROUND};
+
+use self::asking::Verdict;
+use super::{
+    console::Console,
+    event::{Event, Events},
+    witness::{Unanswered, Witness},
+};
+
+/// So many hosts look at once.
+const AT_ONCE: usize = 8;
+
+/// So many signatures are sent with each question.
+const MOST_KNOWN: usize = 256;
+
+/// A host whose looks fail rests for so many times as long as each has taken.
+const REST: u32 = 4;
+
+/// So many hosts are asked about a plan that one has made alone, unless one of them confirms it.
+const SECONDERS: usize = 2;
+
+const UNHEARD: &str = "warning: the output waits no longer for a host that has yet to check the \
+    inputs. If only that host has some of them mounted, they are left out";
+
+/// The looks at one launch, as far as this host has led it.
+pub(super) struct LateLooks {
+    /// The latest epoch that it has led.
+    epoch: Arc<EpochRecord>,
+    means: Means,
+    /// The hosts that have been seen, and are not known to be gone.
+    hosts: BTreeMap<SocketAddr, Mounts>,
+    /// The tables of mounts that have been seen.
+    announced: BTreeSet<Mounts>,
+    heard: BTreeSet<Mounts>,
+    /// The [signatures](logstep_inputs::names::roots) of some hosts that have found what the members do.
+    known: Vec<u64>,
+    /// Those that are to be heard once more, from when the work is done.
+    again: Option<BTreeSet<Mounts>>,
+    /// The hosts that have been found to lack some input, and the tables of those, each with the reason.
+    unfit: BTreeMap<SocketAddr, String>,
+    lacking: BTreeMap<Mounts, String>,
+    /// The hosts that have been excluded. One that has passed its trial keeps its old table.
+    tried: BTreeSet<SocketAddr>,
+    /// When each host that is looking was asked.
+    looking: BTreeMap<SocketAddr, Duration>,
+    /// How often a host has failed to answer, and when it may next be asked.
+    failures: BTreeMap<SocketAddr, (u32, Duration)>,
+    /// The hosts that have answered on a lone planner's plan, until one confirms it.
+    seconders: Option<Vec<(SocketAddr, Look)>>,
+    /// For how much longer the output may wait. A limit for each epoch would never be reached if epochs
+    /// were short.
+    patience: Duration,
+    /// When the leader last spoke, if it said that the output waits.
+    held_at: Option<Duration>,
+    /// Since when some host has been wanted for a look, and whether that is no longer than deliveries wait.
+    wanted_since: Option<(Duration, bool)>,
+    objection: Option<String>,
+    /// When that came, and whether it is still kept back. A lone member's failure does not end a host that
+    /// has yet to join, so that one gets a moment to.
+    objected_at: Option<(Duration, bool)>,
+}
+
+/// What it needs of the host.
+#[derive(Clone)]
+pub(super) struct Means {
+    pub witness: Arc<Witness>,
+    pub events: Events,
+    pub console: Console,
+    pub suspect_after: Duration,
+    /// Whether the user has named several hosts.
+    pub has_company: bool,
+}
+
+/// What has come of asking one host.
+pub(super) struct Answer {
+    launch: u64,
+    host: SocketAddr,
+    look: Result<(Look, Verdict), Unanswered>,
+}
+
+impl LateLooks {
+    /// For an `epoch` that this host leads. It goes on from the `last`, if that was of the same launch.
+    pub fn lead(last: Option<Self>, epoch: &Arc<EpochRecord>, means: &Means) -> Self {
+        let EpochRecord { launch, view, .. } = &**epoch;
+        let fresh = || Self {
+            epoch: Arc::clone(epoch),
+            means: means.clone(),
+            hosts: BTreeMap::new(),
+            announced: BTreeSet::new(),
+            heard: launch.mounts.iter().copied().collect(),
+            known: Vec::from_iter(launch.signature),
+            again: None,
+            unfit: BTreeMap::new(),
+            lacking: BTreeMap::new(),
+            tried: BTreeSet::new(),
+            looking: BTreeMap::new(),
+            failures: BTreeMap::new(),
+            seconders: launch.lone_planner.map(|_| Vec::new()),
+            patience: means.suspect_after.max(OUTAGE),
+            held_at: None,
+            wanted_since: None,
+            objection: None,
+            objected_at: None,
+        };
+        let mut looks = last.filter(|it| it.launch().id == launch.id).unwrap_or_else(fresh);
+        looks.epoch = Arc::clone(epoch);
+        view.excluded.iter().for_each(|it| looks.meet(it.address, it.mounts));
+        looks.tried.extend(view.excluded.iter().map(|it| it.address));
+        view.hosts.iter().for_each(|it| looks.meet(it.address, it.mounts));
+        looks
+    }
+
+    /// Takes the hosts that are applying to join, and asks any host that is due.
+    pub fn poll<'a>(&mut self, applicants: impl Iterator<Item = &'a Host>, now: Duration) {
+        let waiting = applicants.inspect(|host| self.meet(host.address, host.mounts)).count();
+        let at = self.objected_at.map_or(now, |(at, _)| at);
+        let is_kept_back = waiting > 0 && self.epoch.view.hosts.len() == 1 && now < at + GRACE;
+        self.objected_at = self.objection.is_some().then_some((at, is_kept_back));
+        let since = self.wanted_since.map_or(now, |(since, _)| since);
+        let is_recent = now < since + self.means.suspect_after.max(OUTAGE);
+        let is_any_wanted = self.wanted().next().is_some();
+        self.wanted_since = is_any_wanted.then_some((since, is_recent));
+        // A host that hangs is not given up, but another with its mounts is asked as well.
+        let is_prompt = |(_, since): &(&SocketAddr, &Duration)| now < **since + OUTAGE;
+        let prompt = self.looking.iter().filter(is_prompt).filter_map(|(it, _)| self.hosts.get(it));
+        let mut covered = BTreeSet::from_iter(prompt.copied());
+        let is_free = |host: &SocketAddr| {
+            !self.looking.contains_key(host) && self.failures.get(host).is_none_or(|it| now >= it.1)
+        };
+        let room = AT_ONCE.saturating_sub(covered.len());
+        let due = self.wanted().filter(|(host, mounts)| is_free(host) && covered.insert(*mounts));
+        for (host, mounts) in Vec::from_iter(due.take(room)) {
+            self.looking.insert(host, now);
+            self.ask(host, mounts);
+        }
+    }
+
+    pub fn handle_answer(&mut self, Answer { launch, host, look }: Answer, now: Duration) {
+        if launch != self.launch().id {
+            return;
+        }
+        let took = self.looking.remove(&host).map_or(Duration::ZERO, |since| now - since);
+        match look {
+            Ok((look, Verdict::Disputed)) => self.objection = Some(self.describe(&[(host, look)])),
+            Ok((look, verdict))
+                if look.names.is_whole && (self.seconders.is_none() || look.outcome.is_some()) =>
+            {
+                self.handle_look(host, look, verdict);
+            }
+            // It has another state folder, and so cannot compare its names.
+            Ok((look @ Look { outcome: Some(Outcome::Elsewhere(_)), .. }, _))
+                if self.is_seconder(host) =>
+            {
+                self.seconders.iter_mut().for_each(|it| it.push((host, look.clone())));
+            }
+            failure => {
+                match failure {
+                    Err(Unanswered::Gone) => drop(self.hosts.remove(&host)),
+                    Err(Unanswered::Stranger) => self.forget(host),
+                    _ => {}
+                }
+                let (count, next) = self.failures.entry(host).or_default();
+                (*next, *count) = (now + POLL.after(*count).max(REST * took), *count + 1);
+            }
+        }
+        if !self.wanted().any(|(host, _)| self.is_seconder(host)) {
+            self.object_to_lone_plan();
+        }
+    }
+
+    /// Takes the leader's word on whether the output waits.
+    pub fn handle_leader(&mut self, is_output_held: bool, now: Duration) {
+        let before = std::mem::replace(&mut self.held_at, is_output_held.then_some(now));
+        if !is_output_held || self.patience.is_zero() || self.objection.is_some() {
+            return;
+        }
+        // A longer gap is a new epoch, or a pause of this host.
+        let waited = before.map_or(Duration::ZERO, |before| (now - before).min(ROUND));
+        self.patience = self.patience.saturating_sub(waited);
+        // The mount of a barren folder may have come since, and on some hosts alone.
+        if self.again.is_none() {
+            let is_due = self.barren_folder().is_some() && self.announced.len() > 1;
+            self.again = Some(if is_due { self.heard.clone() } else { BTreeSet::new() });
+            self.known.retain(|_| !is_due);
+        }
+        let is_waiting = self.wanted().next().is_some();
+        if is_waiting && !self.patience.is_zero() {
+            return;
+        }
+        self.object_to_lone_plan();
+        let is_alone = self.seconders.as_ref().is_some_and(Vec::is_empty);
+        match self.barren_folder() {
+            Some(folder) if is_alone || !self.announced.is_subset(&self.heard) => {
+                let who =
+                    if is_alone { "no second host" } else { "not every host with other mounts" };
+                self.objection.get_or_insert(format!(
+                    "there is no input in {folder}, which may be for want of a mount, and {who} has \
+                     looked there. The work is saved. Run the same command on hosts that can all look, \
+                     or remove that folder"
+                ));
+            }
+            _ if is_waiting => self.means.console.warn(UNHEARD.into()),
+            _ => {}
+        }
+        self.patience = Duration::ZERO;
+    }
+
+    /// The members that lack some input. They would only fail their tasks.
+    pub fn exclusions(&self) -> Vec<Exclusion> {
+        let members = self.epoch.view.hosts.iter().filter(|it| !self.tried.contains(&it.address));
+        let exclusion = |host: &Host| {
+            let reason = self.unfit.get(&host.address).or(self.lacking.get(&host.mounts))?;
+            Some(Exclusion::for_plan(host, reason.clone()))
+        };
+        members.filter_map(exclusion).collect()
+    }
+
+    /// Whether deliveries are to wait, since the output would if it were due now.
+    pub fn holds_deliveries(&self) -> bool {
+        let is_unconfirmed = self.seconders.as_ref().is_some_and(Vec::is_empty)
+            || !self.announced.is_subset(&self.heard);
+        let is_patient = self.wanted_since.is_none_or(|(_, is_recent)| is_recent);
+        self.barren_folder().is_some() && is_unconfirmed
+            || is_patient && self.wanted().next().is_some()
+            || self.objection.is_some()
+    }
+
+    /// Whether the output is to wait.
+    pub fn is_incomplete(&self) -> bool {
+        let may_lack_a_mount = self.barren_folder().is_some();
+        !self.patience.is_zero() && (may_lack_a_mount || self.wanted().next().is_some())
+            || self.objection.is_some()
+    }
+
+    /// How the launch is to end, if it must not go on.
+    pub fn objection(&self) -> Option<Halt> {
+        let is_due = self.objected_at.is_none_or(|(_, is_kept_back)| !is_kept_back);
+        self.objection.clone().filter(|_| is_due).map(Halt::Failed)
+    }
+
+    fn launch(&self) -> &Launch {
+        &self.epoch.launch
+    }
+
+    fn barren_folder(&self) -> Option<String> {
+        self.launch().barren_folder.clone().filter(|_| self.means.has_company)
+    }
+
+    fn meet(&mut self, host: SocketAddr, mounts: Mounts) {
+        self.hosts.insert(host, mounts);
+        self.announced.insert(mounts);
+        if self.launch().roots.is_empty() {
+            // The command names every input, so no host can find another.
+            self.heard.insert(mounts);
+        }
+    }
+
+    /// For a host that was never this job's, so that its mounts need not be heard.
+    fn forget(&mut self, host: SocketAddr) {
+        if let Some(mounts) = self.hosts.remove(&host)
+            && !self.hosts.values().any(|&other| other == mounts)
+        {
+            self.announced.remove(&mounts);
+        }
+    }
+
+    /// The hosts whose answer would tell something.
+    fn wanted(&self) -> impl Iterator<Item = (SocketAddr, Mounts)> {
+        let again = self.again.as_ref().filter(|it| !it.is_empty());
+        let may_be_any = self.objection.is_none()
+            && (again.is_some()
+                || self.seconders.is_some()
+                || !self.announced.is_subset(&self.heard));
+        let hosts = may_be_any.then_some(&self.hosts).into_iter().flatten();
+        hosts.map(|(&host, &mounts)| (host, mounts)).filter(move |(host, mounts)| {
+            !self.heard.contains(mounts)
+                || again.is_some_and(|it| it.contains(mounts))
+                || self.is_seconder(*host)
+        })
+    }
+
+    /// Whether a host is to say what it makes of a lone planner's plan.
+    fn is_seconder(&self, host: SocketAddr) -> bool {
+        self.seconders.as_ref().is_some_and(|answered| {
+            answered.len() < SECONDERS
+                && self.launch().lone_planner != Some(host)
+                && answered.iter().all(|(other, _)| *other != host)
+        })
+    }
+
+    fn handle_look(&mut self, host: SocketAddr, look: Look, verdict: Verdict) {
+        if let Some(mounts) = self.hosts.get(&host) {
+            self.heard.insert(*mounts);
+            if verdict == Verdict::Lacking && !self.epoch.launch.mounts.contains(mounts) {
+                self.lacking
+                    .insert(*mounts, format!("host {}, with the same mounts, {look}", host.ip()));
+            }
+            self.again.iter_mut().for_each(|again| _ = again.remove(mounts));
+        }
+        if verdict == Verdict::Alike && self.known.len() < MOST_KNOWN {
+            self.known.extend(look.signature.filter(|it| !self.known.contains(it)));
+        }
+        if verdict == Verdict::Lacking {
+            self.unfit.insert(host, format!("unlike other hosts, it {look}"));
+        }
+        if !look.names.more.is_empty() {
+            self.means.console.warn(format!(
+                "warning: the job does not read {}, which came after it was started",
+                look.names.more
+            ));
+        }
+        if self.is_seconder(host) && look.confirms(&self.launch().sight) {
+            self.seconders = None;
+        } else if self.is_seconder(host) {
+            self.seconders.iter_mut().for_each(|it| it.push((host, look.clone())));
+        }
+    }
+
+    /// A lone planner may have had old copies of the inputs, or of the job's own folders. A host that only
+    /// lacks some file does not show that.
+    fn object_to_lone_plan(&mut self) {
+        let differs = |(_, look): &(_, Look)| match look.outcome {
+            Some(Outcome::Plan(_)) => look.names.less.is_empty(),
+            Some(Outcome::Elsewhere(_)) => true,
+            _ => false,
+        };
+        if let Some(looks) = self.seconders.as_ref().filter(|it| it.iter().any(differs)) {
+            self.objection = Some(self.describe(looks));
+        }
+    }
+
+    fn describe(&self, looks: &[(SocketAddr, Look)]) -> String {
+        let Launch { sight, lone_planner, .. } = self.launch();
+        let planner = match lone_planner {
+            Some(host) => format!("host {} has planned alone", host.ip()),
+            None => "the first hosts have planned".to_owned(),
+        };
+        let looks = looks.iter().map(|(host, look)| (*host, look));
+        describe_dispute(&format!("{planner}, with {}", sight.summary), looks)
+    }
+
+    fn ask(&self, host: SocketAddr, mounts: Mounts) {
+        let Means { witness, events, .. } = self.means.clone();
+        let (launch, is_lone) = (self.launch().id, self.seconders.is_some());
+        let question = Question::about(self.launch(), is_lone, self.known.clone());
+        // A member with mounts that were heard at the launch, and if possible with others than this host's.
+        let members = self.epoch.view.hosts.iter();
+        let controls =
+            members.filter(|it| it.address != host && self.launch().mounts.contains(&it.mounts));
+        let control = controls.min_by_key(|it| it.mounts == mounts).map(|it| it.address);
+        task::spawn(async move {
+            let look = asking::ask(&witness, host, question, control, is_lone).await;
+            let _ = events.send(Event::Looked(Box::new(Answer { launch, host, look })));
+        });
+    }
+}

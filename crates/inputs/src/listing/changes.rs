@@ -1,0 +1,199 @@
+//! Compares a new listing with the last one, an item at a time.
+//!
+//! What saved work has read must have its name and its size. Its [receipts](crate::receipts) tell the rest.
+//! Any other file may change or appear, but not vanish:
+//! that is how a folder looks when no host has its mount. But once all of a source's tasks are saved, all
+//! its files may be taken away together.
+
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+    path::Path,
+};
+
+use anyhow::{Context, Error, Result};
+use logstep_api::{FileStamp, Item, Job, NoFiles, Source};
+use logstep_protocol::saved::listing::{Expected, Listing, Totals};
+use logstep_state::{
+    errors::{is_not_found, system_errors},
+    refusal::{refusal, refuse},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::pages::{self, Numbered};
+
+/// So many files of a source are named.
+const NAMED: usize = 100;
+
+/// Lists source number `place`. If it differs from what is
+/// `expected`, fails with an error that names the file.
+pub fn list_checked(
+    job: &dyn Job,
+    source: (u32, &Source),
+    expected: Option<&Expected>,
+    state: &Path,
+    mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
+) -> Result<Totals> {
+    let Some(Expected { listing, tasks: settled }) = expected else {
+        return super::list(job, source, add);
+    };
+    let is_settled = |tasks: &Range<u64>| settled.meets(&tasks.clone().into());
+    let mut old = pages::items(listing, state)
+        .filter(|item| item.as_ref().map_or(true, |(tasks, _)| is_settled(tasks)));
+    let mut damage = None;
+    let mut compare = |new: Option<&Numbered>| {
+        if damage.is_some() || settled.is_empty() {
+            return None;
+        }
+        match old.next().transpose() {
+            Ok(old) => difference(job, old.as_ref(), new),
+            Err(error) => {
+                damage = Some(error);
+                None
+            }
+        }
+    };
+    let (mut files, mut change) = (HashSet::new(), None);
+    let before = (!settled.is_empty()).then(|| pages::items(listing, state)).into_iter().flatten();
+    let before = before.map_while(|item| Some(item.ok()?.1)).fuse();
+    let totals = super::list_again(job, source, before, |tasks, item| {
+        files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
+        let new = (tasks, item);
+        if change.is_none() && is_settled(&new.0) {
+            change = compare(Some(&new));
+        }
+        // After a change the rest is only counted.
+        if change.is_some() { Ok(()) } else { add(new.0, new.1) }
+    });
+    if let Some(change) = change.or_else(|| totals.as_ref().ok().and_then(|_| compare(None))) {
+        return Err(refusal(state, vec![change]));
+    }
+    let totals = match totals {
+        Err(error)
+            if error.is::<NoFiles>()
+                && settled.covers(&listing.task_range().into())
+                && digest_of(source.1)? == listing.source_digest =>
+        {
+            // Saved work stands as it was read, so the new listing is the old one.
+            for item in pages::items(listing, state) {
+                let (tasks, item) = item.with_context(|| format!("{error:#}"))?;
+                add(tasks, item)?;
+            }
+            return Ok(listing.totals);
+        }
+        totals => totals?,
+    };
+    match damage {
+        // An old listing that cannot be read is not needed, if the new one has the same digest.
+        _ if totals == listing.totals => Ok(()),
+        Some(error) if !is_lost(&error) => Err(error),
+        Some(error) => Err(refusal(
+            state,
+            vec![format!(
+                "the files of {} have changed, and it is unknown whether saved work has read \
+                 those ({error:#})",
+                source.1.name
+            )],
+        )),
+        // Files may have been taken off the source on purpose.
+        None if digest_of(source.1)? != listing.source_digest => Ok(()),
+        None => refuse(state, vanished(listing, &files, state)?),
+    }?;
+    Ok(totals)
+}
+
+/// Names the files that this host finds in a source, and that are not in its `old` listing as they are
+/// now. No missing mount makes that happen. `tick` is called as it gets on.
+pub fn new_or_edited(
+    job: &dyn Job,
+    source: &Source,
+    (old, state): (&Listing, &Path),
+    tick: &(dyn Fn() + Sync),
+) -> Result<Vec<String>> {
+    if digest_of(source)? != old.source_digest {
+        return Ok(Vec::new());
+    }
+    let mut stamps = HashMap::new();
+    for item in pages::items(old, state) {
+        stamps.extend(item?.1.files.iter().map(|(path, stamp)| (hash_of(path), *stamp)));
+    }
+    let (mut changed, mut has_an_old_file) = (Vec::new(), false);
+    super::list(job, (old.source, source), |_, item| {
+        tick();
+        for (path, is) in item.files {
+            let (was, path) = (stamps.get(&hash_of(&path)), path.display());
+            has_an_old_file |= was.is_some();
+            changed.extend(match was {
+                _ if changed.len() >= NAMED => None,
+                None => Some(format!("{path} is a new input")),
+                Some(was) => {
+                    has_changed(job, *was, is).then(|| format!("{path} was {was}, and is now {is}"))
+                }
+            });
+        }
+        Ok(())
+    })?;
+    // A job may list other files in the place of those that it cannot find.
+    Ok(if has_an_old_file { changed } else { Vec::new() })
+}
+
+/// See [`Listing::source_digest`].
+pub fn digest_of(source: &Source) -> Result<u64> {
+    Ok(xxh3_64(&postcard::to_stdvec(&(&source.name, &source.data))?))
+}
+
+/// Names the first few files of the `old` listing that are not among `files`.
+fn vanished(old: &Listing, files: &HashSet<u64>, state: &Path) -> Result<Vec<String>> {
+    let mut gone = Vec::new();
+    for item in pages::items(old, state) {
+        let item = match item {
+            Err(error) if is_lost(&error) => break,
+            item => item?.1,
+        };
+        let paths = item.files.iter().map(|(path, _)| path);
+        let paths = paths.filter(|path| !files.contains(&hash_of(path))).take(NAMED - gone.len());
+        gone.extend(paths.map(|path| format!("{} was an input, and has vanished", path.display())));
+    }
+    Ok(gone)
+}
+
+/// Whether an error shows that a listing is damaged or gone, and not that storage has failed.
+fn is_lost(error: &Error) -> bool {
+    is_not_found(error) || system_errors(error).next().is_none()
+}
+
+fn hash_of(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_encoded_bytes())
+}
+
+/// Whether a listing can tell that a file has changed. If tasks leave receipts, those settle any doubt.
+fn has_changed(job: &dyn Job, was: FileStamp, is: FileStamp) -> bool {
+    if job.takes_receipts() { was.bytes != is.bytes } else { !was.is_like(is) }
+}
+
+fn difference(job: &dyn Job, old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> {
+    let name = |(tasks, item): &Numbered| match item.files.first() {
+        Some((path, _)) => path.display().to_string(),
+        None => format!("task {}", tasks.start),
+    };
+    let content = |(tasks, item): &Numbered| Some((tasks.clone(), job.checksum_of(item)?));
+    let (old, new) = match (old, new) {
+        (Some(old), Some(new)) if content(old).is_some() && content(old) == content(new) => {
+            return None;
+        }
+        (Some(old), Some(new)) => (old, new),
+        (Some(old), None) => return Some(format!("{} is no longer an input", name(old))),
+        (None, new) => return new.map(|new| format!("{} is a new input", name(new))),
+    };
+    let mut files = old.1.files.iter().zip(&new.1.files);
+    Some(match files.find(|(was, is)| was.0 != is.0 || has_changed(job, was.1, is.1)) {
+        Some(((path, was), (now, is))) if path == now => {
+            format!("{} was {was}, and is now {is}", path.display())
+        }
+        Some(((was, _), (is, _))) => {
+            format!("{} is now in the place of {} among the inputs", is.display(), was.display())
+        }
+        None if old.0 == new.0 && old.1.is_like(&new.1) => return None,
+        None => format!("{} is read by other tasks than it was", name(new)),
+    })
+}

@@ -1,0 +1,93 @@
+//! Whether the inputs still hold what saved work has read of them.
+//!
+//! Each map task leaves receipts: checksums of the bytes that it has read, with their files' stamps.
+//! They are saved with its phase ([`store`]), and a later reader follows their `trail` through the log.
+//! One rule, [`Trust`], holds them against the files:
+//!
+//! - as a launch is planned, if that is quick, and when a finished job is run again ([`review`])
+//! - on the nodes, before the output is made ([`audit`]). That settles what planning has left, and any
+//!   file that was touched while tasks were reading it.
+//!
+//! So a `chmod` or a copy costs some reading, and neither stops a job nor costs saved work.
+
+pub mod audit;
+mod format_9;
+pub mod review;
+pub mod store;
+mod trail;
+
+use std::{
+    collections::BTreeSet,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use anyhow::Result;
+use logstep_api::{Job, Progress, Receipt, Settled, Trust, parallel};
+use logstep_protocol::saved::{
+    intake::{Findings, Reading},
+    ledger::Ledger,
+};
+use logstep_state::{commit_log::CommitLog, errors::outlast_trouble, plans::Dependencies};
+
+/// Readings that are settled at once. Most only wait for a stamp, and the others hold a few megabytes.
+const THREADS: usize = 8;
+
+/// Saved work, and the log that tells of it.
+#[derive(Clone, Copy)]
+pub struct Work<'a> {
+    pub commit_log: &'a CommitLog,
+    pub records: u64,
+    pub ledger: &'a Ledger,
+    /// The plan that it is held against.
+    pub planned: &'a Dependencies,
+}
+
+/// Holds each reading against its file. Also gives each one's receipts as they now are.
+fn settle(
+    job: &dyn Job,
+    trust: &Trust,
+    readings: &[Reading],
+    progress: Progress,
+) -> Result<(Findings, Vec<Vec<Receipt>>)> {
+    // So that an outage is waited for once, and not for each reading.
+    let has_failed = AtomicBool::new(false);
+    let settle_one = |Reading { file, receipt, .. }: &Reading| {
+        let look = || trust.settle_with(&job.path_of(file), &[*receipt], progress);
+        (!has_failed.load(Relaxed))
+            .then(|| outlast_trouble(look).inspect_err(|_| has_failed.store(true, Relaxed)))
+    };
+    let settled = parallel::map_on(THREADS, readings, settle_one).into_iter().flatten();
+    let (mut findings, mut receipts) = (Findings::default(), Vec::new());
+    for (reading, settled) in readings.iter().zip(settled.collect::<Result<Vec<_>>>()?) {
+        receipts.push(match settled {
+            Settled::Stands(now) => now,
+            Settled::Changed(how) => {
+                findings.changed.push((reading.clone(), how));
+                vec![reading.receipt]
+            }
+            Settled::Gone => {
+                findings.gone.push(reading.file.clone());
+                vec![reading.receipt]
+            }
+        });
+    }
+    Ok((findings, receipts))
+}
+
+/// Names each file that has changed, and says how.
+pub fn differences(findings: &Findings) -> Vec<String> {
+    let describe = |(reading, how): &(Reading, _)| format!("{} {how}", reading.file.display());
+    BTreeSet::from_iter(findings.changed.iter().map(describe)).into_iter().collect()
+}
+
+/// The warning for files that could not be held against their receipts, if there are any.
+pub fn warning_of(gone: &[PathBuf]) -> Option<String> {
+    let gone = BTreeSet::from_iter(gone);
+    let others = match gone.len() {
+        ..2 => String::new(),
+        count => format!(", like {} other inputs", count - 1),
+    };
+    let first = gone.first()?.display();
+    Some(format!("{first} is gone or offline{others}, so the work stands as it was read"))
+}

@@ -1,0 +1,105 @@
+//! Keeping receipts, so that neither a message nor a record grows with their number.
+//!
+//! A node sends a few with its answer, and writes any more to a file. The leader does the same with what
+//! it has been sent: a few lie in the phase's record, and any more in a file. Each file is named after its
+//! checksum, so it never changes. It outlives the job, so that a rerun can check the inputs.
+
+use std::{
+    collections::BTreeMap,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use logstep_api::parallel;
+use logstep_io::fs;
+use logstep_protocol::{
+    saved::intake::{Intake, Reading},
+    stored,
+};
+use logstep_state::errors::outlast_trouble;
+use logstep_store::{
+    anchor::Anchor,
+    ranges::RangeSet,
+    run,
+    storage::{patiently, replace_within, until_seen},
+    sum::Sum,
+};
+
+use crate::listing::pages;
+
+/// The most that a node sends, which is several lanes' worth, and that a record holds.
+pub const IN_AN_ANSWER: usize = 2 << 10;
+pub const IN_A_RECORD: usize = 1 << 10;
+
+/// Gives an intake whose readings take at most so many bytes. The rest are durable in a file.
+pub fn save(intake: Intake, most_bytes: usize, state: &Anchor) -> Result<Intake> {
+    let Intake { tasks, readings, files } = intake;
+    let content = Intake { tasks: RangeSet::default(), readings: merged(readings), files };
+    let bytes = stored::encode(&content)?;
+    if bytes.len() <= most_bytes {
+        return Ok(Intake { tasks, ..content });
+    }
+    let bytes = pages::pack(&bytes)?;
+    let sum = Sum::of(&bytes);
+    let path = path_of(sum, state.home());
+    let folders = Vec::from_iter(path.ancestors().skip(1).take(3));
+    let write = || {
+        // Under a wrong mount there is no state folder, and none is to be made.
+        for folder in folders[..2].iter().rev() {
+            match fs::create_dir(folder) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => {}
+            }
+        }
+        replace_within(state, &path, bytes.clone(), |_| Ok(()))?;
+        state.open(&path)?;
+        folders.iter().try_for_each(|folder| state.sync_dir(folder))
+    };
+    patiently(write).map_err(|cause| run::Error::Io {
+        action: "write",
+        path: path.clone(),
+        cause,
+    })?;
+    Ok(Intake { tasks, readings: Vec::new(), files: vec![sum] })
+}
+
+/// All its readings, unless a file of them is damaged or gone.
+pub fn load(intake: &Intake, state: &Anchor) -> Result<Option<Vec<Reading>>> {
+    let mut readings = intake.readings.clone();
+    let load_file = |&sum: &Sum| match read(sum, state)? {
+        Some(bytes) => load(&stored::decode(&pages::unpack(&bytes)?)?, state),
+        None => Ok(None),
+    };
+    for loaded in parallel::map(&intake.files, load_file) {
+        let Some(more) = loaded? else { return Ok(None) };
+        readings.extend(more);
+    }
+    Ok(Some(readings))
+}
+
+/// Sorts readings by their file, and makes one of those that differ only in their tasks.
+pub fn merged(readings: Vec<Reading>) -> Vec<Reading> {
+    let mut tasks_of = BTreeMap::<_, Vec<RangeSet>>::new();
+    for Reading { file, receipt, tasks } in readings {
+        tasks_of.entry((file, receipt)).or_default().push(tasks);
+    }
+    let reading = |((file, receipt), tasks): (_, Vec<_>)| Reading {
+        file,
+        receipt,
+        tasks: tasks.iter().collect(),
+    };
+    tasks_of.into_iter().map(reading).collect()
+}
+
+fn read(sum: Sum, state: &Anchor) -> Result<Option<Vec<u8>>> {
+    let path = path_of(sum, state.home());
+    let read = || Ok(until_seen(|| state.find(&path))?.map(fs::File::read_all).transpose()?);
+    let bytes = outlast_trouble(read).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes.filter(|bytes| Sum::of(bytes) == sum))
+}
+
+/// They are spread over 256 folders.
+fn path_of(sum: Sum, state: &Path) -> PathBuf {
+    state.join(format!("receipts/{:02x}/{:016x}", sum.crc >> 56, sum.crc))
+}

@@ -1,0 +1,92 @@
+//! The table of a finished job, for a caller that knows what else has changed paths since.
+//!
+//! A Python script's steps are such jobs. A later step may rightly rewrite an earlier one's files.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use logstep_api::{Aspect, Trust, parallel};
+use logstep_protocol::message::record::Record;
+use logstep_state::{commit_log::CommitLog, files};
+
+use super::{
+    Comparer, FOLDER, Head, census, changes, changes::Changes, each_entry, find_head,
+    launch_folder, launch_of, review, work_folder,
+};
+
+/// The paths that are not as the job's last complete launch has found or left them.
+///
+/// `is_excused` is asked about each that differs. A path that a later launch has begun to change is
+/// always among them. None means that `state` knows of no complete launch.
+pub fn changed_since(
+    state: &Path,
+    working: &Path,
+    trust: &Trust,
+    is_excused: &(dyn Fn(&Path) -> bool + Sync),
+) -> Result<Option<Vec<PathBuf>>> {
+    let Some(launch) = sealed_launch(state)? else { return Ok(None) };
+    let Some(head) = review::head_of(state, launch)? else { return Ok(Some(Vec::new())) };
+    census::check(state, launch)?;
+    let changes = Changes::new(state, Some(&head), working);
+    changes.refresh()?;
+    let (trust, output) = (trust.clone(), state.to_owned());
+    let comparer = Comparer { job: None, trust, working: working.to_owned(), output, changes };
+    let mut changed = Vec::new();
+    each_entry(&launch_folder(state, launch), |mut entries| {
+        entries.retain(|it| !comparer.is_listing_of_working_folder(&it.used));
+        // Users delete logs at will.
+        entries.retain(|it| {
+            it.used.version.aspect() != Aspect::Made || !comparer.changes.is_log(&it.used.path)
+        });
+        entries.iter_mut().for_each(|it| it.used.path = working.join(&it.used.path));
+        let old_working = Path::new(&head.working);
+        let differs =
+            |it: &super::Entry| review::differs(&it.used, &comparer, old_working, is_excused);
+        for (entry, differs) in entries.iter().zip(parallel::map(&entries, differs)) {
+            changed.extend(differs?.then(|| entry.used.path.clone()));
+        }
+        Ok(())
+    })?;
+    let is_later = |it: &Head| it.records > head.records && it.work != head.work;
+    changed.extend(changed_by_launches(state, working, is_later)?);
+    changed.sort();
+    changed.dedup();
+    Ok(Some(changed))
+}
+
+/// The real paths that a job's tasks have changed, whether or not their work was saved.
+pub fn changed_by_tasks(state: &Path, working: &Path) -> Result<Vec<PathBuf>> {
+    changed_by_launches(state, working, |_| true)
+}
+
+fn changed_by_launches(
+    state: &Path,
+    working: &Path,
+    counts: impl Fn(&Head) -> bool,
+) -> Result<Vec<PathBuf>> {
+    let (mut works, mut paths) = (BTreeSet::new(), BTreeSet::new());
+    for folder in files::list(&state.join(FOLDER), |_| true)? {
+        let head = launch_of(&folder).map(|launch| find_head(state, launch)).transpose()?;
+        works.extend(head.flatten().filter(&counts).map(|it| it.work));
+    }
+    for work in works {
+        let stored = changes::paths_in(&work_folder(state, work))?;
+        paths.extend(stored.into_iter().map(|it| working.join(it)));
+    }
+    Ok(Vec::from_iter(paths))
+}
+
+fn sealed_launch(state: &Path) -> Result<Option<u64>> {
+    let (commit_log, mut is_sealed) = (CommitLog::open(state, "reader"), false);
+    for record in commit_log.backwards(commit_log.count()?) {
+        match record? {
+            Record::Sealed(_) => is_sealed = true,
+            Record::Epoch(opening) if is_sealed => return Ok(Some(opening.launch.id)),
+            _ => {}
+        }
+    }
+    Ok(None)
+}

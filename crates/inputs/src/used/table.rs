@@ -1,0 +1,344 @@
+//! One node's part of the table.
+
+use std::{
+    collections::HashMap,
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use anyhow::{Context, Error, Result, bail, ensure};
+use logstep_api::{Aspect, Change, Environment, Receipt, Use, UseTable, Version};
+use logstep_io::{fs, sync::Mutex};
+use logstep_protocol::stored;
+use logstep_state::{JobSpec, errors::is_not_found, warn};
+use logstep_store::{
+    anchor::{Anchor, WrongMount},
+    storage::until_seen,
+    stuck::Patience,
+};
+
+use super::{
+    Comparer, ENVIRONMENT, Entry, MOST_COMMON_ENTRIES, USES, changes, first_path, is_closer_look,
+    journal::{self, Journal},
+    launch_folder, read_head, work_folder,
+};
+
+type Key = (PathBuf, Aspect);
+
+/// Holds a node's attempts to one version of each path. It touches no storage before the first call.
+pub struct Table {
+    spec: JobSpec,
+    /// The serial run has no state folder, and keeps its table in memory.
+    launch: Option<(Anchor, u64)>,
+    opened: Mutex<Option<Arc<Opened>>>,
+}
+
+struct Opened {
+    comparer: Comparer,
+    environment: Option<Arc<Environment>>,
+    entries: Mutex<Entries>,
+    /// It has a lock of its own, since a process waits while its change is written down.
+    changes: Mutex<Option<Journal>>,
+    has_warned: AtomicBool,
+}
+
+#[derive(Default)]
+struct Entries {
+    known: HashMap<Key, Entry>,
+    unsynced: Vec<Entry>,
+    /// How many have left that list.
+    synced: usize,
+    /// A sync takes it away. If that never returns, the next starts another.
+    journal: Option<Journal>,
+    /// Whether those of the first mapper are known, and those of the first reducer.
+    has_first: [bool; 2],
+}
+
+impl Table {
+    /// That of a job that is watching.
+    pub fn of(spec: &JobSpec, launch: Option<(Anchor, u64)>) -> Option<Arc<Self>> {
+        spec.job.watching()?;
+        Some(Arc::new(Self { spec: spec.clone(), launch, opened: Mutex::default() }))
+    }
+
+    /// Whether there is anything to [sync](Self::sync).
+    pub fn has_news(&self) -> bool {
+        self.opened.lock().clone().is_some_and(|opened| {
+            !opened.entries.lock().unsynced.is_empty()
+                || opened.comparer.changes.have_ended()
+                || opened.changes.lock().as_ref().is_some_and(Journal::has_unsynced)
+        })
+    }
+
+    /// Makes all that has been noted durable. No work may be saved before that. Attempts go on meanwhile.
+    pub fn sync(&self) -> Result<()> {
+        self.try_sync().map_err(|error| self.blame_mount(error))
+    }
+
+    fn try_sync(&self) -> Result<()> {
+        let Some((opened, (anchor, launch))) = self.opened.lock().clone().zip(self.launch.clone())
+        else {
+            return Ok(());
+        };
+        opened.comparer.changes.write_ends(opened.changes.lock().as_mut())?;
+        let changes = opened.changes.lock().as_mut().map(Journal::take_unsynced);
+        changes.map_or(Ok(()), |mut changes| changes.append(&[(); 0], true))?;
+
+        let mut entries = opened.entries.lock();
+        let (new, journal) = (entries.unsynced.clone(), entries.journal.take());
+        let end = entries.synced + new.len();
+        drop(entries);
+        let folder = launch_folder(&self.spec.state, launch);
+        let mut journal = journal.unwrap_or_else(|| Journal::new(anchor, folder, USES));
+        new.chunks(MOST_COMMON_ENTRIES).try_for_each(|some| journal.append(some, true))?;
+
+        let mut entries = opened.entries.lock();
+        let done = end.saturating_sub(entries.synced);
+        entries.unsynced.drain(..done);
+        entries.synced += done;
+        entries.journal = Some(journal);
+        Ok(())
+    }
+
+    /// If a failure comes of a wrong mount, says so instead, and has the host told.
+    fn blame_mount(&self, error: Error) -> Error {
+        let look = |(anchor, launch): &(Anchor, u64)| {
+            anchor.find(&launch_folder(anchor.home(), *launch)).err()
+        };
+        let wrong = self.launch.as_ref().filter(|_| is_not_found(&error)).and_then(look);
+        wrong.filter(|it| WrongMount::of(it).is_some()).map_or(error, Error::from)
+    }
+
+    fn open(&self) -> Result<Arc<Opened>> {
+        let mut slot = self.opened.lock();
+        if let Some(opened) = &*slot {
+            return Ok(opened.clone());
+        }
+        let (spec, trust) = (&self.spec, self.spec.options.trust().for_later_changes());
+        let own = spec.job.watching().and_then(|it| it.environment);
+        let Some((anchor, launch)) = &self.launch else {
+            let (comparer, environment) = (Comparer::new(spec, trust, None)?, own.map(Arc::new));
+            let opened = Opened {
+                comparer,
+                environment,
+                entries: <_>::default(),
+                changes: <_>::default(),
+                has_warned: false.into(),
+            };
+            return Ok(slot.insert(Arc::new(opened)).clone());
+        };
+        let head = read_head(&spec.state, *launch)?;
+        let work = head.work;
+        let path = work_folder(&spec.state, work).join(ENVIRONMENT);
+        let load = |_| {
+            let found = until_seen(|| Environment::load(&path))?.map(Arc::new);
+            let found = found.ok_or(io::Error::from(io::ErrorKind::NotFound));
+            found.with_context(|| format!("cannot read {}", path.display()))
+        };
+        let changes =
+            Journal::new(anchor.clone(), work_folder(&spec.state, work), changes::EXTENSION);
+        let opened = Opened {
+            comparer: Comparer::new(spec, trust, Some(&head))?,
+            environment: own.map(load).transpose()?,
+            entries: Mutex::default(),
+            changes: Mutex::new(Some(changes)),
+            has_warned: false.into(),
+        };
+        Ok(slot.insert(Arc::new(opened)).clone())
+    }
+
+    /// The entries of the launch's first attempt to succeed. They are these `own` if that is this one.
+    fn first_entries(&self, own: &[Entry], is_of_reducer: bool) -> Result<Vec<Entry>> {
+        let Some((anchor, launch)) = &self.launch else { return Ok(Vec::new()) };
+        let path = first_path(&launch_folder(&self.spec.state, *launch), is_of_reducer);
+        let frames = match journal::read(&path)? {
+            Some(frames) => frames,
+            None => {
+                let bytes = journal::frame(&own[..own.len().min(MOST_COMMON_ENTRIES)])?;
+                let (anchor, own_path) = (anchor.clone(), path.clone());
+                let create = move || Ok(journal::create(&anchor, &own_path, &bytes));
+                // If this host's writes hang, that is for its next save to show, and is no fault of the task.
+                let Some(created) = Patience::default().wait_for(create)? else {
+                    return Ok(Vec::new());
+                };
+                created?;
+                let found = until_seen(|| journal::read(&path))?;
+                found.with_context(|| format!("{} has vanished", path.display()))?
+            }
+        };
+        Ok(frames.iter().map(|it| stored::decode(it)).collect::<Result<Vec<Vec<_>>>>()?.concat())
+    }
+
+    fn add(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
+        let opened = self.open()?;
+        let mut entries = opened.entries.lock();
+        let mut new = opened.select_new(&entries.known, uses, is_of_reducer)?;
+        if !entries.has_first[usize::from(is_of_reducer)] {
+            for first in self.first_entries(&new, is_of_reducer)? {
+                entries.known.entry(key_of(&first.used)).or_insert(first);
+            }
+            entries.has_first[usize::from(is_of_reducer)] = true;
+            let uses = new.into_iter().map(|it| it.used).collect();
+            new = opened.select_new(&entries.known, uses, is_of_reducer)?;
+        }
+        // What is forgotten is on storage, where the leader will compare it.
+        if entries.known.len() > 2 * MOST_COMMON_ENTRIES && self.launch.is_some() {
+            (entries.known, entries.has_first) = <_>::default();
+        }
+        entries.known.extend(new.iter().map(|entry| (key_of(&entry.used), entry.clone())));
+        if self.launch.is_some() {
+            entries.unsynced.extend(new);
+        }
+        Ok(())
+    }
+}
+
+impl UseTable for Table {
+    fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
+        self.add(uses, is_of_reducer).map_err(|error| self.blame_mount(error))
+    }
+
+    fn note_change(&self, path: &Path, change: Change) -> Result<()> {
+        if !change.is_sure() {
+            return Ok(());
+        }
+        self.open()
+            .and_then(|it| it.add_change(path, change))
+            .map_err(|error| self.blame_mount(error))
+    }
+
+    fn note_left(
+        &self,
+        path: &Path,
+        changes: u32,
+        left: Option<Receipt>,
+        is_read: bool,
+    ) -> Result<()> {
+        self.open()?.end_changes(path, changes, left, is_read)
+    }
+
+    fn note_new_attributes(&self, path: &Path) -> Result<()> {
+        self.open()
+            .and_then(|it| it.comparer.changes.add_attributes(path, it.changes.lock().as_mut()))
+            .map_err(|error| self.blame_mount(error))
+    }
+
+    fn environment(&self) -> Result<Option<Arc<Environment>>> {
+        self.open().map(|it| it.environment.clone()).map_err(|error| self.blame_mount(error))
+    }
+}
+
+impl Opened {
+    /// The entries that one attempt's uses add to the `known` ones, unless they contradict those or each other.
+    fn select_new(
+        &self,
+        known: &HashMap<Key, Entry>,
+        uses: Vec<Use>,
+        is_of_reducer: bool,
+    ) -> Result<Vec<Entry>> {
+        let mut new = HashMap::<Key, Entry>::new();
+        for used in uses {
+            let key = key_of(&used);
+            let Some(earlier) = new.get(&key).or_else(|| known.get(&key)) else {
+                if self.is_to_be_compared(&used)? {
+                    new.insert(key, Entry { used, is_of_reducer });
+                }
+                continue;
+            };
+            if !self.comparer.is_listing_of_working_folder(&used)
+                && let Some(difference) = self.comparer.difference(&earlier.used, &used.version)?
+            {
+                bail!(
+                    "{difference}. It has changed while the job ran, or it differs between hosts. If the \
+                     answer does not depend on it, give --host-path"
+                );
+            }
+            let is_rewritten = self.warn_if_rewritten(&earlier.used, &used);
+            let was_of_reducer = earlier.is_of_reducer;
+            let says_more = is_rewritten
+                || used.version == Version::Updated
+                || is_closer_look(&used, &earlier.used)
+                || was_of_reducer && !is_of_reducer;
+            if says_more && self.is_to_be_compared(&used)? {
+                new.insert(key, Entry { used, is_of_reducer: is_of_reducer && was_of_reducer });
+            }
+        }
+        Ok(new.into_values().collect())
+    }
+
+    /// For two uses that do not contradict each other. Caches are too common to refuse. Says whether
+    /// they have read two versions of a file.
+    fn warn_if_rewritten(&self, earlier: &Use, used: &Use) -> bool {
+        let is_read = |it: &Use| matches!(it.version, Version::File { is_read: true, .. });
+        let is_rewritten = is_read(earlier)
+            && is_read(used)
+            && earlier.difference(&used.version, &self.comparer.trust, &mut |_| true).is_some();
+        if is_rewritten && !self.has_warned.swap(true, Relaxed) {
+            warn(&[format!(
+                "a task has changed {}, and other tasks have read it before and after. Unless it is a \
+                 cache or a log, the output depends on the order of the tasks",
+                used.name()
+            )]);
+        }
+        is_rewritten
+    }
+
+    /// For a use that is not yet in the table.
+    fn is_to_be_compared(&self, used @ Use { path, version }: &Use) -> Result<bool> {
+        let Comparer { output, working, .. } = &self.comparer;
+        if *version == Version::Updated {
+            // No attempt has left it alone, so it is for the tasks to write.
+            let real = fs::resolve(working.join(path))
+                .with_context(|| format!("cannot read {}", used.name()))?;
+            self.add_change(&real, Change::Update)?;
+            self.end_changes(
+                &real,
+                1,
+                Version::of(&real)?.stamp().map(Receipt::without_sum),
+                false,
+            )?;
+            return Ok(false);
+        }
+        // A look at what is absent may have been for the output, but it costs a resume nothing.
+        if *version == Version::Absent || !self.comparer.is_output(path) {
+            return Ok(true);
+        }
+        let is_old = fs::resolve(working.join(path)).is_ok_and(|real| real.starts_with(output));
+        ensure!(
+            !(is_old && matches!(version, Version::File { is_read: true, .. })),
+            "--overwrite would delete the input {} with the old output {}: copy it elsewhere first, or \
+             choose another --output",
+            used.name(),
+            output.display()
+        );
+        Ok(false)
+    }
+
+    fn add_change(&self, real: &Path, change: Change) -> Result<()> {
+        self.comparer.changes.add(real, change, self.changes.lock().as_mut())
+    }
+
+    fn end_changes(
+        &self,
+        real: &Path,
+        count: u32,
+        left: Option<Receipt>,
+        is_read: bool,
+    ) -> Result<()> {
+        let mut journal = self.changes.lock();
+        self.comparer.changes.end(real, count, left);
+        // A log waits for the next save, so that it costs no writing for each task.
+        if is_read || journal.is_none() || !self.comparer.changes.has_only_appended(real) {
+            self.comparer.changes.write_ends(journal.as_mut())?;
+        }
+        Ok(())
+    }
+}
+
+fn key_of(used: &Use) -> Key {
+    (used.path.clone(), used.version.aspect())
+}

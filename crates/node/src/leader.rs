@@ -1,0 +1,300 @@
+//! The extra duty of the node of rank 0: it runs the [`Coordinator`], and has the [`Committer`]
+//! carry out its effects on storage.
+
+mod committer;
+mod epoch_writer;
+mod latency_probe;
+
+use std::{mem, sync::Arc, time::Duration};
+
+use committer::Committer;
+use epoch_writer::EpochWriter;
+use latency_probe::LatencyProbe;
+use logstep_collective::{membership::Admission, view::Epoch};
+use logstep_host::messages::ToHost;
+use logstep_io::{sync::mpsc, time::Instant};
+use logstep_protocol::{
+    coordinator::{Coordinator, Outcome, Renewal, SaveLimits, Settings, Vigil},
+    message::{
+        health::{Delays, Running, Work},
+        orders::Orders,
+        record::{EpochRecord, Halt},
+        report::Report,
+        usage::Usage,
+    },
+    saved::ledger::Ledger,
+};
+use logstep_state::timeline;
+use logstep_timing::{LONGEST_TICK, ROUND, SILENCE};
+
+use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
+
+/// Leads one epoch.
+pub struct Leader {
+    node_state: Arc<NodeState>,
+    runtime: RuntimeSlot,
+    epoch: Epoch,
+    state: State,
+    /// The resources used since the last record.
+    usage: Usage,
+    /// When the current state's clock started.
+    started: Instant,
+    /// Tells the thread that reads the log whether the epoch still has its leader.
+    presence: Arc<()>,
+    /// When it has last told its host of a silent commit.
+    told_of_silence: Option<Instant>,
+}
+
+enum State {
+    /// Its host is loading the shared files, and with them the plan.
+    Loading(Vigil, EpochWriter),
+    /// Another thread reads the log. If that fails, or the launch is halted, nothing comes back.
+    Recovering(Vigil, mpsc::Receiver<(Committer, Ledger)>),
+    Leading(Box<Leading>),
+    /// Stands in while one state turns into the next.
+    Changing,
+}
+
+struct Leading {
+    coordinator: Coordinator,
+    committer: Whereabouts,
+    /// Present only if tasks read from storage.
+    latency_probe: Option<LatencyProbe>,
+    log_len: u64,
+    /// When the host last heard of the progress, and what it heard of admission.
+    told_host: Option<(Instant, Admission)>,
+}
+
+enum Whereabouts {
+    Here(Box<Committer>),
+    /// It carries out an effect on another thread. If that ends the epoch, it does not come back.
+    Away(mpsc::Receiver<(Box<Committer>, Outcome)>),
+}
+
+impl Leader {
+    /// For the epoch whose record is at `position`.
+    pub fn new(
+        node_state: Arc<NodeState>,
+        runtime: RuntimeSlot,
+        opening: Arc<EpochRecord>,
+        position: u64,
+    ) -> Self {
+        let now = node_state.mapper.started.elapsed();
+        let vigil = Vigil::new(&opening.view, &mut node_state.memory.lock(), now);
+        let epoch = opening.view.epoch;
+        let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
+        let state = State::Loading(vigil, EpochWriter::new(uplink, anchor, opening, position + 1));
+        let ((usage, presence, told_of_silence), started) = (Default::default(), Instant::now());
+        Self { node_state, runtime, epoch, state, usage, started, presence, told_of_silence }
+    }
+
+    /// The earliest time in the epoch at which to answer reports. The leader is normally ready in a
+    /// moment, and until then it could only ask the nodes to report again.
+    pub fn first_tick(&self) -> Duration {
+        if matches!(self.state, State::Leading(_)) { Duration::ZERO } else { ROUND }
+    }
+
+    /// Takes in what other threads have finished, and says whether it still waits for one.
+    pub fn is_waiting(&mut self) -> bool {
+        self.advance();
+        !matches!(&self.state, State::Leading(it) if matches!(it.committer, Whereabouts::Here(_)))
+    }
+
+    /// Takes a sum of reports, starts any storage work that is due, and returns the orders.
+    pub fn decide(&mut self, mut report: Report) -> Orders {
+        self.advance();
+        self.usage.add(mem::take(&mut report.usage));
+        self.tell_of_a_silent_commit(&report.health.delays);
+        let now = self.started.elapsed();
+        let host_status = self.node_state.uplink.host_status();
+        let (orders, renewal) = match &mut self.state {
+            State::Loading(vigil, _) | State::Recovering(vigil, _) => {
+                vigil.handle_host_status(host_status);
+                let decided = vigil.handle_report(report, now);
+                for failure in vigil.poll_findings() {
+                    self.node_state.uplink.tell_host(ToHost::Failed(failure));
+                }
+                decided
+            }
+            State::Leading(leading) => {
+                leading.coordinator.handle_host_status(host_status);
+                leading.decide(report, &mut self.usage, &self.node_state, now)
+            }
+            State::Changing => unreachable!("a change of state was left unfinished"),
+        };
+        if let Some(Renewal { without }) = renewal {
+            self.node_state.uplink.tell_host(ToHost::Renew { epoch: self.epoch, without });
+        }
+        orders
+    }
+
+    /// Only the leader commits, so the judge has nothing to compare it with. Its host asks a witness.
+    fn tell_of_a_silent_commit(&mut self, delays: &Delays) {
+        let is_silent = |it: &Running| it.work == Work::Commit && it.silence > SILENCE;
+        let is_due = self.told_of_silence.is_none_or(|told| told.elapsed() > SILENCE);
+        if is_due && delays.most_silent.iter().any(is_silent) {
+            self.told_of_silence = Some(Instant::now());
+            self.node_state.uplink.tell_host(ToHost::CommitIsSilent);
+        }
+    }
+
+    fn advance(&mut self) {
+        self.state = match mem::replace(&mut self.state, State::Changing) {
+            State::Loading(vigil, writer) => self.recover(vigil, writer),
+            State::Recovering(vigil, result) => match result.try_recv() {
+                Ok((committer, ledger)) => self.lead(vigil, committer, ledger),
+                Err(_) => State::Recovering(vigil, result),
+            },
+            State::Leading(mut leading) => {
+                leading.take_outcome(&self.node_state, self.started.elapsed());
+                State::Leading(leading)
+            }
+            State::Changing => unreachable!("a change of state was left unfinished"),
+        };
+    }
+
+    /// Starts to read the log once the plan is here, or halts the launch if that will never be.
+    fn recover(&self, vigil: Vigil, writer: EpochWriter) -> State {
+        let (node_state, (done, result)) = (self.node_state.clone(), mpsc::channel());
+        let stopped = vigil.halt_with_nothing_to_save();
+        match (
+            self.runtime.get().cloned(),
+            node_state.uplink.failure().map(Halt::Failed).or(stopped),
+        ) {
+            (Some(runtime), _) => {
+                let watched = node_state.monitor.watch(Work::Commit);
+                let presence = Arc::downgrade(&self.presence);
+                drop(blocking(move || {
+                    let recovered =
+                        Committer::recover(writer, runtime, || presence.strong_count() > 0);
+                    drop(watched);
+                    if let Some(recovered) = recovered {
+                        let _ = done.send(recovered);
+                    }
+                    node_state.uplink.news.notify_one();
+                }));
+            }
+            (None, Some(halt)) => {
+                let watched = node_state.monitor.watch(Work::Commit);
+                drop(blocking(move || {
+                    writer.halt(halt);
+                    drop(watched);
+                }));
+            }
+            (None, None) => return State::Loading(vigil, writer),
+        }
+        State::Recovering(vigil, result)
+    }
+
+    fn lead(&mut self, vigil: Vigil, committer: Committer, ledger: Ledger) -> State {
+        let spec = &self.node_state.spec;
+        let reads_storage = self.runtime.get().is_some_and(|runtime| runtime.plan.task_bytes > 0);
+        // A local disk has no server that the first tasks could swamp.
+        let served = self.runtime.get().filter(|runtime| !runtime.is_storage_local);
+        let task_bytes = served.map_or(0, |runtime| runtime.plan.task_bytes);
+        let [groups, tasks] = spec.options.save_every.limits(ledger.shape().has_named_groups());
+        let follows_a_crash = self.node_state.memory.lock().follows_a_crash;
+        let since_crash = follows_a_crash.then(|| self.node_state.mapper.started.elapsed());
+        let (save_every, keep_going) =
+            (SaveLimits { groups, tasks, since_crash }, spec.options.keep_going);
+        self.started = Instant::now();
+        let group_overhead = self.runtime.get().map_or(0, |runtime| runtime.group_overhead);
+        let settings = Settings { save_every, keep_going, task_bytes, group_overhead };
+        let mut coordinator = Coordinator::new(vigil, ledger, settings);
+        coordinator.deliver(committer.groups_to_deliver(), keep_going);
+        State::Leading(Box::new(Leading {
+            coordinator,
+            log_len: committer.log_len(),
+            committer: Whereabouts::Here(Box::new(committer)),
+            latency_probe: reads_storage.then(|| LatencyProbe::start(spec.state.join("log"))),
+            told_host: None,
+        }))
+    }
+}
+
+impl Leading {
+    fn decide(
+        &mut self,
+        report: Report,
+        usage: &mut Usage,
+        node_state: &Arc<NodeState>,
+        now: Duration,
+    ) -> (Orders, Option<Renewal>) {
+        if self.told_host.is_none() {
+            tracing::info!("the nodes have reported, and work goes on");
+        }
+        if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
+            self.coordinator.handle_storage_delay(delay, now);
+        }
+
+        self.coordinator.handle_report(report, now);
+        let orders = self.coordinator.poll_orders(now);
+        for failure in self.coordinator.poll_findings() {
+            node_state.uplink.tell_host(ToHost::Failed(failure));
+        }
+        self.start_effect(usage, node_state);
+        let admission = self.coordinator.admission(now);
+        if self
+            .told_host
+            .is_none_or(|(when, was)| was != admission || when.elapsed() >= LONGEST_TICK)
+        {
+            self.tell_host(node_state, now);
+        }
+        (orders, self.coordinator.poll_renewal(now))
+    }
+
+    fn start_effect(&mut self, usage: &mut Usage, node_state: &Arc<NodeState>) {
+        let Some(effect) = self.coordinator.poll_effect() else { return };
+        timeline::mark(&effect);
+        let (node_state, usage, (done, back)) =
+            (node_state.clone(), mem::take(usage), mpsc::channel());
+        let Whereabouts::Here(mut committer) =
+            mem::replace(&mut self.committer, Whereabouts::Away(back))
+        else {
+            unreachable!("the coordinator asked for two effects at once");
+        };
+        let watched = node_state.monitor.watch_commit(self.coordinator.milestone());
+        drop(blocking(move || {
+            watched.wait_for_host();
+            if let Some(outcome) = committer.carry_out(effect, usage) {
+                let _ = done.send((committer, outcome));
+                node_state.uplink.news.notify_one();
+            }
+        }));
+    }
+
+    fn take_outcome(&mut self, node_state: &NodeState, now: Duration) {
+        if let Whereabouts::Away(back) = &self.committer
+            && let Ok((committer, outcome)) = back.try_recv()
+        {
+            self.coordinator.handle_outcome(outcome);
+            self.log_len = committer.log_len();
+            self.committer = Whereabouts::Here(committer);
+            self.tell_host(node_state, now);
+        }
+    }
+
+    fn tell_host(&mut self, node_state: &NodeState, now: Duration) {
+        let (progress, admission) = (self.coordinator.progress(), self.coordinator.admission(now));
+        self.told_host = Some((Instant::now(), admission));
+        node_state.uplink.tell_host(ToHost::Progress {
+            progress,
+            log_len: self.log_len,
+            admission,
+            is_output_held: self.coordinator.is_output_held(),
+        });
+    }
+}
+
+impl Drop for Leader {
+    /// Hands back to the node what the next epoch's leader is to know.
+    fn drop(&mut self) {
+        self.node_state.uplink.usage().add(mem::take(&mut self.usage));
+        let memory = &mut *self.node_state.memory.lock();
+        match mem::replace(&mut self.state, State::Changing) {
+            State::Loading(vigil, _) | State::Recovering(vigil, _) => vigil.retire(memory),
+            State::Leading(leading) => leading.coordinator.retire(memory, self.started.elapsed()),
+            State::Changing => {}
+        }
+    }
+}

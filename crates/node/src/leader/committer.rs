@@ -1,0 +1,507 @@
+//! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
+
+mod deliveries;
+
+use std::{
+    collections::BTreeSet,
+    io, mem,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use anyhow::{Error, Result};
+use logstep_api::{Input, Stage};
+use logstep_host::messages::{Ending, ToHost};
+use logstep_inputs::{
+    names::disputed,
+    receipts::{audit::Audit, store},
+    shared, used,
+};
+use logstep_output::{self as output, Fate, Filled, Round, Staged, Staging, delivery::Batch};
+use logstep_protocol::{
+    coordinator::{Effect, Outcome, OutputOutcome},
+    message::{
+        orders::WriteId,
+        record::{Halt, Record, Sealed},
+        usage::Usage,
+    },
+    saved::{
+        entry::Entry,
+        files::{Change, Content},
+        intake::{Intake, Reading},
+        ledger::Ledger,
+        manifest::{Manifest, ManifestId},
+        progress::Progress,
+    },
+    snapshot::PhaseWriter,
+};
+use logstep_state::{
+    cleanup,
+    date::unix_ms,
+    errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
+    files, groups, manifests, plans, resume,
+};
+use logstep_store::{anchor::WrongMount, log::LogError, ranges::RangeSet};
+use rustix::io::Errno;
+
+use super::epoch_writer::{EpochWriter, Stop};
+use crate::{
+    blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
+};
+
+/// The leader is as quick to delete this many files of work alone.
+const FEW_FILES: u64 = 1024;
+
+/// Writes the records of one epoch.
+pub struct Committer {
+    writer: EpochWriter,
+    runtime: Arc<JobRuntime>,
+    phases: PhaseWriter,
+    output: Output,
+    /// The links to shared files that earlier launches left, as of when the log was read.
+    stale_links: Vec<PathBuf>,
+    /// The manifests of work that `--overwrite` has superseded. They are not released.
+    spared: BTreeSet<ManifestId>,
+    /// The resources used since the last record.
+    usage: Usage,
+    /// The last folder that it sealed was withdrawn for a file that this host could not read.
+    has_failed_to_read_a_seal: bool,
+    /// What every task has read of the shared files, once that has been worked out.
+    shared_readings: Option<Vec<Reading>>,
+    /// The plan's, once an audit has needed them.
+    inputs: Option<Vec<Input>>,
+    /// What the audit of the inputs has to tell the user.
+    warning: Option<String>,
+    census: used::Census,
+    /// Present if the job delivers.
+    dispatch: Option<deliveries::Dispatch>,
+}
+
+/// How far the output has come.
+#[derive(Default)]
+enum Output {
+    #[default]
+    Unstaged,
+    /// The groups are those of a delivery, if it is for one.
+    Auditing(WriteId, Option<RangeSet>, Box<Audit>),
+    Delivering(Box<Batch>),
+    Staged(String, Box<Staged>),
+    Published(Box<Sealed>),
+}
+
+impl Committer {
+    /// Rebuilds the ledger from the log, and starts deleting what earlier epochs left behind. Returns
+    /// `None` if that failed, and has then told the host, or if it is no longer wanted.
+    pub fn recover(
+        writer: EpochWriter,
+        runtime: Arc<JobRuntime>,
+        is_wanted: impl Fn() -> bool,
+    ) -> Option<(Self, Ledger)> {
+        let recovered = read_ledger(&writer, &runtime, &is_wanted)
+            .and_then(|read| Ok((read, deliveries::Dispatch::open(&writer, &runtime)?)));
+        if !is_wanted() {
+            return None;
+        }
+        let ((ledger, stale_links, spared), dispatch) =
+            recovered.map_err(|error| stop(&writer, &runtime, error.into())).ok()?;
+        let (phases, output, usage) =
+            (PhaseWriter::new(ledger.clone()), Output::Unstaged, Usage::default());
+        let has_failed_to_read_a_seal = false;
+        Some((
+            Self {
+                census: used::Census::default(),
+                dispatch,
+                writer,
+                runtime,
+                phases,
+                output,
+                stale_links,
+                spared,
+                usage,
+                has_failed_to_read_a_seal,
+                shared_readings: None,
+                warning: None,
+                inputs: None,
+            },
+            ledger,
+        ))
+    }
+
+    pub fn log_len(&self) -> u64 {
+        self.writer.log_len()
+    }
+
+    /// Carries out an effect. Returns `None` if the epoch is over, and has then told the host why.
+    pub fn carry_out(&mut self, effect: Effect, usage: Usage) -> Option<Outcome> {
+        self.usage.add(usage);
+        let outcome = match (effect, mem::take(&mut self.output)) {
+            (effect @ (Effect::Commit { .. } | Effect::Halt(_)), Output::Published(_)) => {
+                unreachable!("{effect:?} would follow the seal")
+            }
+            (Effect::Halt(halt), _) => Err(Stop::Halt(halt)),
+            (Effect::Commit { change, progress }, output) => {
+                self.output = output;
+                if let (Change::Delivered(_), Some(dispatch)) = (&change, &mut self.dispatch) {
+                    dispatch.clear_up();
+                }
+                self.commit(&change, progress)
+            }
+            (
+                Effect::PrepareOutput { write_id },
+                Output::Unstaged
+                | Output::Auditing(..)
+                | Output::Delivering(_)
+                | Output::Staged(..),
+            ) => self.start_audit(write_id, None),
+            (Effect::PrepareDelivery { write_id, groups }, _) => {
+                self.start_audit(write_id, Some(groups))
+            }
+            (Effect::Audited(findings), Output::Auditing(write_id, groups, mut audit)) => {
+                match audit.handle(findings) {
+                    Ok(()) => self.audit(write_id, groups, audit),
+                    Err(halt) if groups.is_some() => {
+                        Ok(Outcome::Output(OutputOutcome::Objection(halt)))
+                    }
+                    Err(halt) => Err(Stop::Halt(halt)),
+                }
+            }
+            (Effect::Joined(stretches), Output::Delivering(batch)) => {
+                self.advance_delivery(batch, stretches)
+            }
+            (Effect::Joined(stretches), Output::Staged(name, staged)) => {
+                self.next_round(name, staged, stretches).map_err(Stop::from)
+            }
+            (Effect::Seal { files, progress }, Output::Staged(name, staged)) => {
+                self.seal(&name, *staged, files, progress).and_then(|it| self.publish(name, it))
+            }
+            (Effect::Conclude, Output::Published(sealed)) => Err(self.conclude(&sealed)),
+            (effect, _) => unreachable!("{effect:?} is out of order"),
+        };
+        outcome.map_err(|why| stop(&self.writer, &self.runtime, why)).ok()
+    }
+
+    fn commit(&mut self, change: &Change, progress: Progress) -> Result<Outcome, Stop> {
+        let (folders, epoch) = (self.runtime.folders.clone(), self.writer.opening.view.epoch);
+        let check_job = || self.writer.log().check_id(self.writer.log_len());
+        let mut entry =
+            manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)?;
+        if let (Entry::Reduced(saved), Change::Reduced(wave)) = (&mut entry, change)
+            && self.runtime.plan.shape.has_groups(wave.stage)
+        {
+            saved.warnings =
+                groups::warnings_in(&wave.appended, self.runtime.job(), &self.runtime.context())?;
+        }
+        let host = self.runtime.node_state.uplink.id.host;
+        let damage = manifests::damage_behind(&entry, self.phases.ledger(), &folders).into_iter();
+        let damage =
+            damage.map(|error| damage_in(error.into(), host)).collect::<Result<Vec<_>>>()?;
+        let manifest = entry.manifest().map(Manifest::file);
+        let receipts = self.save_receipts(change.intake())?;
+        let (mut record, mut released) =
+            self.phases.record(entry, receipts, progress, mem::take(&mut self.usage), unix_ms());
+        if let (Record::Phase(phase), Some(_)) = (&mut record, &self.runtime.use_table) {
+            phase.use_census = Some(self.census.take(&self.writer.log(), phase.launch)?);
+        }
+        self.writer.append(&record).inspect_err(|why| {
+            // If the job is complete by now, nobody else will sweep.
+            if let (Stop::Fenced, Some(manifest)) = (why, manifest) {
+                cleanup::remove_manifest(&manifest, &folders, &self.writer.log());
+            }
+        })?;
+        let node_state = &self.runtime.node_state;
+        if matches!(change, Change::Discarded(_)) {
+            node_state.has_discarded_work.store(true, Relaxed);
+        } else if !node_state.has_discarded_work.load(Relaxed) {
+            node_state.has_failed_a_commit.store(false, Relaxed);
+        }
+        // These links were listed before this record was appended, so none belongs to a later
+        // launch.
+        let stale_links = mem::take(&mut self.stale_links);
+        released.retain(|manifest| !self.spared.contains(&manifest.id));
+        if !released.is_empty() || !stale_links.is_empty() {
+            let log = self.writer.log();
+            drop(blocking(move || {
+                cleanup::release(&released, &folders, &log);
+                files::delete_all(&stale_links);
+            }));
+        }
+        let ledger = Box::new(self.phases.ledger().clone());
+        Ok(if damage.is_empty() {
+            Outcome::Committed(ledger)
+        } else {
+            Outcome::Unlocated(ledger, damage)
+        })
+    }
+
+    fn save_receipts(&mut self, mut intake: Intake) -> Result<Intake> {
+        if !intake.tasks.is_empty() {
+            let (launch, cx) = (&self.writer.opening.launch, self.runtime.context());
+            let shared = self.shared_readings.take();
+            let shared = shared.map_or_else(|| of_shared_files(launch, cx.shared_dir()), Ok)?;
+            intake.readings.extend_from_slice(self.shared_readings.insert(shared));
+        }
+        store::save(intake, store::IN_A_RECORD, &self.runtime.node_state.files.anchor)
+    }
+
+    fn start_audit(
+        &mut self,
+        write_id: WriteId,
+        groups: Option<RangeSet>,
+    ) -> Result<Outcome, Stop> {
+        let (spec, launch) = (&self.runtime.node_state.spec, &self.writer.opening.launch);
+        if !spec.job.takes_receipts() && launch.files_with_receipts().next().is_none() {
+            return self.stage(write_id, groups);
+        }
+        let (ledger, records) = (self.phases.ledger(), self.writer.first..self.writer.log_len());
+        let of_groups = |groups| ledger.shape().units_of(Stage::FIRST, groups);
+        let tasks = groups.as_ref().map_or_else(|| ledger.saved_tasks(), of_groups);
+        let tasks = tasks.within(&ledger.known_tasks());
+        // They are needed only if the project has been moved, so the job does not fail for want of them.
+        let inputs = self.inputs.get_or_insert_with(|| {
+            plans::read_dependencies(&spec.state, launch.id).map(|it| it.inputs).unwrap_or_default()
+        });
+        let audit = Audit::new(spec, launch, &self.writer.log(), records, tasks, inputs)?;
+        self.audit(write_id, groups, Box::new(audit))
+    }
+
+    fn audit(
+        &mut self,
+        write_id: WriteId,
+        groups: Option<RangeSet>,
+        mut audit: Box<Audit>,
+    ) -> Result<Outcome, Stop> {
+        let round = audit.next_round(self.writer.opening.view.node_count())?;
+        if round.is_empty() {
+            self.warning = audit.warning();
+            return self.stage(write_id, groups);
+        }
+        self.output = Output::Auditing(write_id, groups, audit);
+        Ok(Outcome::Output(OutputOutcome::Auditing(round)))
+    }
+
+    /// Makes the folder of a delivery of some `groups`, or else that of the job's output.
+    fn stage(&mut self, write_id: WriteId, groups: Option<RangeSet>) -> Result<Outcome, Stop> {
+        let (runtime, view) = (&self.runtime, &self.writer.opening.view);
+        let node_state = &runtime.node_state;
+        used::check_agreement(
+            &node_state.spec,
+            &node_state.files.anchor,
+            self.writer.opening.launch.id,
+        )?;
+        let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
+        if let Some(groups) = groups {
+            disputed::check(&node_state.files.anchor, &self.writer.opening.launch)?;
+            return self.stage_delivery(&name, &groups);
+        }
+        disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
+        if let Some(dispatch) = &mut self.dispatch {
+            dispatch.close(&self.writer, runtime)?;
+        }
+        let staging = Staging {
+            job: runtime.job(),
+            cx: &runtime.context(),
+            layout: &runtime.plan.layout,
+            folders: &runtime.folders,
+            name: &name,
+            nodes: view.node_count(),
+            launch: self.writer.opening.launch.id,
+        };
+        let parts =
+            manifests::saved_output(self.phases.ledger(), &runtime.folders).map_err(Error::from);
+        let twins = self
+            .dispatch
+            .as_ref()
+            .zip(parts.as_ref().ok())
+            .map(|(it, saved)| it.twins_of(&saved.appended));
+        let staged =
+            parts.and_then(|it| output::stage(staging, it, || runtime.pack(view.epoch, write_id)));
+        match (staged.map(Box::new), twins.filter(|it| !it.is_empty())) {
+            (Ok(staged), None) => Ok(self.next_round(name, staged, Vec::new())?),
+            (Ok(staged), Some(twins)) => {
+                self.output = Output::Staged(name, staged);
+                Ok(Outcome::Output(OutputOutcome::Sharing(twins)))
+            }
+            (Err(error), _) => self.report_damage(error),
+        }
+    }
+
+    /// Fails unless the error is about a damaged file.
+    fn report_damage(&self, error: Error) -> Result<Outcome, Stop> {
+        let damage = damage_in(error, self.runtime.node_state.uplink.id.host)?;
+        Ok(Outcome::Output(OutputOutcome::Damaged(vec![damage])))
+    }
+
+    fn next_round(
+        &mut self,
+        name: String,
+        mut staged: Box<Staged>,
+        stretches: Vec<Content>,
+    ) -> Result<Outcome> {
+        let round = staged.advance(stretches)?;
+        self.output = Output::Staged(name, staged);
+        Ok(Outcome::Output(match round {
+            Round::Joins(ops) => OutputOutcome::Joining(ops),
+            Round::Links(ops) => OutputOutcome::Staged(ops),
+        }))
+    }
+
+    fn seal(
+        &mut self,
+        name: &str,
+        staged: Staged,
+        files: Vec<Content>,
+        progress: Progress,
+    ) -> Result<Sealed, Stop> {
+        let Filled { list, bytes, bytes_to_read } = staged.complete(files)?;
+        self.runtime.folders.sync_staging()?;
+        // Count the last check's reads in advance, since no record follows the seal.
+        self.usage.storage_read_bytes += bytes_to_read;
+        let sealed = Sealed {
+            staging: self.runtime.folders.out.path().join(name),
+            output: self.runtime.node_state.spec.output.clone(),
+            replaces: self.writer.opening.launch.replaces,
+            list,
+            bytes,
+            checked: Some(staged.dates.linked),
+            progress,
+            usage: mem::take(&mut self.usage),
+            tables: staged.tables,
+            warnings: staged.warnings.into_iter().chain(self.warning.take()).collect(),
+            unix_ms: unix_ms(),
+        };
+        self.writer.append(&Record::Sealed(sealed.clone()))?;
+        Ok(sealed)
+    }
+
+    fn publish(&mut self, name: String, sealed: Sealed) -> Result<Outcome, Stop> {
+        let (folders, view) = (&self.runtime.folders, &self.writer.opening.view);
+        // The node's monitor takes traffic for progress.
+        let fate = output::publish(&self.writer.log(), &sealed, folders.out.traffic().clone());
+        if let Fate::Withdrawn { problem, was_unreadable } =
+            fate.map_err(|error| Stop::Sealed(Err(error)))?
+        {
+            // The last check has no witness, and new files are seldom bad twice running.
+            let has_failed_before =
+                mem::replace(&mut self.has_failed_to_read_a_seal, was_unreadable);
+            if has_failed_before && was_unreadable && view.hosts.len() > 1 {
+                let cause = Error::new(io::Error::from(Errno::IO));
+                return Err(Stop::Sealed(Err(cause.context(problem))));
+            }
+            return Ok(Outcome::Output(OutputOutcome::Withdrawn(name, problem)));
+        }
+        let work_files: u64 = self.phases.ledger().all_manifests().map(|it| it.pieces).sum();
+        if view.node_count() < 2 || work_files <= FEW_FILES {
+            return Err(self.conclude(&sealed));
+        }
+        let work = cleanup::writers_folders(folders.runs.path(), view.epoch);
+        self.output = Output::Published(Box::new(sealed));
+        Ok(Outcome::Output(OutputOutcome::Delegated(work)))
+    }
+
+    /// Deletes whatever the nodes have left of the work, so that nothing depends on them.
+    fn conclude(&self, sealed: &Sealed) -> Stop {
+        output::remove_work(&self.writer.log(), sealed);
+        Stop::Sealed(Ok(()))
+    }
+}
+
+/// Gives the ledger for this launch, the links that earlier launches have left, and the manifests to spare.
+fn read_ledger(
+    writer: &EpochWriter,
+    runtime: &Arc<JobRuntime>,
+    is_wanted: impl Fn() -> bool,
+) -> Result<(Ledger, Vec<PathBuf>, BTreeSet<ManifestId>)> {
+    let (state, log) = (&runtime.node_state.spec.state, writer.log());
+    let (launch, shape) = (writer.opening.launch.id, &runtime.plan.shape);
+    let logged = log
+        .ledger_while(writer.log_len(), is_wanted)?
+        .unwrap_or_else(|| Ledger::new(launch, shape.clone()));
+    // The leader is the oldest member. If it is new, nothing has survived of any earlier epoch.
+    if runtime.node_state.memory.lock().is_in_first_epoch() {
+        let earlier = writer.log_len().checked_sub(2).map(|position| log.read(position));
+        runtime.node_state.memory.lock().follows_a_crash = match earlier {
+            Some(Ok(Record::Epoch(it))) => it.view.rank_of(runtime.node_state.uplink.id).is_none(),
+            other => matches!(other, Some(Ok(Record::Phase(_)))),
+        };
+    }
+    let (mut ledger, mut stale_links) = (logged.clone(), Vec::new());
+    if ledger.launch() != launch {
+        stale_links = shared::left_by_other_launches(state, launch);
+        // The plan was checked against the saved work before this launch's first epoch. Check
+        // again, since the previous launch may have saved more after that.
+        let planned = plans::read_dependencies(state, launch)?;
+        ledger = resume::check(state, ledger, &planned)?.resumed_by(launch, shape.clone());
+    }
+    // Sweep by the ledger as it is in the log. Work that this launch drops must keep its files
+    // until a record says so.
+    let (opening, runtime) = (writer.opening.clone(), runtime.clone());
+    let superseded = opening.launch.superseded.iter().flat_map(|&at| log.ledger(at).transpose());
+    let mut kept: Vec<_> = superseded.collect::<Result<_>>()?;
+    let spared = kept.iter().flat_map(Ledger::all_manifests).map(|it| it.id).collect();
+    kept.push(logged);
+    drop(blocking(move || cleanup::sweep(&opening.view, &kept, &runtime.folders, &log)));
+    Ok((ledger, stale_links, spared))
+}
+
+/// Records why the epoch is over, where that is possible, and tells the host.
+fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
+    let node_state = &runtime.node_state;
+    let failed = |error| Halt::Failed(node_state.uplink.describe(error));
+    match &why {
+        Stop::Fenced => node_state.uplink.tell_host(ToHost::Fenced),
+        Stop::Astray(error) => {
+            node_state.uplink.tell_host(ToHost::Ended(Ending::Halted(failed(error))));
+        }
+        // The coordinator takes an error on the only member for one that every host would meet. If
+        // it comes of that member's mount, a host outside the view may still finish the job.
+        Stop::Halt(Halt::Failed(_))
+            if writer.opening.view.hosts.len() == 1 && hand_over(runtime, None) => {}
+        Stop::Halt(halt) => writer.halt(halt.clone()),
+        // A later epoch may have swept this one's files away, and will meet any error that is real.
+        Stop::Error(_) | Stop::Sealed(Err(_))
+            if node_state.files.epoch() > writer.opening.view.epoch => {}
+        Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(runtime, Some(error)) => {}
+        Stop::Error(error) | Stop::Sealed(Err(error))
+            if earns_another_try(writer, runtime, error) =>
+        {
+            node_state.uplink.tell_host(ToHost::CannotCommit(node_state.uplink.describe(error)));
+        }
+        Stop::Error(error) => writer.halt(failed(error)),
+        // This launch may add no record after its seal, so a failure is only reported to the host.
+        Stop::Sealed(published) => {
+            shared::sweep(&node_state.spec.state, &writer.log(), &writer.opening.view.hosts);
+            if published.is_ok() {
+                used::sweep(&node_state.spec, &writer.log(), writer.opening.launch.id);
+            }
+            let failure = published.as_ref().err().map(failed);
+            node_state
+                .uplink
+                .tell_host(ToHost::Ended(failure.map_or(Ending::Complete, Ending::Halted)));
+        }
+    }
+}
+
+/// Whether a later epoch may get past the error. With several hosts it may be this one's alone, which its
+/// host finds out before it ends the launch. The only member gets one more try for each phase.
+/// Once it has discarded work, phases earn none, since it may be saving the same work over and over.
+fn earns_another_try(writer: &EpochWriter, runtime: &JobRuntime, error: &Error) -> bool {
+    if writer.opening.view.hosts.len() > 1 {
+        return may_come_of_a_mount(error);
+    }
+    // The log has tried again by itself, and would not take a new epoch either.
+    let may_pass = is_trouble(error) && !error.is::<LogError>();
+    may_pass && !runtime.node_state.has_failed_a_commit.swap(true, Relaxed)
+}
+
+/// Has this node's host resign if a failure comes of a wrong mount, and says whether that leaves the
+/// job to another.
+fn hand_over(runtime: &JobRuntime, error: Option<&Error>) -> bool {
+    let wrong_now = || WrongMount::of(&runtime.folders.check_mounts().err()?).cloned();
+    let hides_plans = || files::check_state_mounts(&runtime.node_state.files.anchor).err();
+    let wrong = error.and_then(wrong_mount_in).cloned().or_else(wrong_now).or_else(hides_plans);
+    let Some(wrong) = wrong else {
+        return false;
+    };
+    runtime.node_state.uplink.tell_host(ToHost::WrongMount(wrong.0.clone()));
+    runtime.node_state.uplink.has_company
+}

@@ -1,0 +1,100 @@
+//! Appending one epoch's records to the log, and telling the host when that is over.
+
+use std::sync::Arc;
+
+use anyhow::{Error, Result, anyhow};
+use logstep_host::messages::{Ending, ToHost};
+use logstep_io::process;
+use logstep_protocol::message::record::{EpochRecord, Halt, Record};
+use logstep_state::commit_log::CommitLog;
+use logstep_store::anchor::Anchor;
+
+use crate::uplink::Uplink;
+
+/// The leader's end of the commit log.
+pub struct EpochWriter {
+    anchor: Anchor,
+    uplink: Arc<Uplink>,
+    pub opening: Arc<EpochRecord>,
+    /// The position of its first record.
+    pub first: u64,
+    /// The position of the next record. If another writer takes it, a new epoch has fenced this one.
+    next: u64,
+}
+
+/// Why the leader can append no more.
+pub enum Stop {
+    /// A later epoch has opened.
+    Fenced,
+    /// The log holds what this epoch's cannot, so nothing may be added to it.
+    Astray(Error),
+    /// The launch is over, and this is to be recorded.
+    Halt(Halt),
+    /// The seal is the last record, and this is how publishing went.
+    Sealed(Result<()>),
+    /// A call to storage or to the job has failed.
+    Error(Error),
+}
+
+impl EpochWriter {
+    pub fn new(uplink: Arc<Uplink>, anchor: Anchor, opening: Arc<EpochRecord>, next: u64) -> Self {
+        Self { uplink, anchor, opening, first: next, next }
+    }
+
+    /// The number of records in the log.
+    pub fn log_len(&self) -> u64 {
+        self.next
+    }
+
+    pub fn log(&self) -> CommitLog {
+        let writer = format!("{}-{}", self.uplink.id, self.opening.view.epoch);
+        CommitLog::anchored(&self.anchor, &writer).expecting(self.opening.launch.log)
+    }
+
+    /// Succeeds only once the record is durable.
+    pub fn append(&mut self, record: &Record) -> Result<(), Stop> {
+        if !self.log().append(self.next, record)? {
+            return Err(self.why_overtaken());
+        }
+        self.next += 1;
+        Ok(())
+    }
+
+    /// Only a new epoch or an undo may take a leader's position. Its host would wait for an epoch for ever.
+    fn why_overtaken(&self) -> Stop {
+        match self.log().read(self.next) {
+            Ok(Record::Epoch(_)) | Err(_) => Stop::Fenced,
+            Ok(Record::Halt(undone @ Halt::Undone { .. })) => {
+                Stop::Astray(anyhow!("{}", undone.cause().unwrap_or_default()))
+            }
+            Ok(_) => Stop::Astray(anyhow!(
+                "record {} of the log in {} is not this launch's: if a record was missing there, \
+                 restore it, or else start again with another --state",
+                self.next,
+                self.anchor.home().display()
+            )),
+        }
+    }
+
+    /// Ends the launch, even if storage will not take the record.
+    pub fn halt(&self, halt: Halt) {
+        // If this node's host has been killed, the error probably comes from its shared files being
+        // gone. That must not fail the whole job.
+        if !process::shows_its_files(self.uplink.host_pid) {
+            return;
+        }
+        self.uplink.tell_host(
+            match self.log().append_last(self.next, &Record::Halt(halt.clone())) {
+                Ok(false) => ToHost::Fenced,
+                Err(_) if self.opening.view.hosts.len() > 1 => ToHost::CannotRecord(halt),
+                _ => ToHost::Ended(Ending::Halted(halt)),
+            },
+        );
+    }
+}
+
+impl<E: Into<Error>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Self::Error(error.into())
+    }
+}

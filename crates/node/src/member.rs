@@ -1,0 +1,457 @@
+//! A node's part in one epoch: tick after tick, a report up the tree and orders down.
+
+use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration};
+
+use anyhow::anyhow;
+use logstep_api::{Counters, Stage};
+use logstep_collective::view::{Epoch, Rank, View};
+use logstep_host::messages::ToHost;
+use logstep_io::{
+    process, task,
+    time::{Instant, sleep, sleep_until, thread_time},
+};
+use logstep_net::{Endpoint, LinkError, Received, Tree};
+use logstep_protocol::{
+    aggregator::Aggregator,
+    message::{
+        answer::{Answer, Answers, SaveAnswers},
+        health::{HealthOrders, Work},
+        orders::{AssemblyOp, Command, Orders, Slice, Step, ToChild, WriteId},
+        record::EpochRecord,
+        report::Report,
+        usage::{Usage, add_counters},
+    },
+};
+use logstep_state::errors::origin_of;
+use logstep_store::ranges::RangeSet;
+use logstep_timing::{HICCUP, IDLE_TICK, ROUND};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use super::{
+    blocking::blocking,
+    communicator::{Break, Communicator},
+    early_readings::EarlyReadings,
+    leader::Leader,
+    lister::Lister,
+    local_runs,
+    map_output::LocalRuns,
+    node_state::NodeState,
+    runtime::RuntimeSlot,
+    steps::{Order, Steps},
+    test_writes::TestWrites,
+    uplink::Uplink,
+};
+
+/// A node this full of unsaved pairs, in percent, takes no task while a wave is about to free some.
+const FULL: u8 = 60;
+
+/// Takes part in an epoch until the future is dropped for the next.
+pub async fn take_part(
+    node_state: Arc<NodeState>,
+    runtime: RuntimeSlot,
+    endpoint: Endpoint,
+    opening: Arc<EpochRecord>,
+    position: u64,
+) {
+    let view = &opening.view;
+    let Some(me) = view.rank_of(node_state.uplink.id) else { return pending().await };
+    node_state.enter(view);
+    // Wait a little longer than a host does, so that a paused node is reported first by its own
+    // host.
+    let patience = node_state.spec.options.suspect_after + HICCUP;
+    let (orders, ordered) = unbounded_channel();
+    let (answers, answered) = unbounded_channel();
+    let mut tree = Tree::open(&endpoint, view, me, patience);
+    let mut communicator =
+        Communicator::open(&node_state.uplink, &node_state.spec.options, &endpoint, view, patience);
+    let neighbours = communicator.iter().flat_map(Communicator::peers);
+    let peers: BTreeSet<_> =
+        neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
+    node_state.uplink.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
+
+    // A broken link ends waves for this epoch, but mapping goes on over the rest of the tree. Keep
+    // the other links open until the next epoch, since closing them would look like a failure to
+    // every neighbour.
+    let (breaks, mut broken) = unbounded_channel();
+    let member = Member {
+        node_state: &node_state,
+        runtime: &runtime,
+        view,
+        me,
+        started: Instant::now(),
+        aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after),
+        leader: (me == Rank::LEADER)
+            .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
+        lister: Lister::new(opening.launch.id),
+        launch: opening.launch.id,
+        early_readings: EarlyReadings::default(),
+        seen: 0,
+        not_before: Duration::ZERO,
+        has_said_it_leaves: false,
+        orders,
+        steps: Awaited::on(answered),
+        save: Awaited::new().1,
+        counters: Counters::new(),
+        test_writes: TestWrites::new(view, me),
+    };
+    let stepping = async {
+        let Some(communicator) = &mut communicator else { return Ok(()) };
+        communicator.connect().await?;
+        let steps = Steps::new(runtime.wait().await.clone(), &opening.launch, view.epoch);
+        steps.serve(communicator, ordered, answers).await
+    };
+    let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
+    let reporting = async {
+        // Report only the first break. Later ones are mostly its consequences.
+        if let Some(first) = broken.recv().await {
+            report_break(&node_state.uplink, view.epoch, first).await;
+        }
+    };
+    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
+    pending().await
+}
+
+async fn report_break(uplink: &Uplink, epoch: Epoch, Break { peer, link }: Break) {
+    tracing::debug!(%epoch, error = %link, "a link broke");
+    if let LinkError::TooLarge { .. } = link.error {
+        uplink.fail_for_good(&anyhow!(
+            "{}: please report this, with the job's counts of hosts, threads and samples",
+            link.error
+        ));
+    }
+    let timed_out = link.error.timed_out();
+    if !timed_out {
+        sleep(ROUND).await;
+    }
+    if let Some(peer) = peer {
+        uplink.tell_host(ToHost::LinkBroken { epoch, peer, timed_out });
+    }
+}
+
+struct Member<'a> {
+    node_state: &'a Arc<NodeState>,
+    runtime: &'a RuntimeSlot,
+    view: &'a View,
+    me: Rank,
+    started: Instant,
+    aggregator: Aggregator,
+    leader: Option<Leader>,
+    lister: Lister,
+    launch: u64,
+    early_readings: EarlyReadings,
+    /// The sequence number of the last orders.
+    seen: u64,
+    /// Keeps the ticks of an idle cluster from spinning.
+    not_before: Duration,
+    /// Whether its last report said that it is leaving.
+    has_said_it_leaves: bool,
+    orders: UnboundedSender<Order>,
+    steps: Awaited<Answer>,
+    /// The latest save. The leader has given up on any before it.
+    save: Awaited<SaveAnswers>,
+    /// What the job counted in tasks that are about to be saved, for the next report. They go in
+    /// the record that saves those tasks, so that each task counts once.
+    counters: Counters,
+    test_writes: TestWrites,
+}
+
+/// The answers to one kind of command, of which one at a time is under way.
+struct Awaited<T> {
+    answers: UnboundedReceiver<T>,
+    under_way: bool,
+}
+
+impl Member<'_> {
+    /// Sends reports up and passes orders down. It never returns.
+    async fn tick(mut self, tree: &mut Tree, breaks: &UnboundedSender<Break>) {
+        loop {
+            let is_ready = self.has_nothing_to_wait_for();
+            let earliest = self
+                .not_before
+                .max(self.leader.as_ref().map_or(Duration::ZERO, Leader::first_tick));
+            let deadline = self.aggregator.poll_deadline(is_ready).map(|at| at.max(earliest));
+            tokio::select! {
+                biased;
+                received = tree.receive() => match received {
+                    Ok(Received::FromChild(child, report)) => self.aggregator.handle_report(child, report),
+                    Ok(Received::FromParent(message)) => self.pass_down(message, tree),
+                    Err(link) => {
+                        let peer = self.view.node_at(link.peer).map(|(id, _)| id);
+                        let _ = breaks.send(Break { peer, link });
+                    }
+                },
+                () = wait_until(deadline.map(|at| self.started + at)) => {
+                    let own = self.report();
+                    // If the host has died, its shared files are gone, and a command that missed
+                    // them may have succeeded with the wrong output. So report nothing more. A host
+                    // that has only hidden them sees this node exit.
+                    if !process::shows_its_files(self.node_state.uplink.host_pid) {
+                        process::die_with_family();
+                    }
+                    let start = thread_time();
+                    let sum = self.aggregator.combine(own, self.started.elapsed());
+                    match &mut self.leader {
+                        Some(leader) => {
+                            let orders = leader.decide(sum);
+                            self.pass_down(ToChild::Orders(orders), tree);
+                        }
+                        None => self.note_message(tree.send_up(&sum)),
+                    }
+                    let slowest_tick = thread_time().saturating_sub(start);
+                    self.node_state.uplink.usage().add(Usage { slowest_tick, ..Usage::default() });
+                }
+                () = self.node_state.uplink.news.notified(), if deadline.is_some() => {}
+            }
+        }
+    }
+
+    fn pass_down(&mut self, message: ToChild, tree: &Tree) {
+        let now = self.started.elapsed();
+        if matches!(&message, ToChild::Orders(orders) if orders.commands.is_empty()) {
+            self.not_before = now + IDLE_TICK * u32::from(self.leader.is_some());
+        }
+        let mut shares = self.aggregator.split(message, now).into_iter();
+        let own = shares.next().flatten();
+        for (child, share) in shares.enumerate() {
+            share.inspect(|share| self.note_message(tree.send_down(child, share)));
+        }
+        let (sequence, commands) = match own {
+            Some(ToChild::Orders(Orders { sequence, assignment, commands })) => {
+                let NodeState { mapper, map_output, .. } = &**self.node_state;
+                let is_ready_to_leave = mapper.with_task_queue(|task_queue, now| {
+                    map_output.release(&task_queue.handle_assignment(&assignment, now));
+                    task_queue.is_ready_to_leave(now)
+                });
+                if is_ready_to_leave && self.has_said_it_leaves && assignment.pace.may_leave {
+                    self.node_state.uplink.tell_host(ToHost::MayLeave);
+                }
+                mapper.note_assignment();
+                (sequence, commands)
+            }
+            Some(ToChild::Commands(sequence, commands)) => (sequence, commands),
+            None => return,
+        };
+        self.obey(commands);
+        self.seen = sequence;
+    }
+
+    fn note_message(&self, bytes: usize) {
+        self.node_state
+            .uplink
+            .usage()
+            .add(Usage { largest_message_bytes: bytes as u64, ..Usage::default() });
+    }
+
+    /// Whether nothing more can happen here before the next orders.
+    fn has_nothing_to_wait_for(&mut self) -> bool {
+        let answered = self.steps.is_answered() || self.save.is_answered();
+        let at_work = self.steps.is_at_work() || self.save.is_at_work();
+        let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
+        // A lone node's tick waits for no other, so it is worth making for one thread.
+        let is_alone = self.view.hosts.len() == 1 && self.view.node_count() == 1;
+        let idle = || {
+            let mapper = &self.node_state.mapper;
+            self.runtime.initialized()
+                && mapper.with_task_queue(|it, _| it.is_idle() || is_alone && it.has_run_dry())
+        };
+        !at_work && !committing && (answered || idle())
+    }
+
+    fn report(&mut self) -> Report {
+        let node_state = self.node_state;
+        let (fullest, loaded) = (node_state.map_output.fullness(), self.runtime.initialized());
+        let (mut evidence, host) =
+            (node_state.meter.report(self.me), node_state.uplink.host_status());
+        if !loaded {
+            evidence.loading = u64::from(self.me.0).into();
+            evidence.loaded_percent.extend(host.loaded_percent.map(|percent| (self.me, percent)));
+        }
+        let idle = node_state.monitor.idle_time_of_tasks(host.is_storage_stalled);
+        let (claims, leavers) = node_state.mapper.with_task_queue(|task_queue, now| {
+            task_queue.handle_idle_node(idle, now);
+            while let Some((tasks, idle)) = task_queue.poll_stuck(now) {
+                node_state.monitor.give_up(tasks, idle);
+            }
+            if task_queue.is_wedged(now) {
+                node_state.uplink.tell_host(ToHost::Stuck);
+            }
+            let hungry = loaded && !(fullest >= FULL && task_queue.pace().relief_due);
+            evidence.tasks.extend(task_queue.poll_sample(now).map(|timed| (self.me, timed)));
+            (task_queue.poll_claims(hungry, now), task_queue.as_leaver())
+        });
+        self.has_said_it_leaves = leavers.nodes > 0;
+        if !claims.finished.is_empty() {
+            node_state.uplink.measure_memory();
+        }
+        let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
+        add_counters(&mut usage.counters, mem::take(&mut self.counters));
+        let mut report = Report {
+            claims,
+            seen: self.seen,
+            silent: RangeSet::default(),
+            save: self.save.take(),
+            saving: self.save.under_way.into(),
+            step: self.steps.take().map(Answers::one),
+            listed: self.lister.take_results(),
+            fullest,
+
+            evidence,
+            stop: node_state.uplink.is_stopping(),
+            leavers,
+            failure: node_state.uplink.failure(),
+            // Taken last, so that the leader never hears of a returned task or a failed step before
+            // the failure that caused it.
+            health: node_state.monitor.report(self.me),
+            usage,
+        };
+        let delays = &mut report.health.delays;
+        delays.is_checking_mount = host.is_checking_mount;
+        if host.has_storage_errors {
+            delays.erring = u64::from(self.me.0).into();
+        }
+        report
+    }
+
+    /// Carries out or starts each command. Anything that depends on which tasks the node holds is
+    /// read at once, since the leader counts on exactly the tasks that it had accepted by these
+    /// orders.
+    fn obey(&mut self, commands: Vec<Command>) {
+        let NodeState { mapper, map_output, .. } = &**self.node_state;
+        for command in commands {
+            match command {
+                Command::Settle { saved, consumed } => {
+                    mapper.with_task_queue(|task_queue, _| {
+                        map_output.release(&task_queue.handle_saved(&saved))
+                    });
+                    map_output.release_copies(&consumed);
+                    self.runtime.get().inspect(|it| it.receipt_book.forget(&saved));
+                }
+                Command::List(batches) => {
+                    for (_, batch) in batches {
+                        self.lister.start(batch, self.node_state.clone(), self.runtime.clone());
+                    }
+                }
+                Command::Listed(listings) => self.node_state.items.insert(&listings),
+                Command::Release(manifests) => self.node_state.files.own_pieces.forget(&manifests),
+                Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
+                    let tasks = map_output.tasks_in(&files);
+                    task_queue.handle_lost(&tasks);
+                    map_output.release(&tasks);
+                }),
+                Command::Save(write_id, slice) => self.save(write_id, slice),
+                Command::Health(orders) => self.obey_health(orders),
+                Command::Remember(failures) => {
+                    for (_, failure) in failures {
+                        self.node_state.uplink.tell_host(ToHost::Remember(failure));
+                    }
+                }
+                Command::Count(tasks) => {
+                    add_counters(
+                        &mut self.counters,
+                        map_output.counted_in(&mapper.held().within(&tasks)),
+                    );
+                }
+                Command::ReadBack(files) => {
+                    if let Some(runtime) = self.runtime.get().filter(|_| !files.is_empty()) {
+                        let files = files.into_iter().map(|(_, file)| file).collect();
+                        self.early_readings.start(files, self.launch, runtime.clone());
+                    }
+                }
+                Command::Step(step) => self.start_step(step),
+            }
+        }
+    }
+
+    fn start_step(&mut self, step: Step) {
+        let NodeState { mapper, map_output, .. } = &**self.node_state;
+        let tasks = match &step {
+            Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
+            _ => RangeSet::default(),
+        };
+        let unsaved =
+            if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
+        let is_link = |(_, op): &(_, _)| matches!(op, AssemblyOp::Link { .. });
+        let superseded = match &step {
+            Step::Assemble { assembly, .. } if assembly.iter().any(is_link) => {
+                mem::take(&mut self.early_readings)
+            }
+            _ => EarlyReadings::default(),
+        };
+        self.steps.under_way = self.orders.send(Order { step, tasks, unsaved, superseded }).is_ok();
+    }
+
+    fn obey_health(&mut self, HealthOrders { retries, standing }: HealthOrders) {
+        self.node_state.monitor.handle_milestone(standing.milestone);
+        if let Some((call, runtime)) = standing.test_write.zip(self.runtime.get()) {
+            self.test_writes.handle_call(call, runtime);
+        }
+        let retries = retries.into_iter().map(|(_, retry)| retry);
+        self.node_state.mapper.with_task_queue(|task_queue, _| {
+            task_queue.handle_health(self.me.0.into(), retries, &standing);
+        });
+    }
+
+    fn save(&mut self, write_id: WriteId, slice: Slice) {
+        let runtime = self.runtime.clone();
+        let (node_state, epoch, (answers, awaited)) =
+            (self.node_state.clone(), self.view.epoch, Awaited::new());
+        let (tasks, has_more) = local_runs::tasks_of(slice, &node_state);
+        let local_runs = node_state.map_output.select(&tasks);
+        self.save = Awaited { under_way: true, ..awaited };
+        let watched = node_state.monitor.watch(Work::Save);
+        drop(blocking(move || {
+            // A node without the plan has run no task.
+            let saved = runtime.get().map(|runtime| {
+                let saved_runs = local_runs::Saver::new(Stage::FIRST, epoch, write_id, runtime)
+                    .finish(local_runs)?;
+                anyhow::Ok((runtime.used(tasks.clone())?, saved_runs))
+            });
+            let saved = match saved.transpose() {
+                Ok(saved) => {
+                    drop(watched);
+                    Ok(saved.unwrap_or_else(|| (tasks.into(), <_>::default())))
+                }
+                Err(error) => {
+                    let message = node_state.uplink.describe(&error);
+                    watched.fail(origin_of(&error), message.clone());
+                    Err(message)
+                }
+            };
+            let _ = answers.send(SaveAnswers { id: write_id, nodes: 1, has_more, saved });
+            node_state.uplink.news.notify_one();
+        }));
+    }
+}
+
+/// Sleeps until the deadline, or for ever if there is none. A deadline that has passed only yields,
+/// which is quicker than a timer.
+async fn wait_until(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) if deadline <= Instant::now() => task::yield_now().await,
+        Some(deadline) => sleep_until(deadline).await,
+        None => pending().await,
+    }
+}
+
+impl<T> Awaited<T> {
+    fn new() -> (UnboundedSender<T>, Self) {
+        let (sender, answers) = unbounded_channel();
+        (sender, Self::on(answers))
+    }
+
+    fn on(answers: UnboundedReceiver<T>) -> Self {
+        Self { answers, under_way: false }
+    }
+
+    fn is_answered(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
+    fn is_at_work(&self) -> bool {
+        self.under_way && !self.is_answered()
+    }
+
+    fn take(&mut self) -> Option<T> {
+        self.answers.try_recv().inspect(|_| self.under_way = false).ok()
+    }
+}

@@ -1,0 +1,381 @@
+//! Reducing a node's range of keys on all its threads, and making the result durable.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use anyhow::{Context as _, Result};
+use logstep_api::{Context, Layout, Pairs, Part, Stage, parallel};
+use logstep_collective::view::Epoch;
+use logstep_host::allocator;
+use logstep_io::{
+    sync::mpsc::{Sender, channel},
+    thread,
+    time::Instant,
+};
+use logstep_output::{
+    assembly::MOST_PART_FILES,
+    linked::Linked,
+    named, notes, packs,
+    read_back::{Bookmarks, Reading},
+    writer::{Checksums, Writer},
+};
+use logstep_protocol::{
+    file_names::Own,
+    message::{
+        answer::Answer,
+        health::Work,
+        orders::{Supply, WriteId},
+        usage::Usage,
+    },
+    saved::files::{Body, Content, SavedPart, SavedRuns},
+    shape::prefix,
+};
+use logstep_state::{panics, timeline};
+use logstep_store::{
+    run::{Appender, Extent, KeyRange, MergeLimits, OwnedFile, Piece, Reservation, Sorter, Ties},
+    sum::{Sum, Summer},
+};
+
+use super::{
+    collector::Collector,
+    fragments::{Fragments, Gatherer, Heads, Starting},
+    local_runs::Saver,
+    map_output::LocalRuns,
+    monitor::Call,
+    pair_memory::{Claim, Purpose},
+    pair_reader::PairReader,
+    runtime::JobRuntime,
+    subranges::{self, Calls, Subrange},
+};
+use crate::attempt;
+
+/// A call that chains the first stage may need megabytes however small its scratch space, such as for one
+/// container of a CRAM file. So a node makes one such call at a time, and another for so much of its memory.
+const MEMORY_A_CHAIN: u64 = 32 << 20;
+
+/// What a shuffle has brought to one node.
+pub struct Delivery {
+    pub stage: Stage,
+    /// The node's range of keys, if it has one, with its index among all ranges of the wave.
+    pub range: Option<(u32, KeyRange)>,
+    /// Those that are read in place also have keys beyond that range.
+    pub pieces: Vec<Piece>,
+    /// About how much they have within it.
+    pub bytes: u64,
+    /// The pieces of parked keys. Such a key cannot be cut, and has a piece from every sender.
+    pub parked: Vec<Piece>,
+    pub _memory: (Arc<Claim>, Vec<Reservation>),
+}
+
+/// A delivery that is ready for the reducers.
+struct Input {
+    delivery: Delivery,
+    subranges: Vec<Subrange>,
+    /// How many of them are reduced at once.
+    threads: usize,
+    /// For each thread's merge.
+    limits: MergeLimits,
+    _read_buffers: Option<Reservation>,
+}
+
+/// One call to reduce a delivery.
+pub struct Reduction<'a> {
+    pub runtime: &'a Arc<JobRuntime>,
+    pub cx: &'a Context,
+    pub launch: u64,
+    pub epoch: Epoch,
+    pub write_id: WriteId,
+    pub even_if_empty: bool,
+    pub has_whole_groups: bool,
+}
+
+/// What one call of `Job::reduce` wrote.
+struct Written {
+    bytes: Bytes,
+    note: Vec<u8>,
+    named: Vec<(String, Content)>,
+}
+
+enum Bytes {
+    OwnFile(Content),
+    InPack(Vec<Extent>),
+}
+
+impl Input {
+    fn new(mut delivery: Delivery, keys: &KeyRange, runtime: &JobRuntime) -> Result<Self> {
+        let (budget, map_output) = (runtime.node_state.budget, &runtime.node_state.map_output);
+        let makes_parts =
+            runtime.plan.layout == Layout::Parts && runtime.plan.shape.is_last(delivery.stage);
+        let calls = if makes_parts { Calls::OneAThread } else { Calls::Many };
+        let subranges = subranges::of(keys, (&delivery.pieces, delivery.bytes), calls, runtime)?;
+        delivery.pieces.append(&mut delivery.parked);
+
+        let is_chain = delivery.stage == Stage::FIRST && !runtime.plan.shape.is_last(Stage::FIRST);
+        let affordable = 1 + (runtime.node_state.memory_bytes / MEMORY_A_CHAIN) as usize;
+        let threads = if is_chain { budget.threads.min(affordable) } else { budget.threads };
+
+        // Larger buffers may save a merge pass over spills.
+        let merges = subranges.len().min(threads);
+        let stored = delivery.pieces.iter().filter(|piece| !piece.run.in_memory()).count();
+        let wanted = (merges * stored * MergeLimits::READ_BYTES).saturating_sub(budget.merge);
+        let extra = wanted.min(map_output.memory.free() / 2);
+        let read_buffers = map_output.reserve(extra, Purpose::Wave);
+        let mut limits = budget.merge_limits(merges);
+        limits.bytes += read_buffers.as_ref().map_or(0, |_| extra / merges);
+        runtime.bound_fan_in(&mut delivery.pieces, keys, limits)?;
+        Ok(Self { delivery, subranges, threads, limits, _read_buffers: read_buffers })
+    }
+}
+
+impl Reduction<'_> {
+    /// Reduces the delivery, and makes its parts or pairs durable. What the reducers have appended to
+    /// files that start on other nodes is returned still unwritten, for the wave's next step.
+    pub fn run(&self, delivery: Delivery) -> Result<(Answer, Fragments)> {
+        let runtime = self.runtime;
+        let (mut saved_runs, mut parts, mut appended) = <(_, _, Fragments)>::default();
+        let (place, keys) = delivery.range.clone().unwrap_or_default();
+        if delivery.range.is_none()
+            || delivery.pieces.is_empty() && delivery.parked.is_empty() && !self.even_if_empty
+        {
+            // This node has nothing to reduce.
+        } else if runtime.plan.shape.is_last(delivery.stage) {
+            parts = Vec::from_iter(self.reduce_all(place, &Input::new(delivery, &keys, runtime)?)?);
+            // The job may be about to end, and its exit would wait for the kernel to do this.
+            _ = thread::spawn("trim", allocator::trim);
+        } else {
+            let starting = self.starting(delivery.stage, place, &keys);
+            (saved_runs, appended) =
+                self.chain_all(Input::new(delivery, &keys, runtime)?, starting)?;
+        }
+        let fragments = appended.describe(place, runtime);
+        Ok((Answer::Reduced { saved_runs, fragments, parts }, appended))
+    }
+
+    /// The files that are sure to start in a node's range of keys.
+    fn starting(&self, stage: Stage, place: u32, keys: &KeyRange) -> Starting {
+        let shared_group = self.runtime.plan.shape.group_of_key(stage, &keys.from);
+        let group = if place == 0 { 0 } else { shared_group + 1 };
+        Starting { group, kind: Own::appended(self.has_whole_groups) }
+    }
+
+    /// Calls `Job::chain` on a delivery of a stage that is not the last, and saves the next stage's pairs.
+    fn chain_all(&self, input: Input, starting: Starting) -> Result<(SavedRuns, Fragments)> {
+        let (stage, runtime) = (input.delivery.stage, self.runtime);
+        Heads::write_during(starting, runtime, self.cx, |heads| {
+            // While there is mapping to do, a save leaves no core idle, and is best made in one run.
+            let supply = runtime.node_state.mapper.state.lock().task_queue.pace().supply;
+            let (to_saver, made) = channel();
+            let to_saver = (supply != Supply::Plenty).then_some(to_saver);
+            let reduce = move || {
+                let chain = |index, pairs: &mut PairReader, cx: &Context| {
+                    let gatherer = Gatherer::new(heads.clone(), index);
+                    self.chain(stage, pairs, (gatherer, to_saver.clone()), cx)
+                };
+                self.on_each_range(&input, chain, |index, (runs, fragments)| {
+                    heads.add(index, fragments);
+                    runs
+                })
+            };
+            let mut saver = Saver::new(stage.next(), self.epoch, self.write_id, runtime);
+            let (reduced, written) = thread::join(reduce, || saver.write_ahead(made));
+            let mut chained = LocalRuns::default();
+            reduced?.into_iter().for_each(|it| chained.append(it));
+            Ok(written.and_then(|()| saver.finish(chained))?)
+        })
+    }
+
+    /// Runs `work` on each subrange, and retries it if it fails. The pairs stay in the delivery, so
+    /// each attempt reads them afresh. What the one that counts has made goes to `pass_on` at once, with
+    /// the subrange's index.
+    fn on_each_range<T, U: Send>(
+        &self,
+        Input { delivery, subranges, threads, limits, .. }: &Input,
+        work: impl Fn(usize, &mut PairReader, &Context) -> Result<T> + Sync,
+        pass_on: impl Fn(usize, T) -> U + Sync,
+    ) -> Result<Vec<U>> {
+        let runtime = self.runtime;
+        let (prefixed, limits) = (runtime.plan.shape.has_prefix(delivery.stage), *limits);
+        timeline::mark(&"Calls");
+        let reduce = |index: usize| {
+            let keys = &subranges[index].keys;
+            let (cx, started) = (self.cx.fork(), Instant::now());
+            let named = Work::Reduce(abridged(keys));
+            let done = attempt::retry(&cx, || {
+                let call = Call { cx: &cx, input: None, is_trial: false, is_watched: false };
+                let _watched = runtime.node_state.monitor.watch_call(named.clone(), call);
+                let mut pair_reader = PairReader::open(
+                    &delivery.pieces,
+                    keys.clone(),
+                    prefixed,
+                    limits,
+                    runtime,
+                    &cx,
+                )?;
+                let done = work(index, &mut pair_reader, &cx);
+                pair_reader.conclude(done)
+            });
+            let usage = Usage {
+                reducing: started.elapsed(),
+                counters: cx.take_counters(),
+                ..Usage::default()
+            };
+            runtime.node_state.uplink.usage().add(usage);
+            done.with_context(|| format!("{named} failed"))
+        };
+        let (mut order, has_failed) = (Vec::from_iter(0..subranges.len()), AtomicBool::new(false));
+        order.sort_by_key(|&index| !subranges[index].is_urgent);
+        let mut results = parallel::map_on(*threads, &order, |&index| {
+            let result =
+                (!has_failed.load(Relaxed)).then(|| reduce(index).map(|made| pass_on(index, made)));
+            has_failed.fetch_or(matches!(result, Some(Err(_))), Relaxed);
+            (index, result)
+        });
+        timeline::mark(&"Save");
+        runtime.node_state.uplink.measure_memory();
+        results.sort_by_key(|&(index, _)| index);
+        results.into_iter().filter_map(|(_, result)| result).collect()
+    }
+
+    fn chain(
+        &self,
+        stage: Stage,
+        pair_reader: &mut PairReader,
+        (gatherer, saver): (Arc<Gatherer>, Option<Sender<Piece>>),
+        cx: &Context,
+    ) -> Result<(LocalRuns, Fragments)> {
+        let shape = &self.runtime.plan.shape;
+        let may_append = shape.may_append(stage);
+        let cx = &if may_append { cx.with_append_sink(gatherer.clone()) } else { cx.clone() };
+        let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter, Ties::ByContent);
+        let (mut out, mut groups) = (Collector::new(self.runtime, cx, &mut sorter), Vec::new());
+        out.saver = saver;
+        while let Some(group) = pair_reader.next_group()? {
+            out.begin_unit(group, shape.has_prefix(stage.next()).then(|| prefix(group)));
+            gatherer.begin_group(group);
+            let (job, named) = (self.runtime.job(), self.named_outputs());
+            let cx = &if may_append { cx.with_outputs(named.outputs.clone()) } else { cx.clone() };
+            panics::catch("chain", || {
+                job.chain(stage, &mut Pairs::new(pair_reader), &mut out, cx)
+            })?;
+            gatherer.adopt(named.keep()?);
+            groups.push(group..group + 1);
+        }
+        out.check()?;
+        Ok((out.finish(&groups.into_iter().collect())?, gatherer.finish()?))
+    }
+
+    /// Calls `Job::reduce` on each range, and makes all that they wrote durable as one part.
+    fn reduce_all(&self, place: u32, input: &Input) -> Result<Option<SavedPart>> {
+        let runtime = self.runtime;
+        let pack = runtime.pack(self.epoch, self.write_id);
+        // Past so many parts the output's files are joined, so a file for each would gain nothing.
+        let has_own_files = runtime.plan.layout == Layout::Parts
+            && place as usize * input.subranges.len() < MOST_PART_FILES;
+        let reduce = |_, pair_reader: &mut PairReader, cx: &Context| {
+            if pair_reader.next_group()?.is_none() && !self.even_if_empty {
+                return Ok(None);
+            }
+            match has_own_files {
+                true => self.reduce_to_own_file(pair_reader, cx).map(Some),
+                false => self.reduce_to(&pack, Bytes::InPack, pair_reader, cx).map(Some),
+            }
+        };
+        let reduced = self.on_each_range(input, reduce, |_, written| written)?;
+        if reduced.iter().all(Option::is_none) {
+            return Ok(None);
+        }
+
+        let mut part = SavedPart { place, ..SavedPart::default() };
+        let (mut notes, mut packed) = (Vec::new(), Vec::new());
+        for Written { bytes, note, named } in reduced.into_iter().flatten() {
+            match bytes {
+                Bytes::OwnFile(content) => {
+                    notes.push((content.sum.bytes, note));
+                    part.bodies.push(Body::File(content));
+                }
+                Bytes::InPack(extents) => {
+                    notes.push((extents.iter().map(|extent| extent.bytes).sum(), note));
+                    packed.extend(extents);
+                }
+            }
+            part.named.extend(named);
+        }
+        if !has_own_files {
+            part.bodies.push(packs::append_table(&pack, &packed)?);
+        }
+        let note = notes::merge_own(&notes, runtime.job(), self.cx)?;
+        part.note = (!note.is_empty()).then(|| packs::append(&pack, &note)).transpose()?;
+        pack.sync()?;
+        Ok(Some(part))
+    }
+
+    fn reduce_to_own_file(&self, pair_reader: &mut PairReader, cx: &Context) -> Result<Written> {
+        let name = self.runtime.node_state.files.new_name(Own::Part);
+        let (file, owner) = self.runtime.folders.out.create(name.clone())?;
+        let bytes =
+            |summer: Summer| Bytes::OwnFile(Content { file: name, offset: 0, sum: summer.sum() });
+        let written = self.reduce_to(&file, bytes, pair_reader, cx)?;
+        file.sync()?;
+        owner.keep();
+        Ok(written)
+    }
+
+    fn reduce_to<C: Checksums + Send>(
+        &self,
+        file: &Appender,
+        bytes: impl FnOnce(C) -> Bytes,
+        pair_reader: &mut PairReader,
+        cx: &Context,
+    ) -> Result<Written> {
+        let named = self.named_outputs();
+        let cx = &cx.with_outputs(named.outputs.clone());
+        let mut writer = Writer::new(file, self.buffer_bytes());
+        let mut part = Part::new(&mut writer);
+        let job = self.runtime.job();
+        panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
+        let note = part.note;
+        Ok(Written { bytes: bytes(writer.finish()?), note, named: named.keep()? })
+    }
+
+    fn named_outputs(&self) -> named::Attempt {
+        let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
+        let create = move || out.create(node_state.files.new_name(Own::Part));
+        let (runtime, launch) = (self.runtime.clone(), self.launch);
+        let link = move |name: &str, earlier: &Path, cx: &Context| {
+            link(&runtime, launch, (earlier, name), cx)
+        };
+        named::Attempt::new(create, link, self.buffer_bytes())
+    }
+
+    fn buffer_bytes(&self) -> usize {
+        self.runtime.node_state.budget.sorter.clamp(1 << 16, 1 << 20)
+    }
+}
+
+/// Links a file of an earlier output, and leaves a bookmark so that the assembly need not read it again.
+fn link(
+    JobRuntime { node_state, folders, linker, .. }: &JobRuntime,
+    launch: u64,
+    source @ (_, name): (&Path, &str),
+    cx: &Context,
+) -> Result<Option<(Sum, Arc<OwnedFile>)>> {
+    let (folder, file) = (&folders.out, &node_state.files.new_name(Own::Linked));
+    let (_, owner) = folder.create(file.clone())?;
+    let Some(Linked { sum, date }) = linker.link(source, (folder, file), cx) else {
+        return Ok(None);
+    };
+    let reading = Reading { folder, file, name, sum, date, launch };
+    Bookmarks::new(&node_state.spec.state).note_checked(&reading);
+    Ok(Some((sum, owner)))
+}
+
+/// The same range with its keys cut short, for messages.
+fn abridged(KeyRange { from, to }: &KeyRange) -> KeyRange {
+    let short = |key: &Vec<u8>| key[..key.len().min(40)].to_vec();
+    KeyRange { from: short(from), to: to.as_ref().map(short) }
+}

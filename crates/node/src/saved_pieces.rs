@@ -1,0 +1,83 @@
+//! Finding a node's share of the saved pairs that a wave reads.
+//!
+//! A node sends the pieces that it wrote itself, since it may still have their records in memory.
+//! It remembers them, so while no node has been lost, no manifest is read. The pieces of lost nodes
+//! are found by scans, which the leader shares out evenly.
+
+use std::collections::{BTreeMap, HashSet};
+
+use logstep_collective::view::NodeId;
+use logstep_io::sync::Mutex;
+use logstep_protocol::saved::{
+    files::SavedPiece,
+    manifest::{Manifest, ManifestId, Scan},
+};
+use logstep_state::{files::Folders, manifests::ManifestReader};
+use logstep_store::run::Error;
+
+/// The pieces that this node has written, by the id of the manifest that will name them if their
+/// phase is committed.
+#[derive(Default)]
+pub struct OwnPieces(Mutex<BTreeMap<ManifestId, Vec<SavedPiece>>>);
+
+/// What one node brings to a wave from storage.
+#[derive(Default)]
+pub struct Share {
+    /// The pieces, narrowed to the units that the wave reads.
+    pub pieces: Vec<SavedPiece>,
+    /// How many pieces it covers, for the leader's audit. That includes pieces with none of those
+    /// units.
+    pub count: u64,
+}
+
+impl OwnPieces {
+    pub fn remember(&self, id: ManifestId, pieces: &[SavedPiece]) {
+        if !pieces.is_empty() {
+            self.0.lock().insert(id, pieces.to_vec());
+        }
+    }
+
+    pub fn forget(&self, released: &[ManifestId]) {
+        let mut own = self.0.lock();
+        released.iter().for_each(|id| drop(own.remove(id)));
+    }
+
+    /// This node's pieces in `manifests`, and those in its `scans` whose writers are not `members`.
+    pub fn share(
+        &self,
+        manifests: &[Manifest],
+        scans: &[Scan],
+        members: impl Iterator<Item = NodeId>,
+        folders: &Folders,
+    ) -> Result<Share, Vec<Error>> {
+        let (mut share, mut errors) = (Share::default(), Vec::new());
+        for manifest in manifests {
+            let mut own = self.0.lock().get(&manifest.id).cloned().unwrap_or_default();
+            own.retain(|piece| !piece.units.meets(&manifest.left_out));
+            share.add(own, manifest);
+        }
+        let members: HashSet<_> = members.filter(|_| !scans.is_empty()).collect();
+        for scan in scans {
+            let Some(manifest) = manifests.iter().find(|it| it.id == scan.id) else { continue };
+            let reader = ManifestReader::open(manifest, folders);
+            match reader.and_then(|reader| reader.pieces(scan.pieces.clone())) {
+                Ok(mut pieces) => {
+                    pieces.retain(|piece| !members.contains(&piece.writer));
+                    share.add(pieces, manifest);
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        if errors.is_empty() { Ok(share) } else { Err(errors) }
+    }
+}
+
+impl Share {
+    fn add(&mut self, pieces: Vec<SavedPiece>, manifest: &Manifest) {
+        self.count += pieces.len() as u64;
+        let narrowed = pieces
+            .into_iter()
+            .map(|piece| SavedPiece { units: piece.units.within(&manifest.units), ..piece });
+        self.pieces.extend(narrowed.filter(|piece| !piece.units.is_empty()));
+    }
+}

@@ -1,0 +1,507 @@
+//! A node's part in waves and in assembling the output, one step after another.
+
+use std::{mem, sync::Arc};
+
+use anyhow::{Context as _, Error, Result, anyhow, ensure};
+use logstep_api::{BadGroup, Context, Stage, parallel};
+use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
+use logstep_inputs::receipts;
+use logstep_net::BrokenLink;
+use logstep_output::{
+    assembly::{self, Site},
+    delivery::{Depot, outbox, parcel::Courier, twins},
+};
+use logstep_protocol::{
+    message::{
+        answer::{Answer, Damage, Opinions, Shuffled, Survey},
+        health::Work,
+        orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
+        record::Launch,
+        splitters::Splitters,
+    },
+    saved::manifest::{Manifest, Scan},
+};
+use logstep_state::{
+    cleanup,
+    commit_log::CommitLog,
+    errors::{is_storage_error, origin_of},
+    files, timeline,
+};
+use logstep_store::{
+    log::LogId,
+    ranges::RangeSet,
+    run::{self, KeyRange, Resolution, Sketch},
+};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+
+use super::{
+    blocking::blocking,
+    communicator::{Break, Communicator},
+    early_readings::EarlyReadings,
+    fragments::{Fragments, Stripes},
+    inbox::{Arrivals, Inbox},
+    map_output::LocalRuns,
+    outbox::{Outbox, Routes, Sent},
+    reducer::{Delivery, Reduction},
+    runtime::JobRuntime,
+};
+use logstep_protocol::saved::intake::Reading;
+
+/// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
+pub struct Order {
+    pub step: Step,
+    pub tasks: RangeSet,
+    pub unsaved: LocalRuns,
+    /// Those that the step takes over.
+    pub superseded: EarlyReadings,
+}
+
+/// Takes the steps of one epoch.
+pub struct Steps {
+    runtime: Arc<JobRuntime>,
+    launch: u64,
+    log: LogId,
+    epoch: Epoch,
+    /// The context of all calls into the job. It is cancelled when the epoch ends.
+    cx: Context,
+    wave: WaveState,
+    /// Its share of the last wave's giant keys, which other nodes read as they reduce.
+    parked: Vec<run::Piece>,
+}
+
+/// What a node holds between two steps.
+#[derive(Default)]
+enum WaveState {
+    #[default]
+    Idle,
+    Surveyed(Outbox),
+    Sampled(Outbox),
+    Shuffled(Delivery),
+    Reduced(Fragments),
+}
+
+/// Why a step has no result.
+enum Trouble {
+    /// Every error that it met, so that one repair can cover all damage.
+    Errors(Vec<Error>),
+    Link(BrokenLink),
+}
+
+impl Steps {
+    pub fn new(runtime: Arc<JobRuntime>, launch: &Launch, epoch: Epoch) -> Self {
+        Self {
+            cx: runtime.context(),
+            runtime,
+            launch: launch.id,
+            log: launch.log,
+            epoch,
+            wave: WaveState::Idle,
+            parked: Vec::new(),
+        }
+    }
+
+    /// Answers each order, until a link fails.
+    pub async fn serve(
+        mut self,
+        peers: &mut Communicator,
+        mut orders: UnboundedReceiver<Order>,
+        answers: UnboundedSender<Answer>,
+    ) -> Result<(), Break> {
+        let node_state = self.runtime.node_state.clone();
+        loop {
+            let order = tokio::select! {
+                order = orders.recv() => order,
+                broken = peers.watch() => return Err(broken),
+            };
+            let Some(order) = order else { return Ok(()) };
+            timeline::mark(&order.step);
+            node_state.meter.end_shuffle();
+            let work = work_of(&order.step);
+            let watched = node_state.monitor.watch(work.clone());
+            let answer = match self.take(order, peers).await {
+                Ok(answer) => {
+                    drop(watched);
+                    answer
+                }
+                Err(Trouble::Link(link)) => return Err(peers.blame(link)),
+                Err(Trouble::Errors(errors)) => match all_damage(errors, node_state.uplink.id.host)
+                {
+                    Ok(damage) => Answer::Damaged(damage),
+                    Err(error) => {
+                        let message = node_state.uplink.describe(&error);
+                        // A step is cancelled when one of its reducers times out. That timeout has
+                        // been reported already, so do not report the step too.
+                        match work {
+                            _ if self.cx.is_cancelled() => {}
+                            Work::Store if !is_storage_error(&error) => {
+                                watched.fail_reducer(origin_of(&error), message.clone())
+                            }
+                            _ => watched.fail(origin_of(&error), message.clone()),
+                        }
+                        Answer::Failed(message)
+                    }
+                },
+            };
+            let _ = answers.send(answer);
+            node_state.uplink.news.notify_one();
+        }
+    }
+
+    async fn take(&mut self, order: Order, peers: &mut Communicator) -> Result<Answer, Trouble> {
+        let Order { step, tasks, unsaved, superseded } = order;
+        superseded.stop().await;
+        let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
+        let (answer, next) = match (step, mem::take(&mut self.wave)) {
+            (Step::Survey { stage, keys, manifests, scans, .. }, abandoned) => {
+                drop(abandoned);
+                let (saved, members) = ((manifests, scans), peers.nodes.clone());
+                let survey =
+                    move || survey(stage, keys, (tasks, unsaved), saved, &members, &runtime);
+                let (survey, outbox) = blocking(survey).await?;
+                (Answer::Surveyed(survey), WaveState::Surveyed(outbox))
+            }
+            (Step::Sample(scope, resolution), WaveState::Surveyed(mut outbox)) => {
+                outbox.narrow(scope, &runtime);
+                let sample =
+                    move || sketch(&mut outbox, Some(resolution), &runtime).map(|it| (it, outbox));
+                let (sketch, outbox) = blocking(sample).await?;
+                (Answer::Sampled(sketch, resolution), WaveState::Sampled(outbox))
+            }
+            (Step::Shuffle { splitters, bytes_per_pair, giants }, WaveState::Sampled(outbox)) => {
+                let (shuffled, delivery) =
+                    self.shuffle(outbox, peers, splitters, giants, bytes_per_pair).await?;
+                (Answer::Shuffled(shuffled), WaveState::Shuffled(delivery))
+            }
+            (
+                Step::Reduce { write_id, even_if_empty, has_whole_groups },
+                WaveState::Shuffled(delivery),
+            ) => {
+                let launch = self.launch;
+                let reduce = move || {
+                    Reduction {
+                        runtime: &runtime,
+                        cx: &cx,
+                        launch,
+                        epoch,
+                        write_id,
+                        even_if_empty,
+                        has_whole_groups,
+                    }
+                    .run(delivery)
+                    .and_then(|reduced| runtime.sync_uses().map(|()| reduced))
+                };
+                let (answer, fragments) = blocking(reduce).await.or_else(|error| {
+                    let BadGroup { slot, cause } = error.downcast()?;
+                    anyhow::Ok((Answer::BadGroups(vec![(slot, cause)]), Fragments::default()))
+                })?;
+                (answer, WaveState::Reduced(fragments))
+            }
+            (Step::Write { placements, bytes_per_pair }, WaveState::Reduced(fragments)) => {
+                let placements = placements.into_iter().map(|(_, placement)| placement);
+                let stripes = Stripes::new(fragments, placements, runtime, cx)?;
+                (write(stripes, peers, bytes_per_pair).await?, WaveState::Idle)
+            }
+            (Step::Assemble { write_id, assembly, is_for_delivery }, _) => {
+                let (launch, name) =
+                    (self.launch, files::staging_name(epoch, write_id, self.launch));
+                let depot = if is_for_delivery {
+                    runtime.depot()
+                } else {
+                    Depot::new(&runtime.folders, None)
+                };
+                let assemble = move || assemble(launch, (depot, &name), &assembly, &cx, &runtime);
+                (blocking(assemble).await?, WaveState::Idle)
+            }
+            (Step::Share(twins), _) => {
+                let launch = self.launch;
+                blocking(move || share(&twins, launch, &cx, &runtime)).await;
+                (Answer::Assembled(Vec::new()), WaveState::Idle)
+            }
+            (Step::Deliver { write_id, parcels }, _) => {
+                let names = (
+                    files::staging_name(epoch, write_id, self.launch),
+                    outbox::name(self.log, epoch),
+                );
+                let deliver = move || deliver(names, write_id, &parcels, &cx, &runtime);
+                (blocking(deliver).await?, WaveState::Idle)
+            }
+            (Step::Audit(readings), _) => {
+                (blocking(move || audit(readings, &cx, &runtime)).await?, WaveState::Idle)
+            }
+            (Step::Publish(work), _) => {
+                let log = CommitLog::anchored(runtime.folders.runs.anchor(), "node");
+                let log = log.expecting(self.log);
+                let remove = move || {
+                    for (_, folder) in &work {
+                        cleanup::remove_writers_folder(folder, &runtime.folders, &log);
+                    }
+                };
+                blocking(remove).await;
+                (Answer::Published, WaveState::Idle)
+            }
+            (Step::Verify(reported), _) => {
+                (blocking(move || verify(&reported, &runtime)).await?, WaveState::Idle)
+            }
+            _ => return Err(anyhow!("the leader's steps came out of order").into()),
+        };
+        self.wave = next;
+        Ok(answer)
+    }
+
+    /// Sends this node's pairs and receives its own. If its sending or receiving fails, it still
+    /// relays for the others, and reports the error afterwards.
+    async fn shuffle(
+        &mut self,
+        mut outbox: Outbox,
+        Communicator { mesh, me, nodes }: &mut Communicator,
+        splitters: Splitters,
+        giants: Vec<Vec<u8>>,
+        bytes_per_pair: u64,
+    ) -> Result<(Shuffled, Delivery), Trouble> {
+        check_ranks(&splitters, nodes.len())?;
+        let rails = mesh.rails_for(bytes_per_pair);
+        let channels = || -> (Vec<_>, Vec<_>) { (0..rails).map(|_| mpsc::channel(2)).unzip() };
+        let ((to_routers, sources), (sinks, from_routers)) = (channels(), channels());
+        let (me, scope) = (*me, outbox.scope().clone());
+        let (runtime, range) = (self.runtime.clone(), splitters.range_of(me, &scope.keys));
+        let node_count = nodes.len();
+        let expected =
+            range.as_ref().map_or(0, |_| bytes_per_pair.saturating_mul(node_count as u64));
+        let claim = outbox.claim(expected, node_count, &runtime);
+        runtime.node_state.meter.start_shuffle(mesh.deliveries(), nodes.clone());
+        let sending = runtime.node_state.monitor.watch(Work::Send);
+        let inbox = Arc::new(Inbox::new(runtime.clone()));
+        let for_sender = inbox.clone();
+        let first = mesh.topology().first_destination(me);
+        let sent = blocking(move || {
+            let _sending = sending;
+            let routes = Routes {
+                splitters: &splitters,
+                nodes: node_count,
+                me,
+                first,
+                inbox: &for_sender,
+                monitor: &runtime.node_state.monitor,
+                routers: to_routers,
+            };
+            outbox.send(&giants, routes, &runtime)
+        });
+        let receive = |from_router| {
+            let inbox = inbox.clone();
+            blocking(move || inbox.receive(from_router, rails))
+        };
+        let receivers: Vec<_> = from_routers.into_iter().map(receive).collect();
+
+        let ends = sources.into_iter().zip(sinks).collect();
+        let tally = mesh.exchange_on_rails(bytes_per_pair, ends).await.map_err(Trouble::Link)?;
+        let (sent, mut received) = (sent.await, Ok(()));
+        for receiver in receivers {
+            received = received.and(receiver.await);
+        }
+        let Sent { in_place, bytes_in_place, parked } = sent?;
+        self.parked = parked;
+        received.map_err(Error::from)?;
+        let Arrivals { mut pieces, parked, memory } = inbox.take();
+        let size = |pieces: &[run::Piece]| pieces.iter().map(|it| it.run.bytes()).sum::<u64>();
+        let bytes = bytes_in_place + size(&pieces);
+        let loads = vec![bytes.saturating_add(size(&parked))];
+        pieces.extend(in_place);
+        Ok((
+            Shuffled { sent: tally.sent, received: tally.received, loads },
+            Delivery { stage: scope.stage, range, pieces, bytes, parked, _memory: (claim, memory) },
+        ))
+    }
+}
+
+impl Drop for Steps {
+    fn drop(&mut self) {
+        self.cx.cancel();
+    }
+}
+
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        Self::Errors(vec![error])
+    }
+}
+
+impl From<Vec<run::Error>> for Trouble {
+    fn from(errors: Vec<run::Error>) -> Self {
+        Self::Errors(errors.into_iter().map(Error::from).collect())
+    }
+}
+
+/// Puts this node's fragments into their files. It relays for the others even if that fails.
+async fn write(
+    stripes: Stripes,
+    peers: &mut Communicator,
+    bytes_per_pair: u64,
+) -> Result<Answer, Trouble> {
+    let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
+    let sender = Arc::new(stripes);
+    let receiver = sender.clone();
+    let written = blocking(move || sender.send_and_write(to_router));
+    let received = blocking(move || receiver.receive(from_router));
+    let tally = peers.mesh.exchange(bytes_per_pair, source, sink).await.map_err(Trouble::Link)?;
+    written.await.and(received.await)?;
+    // The answer is a shuffle's, since the leader checks in the same way that no block was lost.
+    Ok(Answer::Shuffled(Shuffled { sent: tally.sent, received: tally.received, loads: Vec::new() }))
+}
+
+/// Gathers the pairs that this node brings to a wave: its unsaved ones, and its share of the saved.
+fn survey(
+    stage: Stage,
+    keys: KeyRange,
+    (tasks, unsaved): (RangeSet, LocalRuns),
+    (manifests, scans): (Vec<Manifest>, Vec<(Rank, Scan)>),
+    members: &[NodeId],
+    runtime: &JobRuntime,
+) -> Result<(Survey, Outbox), Trouble> {
+    let (own_pieces, map_output) =
+        (&runtime.node_state.files.own_pieces, &runtime.node_state.map_output);
+    let scans: Vec<_> = scans.into_iter().map(|(_, scan)| scan).collect();
+    let saved = own_pieces.share(&manifests, &scans, members.iter().copied(), &runtime.folders)?;
+    let recalled = saved.pieces.into_iter().flat_map(|piece| map_output.recall(piece));
+    let mut outbox = Outbox::new(recalled.chain(unsaved.pieces).collect(), stage, keys, runtime);
+    let (groups, sketch) = (outbox.scope().groups.clone(), sketch(&mut outbox, None, runtime)?);
+    let room = outbox.room(members.len(), runtime);
+    Ok((Survey { tasks: runtime.used(tasks)?, pieces: saved.count, groups, sketch, room }, outbox))
+}
+
+fn sketch(
+    outbox: &mut Outbox,
+    resolution: Option<Resolution>,
+    runtime: &JobRuntime,
+) -> Result<Sketch, Trouble> {
+    match outbox.load_indexes(runtime) {
+        errors if errors.is_empty() => {
+            Ok(outbox.sketch(resolution, runtime).map_err(Error::from)?)
+        }
+        errors => Err(errors.into()),
+    }
+}
+
+fn check_ranks(splitters: &Splitters, nodes: usize) -> Result<()> {
+    let beyond = splitters.first_from(Rank(nodes as u32));
+    ensure!(beyond.is_none(), "the leader gave keys to a node that does not exist");
+    Ok(())
+}
+
+fn assemble(
+    launch: u64,
+    (depot, name): (Depot, &str),
+    assembly: &[(Rank, AssemblyOp)],
+    cx: &Context,
+    runtime: &JobRuntime,
+) -> Result<Answer, Trouble> {
+    let JobRuntime { node_state, folders, .. } = runtime;
+    let staging = depot.folder.child(name);
+    let bookmarks = depot.bookmarks.shared_by(assembly.len(), node_state.budget);
+    let site = Site { folders, staging, bookmarks, launch };
+    let progress = || go_on(cx, runtime);
+    let run = |(_, op): &(_, AssemblyOp)| assembly::run(op.clone(), &site, &progress);
+    let threads = assembly::threads_for(assembly.iter().map(|it| &it.1), node_state.budget.threads);
+    let (mut assembled, mut errors) = (Vec::new(), Vec::new());
+    for done in parallel::map_on(threads, assembly, run) {
+        match done {
+            Ok(content) => assembled.push(content),
+            Err(more) => errors.extend(more),
+        }
+    }
+    if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(errors.into()) }
+}
+
+fn share(twins: &[(Rank, Twins)], launch: u64, cx: &Context, runtime: &JobRuntime) {
+    let (Some(delivery), depot) = (runtime.job().delivery(), runtime.depot()) else { return };
+    let share =
+        |(_, it): &(_, Twins)| twins::share(it, delivery, &depot, launch, &|| go_on(cx, runtime));
+    parallel::map_on(runtime.node_state.budget.threads, twins, |it| {
+        go_on(cx, runtime).map(|()| share(it))
+    });
+}
+
+/// Notes that a long reading gets on, and fails if it is no longer wanted.
+fn go_on(cx: &Context, runtime: &JobRuntime) -> Result<(), run::Error> {
+    runtime.node_state.monitor.note_progress();
+    if cx.is_cancelled() { Err(run::Error::Cancelled) } else { Ok(()) }
+}
+
+fn deliver(
+    (staging, outbox): (String, String),
+    WriteId(batch): WriteId,
+    parcels: &[(Rank, Parcel)],
+    cx: &Context,
+    runtime: &JobRuntime,
+) -> Result<Answer> {
+    let (depot, node_state) = (&runtime.depot(), &runtime.node_state);
+    let delivery = runtime.job().delivery().context("this host was not given --deliver")?;
+    let (staging, outbox) = (depot.folder.path().join(staging), depot.folder.child(&outbox));
+    let overwrite = node_state.spec.options.overwrite;
+    let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite };
+    let deliver = |(_, parcel): &(_, Parcel)| {
+        cx.check_wanted()?;
+        node_state.monitor.note_progress();
+        Ok((parcel.slot, courier.deliver(parcel)?))
+    };
+    parallel::map(parcels, deliver).into_iter().collect::<Result<_>>().map(Answer::Delivered)
+}
+
+fn audit(
+    readings: Vec<(Rank, Reading)>,
+    cx: &Context,
+    runtime: &JobRuntime,
+) -> Result<Answer, Trouble> {
+    let JobRuntime { node_state, .. } = runtime;
+    let progress = |bytes| {
+        node_state.monitor.note_progress();
+        cx.count_read(bytes);
+        cx.check_wanted().map_err(std::io::Error::other)
+    };
+    let readings = Vec::from_iter(readings.into_iter().map(|(_, reading)| reading));
+    Ok(Answer::Audited(receipts::audit::check(&node_state.spec, &readings, &progress)?))
+}
+
+/// Gives this host's opinion of files that have been reported as damaged.
+fn verify(reported: &[(Rank, Damage)], runtime: &JobRuntime) -> Result<Answer, Trouble> {
+    let look = |(_, Damage { file, flaw, .. }): &(_, Damage)| {
+        runtime.folders.of(file).look_for(file, *flaw).map(|()| file.clone())
+    };
+    let mut opinions = Opinions::default();
+    for found in parallel::map(reported, look) {
+        match found {
+            Ok(file) => opinions.sound.push((runtime.node_state.uplink.id.host, file)),
+            Err(error) => {
+                opinions.damaged.push(damage_in(error.into(), runtime.node_state.uplink.id.host)?)
+            }
+        }
+    }
+    Ok(Answer::Verified(opinions))
+}
+
+/// The damaged file that an error is about, which the leader can repair, or else the error.
+pub fn damage_in(error: Error, seen_by: HostId) -> Result<Damage> {
+    let Some(run::Error::Damaged { path, flaw }) = error.downcast_ref() else { return Err(error) };
+    Ok(Damage {
+        file: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        folder: path.parent().unwrap_or(path).to_owned(),
+        flaw: *flaw,
+        seen_by,
+    })
+}
+
+fn all_damage(errors: Vec<Error>, seen_by: HostId) -> Result<Vec<Damage>> {
+    errors.into_iter().map(|error| damage_in(error, seen_by)).collect()
+}
+
+fn work_of(step: &Step) -> Work {
+    match step {
+        Step::Survey { .. } | Step::Sample(..) | Step::Verify(_) => Work::Plan,
+        Step::Shuffle { .. } | Step::Write { .. } => Work::Shuffle,
+        Step::Reduce { .. } => Work::Store,
+        Step::Audit(_)
+        | Step::Share(_)
+        | Step::Assemble { .. }
+        | Step::Deliver { .. }
+        | Step::Publish(_) => Work::Assemble,
+    }
+}

@@ -1,0 +1,430 @@
+//! The nodes' share in assembling the output.
+
+#[cfg(test)]
+mod tests;
+
+use std::{io::ErrorKind, ops::Range};
+
+use logstep_api::parallel;
+use logstep_io::fs;
+use logstep_protocol::{
+    appended::STRIPE_BYTES,
+    file_names::is_part,
+    message::orders::AssemblyOp,
+    saved::files::{AppendedFile, Body, Content, InPack},
+};
+use logstep_state::files::{self, Folders};
+use logstep_store::{
+    run::{Error, Extent, Flaw, Folder, MAX_UNREADABLE},
+    storage::{patiently, refresh},
+    sum::{Sum, Summer},
+};
+use rustix::io::Errno;
+
+use super::{
+    begun,
+    joining::Recipe,
+    packs::{self, PackReader},
+    read_back::{Bookmarks, Reading},
+    writer::Writer,
+};
+
+/// Where a node does its operations.
+pub struct Site<'a> {
+    /// Where the parts lie.
+    pub folders: &'a Folders,
+    /// The folder to fill.
+    pub staging: Folder,
+    /// How far earlier epochs have read.
+    pub bookmarks: Bookmarks,
+    /// The id of the launch.
+    pub launch: u64,
+}
+
+/// Is called as a large file is read, and fails if the reading is no longer wanted.
+pub type Progress<'a> = &'a dyn Fn() -> Result<(), Error>;
+
+/// Takes the bytes of a copy.
+type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Error>;
+
+const BATCH_BYTES: u64 = 4 << 20;
+
+/// The most part files in an output. File systems and `cat part-*` both cope badly with more.
+pub const MOST_PART_FILES: usize = 10_000;
+
+/// How a file of the output comes to be.
+pub enum Making {
+    /// A saved file is given this name.
+    Link(String, Content),
+    /// It is joined from parts.
+    Join(Recipe),
+}
+
+/// A file in the output for each part. If that would be over `most` files, some are joined from
+/// consecutive parts instead.
+pub fn part_files(parts: &[Body], most: usize) -> Vec<Making> {
+    let count = parts.len().min(most);
+    let file = |at: usize| {
+        let name = format!("part-{at:05}");
+        match &parts[at * parts.len() / count..(at + 1) * parts.len() / count] {
+            [Body::File(part)] => Making::Link(name, part.clone()),
+            several => Making::Join(Recipe::new(name, several.to_vec())),
+        }
+    };
+    (0..count).map(file).collect()
+}
+
+/// These `stretches` of the `parts` of a joined file, which all lie in packs.
+pub fn stretches_of(parts: &[Body], stretches: Vec<Range<u64>>) -> Vec<Body> {
+    let (mut bodies, mut start) = (Vec::new(), 0);
+    for part in parts {
+        for stretch in &stretches {
+            let within = packs::overlap(stretch, start, part.bytes());
+            if let (Body::Packed { table, .. }, false) = (part, within.is_empty()) {
+                let range = within.start as u64..within.end as u64;
+                bodies.push(Body::Stretch { table: table.clone(), range });
+            }
+        }
+        start += part.bytes();
+    }
+    bodies
+}
+
+/// Links each file that one wave has written, and joins each that several have.
+pub fn appended_files(mut files: Vec<AppendedFile>) -> Vec<Making> {
+    files.sort_by_key(|file| (file.group, file.name.clone()));
+    let assemble = |sections: &[AppendedFile]| match sections {
+        [AppendedFile { name, content, .. }] if is_part(&content.file) => {
+            Making::Link(name.clone(), content.clone())
+        }
+        _ => {
+            let bodies = sections.iter().map(|it| Body::File(it.content.clone())).collect();
+            Making::Join(Recipe::new(sections[0].name.clone(), bodies))
+        }
+    };
+    files.chunk_by(|a, b| (a.group, &a.name) == (b.group, &b.name)).map(assemble).collect()
+}
+
+/// The reading of a joined file, in at most one stretch for each node. A few nodes more or less
+/// seldom change the stretches, so those that an earlier epoch has begun go on.
+pub fn reads(name: &str, bytes: u64, nodes: usize) -> Vec<AssemblyOp> {
+    let stretch = bytes.div_ceil(nodes as u64).next_power_of_two().max(STRIPE_BYTES);
+    let read = |at| AssemblyOp::Read { name: name.to_owned(), range: at..bytes.min(at + stretch) };
+    (0..bytes).step_by(stretch as usize).map(read).collect()
+}
+
+/// At most one stretch of the joined file for each node.
+pub fn copies(
+    name: &str,
+    parts: &[Body],
+    nodes: usize,
+    stripe: u64,
+    is_thorough: bool,
+) -> Vec<AssemblyOp> {
+    let total: u64 = parts.iter().map(Body::bytes).sum();
+    let stretch = total.div_ceil(nodes as u64).next_multiple_of(stripe).max(stripe);
+    let starts = (0..total.max(1)).step_by(stretch as usize);
+    copies_of(name, parts, starts.map(|at| at..total.min(at + stretch)), is_thorough)
+}
+
+/// The operations that write these stretches of the joined file, which must ascend.
+pub fn copies_of(
+    name: &str,
+    parts: &[Body],
+    stretches: impl Iterator<Item = Range<u64>>,
+    is_thorough: bool,
+) -> Vec<AssemblyOp> {
+    let (mut parts, mut part_start) = (parts.iter().peekable(), 0);
+    let copy = |stretch: Range<u64>| {
+        let mut sources = Vec::new();
+        while let Some(part) = parts.peek().filter(|_| part_start < stretch.end) {
+            let part_end = part_start + part.bytes();
+            let (from, to) = (stretch.start.max(part_start), stretch.end.min(part_end));
+            sources
+                .extend((from < to).then(|| ((*part).clone(), from - part_start..to - part_start)));
+            if part_end > stretch.end {
+                break;
+            }
+            (part_start, _) = (part_end, parts.next());
+        }
+        AssemblyOp::Copy { name: name.to_owned(), offset: stretch.start, sources, is_thorough }
+    };
+    stretches.map(copy).collect()
+}
+
+/// The stretch that a copy writes.
+pub fn stretch_of(op: &AssemblyOp) -> Option<Range<u64>> {
+    let AssemblyOp::Copy { offset, sources, .. } = op else { return None };
+    Some(*offset..offset + sources.iter().map(|(_, it)| it.end - it.start).sum::<u64>())
+}
+
+/// On how many threads a node that has `threads` does these operations. Linking a small file takes ten
+/// round trips, and hardly any memory or CPU, so many such get more.
+pub fn threads_for<'a>(
+    ops: impl ExactSizeIterator<Item = &'a AssemblyOp>,
+    threads: usize,
+) -> usize {
+    let all = ops.len();
+    let is_small =
+        |it: &&AssemblyOp| matches!(it, AssemblyOp::Link { part, .. } if part.sum.bytes < 64 << 10);
+    let small = ops.filter(is_small).count();
+    if all - small > threads { threads } else { threads.max((small / 32).min(8)) }
+}
+
+/// Does an operation, and gives what it has put in the staging folder, or found there. It fails
+/// with an error for each damaged part.
+pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Vec<Error>> {
+    carry_out(op.clone(), site, progress).map_err(|error| match (op, error) {
+        (AssemblyOp::Copy { sources, .. }, first @ Error::Damaged { .. }) => {
+            read_on(first, &sources, site.folders, progress)
+        }
+        (_, error) => vec![error],
+    })
+}
+
+/// Finds the other damaged files among the sources of a copy. So one repair covers all, and an outage
+/// shows by how many it hides.
+fn read_on(
+    first: Error,
+    sources: &[(Body, Range<u64>)],
+    folders: &Folders,
+    progress: Progress,
+) -> Vec<Error> {
+    let mut errors = vec![first];
+    for in_one_file in sources.chunk_by(|(a, _), (b, _)| a.file() == b.file()) {
+        let file = folders.path_of(in_one_file[0].0.file());
+        if errors.iter().any(|it| matches!(it, Error::Damaged { path, .. } if *path == file)) {
+            continue;
+        }
+        errors.extend(copy(in_one_file, true, folders, &mut |_| progress(), progress).err());
+        let may_pass = |it: &&Error| matches!(it, Error::Damaged { flaw, .. } if flaw.may_pass());
+        let is_outage = errors.iter().filter(may_pass).count() > MAX_UNREADABLE;
+        if is_outage || !matches!(errors.last(), Some(Error::Damaged { .. })) {
+            break;
+        }
+    }
+    errors
+}
+
+fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
+    let Site { folders, staging, bookmarks, launch } = site;
+    let is_wanted = progress().is_ok();
+    match op {
+        // A copy has to leave its receipt all the same.
+        AssemblyOp::Link { .. } | AssemblyOp::Read { .. } if !is_wanted => Err(Error::Cancelled),
+        AssemblyOp::Link { part, name, date } => {
+            let (folder, sum) = (&folders.out, part.sum);
+            let reading =
+                Reading { folder, file: &part.file, name: &name, sum, date, launch: *launch };
+            match bookmarks.read_back(&reading, progress) {
+                Err(Error::Damaged { flaw: Flaw::Missing, .. })
+                    if recover(&part.file, &name, site)? =>
+                {
+                    bookmarks.read_back(&reading, progress)
+                }
+                read => read,
+            }?;
+            match link(&part.file, &name, site) {
+                Err(Error::Io { cause, .. }) if is_given_away(&cause) => {
+                    let sources = vec![(Body::File(part.clone()), 0..sum.bytes)];
+                    carry_out(
+                        AssemblyOp::Copy {
+                            name: name.clone(),
+                            offset: 0,
+                            sources,
+                            is_thorough: true,
+                        },
+                        site,
+                        progress,
+                    )?;
+                    bookmarks
+                        .read_back(&Reading { folder: staging, file: &name, ..reading }, progress)
+                }
+                linked => linked,
+            }?;
+            Ok(Content { file: name, ..part })
+        }
+        AssemblyOp::Copy { name, offset, sources, is_thorough } => {
+            let bytes = sources.iter().map(|(_, it)| it.end - it.start).sum();
+            let is_resumable = bookmarks.are_kept_for(Sum { bytes: offset + bytes, crc: 0 });
+            let write = || {
+                let file = staging.write_from(name.clone(), offset)?;
+                let mut writer = Writer::<_, Summer>::new(&file, 1 << 20);
+                let sum =
+                    match copy(&sources, is_thorough, folders, &mut |it| writer.push(it), progress)
+                    {
+                        // The leader takes this for a wrong sum, and has all such files tried again together.
+                        Err(Error::Damaged { .. }) if !is_thorough => Sum { bytes, crc: 0 },
+                        Err(Error::Cancelled) if is_resumable => writer.finish()?.sum(),
+                        copied => copied.and_then(|()| writer.finish())?.sum(),
+                    };
+                file.sync().map(|()| sum)
+            };
+            let sum = if is_wanted { write()? } else { Sum::default() };
+            if is_resumable {
+                begun::leave_receipt((staging, &name), offset, sum, bookmarks);
+            }
+            (is_wanted && sum.bytes == bytes)
+                .then_some(Content { file: name, offset, sum })
+                .ok_or(Error::Cancelled)
+        }
+        AssemblyOp::Read { name, range } => {
+            let read = staging.open(&name).and_then(|file| {
+                file.distrust_cache();
+                bookmarks.read_stretch(
+                    &name,
+                    (&staging.path_of(&name), &file),
+                    range.clone(),
+                    progress,
+                )
+            });
+            // The last check reads a file that the nodes could not, and judges any error.
+            Ok(Content { file: name, offset: range.start, sum: read.unwrap_or_default() })
+        }
+    }
+}
+
+/// Whether a link is refused as one to another account's file is. The user may `chown` what has been delivered.
+pub fn is_given_away(error: &std::io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::PERM)
+}
+
+/// Gives a part a name in the staging folder. The leader will delete its saved name, so the new one
+/// must be on the shared storage. But a link goes by paths, and a wrong mount may take it.
+fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result<(), Error> {
+    let path = staging.path().join(name);
+    let link = || match fs::hard_link(folders.out.path_of(saved), &path) {
+        // No other process makes this name. If it exists, an earlier try made it.
+        Err(cause) if cause.kind() != ErrorKind::AlreadyExists => Err(cause),
+        _ => staging.anchor().open(&path).map(drop),
+    };
+    // If the new name is not there, the mount that took it has gone again.
+    let linked = link().or_else(|cause| match cause.kind() {
+        ErrorKind::NotFound => link(),
+        _ => Err(cause),
+    });
+    linked.or_else(|cause| {
+        folders.out.open(saved)?;
+        Err(Error::Io { action: "create", path: path.clone(), cause })
+    })
+}
+
+/// Gives a part its saved name again, if a withdrawn folder has it as `name`. Publishing deletes the
+/// saved names, and one damaged file must not cost the work behind all the others.
+fn recover(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result<bool, Error> {
+    let path = folders.out.path_of(saved);
+    let failed = |cause| Error::Io { action: "create", path: path.clone(), cause };
+    // A cached listing may be older than the withdrawal.
+    refresh(folders.out.path());
+    let withdrawn = files::list(folders.out.path(), |it| it.ends_with(files::WITHDRAWN));
+    let mut withdrawn = withdrawn.map_err(failed)?;
+    withdrawn.sort_by_cached_key(|folder| fs::metadata(folder).map(|it| it.modified).ok());
+    // Some clients keep their listing even so.
+    withdrawn.extend(files::withdrawn_before(staging.path()));
+    for folder in withdrawn.iter().rev() {
+        match patiently(|| fs::hard_link(folder.join(name), &path)) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+            Err(cause) if cause.kind() != ErrorKind::AlreadyExists => return Err(failed(cause)),
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+fn copy(
+    sources: &[(Body, Range<u64>)],
+    is_thorough: bool,
+    folders: &Folders,
+    out: Sink,
+    progress: Progress,
+) -> Result<(), Error> {
+    let mut packed = Vec::new();
+    for (body, wanted) in sources {
+        match body {
+            Body::Packed { table, .. } => packed.push((table.clone(), wanted.clone())),
+            Body::Stretch { table, range } => {
+                packed.push((table.clone(), range.start + wanted.start..range.start + wanted.end));
+            }
+            Body::File(part) => {
+                copy_packed(&std::mem::take(&mut packed), folders, out, progress)?;
+                copy_file(part, wanted, is_thorough, folders, out, progress)?;
+            }
+        }
+    }
+    copy_packed(&packed, folders, out, progress)
+}
+
+fn copy_file(
+    part: &Content,
+    wanted: &Range<u64>,
+    is_thorough: bool,
+    folders: &Folders,
+    out: Sink,
+    progress: Progress,
+) -> Result<(), Error> {
+    let file = folders.of(&part.file).open(&part.file)?;
+    if !is_thorough && *wanted != (0..part.sum.bytes) {
+        let copy = |bytes: &[u8]| progress().and_then(|()| out(bytes));
+        return file.stream(wanted.clone(), copy).map(drop);
+    }
+    progress()?;
+    let mut start = 0;
+    file.verify(0, part.sum, |bytes| {
+        // A later epoch keeps what a cancelled copy has written, so that must all have been checked.
+        let _ = progress();
+        let within = packs::overlap(wanted, start, bytes.len() as u64);
+        start += bytes.len() as u64;
+        out(&bytes[within])
+    })
+}
+
+/// A large cluster leaves thousands of small parts, so several packs are read at once. Neighbouring
+/// parts are often in the same pack, which one thread then reads.
+fn copy_packed(
+    parts: &[(InPack, Range<u64>)],
+    folders: &Folders,
+    out: Sink,
+    progress: Progress,
+) -> Result<(), Error> {
+    let by_pack: Vec<_> = parts.chunk_by(|(a, _), (b, _)| a.pack == b.pack).collect();
+    let located = parallel::map(&by_pack, |parts| {
+        let (mut packs, mut slices) = (PackReader::new(folders), Vec::new());
+        for (table, wanted) in *parts {
+            let slice = |(extent, wanted)| Slice { pack: &table.pack, extent, wanted };
+            slices.extend(packs.locate(table, wanted)?.into_iter().map(slice));
+        }
+        Ok(slices)
+    });
+    let slices = located.into_iter().collect::<Result<Vec<_>, Error>>()?;
+    let slices: Vec<_> = slices.into_iter().flatten().collect();
+    for batch in batches(&slices) {
+        progress()?;
+        let by_pack: Vec<_> = batch.chunk_by(|a, b| a.pack == b.pack).collect();
+        let read = parallel::map(&by_pack, |slices| {
+            let mut packs = PackReader::new(folders);
+            slices.iter().map(|it| packs.read(it.pack, it.extent)).collect::<Vec<_>>()
+        });
+        for (slice, bytes) in batch.iter().zip(read.into_iter().flatten()) {
+            out(&bytes?[slice.wanted.clone()])?;
+        }
+    }
+    Ok(())
+}
+
+/// Some bytes of one extent.
+struct Slice<'a> {
+    pack: &'a str,
+    extent: Extent,
+    wanted: Range<usize>,
+}
+
+/// Runs of slices that are a few megabytes to read.
+fn batches<'s, 'a>(slices: &'s [Slice<'a>]) -> impl Iterator<Item = &'s [Slice<'a>]> {
+    let mut bytes = 0u64;
+    slices.chunk_by(move |slice, _| {
+        bytes = bytes.saturating_add(slice.extent.bytes);
+        let full = bytes >= BATCH_BYTES;
+        bytes = if full { 0 } else { bytes };
+        !full
+    })
+}

@@ -1,0 +1,115 @@
+//! The folder from which one epoch's nodes publish their parcels, and by which a later epoch fences them.
+//!
+//! A node may be paused just before a rename, and wake when other inputs or settings are in force. So every
+//! rename to or from the destination has its other end in the epoch's *outbox*, which no node can make.
+//!
+//! 1. A leader makes its outbox, and lets no node use it before it has appended a record. So no later
+//!    epoch had begun when the outbox was made, and any later leader finds it.
+//! 2. Before it delivers anything, a leader *closes* each earlier outbox by renaming it. The late rename
+//!    then fails.
+//! 3. Nothing in an outbox is deleted before it has been renamed too, or a node could publish a parcel
+//!    that is half deleted. For that reason the usual sweep leaves outboxes alone.
+
+use std::{
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use logstep_collective::view::Epoch;
+use logstep_io::fs;
+use logstep_state::files;
+use logstep_store::{
+    log::LogId,
+    storage::{patiently, refresh},
+};
+
+use crate::{check_sizes, empty_grave, whereabouts::unreadable};
+
+const OPEN: &str = "outbox";
+const CLOSED: &str = "closed";
+
+/// The extension of a folder in an outbox that holds a replaced one, under its own name.
+pub const GRAVE: &str = "grave";
+
+/// The name of an epoch's outbox in the depot.
+pub fn name(log: LogId, epoch: Epoch) -> String {
+    format!("{epoch}-{:016x}.{OPEN}", log.0)
+}
+
+/// Makes an outbox.
+pub fn open(outbox: &Path) -> Result<()> {
+    match patiently(|| fs::create_dir(outbox)) {
+        // No other process makes this name. If it exists, an earlier try made it.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made.with_context(|| format!("cannot create {}", outbox.display())),
+    }
+}
+
+/// Closes and deletes the outboxes of all epochs before this `epoch`, and any that a job with an earlier log has
+/// left. A folder that was being replaced goes back to the `destination`, unless the new one is there.
+///
+/// `check_log` is called once they are listed, since those of another log may also be a later job's.
+pub fn close_before(
+    (log, epoch): (LogId, Epoch),
+    depot: &Path,
+    destination: Option<&Path>,
+    check_log: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let own_log = format!("-{:016x}", log.0);
+    let is_earlier = |name: &str| match name.rsplit_once('.') {
+        Some((stem, OPEN | CLOSED)) => stem
+            .strip_suffix(&own_log)
+            .is_none_or(|it| it.parse().is_ok_and(|it| Epoch(it) < epoch)),
+        _ => false,
+    };
+    refresh(depot);
+    let earlier = files::list(depot, is_earlier).with_context(|| unreadable(depot))?;
+    if !earlier.is_empty() {
+        check_log()?;
+    }
+    for outbox in earlier {
+        let closed = close(&outbox)?;
+        for entry in files::leftovers(&closed, |_| true) {
+            match entry.extension().is_some_and(|it| it == GRAVE) {
+                true => destination.into_iter().for_each(|it| settle_grave(&entry, it)),
+                false => files::delete_all(&[close(&entry)?]),
+            }
+        }
+        let _ = fs::remove_dir(closed);
+    }
+    Ok(())
+}
+
+/// Settles the graves of all outboxes in a `depot`, open or closed. A node that is still at work then fails its step.
+pub fn settle_graves(depot: &Path, destination: &Path) {
+    let outboxes = files::leftovers(depot, |name| name.ends_with(OPEN) || name.ends_with(CLOSED));
+    let graves = outboxes.iter().flat_map(|it| files::leftovers(it, |name| name.ends_with(GRAVE)));
+    graves.for_each(|grave| settle_grave(&grave, destination));
+}
+
+/// Gives the folder's new name. Another leader may have been quicker.
+fn close(folder: &Path) -> Result<PathBuf> {
+    let closed = folder.with_extension(CLOSED);
+    match patiently(|| if folder == closed { Ok(()) } else { fs::rename(folder, &closed) }) {
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            Err(error).with_context(|| format!("cannot rename {}", folder.display()))
+        }
+        _ => Ok(closed),
+    }
+}
+
+/// Deletes the folder in a `grave` if another has taken its place in the `destination`, and otherwise
+/// puts it back. If that fails it stays, for the next leader.
+pub fn settle_grave(grave: &Path, destination: &Path) {
+    for old in files::leftovers(grave, |_| true) {
+        let place = destination.join(old.file_name().unwrap_or_default());
+        match files::describe(&place) {
+            Ok(Some(_)) => empty_grave(&old),
+            Ok(None) if check_sizes(&old).is_ok() => _ = fs::rename(&old, &place),
+            _ => {}
+        }
+        let _ = fs::remove_dir(old);
+    }
+    let _ = fs::remove_dir(grave);
+}

@@ -1,0 +1,221 @@
+//! Packing one group's folder, and putting it in place.
+
+use std::{
+    collections::BTreeMap,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_api::{Context, Delivery};
+use logstep_io::fs;
+use logstep_protocol::message::{answer::Arrival, orders::Parcel};
+use logstep_state::{errors::is_trouble, files, panics};
+use logstep_store::{
+    run::{Error, Folder},
+    storage::{create_dir_durably, patiently, refresh},
+    sum::Sum,
+};
+
+use super::{Depot, outbox};
+use crate::{
+    check_has_only_its_own, check_sizes,
+    checksums::{LIST, List},
+    inspection, make_folder, named, sync_rename, take_over_access,
+    whereabouts::{is_empty, unreadable},
+    write_file, write_list,
+};
+
+/// Delivers the parcels of one batch.
+pub struct Courier<'a> {
+    pub delivery: &'a dyn Delivery,
+    pub cx: &'a Context,
+    pub depot: &'a Depot,
+    /// Has their files, by the names in the job's output.
+    pub staging: PathBuf,
+    pub outbox: Folder,
+    /// Tells the batch from others in the same outbox.
+    pub batch: u32,
+    pub overwrite: bool,
+}
+
+/// What has the name of a group's folder in the destination.
+pub enum Occupant {
+    /// Nothing, or an empty folder.
+    None,
+    /// A folder with all the files in its list, at their right sizes.
+    Whole,
+    /// One with a list, and this flaw.
+    Damaged(String),
+    /// Something that no job has delivered. Nothing replaces it.
+    Foreign(String),
+}
+
+impl Courier<'_> {
+    /// Fails only if storage or the job does.
+    pub fn deliver(&self, parcel: &Parcel) -> Result<Arrival> {
+        let folder = self.outbox.child(&format!("{}-{}", self.batch, parcel.slot));
+        let arrival = match self.pack(parcel, &folder) {
+            Ok(()) => self.put_in_place(parcel, folder.path())?,
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Damaged { .. })) => {
+                self.forget_joins(parcel);
+                Arrival::Damaged(error.to_string())
+            }
+            Err(error) => return Err(error),
+        };
+        let _ = fs::remove_dir_all(folder.path());
+        Ok(arrival)
+    }
+
+    /// Fills a new `folder` durably, and gives it the last check of any output.
+    fn pack(&self, Parcel { slot, files, notes, .. }: &Parcel, folder: &Folder) -> Result<()> {
+        let more = panics::catch("more_files", || self.delivery.more_files(*slot, notes, self.cx))?;
+        let names = files.keys().map(|name| self.delivery.rename(name));
+        let names = names.chain(more.iter().map(|(name, _)| name.as_str()));
+        named::check_distinct(names.clone().chain([LIST]))?;
+        let dates = make_folder(folder, names)?;
+
+        let (mut list, mut aliases) = (List::default(), BTreeMap::new());
+        for (name, &sum) in files {
+            let own = self.delivery.rename(name);
+            files::rename(&self.staging.join(name), &folder.path_of(own))
+                .with_context(|| format!("cannot create {}", folder.path_of(own).display()))?;
+            list.0.insert(own.to_owned(), sum);
+            aliases.insert(own.to_owned(), name.clone());
+        }
+        for (name, bytes) in more {
+            list.0.insert(name.clone(), write_file(folder, name, &bytes)?.sum);
+        }
+        write_list(folder, &list)?;
+        // No file bears this date, so only a bookmark spares one its reading.
+        let bookmarks = self.depot.bookmarks.clone().with_aliases(aliases);
+        inspection::inspect_at_once(&list, folder, &[dates.written], &bookmarks)
+    }
+
+    /// Has the next delivery join the parcel's files afresh.
+    fn forget_joins(&self, parcel: &Parcel) {
+        let is_its_own = |(_, crc)| parcel.files.values().any(|sum| sum.crc == crc);
+        let is_kept = |name: &str| files::parse_joined(name).is_some_and(is_its_own);
+        files::delete_all(&files::leftovers(self.depot.folder.path(), is_kept));
+    }
+
+    fn put_in_place(&self, parcel: &Parcel, new: &Path) -> Result<Arrival> {
+        let destination = self.delivery.destination();
+        let (place, grave) = (destination.join(&parcel.name), new.with_extension(outbox::GRAVE));
+        // The user may have moved it away. If a mount is missing instead, the rename fails.
+        if !self.depot.takes_copies && !fs::is_dir(destination) {
+            create_dir_durably(destination).with_context(|| cannot_create(destination))?;
+        }
+        take_over_access(&place, new)?;
+        // This replaces an empty folder, and fails on anything else.
+        let is_taken = |kind| {
+            matches!(
+                kind,
+                ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists | ErrorKind::NotADirectory
+            )
+        };
+        match files::rename(new, &place) {
+            Err(error) if is_taken(error.kind()) => match self.must_replace(parcel, &place, new) {
+                Ok(true) => {
+                    let replaced = fs::create_dir(&grave)
+                        .and_then(|()| files::rename(&place, &grave.join(&parcel.name)))
+                        .and_then(|()| files::rename(new, &place))
+                        .and_then(|()| sync_rename(&place));
+                    outbox::settle_grave(&grave, destination);
+                    replaced.with_context(|| cannot_create(&place))?;
+                }
+                Ok(false) => {}
+                Err(error) if is_trouble(&error) => return Err(error),
+                // The user has taken it away just now.
+                Err(_) if files::rename(new, &place).is_ok() => {}
+                Err(refusal) => return Ok(Arrival::Refused(format!("{refusal:#}"))),
+            },
+            renamed => renamed.with_context(|| cannot_create(&place))?,
+        }
+        // A node that has put it there before may not have got this far.
+        sync_rename(&place).with_context(|| format!("cannot sync {}", destination.display()))?;
+        Ok(Arrival::InPlace(mark_of(&place).unwrap_or_default()))
+    }
+
+    /// Whether the `new` folder is to replace what is in its `place`. Fails if it ought to, and may not.
+    fn must_replace(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<bool> {
+        refresh(self.delivery.destination());
+        let problem = match Occupant::of(place, true)? {
+            Occupant::None => bail!("{} keeps changing", place.display()),
+            Occupant::Foreign(refusal) => bail!(refusal),
+            Occupant::Damaged(flaw) => flaw,
+            Occupant::Whole => {
+                let compare = || self.delivery.compare(parcel.slot, place, new, self.cx);
+                match panics::catch("compare", compare)? {
+                    Some(difference) => describe_misfit(place, &difference),
+                    None => return Ok(false),
+                }
+            }
+        };
+        ensure!(self.overwrite, "{problem}. {REMEDY}");
+        check_has_only_its_own(place).map(|()| true)
+    }
+}
+
+/// What the user can do about a folder that is in the way.
+pub const REMEDY: &str = "Give --overwrite to deliver afresh, or move what is in the way, or choose \
+                          another folder for --deliver";
+
+impl Occupant {
+    /// If it is `thorough`, it also finds a file that has been edited.
+    pub fn of(place: &Path, thorough: bool) -> Result<Self> {
+        let describe = |path: &Path| files::describe(path).with_context(|| unreadable(path));
+        let Some(found) = describe(place)? else { return Ok(Self::None) };
+        let flawed = if found.is_dir()
+            && describe(&place.join(LIST))?.is_some_and(|it| it.is_file())
+        {
+            match check_sizes(place).and_then(|()| Ok(thorough && is_edited(place)?)) {
+                Ok(false) => return Ok(Self::Whole),
+                Ok(true) => Self::Damaged(format!("a file in {} has been edited", place.display())),
+                Err(error) if is_trouble(&error) => return Err(error),
+                Err(error) => Self::Damaged(format!("{error:#}")),
+            }
+        } else {
+            Self::Foreign(format!(
+                "{} exists, and is no folder that --deliver has made: move it elsewhere",
+                place.display()
+            ))
+        };
+        let is_free = match patiently(|| is_empty(place)) {
+            Ok(is_empty) => is_empty,
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        Ok(if found.is_dir() && is_free { Self::None } else { flawed })
+    }
+}
+
+/// The CRC of a folder's list of checksums, which tells it from one that has taken its place.
+pub fn mark_of(place: &Path) -> Option<u64> {
+    patiently(|| fs::read(place.join(LIST))).ok().map(|list| Sum::of(&list).crc)
+}
+
+/// Says that the folder in a `place` has this `difference` from the job's.
+pub fn describe_misfit(place: &Path, difference: &str) -> String {
+    format!("{} was made from other inputs or settings: {difference}", place.display())
+}
+
+/// Whether a file has been changed since its folder was delivered. Only those that are no older than the
+/// list are read.
+fn is_edited(place: &Path) -> Result<bool> {
+    let folder = Folder::new(place, Arc::default());
+    let ((list, _), (_, listed)) = (List::read(&folder)?, folder.open(LIST)?.size_and_date()?);
+    for ((name, &sum), date) in list.0.iter().zip(inspection::dates(&list, &folder)) {
+        if date? >= listed {
+            match folder.open(name)?.verify(0, sum, |_| Ok(())) {
+                Err(Error::Damaged { .. }) => return Ok(true),
+                checked => checked?,
+            }
+        }
+    }
+    Ok(false)
+}
+
+fn cannot_create(path: &Path) -> String {
+    format!("cannot create {}", path.display())
+}

@@ -1,0 +1,453 @@
+//! Comparing a folder with its list of checksums: as the last check between the seal and the
+//! rename, for a rerun, and for `logstep verify`.
+//!
+//! Reading every byte takes time, and a file may change while the others are read. So the last
+//! check ends with a quick pass over sizes and modification times (*dates*). Each file's date is set
+//! in the past before it is read, so any later write changes it, however coarse the file system's
+//! clock is. That also lets the nodes do the reading for a large output.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_api::parallel;
+use logstep_io::{fs, thread, time::Instant};
+use logstep_state::files;
+use logstep_store::{
+    run::{Error, Flaw, Folder, MAX_UNREADABLE, Reader},
+    storage::{is_local, until_seen},
+    sum::Sum,
+};
+use logstep_timing::DATE_LAG;
+
+use super::{
+    checksums::{LIST, List},
+    named,
+    read_back::Bookmarks,
+};
+
+/// A file that has changed at each of this many passes counts as damaged.
+const LOOKS: usize = 4;
+
+/// Reading no more files and bytes than these is about as quick as waiting for their dates.
+const FEW_FILES: usize = 1000;
+const FEW_BYTES: u64 = 128 << 20;
+
+/// A large file is read by many threads, in stretches of at least this size.
+const STRETCH_BYTES: u64 = 64 << 20;
+const MOST_STRETCHES: u64 = 16;
+
+/// The dates that the files of one staging folder are given.
+#[derive(Clone, Copy)]
+pub struct Dates {
+    /// For files that nodes have joined in the folder. It is the earliest, since tools distrust an
+    /// index that is older than its data.
+    pub joined: SystemTime,
+    /// For files that a node has read back and linked into the folder.
+    pub linked: SystemTime,
+    /// For the small files that the job has made last.
+    pub written: SystemTime,
+}
+
+/// What [`verify`] has found.
+pub struct Verification {
+    /// How many files the list names.
+    pub files: usize,
+    /// Their size.
+    pub bytes: u64,
+    /// A line for each file that is changed, missing, extra or unreadable.
+    pub problems: Vec<String>,
+}
+
+impl Dates {
+    /// Whole seconds before a new folder was made, by the clock of its own file system.
+    pub fn before(folder: &Path) -> std::io::Result<Self> {
+        let made = fs::metadata(folder)?.modified.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let back =
+            |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
+        Ok(Self { joined: back(3), linked: back(2), written: back(1) })
+    }
+}
+
+/// The subfolders of one that groups have been delivered to, apart from hidden ones without a list. There
+/// are none if it has a list of its own, or if none of them has.
+pub fn outputs_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let has_list = |folder: &Path| fs::symlink_metadata(folder.join(LIST)).is_ok();
+    if has_list(folder) || !fs::is_dir(folder) {
+        return Ok(Vec::new());
+    }
+    let mut found = files::list(folder, |_| true)
+        .with_context(|| format!("cannot read {}", folder.display()))?;
+    let is_hidden =
+        |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
+    found.retain(|path| has_list(path) || fs::is_dir(path) && !is_hidden(path));
+    found.sort();
+    Ok(if found.iter().any(|path| has_list(path)) { found } else { Vec::new() })
+}
+
+/// Reads every file of an output, or of a copy of one. Fails if it has no sound list of checksums.
+pub fn verify(output: &Path) -> Result<Verification> {
+    ensure!(fs::is_dir(output), "{} is not a folder", output.display());
+    let folder = Folder::new(output, Arc::default());
+    // To open a named pipe would wait for a writer. Any error here comes again when the file is opened.
+    let oddity = |name: &str| {
+        let path = output.join(name);
+        let is_odd = fs::metadata(&path).is_ok_and(|found| !found.is_file());
+        is_odd.then(|| format!("{} is not a plain file", path.display()))
+    };
+    if let Some(problem) = oddity(LIST) {
+        bail!("cannot check an output without its list: {problem}");
+    }
+    let (mut list, _) = List::read(&folder).context("cannot check an output without its list")?;
+    let (files, bytes) = (list.0.len(), list.bytes());
+    let (_, extra) = compare_names(&list, output)?;
+    let oddities =
+        parallel::map_on(threads_for(files, 0), &Vec::from_iter(list.0.keys()), |name| {
+            oddity(name)
+        });
+    let mut is_plain = oddities.iter().map(Option::is_none);
+    list.0.retain(|_, _| is_plain.next() == Some(true));
+    let (mut errors, mut present) = (Vec::new(), Vec::new());
+    for (file, date) in list.0.iter().zip(dates(&list, &folder)) {
+        match date {
+            Ok(_) => present.push(file),
+            Err(error) => errors.push(error),
+        }
+    }
+    errors.extend(read(&present, &folder, plainly).into_iter().map(|(_, error)| error));
+    let describe = |error: &Error| match error {
+        Error::Damaged { path, flaw: Flaw::Missing } => {
+            format!("{} is missing", path.display())
+        }
+        Error::Damaged { path, flaw } => format!("{} has changed: {flaw}", path.display()),
+        error => error.to_string(),
+    };
+    let extra = extra.iter().map(|path| format!("{} is extra", path.display()));
+    let problems =
+        oddities.into_iter().flatten().chain(errors.iter().map(describe)).chain(extra).collect();
+    Ok(Verification { files, bytes, problems })
+}
+
+/// Fails if a file of an output is missing or of the wrong size. It reads none but the list.
+pub fn check_sizes(output: &Path) -> Result<()> {
+    let folder = Folder::new(output, Arc::default());
+    Ok(dates(&List::read(&folder)?.0, &folder).into_iter().try_for_each(|it| it.map(drop))?)
+}
+
+/// The last check: makes sure that a folder holds `list` and its files, and no others. A large output
+/// is not read again where a file bears one of the `trusted` dates, or that of its last bookmark.
+///
+/// The job's last write to any of them was before `quiet_since`. A file server may be slow to show
+/// the date of such a write, so no date is looked at until [`DATE_LAG`] has passed since then.
+pub fn inspect(
+    list: &List,
+    folder: &Folder,
+    trusted: &[SystemTime],
+    bookmarks: &Bookmarks,
+    quiet_since: Instant,
+) -> Result<()> {
+    let trusted = if is_small(list.0.len(), list.bytes()) { &[] } else { trusted };
+    if !trusted.is_empty() && !is_local(folder.path()) {
+        thread::sleep(DATE_LAG.saturating_sub(quiet_since.elapsed()));
+    }
+    inspect_at_once(list, folder, trusted, bookmarks)
+}
+
+/// The same for files that have just been read back, however few they are.
+pub fn inspect_at_once(
+    list: &List,
+    folder: &Folder,
+    trusted: &[SystemTime],
+    bookmarks: &Bookmarks,
+) -> Result<()> {
+    let look = || dates(list, folder).into_iter().collect::<Result<Vec<_>, _>>();
+    let mut seen = look()?;
+    let untrusted = list.0.iter().zip(&seen).filter(|(_, date)| !trusted.contains(date));
+    let mut unread: Vec<_> = untrusted.map(|(file, date)| (file, *date)).collect();
+    for _ in 1..LOOKS {
+        if unread.is_empty() {
+            break;
+        }
+        // A later date than the job's own is of a write, and another write might not change it.
+        let is_set = |date: SystemTime| trusted.iter().any(|trusted| date <= *trusted);
+        let vouched = parallel::map(&unread, |&((name, sum), date)| {
+            is_set(date) && bookmarks.vouch_for(name, *sum, date)
+        });
+        let files = unread.iter().zip(vouched).filter(|(_, is_vouched_for)| !is_vouched_for);
+        let files: Vec<_> = files.map(|(&(file, _), _)| file).collect();
+        let dates: BTreeMap<_, _> =
+            unread.iter().map(|&((name, _), date)| (&**name, date)).collect();
+        let errors = read_past_outage(&files, folder, |file, stretch| {
+            // No other seal has this path, and a seal outlives its launch.
+            let path = folder.path_of(file.name());
+            match is_set(dates[file.name()]) {
+                true => {
+                    bookmarks
+                        .read_stretch(&path.to_string_lossy(), (&path, file), stretch, &|| Ok(()))
+                }
+                false => plainly(file, stretch),
+            }
+        });
+        let errors = errors.context("many files of the finished output cannot be read")?;
+        // Or the next assembly would link the same bytes unread.
+        errors.iter().for_each(|(name, _)| bookmarks.remove(name, list.0[*name]));
+        errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
+        let before = std::mem::replace(&mut seen, look()?);
+        let changed = list.0.iter().zip(before.iter().zip(&seen)).filter(|(_, (a, b))| a != b);
+        unread = changed.map(|(file, (_, date))| (file, *date)).collect();
+    }
+    if let Some(((name, _), _)) = unread.first() {
+        return Err(folder.damaged(name, Flaw::Changing).into());
+    }
+    // A client's cache may still open a file that has been deleted, but does not list it. Nor does a
+    // listing from before the file was made, but that soon expires.
+    let (mut missing, mut extra) = compare_names(list, folder.path())?;
+    if !missing.is_empty() {
+        let whole =
+            || anyhow::Ok(Some(compare_names(list, folder.path())?).filter(|it| it.0.is_empty()));
+        (missing, extra) = until_seen(whole)?.unwrap_or((missing, extra));
+        let changed = list.0.keys().zip(seen.iter().zip(look()?)).find(|(_, (a, b))| *a != b);
+        changed.map_or(Ok(()), |(name, _)| Err(folder.damaged(name, Flaw::Changing)))?;
+    }
+    if let Some(path) = extra.first() {
+        bail!("{} is no part of the output: remove it", path.display());
+    }
+    let Some(name) = missing.first() else { return Ok(()) };
+    // This fails if the listing was of a wrong mount.
+    folder.open(name)?;
+    Err(folder.damaged(name, Flaw::Missing).into())
+}
+
+/// Whether the last check reads every file of an output of this size, whatever its date.
+pub fn is_small(files: usize, bytes: u64) -> bool {
+    files <= FEW_FILES && bytes <= FEW_BYTES
+}
+
+/// The date of each file, if it is there and has the right size. A file is opened, since that gets
+/// past a client's cache of attributes.
+pub fn dates(list: &List, folder: &Folder) -> Vec<Result<SystemTime, Error>> {
+    let look = |&(name, sum): &(&String, &Sum)| match folder.open(name)?.size_and_date()? {
+        (size, date) if size == sum.bytes => Ok(date),
+        _ => Err(folder.damaged(name, Flaw::SizeIsNot(sum.bytes))),
+    };
+    parallel::map_on(threads_for(list.0.len(), 0), &Vec::from_iter(&list.0), look)
+}
+
+/// To start a thread takes longer than to read a few small files, and a job may deliver a folder of those for
+/// each of 100,000 groups.
+fn threads_for(files: usize, bytes: u64) -> usize {
+    (files / 5 + (bytes >> 20) as usize).min(MOST_STRETCHES as usize)
+}
+
+/// Reads files of the right size, and gives an error for each that does not have its sum.
+fn read<'l>(
+    files: &[(&'l String, &'l Sum)],
+    folder: &Folder,
+    sum_of: impl Fn(&Reader, Range<u64>) -> Result<Sum, Error> + Sync,
+) -> Vec<(&'l String, Error)> {
+    let cut = |&(name, sum): &(&String, &Sum)| {
+        let (name, size) = (name.clone(), sum.bytes);
+        let step = size.div_ceil(MOST_STRETCHES).max(STRETCH_BYTES);
+        let starts = (0..size.max(1)).step_by(step as usize);
+        starts.map(move |start| (name.clone(), start..size.min(start + step)))
+    };
+    let stretches: Vec<_> = files.iter().flat_map(cut).collect();
+    let threads = threads_for(files.len(), files.iter().map(|(_, sum)| sum.bytes).sum());
+    let sums = parallel::map_on(threads, &stretches, |(name, range)| {
+        let file = folder.open(name)?;
+        file.distrust_cache();
+        sum_of(&file, range.clone())
+    });
+    let mut sums = sums.into_iter();
+    let mut check = |file @ &(name, &expected): &(&String, &Sum)| {
+        let own: Vec<_> = sums.by_ref().take(cut(file).count()).collect();
+        match own.into_iter().try_fold(Sum::default(), |head, next| Ok(head.followed_by(next?))) {
+            Ok(found) if found == expected => None,
+            Ok(_) => Some(folder.damaged(name, Flaw::WrongSum(0, expected))),
+            Err(error) => Some(error),
+        }
+    };
+    files.iter().filter_map(|file| Some((file.0, check(file)?))).collect()
+}
+
+/// The same for the last check, which has no witnesses. A few unreadable files are read again, in case
+/// an outage has ended meanwhile. Many are a failure of storage, and no damage.
+fn read_past_outage<'l>(
+    files: &[(&'l String, &'l Sum)],
+    folder: &Folder,
+    sum_of: impl Fn(&Reader, Range<u64>) -> Result<Sum, Error> + Sync,
+) -> Result<Vec<(&'l String, Error)>, Error> {
+    const EIO: i32 = 5;
+    let (unreadable, mut errors): (Vec<_>, Vec<_>) = read(files, folder, &sum_of)
+        .into_iter()
+        .partition(|(_, error)| matches!(error, Error::Damaged { flaw, .. } if flaw.may_pass()));
+    if let Some((name, _)) = unreadable.get(MAX_UNREADABLE) {
+        let cause = std::io::Error::from_raw_os_error(EIO);
+        return Err(Error::Outage { path: folder.path_of(name), cause });
+    }
+    let is_unreadable = |file: &(&String, &Sum)| unreadable.iter().any(|it| it.0 == file.0);
+    errors.extend(read(
+        &Vec::from_iter(files.iter().copied().filter(is_unreadable)),
+        folder,
+        sum_of,
+    ));
+    Ok(errors)
+}
+
+fn plainly(file: &Reader, stretch: Range<u64>) -> Result<Sum, Error> {
+    file.stream(stretch, |_| Ok(()))
+}
+
+/// The names that are missing below `root`, and the paths that are extra: files, or empty folders.
+pub(super) fn compare_names<'l>(
+    list: &'l List,
+    root: &Path,
+) -> Result<(BTreeSet<&'l str>, BTreeSet<PathBuf>)> {
+    let mut missing: BTreeSet<_> = list.0.keys().map(String::as_str).chain([LIST]).collect();
+    let subfolders = named::subfolders(missing.iter().copied());
+    let (mut strays, mut folders) = (BTreeSet::new(), vec![PathBuf::new()]);
+    while let Some(below) = folders.pop() {
+        let path = root.join(&below);
+        let entries = fs::read_dir(&path).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+        let entries = entries.with_context(|| format!("cannot read {}", path.display()))?;
+        if entries.is_empty() && path != root && !subfolders.contains(&*below) {
+            strays.insert(path);
+        }
+        for entry in entries {
+            let name = below.join(entry.file_name());
+            if name.to_str().is_some_and(|name| missing.remove(name)) {
+                continue;
+            }
+            // A link to a folder is followed only where the list has a folder, so no loop is.
+            let is_folder = match subfolders.contains(&*name) {
+                true => fs::metadata(entry.path())
+                    .with_context(|| format!("cannot read {}", entry.path().display()))?
+                    .is_dir(),
+                false => fs::symlink_metadata(entry.path()).is_ok_and(|it| it.is_dir()),
+            };
+            match is_folder {
+                true => folders.push(name),
+                false => drop(strays.insert(entry.path())),
+            }
+        }
+    }
+    Ok((missing, strays))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use logstep_store::run::Traffic;
+
+    use super::*;
+    use crate::read_back::Reading;
+
+    #[test]
+    fn in_a_large_output_a_checked_file_is_read_again_only_if_it_has_been_written_to() {
+        let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
+        let (folder, path) = (Folder::new(dir.path(), traffic.clone()), dir.path().join("0"));
+        let (date, mut list) = (Dates::before(dir.path()).unwrap().linked, List::default());
+        for name in (0..=FEW_FILES).map(|number| number.to_string()) {
+            fs::write(dir.path().join(&name), "sound").unwrap();
+            folder.open(&name).unwrap().set_date(date);
+            list.0.insert(name, Sum::of(b"sound"));
+        }
+        fs::write(dir.path().join(LIST), list.encode()).unwrap();
+        let bookmarks = Bookmarks::new(dir.path());
+        let is_sound = || inspect(&list, &folder, &[date], &bookmarks, Instant::now()).is_ok();
+        let inspect = || (is_sound(), traffic.read.load(Relaxed));
+
+        assert_eq!(inspect(), (true, 0));
+        fs::write(&path, "sound").unwrap();
+        assert_eq!(inspect(), (true, 5));
+        fs::write(&path, "s0und").unwrap();
+        assert_eq!(inspect(), (false, 10));
+    }
+
+    /// A folder whose file `0` has two megabytes and was joined there, among so many others.
+    fn with_a_joined_file(others: usize) -> (tempfile::TempDir, Folder, List, Dates) {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, dates) =
+            (Folder::new(dir.path(), Arc::default()), Dates::before(dir.path()).unwrap());
+        let mut list = List::default();
+        for number in 0..=others {
+            let (bytes, date) =
+                if number == 0 { (2 << 20, dates.joined) } else { (0, dates.linked) };
+            let (name, text) = (number.to_string(), vec![7; bytes]);
+            fs::write(dir.path().join(&name), &text).unwrap();
+            folder.open(&name).unwrap().set_date(date);
+            list.0.insert(name, Sum::of(&text));
+        }
+        fs::write(dir.path().join(LIST), list.encode()).unwrap();
+        (dir, folder, list, dates)
+    }
+
+    #[test]
+    fn the_last_check_of_a_large_output_goes_on_from_an_earlier_one_unless_the_file_has_changed() {
+        let (_dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
+        let state = tempfile::tempdir().unwrap();
+        let bookmarks = Bookmarks::new(state.path());
+        let is_sound =
+            || inspect(&list, &folder, &[dates.linked], &bookmarks, Instant::now()).is_ok();
+        let inspect = || (is_sound(), folder.traffic().read.load(Relaxed) >> 20);
+        assert_eq!([inspect(), inspect()], [(true, 2); 2]);
+        folder.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
+        assert_eq!(inspect(), (false, 4));
+    }
+
+    #[test]
+    fn a_small_output_is_read_whatever_its_bookmarks_say_and_a_false_one_is_removed() {
+        let (_dir, folder, list, dates) = with_a_joined_file(0);
+        let state = tempfile::tempdir().unwrap();
+        let (bookmarks, sum, date) = (Bookmarks::new(state.path()), list.0["0"], dates.linked);
+        let reading = Reading { folder: &folder, file: "0", name: "0", sum, date, launch: 1 };
+        bookmarks.read_back(&reading, &|| Ok(())).unwrap();
+        folder.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
+        folder.open("0").unwrap().set_date(date);
+        assert!(inspect(&list, &folder, &[date], &bookmarks, Instant::now()).is_err());
+        assert!(bookmarks.read_back(&reading, &|| Ok(())).is_err());
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "damage that moved no date has passed")]
+    fn in_a_large_output_a_bit_that_flips_after_its_reading_is_found() {
+        let (_dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
+        let state = tempfile::tempdir().unwrap();
+        folder.write_from("0".into(), 5).unwrap().append(&[6]).unwrap();
+        folder.open("0").unwrap().set_date(dates.linked);
+        let bookmarks = Bookmarks::new(state.path());
+        let checked = inspect(&list, &folder, &[dates.linked], &bookmarks, Instant::now());
+        assert!(checked.is_err(), "damage that moved no date has passed");
+    }
+
+    #[test]
+    fn many_unreadable_files_are_no_damage_to_the_last_check() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, sum) = (Folder::new(dir.path(), Arc::default()), Sum::of(b"text"));
+        let names = Vec::from_iter((0..=MAX_UNREADABLE).map(|number| number.to_string()));
+        names.iter().for_each(|name| fs::write(dir.path().join(name), b"text").unwrap());
+        let files = Vec::from_iter(names.iter().map(|name| (name, &sum)));
+        let flaw = Flaw::Unreadable { offset: 0, bytes: 1 };
+        let refuse = |file: &Reader, _| Err(folder.damaged(file.name(), flaw));
+        assert!(matches!(read_past_outage(&files, &folder, refuse), Err(Error::Outage { .. })));
+        assert_eq!(read_past_outage(&files[1..], &folder, refuse).unwrap().len(), MAX_UNREADABLE);
+    }
+
+    #[test]
+    fn a_file_of_several_stretches_is_checked_to_its_last_byte() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, name) = (Folder::new(dir.path(), Arc::default()), "large".to_owned());
+        let sum = Sum::of(&vec![0; STRETCH_BYTES as usize]).followed_by(Sum::of(b"end"));
+        for (end, errors) in [(b"end", 0), (b"enD", 1)] {
+            folder.write_from(name.clone(), STRETCH_BYTES).unwrap().append(end).unwrap();
+            assert_eq!(read(&[(&name, &sum)], &folder, plainly).len(), errors);
+        }
+    }
+}

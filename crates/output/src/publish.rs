@@ -1,0 +1,336 @@
+//! From a sealed folder to the output, or back to work if it has been damaged.
+//!
+//! A sealed folder is renamed exactly once: to the output or, if it is damaged, to a name that
+//! marks it as *withdrawn*. The file system lets only one rename succeed, so any number of
+//! processes may try at once.
+
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_io::{
+    fs::{self, File},
+    process, thread,
+    time::Instant,
+};
+use logstep_protocol::message::record::{Record, Sealed};
+use logstep_report as report;
+use logstep_state::{
+    cleanup,
+    commit_log::CommitLog,
+    errors::is_trouble,
+    files::{self, Folders},
+    pinned::Pinned,
+    warn,
+};
+use logstep_store::{
+    anchor::Anchor,
+    run::{Error, Traffic},
+    storage::{is_listed, is_local, patiently, sync_dir, sync_metadata},
+};
+use logstep_timing::{CACHE_LIFE, DATE_LAG, FALTERING, OVERDUE, POLL};
+
+use super::{
+    checksums::{LIST, List},
+    inspection,
+    read_back::Bookmarks,
+    replacement::{self, check_output_is_free},
+    whereabouts::{self, Whereabouts, locate, parent, unreadable, withdrawn},
+};
+
+/// What has become of a sealed folder.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is the output.
+    Published,
+    /// It was found damaged, and will never be the output. Its seal is void, and the job goes on.
+    Withdrawn {
+        /// What was found.
+        problem: String,
+        /// This host could not read a file, which another might.
+        was_unreadable: bool,
+    },
+}
+
+/// What a publisher finds, once caches have had their time.
+enum Finding {
+    InPlace,
+    Staged,
+    /// The folder has been withdrawn, or the log has gone on without it.
+    Void,
+    /// It has been deleted from staging.
+    Deleted,
+}
+
+/// Does whatever is left to do after a seal: for the leader that has just made it, for a host that
+/// outlives that leader, and for a rerun. If it gives [`Fate::Published`], go on with [`remove_work`].
+pub fn publish(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Result<Fate> {
+    let state = commit_log.anchor();
+    if locate(state, sealed)? == Whereabouts::InPlace {
+        report::write_if_missing(commit_log, sealed);
+    } else if let withdrawn @ Fate::Withdrawn { .. } = settle(commit_log, sealed, traffic)? {
+        return Ok(withdrawn);
+    }
+    sync_name(state, sealed).map(|()| Fate::Published)
+}
+
+/// Writes the report, checks a sealed folder, and puts it in place, or withdraws it if the check
+/// finds damage.
+fn settle(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Result<Fate> {
+    let folders = Folders::new(commit_log.anchor(), parent(&sealed.staging), traffic);
+    let mut has_restaged = false;
+    loop {
+        let error = put_in_place(commit_log, sealed, &folders).err();
+        let error = error.map(|error| withdraw_if_damaged(sealed, error));
+        // Another process may have been quicker, and NFS may fail a rename that it has carried out.
+        match (find(commit_log, sealed)?, error) {
+            (Finding::InPlace, _) => return Ok(Fate::Published),
+            (Finding::Void, error) => {
+                // While this process was paused, a later epoch may have finished and cleared up.
+                folders.sync_staging().or_else(|error| match has_gone_on(commit_log, sealed)? {
+                    true => Ok(()),
+                    false => Err(error),
+                })?;
+                let was_unreadable = matches!(
+                    error.as_ref().and_then(anyhow::Error::downcast_ref),
+                    Some(Error::Damaged { flaw, .. }) if flaw.may_pass()
+                );
+                let problem = error.map(|it| it.to_string()).unwrap_or_default();
+                return Ok(Fate::Withdrawn { problem, was_unreadable });
+            }
+            (Finding::Deleted, _) if !has_restaged => restage(commit_log, sealed, &folders)?,
+            (_, Some(error)) => return Err(error),
+            (_, None) => bail!("{} has not become the output", sealed.staging.display()),
+        }
+        has_restaged = true;
+    }
+}
+
+/// Deletes the work behind an output that is in place, and any output that this has replaced. Even if
+/// that has been done before, a node that woke later may have written there since.
+pub fn remove_work(commit_log: &CommitLog, sealed: &Sealed) {
+    let receipt = whereabouts::leave_receipt(commit_log.anchor(), sealed);
+    if let Err(error) = receipt {
+        return tracing::info!(%error, "the work is left for a rerun to delete");
+    }
+    let Some(pinned) = pin(commit_log, sealed) else { return };
+    replacement::remove_old(sealed);
+    cleanup::remove_scratch(&pinned);
+    cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
+}
+
+/// Both, for a process that has no nodes to help it.
+pub fn publish_and_clear_up(
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    traffic: Arc<Traffic>,
+) -> Result<Fate> {
+    let fate = publish(commit_log, sealed, traffic)?;
+    if fate == Fate::Published {
+        remove_work(commit_log, sealed);
+    }
+    Ok(fate)
+}
+
+/// Makes the last check of a sealed folder, and renames it.
+fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result<()> {
+    let Sealed { staging, output, list, checked, .. } = sealed;
+    let state = commit_log.anchor().home();
+    let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
+    // List the parts first, and then make sure that the folder is still there. Once it is withdrawn
+    // new parts are written, and those must not be deleted. Nor must those of a later job.
+    let parts = cleanup::parts_in(parent(staging), cleanup::epoch_of_seal(sealed));
+    patiently(|| fs::read_dir(staging)).with_context(|| unreadable(staging))?;
+    commit_log.check_id(1)?;
+    // Delete the parts' original names, so that nothing can write to the output through them after
+    // the check.
+    files::delete_output_files(&parts);
+    let quiet_since = Instant::now();
+    tracing::info!("the parts have lost their first names");
+    report::write(commit_log, sealed);
+    tracing::info!("the report is written");
+    if sealed.replaces.is_none() {
+        check_output_is_free(output).map_err(|error| match is_trouble(&error) {
+            true => error,
+            false => error.context(format!("the output is finished, in {}", staging.display())),
+        })?;
+    }
+    // As for any other file, an outage may end before a second reading.
+    let list = List::read_sealed(&folder, *list).or_else(|error| match error {
+        Error::Damaged { flaw, .. } if flaw.may_pass() => List::read_sealed(&folder, *list),
+        error => Err(error),
+    })?;
+    inspection::inspect(&list, &folder, checked.as_slice(), &Bookmarks::new(state), quiet_since)?;
+    tracing::info!("the last check is passed");
+    replacement::take_over_access(output, staging)?;
+    replacement::make_room(folder.anchor(), sealed)?;
+    whereabouts::announce_rename(sealed)?;
+    // This replaces an empty folder, and fails on anything else.
+    let renamed = replacement::rename(folder.anchor(), staging, output);
+    renamed.with_context(|| format!("cannot create {}", output.display()))?;
+    // Only one process's rename succeeds, so the user is told once.
+    warn(&sealed.warnings);
+    Ok(())
+}
+
+/// Gives the error back, with any failure to withdraw the folder.
+fn withdraw_if_damaged(sealed: &Sealed, error: anyhow::Error) -> anyhow::Error {
+    if !matches!(error.downcast_ref(), Some(Error::Damaged { .. })) {
+        return error;
+    }
+    match fs::rename(&sealed.staging, withdrawn(sealed)) {
+        Ok(()) => error,
+        Err(cause) => anyhow::Error::new(cause)
+            .context(format!("{error}, and cannot rename {}", sealed.staging.display())),
+    }
+}
+
+/// Puts an empty folder in the place of a sealed one that has been deleted. The last check then finds
+/// it damaged, and withdraws it. If the folder was only hidden from this host, it keeps its place.
+fn restage(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result<()> {
+    let Sealed { staging, output, replaces, .. } = sealed;
+    commit_log.check_id(1)?;
+    if !replaces.map_or(Ok(false), |old| replacement::is_output(output, old.list))? {
+        check_output_is_free(output)?;
+    }
+    // On another file system than the state's, a missing folder may be this host's missing mount.
+    let out = parent(staging);
+    ensure!(
+        out == own_out_folder(commit_log, sealed),
+        "the finished output is not in {}. If the state folder has been moved, move it back",
+        out.display()
+    );
+    ensure!(
+        out.starts_with(commit_log.anchor().home()) || files::describe(out)?.is_some(),
+        "this host cannot find the finished output in {}. Check its mounts, or, if that was deleted, \
+         make the folder again to have the work done again",
+        out.display()
+    );
+    folders.create()?;
+    match fs::create_dir(staging) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        created => created.with_context(|| format!("cannot create {}", staging.display())),
+    }
+}
+
+/// Locates a sealed folder, and waits for one that has left staging but that this host's cache may be
+/// hiding. An output that has been moved away is an error: the job must never make a second one.
+fn find(commit_log: &CommitLog, sealed: &Sealed) -> Result<Finding> {
+    let (state, Sealed { staging, output, .. }) = (commit_log.anchor(), sealed);
+    let patience = if is_local(parent(output)) { DATE_LAG } else { CACHE_LIFE + OVERDUE };
+    let (began, mut has_warned) = (Instant::now(), false);
+    loop {
+        let is_late = began.elapsed() > patience;
+        match locate(state, sealed)? {
+            Whereabouts::InPlace => return Ok(Finding::InPlace),
+            Whereabouts::Withdrawn => return Ok(Finding::Void),
+            // A cache may still open a folder that has been renamed, but does not list it.
+            Whereabouts::Staged if is_late || patiently(|| is_listed(staging))? => {
+                return Ok(Finding::Staged);
+            }
+            // A withdrawn folder is deleted once a later one is the output.
+            Whereabouts::Lost if has_gone_on(commit_log, sealed)? => return Ok(Finding::Void),
+            Whereabouts::Lost if is_late => return Ok(Finding::Deleted),
+            // If only the listing shows the output, it is sure to appear.
+            Whereabouts::Unclear if is_hidden(output)? => {}
+            _ if is_late => return Err(missing_output(state, sealed)),
+            _ => {}
+        }
+        if began.elapsed() > FALTERING && !std::mem::replace(&mut has_warned, true) {
+            process::print_line(&format!(
+                "logstep: waiting for {} to show on this host",
+                output.display()
+            ));
+        }
+        thread::sleep(POLL.having_waited(began.elapsed()));
+    }
+}
+
+fn is_hidden(output: &Path) -> Result<bool> {
+    let look = || match fs::symlink_metadata(output) {
+        Err(error) if error.kind() == ErrorKind::NotFound => is_listed(output),
+        found => found.map(|_| false),
+    };
+    patiently(look).with_context(|| unreadable(output))
+}
+
+fn missing_output(state: &Anchor, Sealed { staging, output, .. }: &Sealed) -> anyhow::Error {
+    check_output_is_free(output).err().unwrap_or_else(|| {
+        anyhow::anyhow!(
+            "the job in {} is finished, but this host finds neither its output {} nor {}: check \
+             the mount. If the output has been moved or removed, --overwrite runs the job again",
+            state.home().display(),
+            output.display(),
+            staging.display()
+        )
+    })
+}
+
+/// Whether the log has a record after this seal.
+fn has_gone_on(commit_log: &CommitLog, sealed: &Sealed) -> Result<bool> {
+    for (later, record) in commit_log.backwards(commit_log.count()?).enumerate() {
+        match record? {
+            Record::Sealed(it) if it.staging.file_name() == sealed.staging.file_name() => {
+                return Ok(later > 0);
+            }
+            Record::Epoch(it) => return Ok(it.view.epoch > cleanup::epoch_of_seal(sealed)),
+            _ => {}
+        }
+    }
+    Ok(false)
+}
+
+fn pin<'a>(commit_log: &'a CommitLog, sealed: &Sealed) -> Option<Pinned<'a>> {
+    let out = own_out_folder(commit_log, sealed);
+    Pinned::new(&Folders::new(commit_log.anchor(), &out, Arc::default()), commit_log)
+}
+
+/// Refuses a command for another `output` that has a copy of the sealed job's state folder. To settle that
+/// seal would publish the original's output.
+pub fn check_is_no_copy(commit_log: &CommitLog, sealed: &Sealed, output: &Path) -> Result<()> {
+    let real = |path: &Path| {
+        patiently(|| fs::resolve(path)).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let own = own_out_folder(commit_log, sealed);
+    ensure!(
+        real(&sealed.output)? == real(output)?
+            || commit_log.last_seal()?.is_some_and(|as_written| parent(&as_written.staging) == own),
+        "{} has been moved or is a copy, and its job has yet to publish {}. Run the job with that \
+         --output first, or choose another --state",
+        commit_log.anchor().home().display(),
+        sealed.output.display()
+    );
+    Ok(())
+}
+
+/// The folder that the seal names, unless the state folder has been moved or copied since. That one
+/// may then be another job's.
+fn own_out_folder(commit_log: &CommitLog, sealed: &Sealed) -> PathBuf {
+    let state = commit_log.anchor().home();
+    let hidden = files::out_beside(&sealed.output, state);
+    if parent(&sealed.staging) == hidden { hidden } else { state.join("out") }
+}
+
+/// Makes the output's name durable. Its receipt shows that some process has done so, and the output is
+/// then left untouched.
+fn sync_name(state: &Anchor, sealed: &Sealed) -> Result<()> {
+    let output = &sealed.output;
+    let synced = match whereabouts::has_receipt(state, sealed)? {
+        true => sync_dir(parent(output)),
+        false => sync_rename(output),
+    };
+    synced.with_context(|| format!("cannot sync {}", parent(output).display()))
+}
+
+/// Makes the rename durable by which a folder has become the `output`.
+pub fn sync_rename(output: &Path) -> io::Result<()> {
+    match File::open(output.join(LIST)) {
+        // The user has been quick to move it.
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        list => sync_metadata(&list?)?,
+    }
+    sync_dir(parent(output))
+}

@@ -1,0 +1,453 @@
+//! Reading a saved file back before it is linked into the output.
+//!
+//! Hundreds of terabytes take longer to read than a large cluster goes without a failure. So the
+//! reader of a file leaves a *bookmark* as it goes, and the next epoch's reader starts there. So does
+//! the last check, for the files that it reads itself.
+//!
+//! A bookmark says: "after this file was given this date, its first bytes were read, and had this
+//! sum". Any write changes the date, so the bookmark holds for as long as the file bears it. Whoever
+//! goes on from a bookmark therefore leaves the date alone, and whoever sets a date starts from the
+//! first byte. A bookmark that is lost, torn or late costs only time.
+//!
+//! A new launch may come weeks later, and a bit that flips on a disk changes no date. So it reads the
+//! file again. But launches may all be too short for the reading, so that second reading counts in
+//! later ones, for a while (`PATIENCE`) that grows each time that it has proved too short.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use logstep_io::{fs, thread, time::Instant};
+use logstep_protocol::{
+    budget::Budget,
+    file_names::{is_linked, is_part},
+};
+use logstep_state::files::SCRATCH;
+use logstep_store::{
+    run::{Error, Flaw, Folder, Reader},
+    storage::refresh,
+    sum::Sum,
+};
+use logstep_timing::ROUND;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::assembly::Progress;
+
+/// The most bytes between two bookmarks. With storage at 100 GB/s, that makes 400 small writes a second.
+const STEP_BYTES: u64 = 256 << 20;
+
+/// The fewest. A file of no more is about as quick to read as a bookmark is to write, and has none.
+const LEAST_BYTES: u64 = 1 << 20;
+
+/// What each of the threads that share a reading takes at a time.
+const SHARE_BYTES: u64 = 8 << 20;
+
+/// If a launch finds a reading too old, its own counts until it is so many times as old.
+const PATIENCE: u32 = 10;
+
+/// The bookmarks of a job, by the names that their files have in the output.
+#[derive(Clone)]
+pub struct Bookmarks {
+    folder: PathBuf,
+    step: u64,
+    /// How many threads may read one file.
+    threads: u64,
+    /// See [`Self::with_aliases`].
+    aliases: BTreeMap<String, String>,
+}
+
+/// One reading of a saved file.
+pub struct Reading<'a> {
+    pub folder: &'a Folder,
+    pub file: &'a str,
+    /// Its name in the output.
+    pub name: &'a str,
+    /// What it should hold.
+    pub sum: Sum,
+    /// The date that it is given, unless it has a bookmark.
+    pub date: SystemTime,
+    /// The id of the launch.
+    pub launch: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Bookmark {
+    launch: u64,
+    date: SystemTime,
+    /// For how long after that date other launches go on from it.
+    life: Duration,
+    read: Sum,
+}
+
+impl Bookmark {
+    /// Whether it is at the end of a file that has this sum.
+    pub fn has_read(&self, sum: Sum) -> bool {
+        self.read == sum
+    }
+}
+
+impl Bookmarks {
+    /// Touches nothing.
+    pub fn new(state: &Path) -> Self {
+        Self {
+            folder: state.join(SCRATCH).join("bookmarks"),
+            step: STEP_BYTES,
+            threads: 1,
+            aliases: BTreeMap::new(),
+        }
+    }
+
+    /// Those of copies that are delivered. Each has the name and the sum of its original.
+    pub fn of_copies(self) -> Self {
+        Self { folder: self.folder.with_file_name("bookmarks-of-copies"), ..self }
+    }
+
+    /// The same for files that have been renamed. `aliases` has the old name for each new one.
+    pub fn with_aliases(self, aliases: BTreeMap<String, String>) -> Self {
+        Self { aliases, ..self }
+    }
+
+    /// The same for so many `readings` that share a node's threads and memory.
+    pub fn shared_by(self, readings: usize, budget: Budget) -> Self {
+        let threads = (budget.threads / readings.max(1)).min(budget.merge >> 20);
+        Self { threads: threads.max(1) as u64, ..self }
+    }
+
+    /// Fails unless the file has its sum.
+    pub fn read_back(&self, reading: &Reading, progress: Progress) -> Result<(), Error> {
+        let &Reading { folder, file: saved, name, sum, .. } = reading;
+        let file = folder.open(saved)?;
+        file.distrust_cache();
+        let mark = self.resume(reading, &file);
+        let put = |mark| self.put(name, sum, mark, &folder.path_of(saved));
+        let read = self.read_on(&file, 0..sum.bytes, mark, put, progress)?;
+        if read != sum {
+            // The fault may be this host's, so the next reader must not inherit what it saw.
+            self.remove(name, sum);
+            return Err(folder.damaged(saved, Flaw::WrongSum(0, sum)));
+        }
+        match file.size()? == sum.bytes {
+            true => Ok(()),
+            false => Err(folder.damaged(saved, Flaw::SizeIsNot(sum.bytes))),
+        }
+    }
+
+    /// Where the reading of `file` goes on. If that is at its first byte, this dates the file.
+    pub fn resume(
+        &self,
+        &Reading { folder, name, sum, date, launch, .. }: &Reading,
+        file: &Reader,
+    ) -> Bookmark {
+        let is_unchanged =
+            |it: &Bookmark| file.size_and_date().is_ok_and(|(_, date)| date == it.date);
+        let life = match self.find(name, sum).filter(is_unchanged) {
+            Some(mark) if mark.launch == launch => return mark,
+            Some(mark) => match date.duration_since(mark.date) {
+                Ok(age) if age < mark.life => return mark,
+                // Dates are whole seconds.
+                age => (age.unwrap_or_default() + Duration::from_secs(1)).saturating_mul(PATIENCE),
+            },
+            None => Duration::ZERO,
+        };
+        self.remove(name, sum);
+        // Date it first, so that any write after the reading shows. A file that is also another output's, or
+        // has been delivered, must not change. It has an old date already.
+        let own = file.size_and_date().map_or(date, |(_, own)| own);
+        let was_dated =
+            own < date && own.duration_since(UNIX_EPOCH).is_ok_and(|it| it.subsec_nanos() == 0);
+        let is_shared = || fs::metadata(folder.path_of(file.name())).is_ok_and(|it| it.links > 1);
+        if is_linked(file.name()) || (is_part(file.name()) || was_dated) && is_shared() {
+            return Bookmark { launch, date: own, life, read: Sum::default() };
+        }
+        file.set_date(date);
+        Bookmark { launch, date, life, read: Sum::default() }
+    }
+
+    /// Notes that others are about to read a file, for which [`Self::resume`] gave `mark`. Later epochs then
+    /// leave its date alone, so that what is read now counts for them.
+    pub fn start(&self, &Reading { folder, file, name, sum, .. }: &Reading, mark: Bookmark) {
+        self.put(name, sum, mark, &folder.path_of(file));
+    }
+
+    /// Notes that they have read all of it, and found its sum.
+    pub fn finish(&self, reading: &Reading, mark: Bookmark) {
+        self.start(reading, Bookmark { read: reading.sum, ..mark });
+    }
+
+    /// Notes that a file has been checked since it bore the `reading`'s date.
+    pub fn note_checked(&self, reading @ &Reading { launch, date, sum, .. }: &Reading) {
+        self.finish(reading, Bookmark { launch, date, life: Duration::ZERO, read: sum });
+    }
+
+    /// Whether a file of this size gets a bookmark.
+    pub fn are_kept_for(&self, sum: Sum) -> bool {
+        sum.bytes > self.least()
+    }
+
+    /// The sum of a stretch of the `file` at `path`, which later readers will know by the same `key`. It goes
+    /// on from an earlier reading of that stretch, if the file still bears the date that it bore before that one.
+    pub fn read_stretch(
+        &self,
+        key: &str,
+        (path, file): (&Path, &Reader),
+        stretch: Range<u64>,
+        progress: Progress,
+    ) -> Result<Sum, Error> {
+        let ((bytes, date), key) = (file.size_and_date()?, format!("{key}@{stretch:?}"));
+        let whole = Sum { bytes, crc: 0 };
+        let fresh = Bookmark { launch: 0, date, life: Duration::ZERO, read: Sum::default() };
+        let mark = self.find(&key, whole).filter(|it| it.date == date).unwrap_or(fresh);
+        self.read_on(file, stretch, mark, |mark| self.put(&key, whole, mark, path), progress)
+    }
+
+    /// Reads what is left of a stretch, and gives the sum of all of it. Slow storage gets a bookmark
+    /// each time that the reading has lasted twice as long, so that a kill costs at most half of it.
+    fn read_on(
+        &self,
+        file: &Reader,
+        stretch: Range<u64>,
+        mut mark: Bookmark,
+        put: impl Fn(Bookmark),
+        progress: Progress,
+    ) -> Result<Sum, Error> {
+        let (began, mut due, mut marked) = (Instant::now(), ROUND, mark.read.bytes);
+        let (mut outcome, first) = (Ok(()), mark.read.bytes);
+        while outcome.is_ok() && stretch.start + mark.read.bytes < stretch.end {
+            if mark.read.bytes > marked
+                && (mark.read.bytes - marked >= self.step || began.elapsed() >= due)
+            {
+                put(mark);
+                (due, marked) = (due.max(2 * began.elapsed()), mark.read.bytes);
+            }
+            let start = stretch.start + mark.read.bytes;
+            // A second's worth at most, and a quarter of what has been read so far.
+            let at_risk = (mark.read.bytes - first) / began.elapsed().as_secs().max(4);
+            let next = self.read_some(file, start..stretch.end, at_risk, progress);
+            outcome = next.map(|next| mark.read = mark.read.followed_by(next));
+        }
+        if mark.read.bytes > marked {
+            put(mark);
+        }
+        outcome.map(|()| mark.read)
+    }
+
+    /// Reads the start of a `range`. Threads share that, as far as the bytes that a failure may cost allow.
+    fn read_some(
+        &self,
+        file: &Reader,
+        range: Range<u64>,
+        at_risk: u64,
+        progress: Progress,
+    ) -> Result<Sum, Error> {
+        let part = |start: u64, bytes| start..range.end.min(start + bytes);
+        let count = self.threads.min(at_risk / SHARE_BYTES);
+        if count < 2 {
+            return file.stream(part(range.start, self.least()), |_| progress());
+        }
+        // A reading that is cancelled keeps all that it has read.
+        progress()?;
+        let starts = range.clone().step_by(SHARE_BYTES as usize).take(count as usize);
+        let sums = thread::each(starts, |start| file.stream(part(start, SHARE_BYTES), |_| Ok(())));
+        sums.into_iter().try_fold(Sum::default(), |all, next| Ok(all.followed_by(next?)))
+    }
+
+    fn least(&self) -> u64 {
+        self.step.min(LEAST_BYTES)
+    }
+
+    /// Whether the file `name` was read to its end, and had this sum, since it was given this date.
+    pub fn vouch_for(&self, name: &str, sum: Sum, date: SystemTime) -> bool {
+        self.find(name, sum).is_some_and(|mark| (mark.read, mark.date) == (sum, date))
+    }
+
+    /// What [`Self::put_note`] has stored.
+    pub fn find_note<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
+        self.load(&self.path_of_note(key))
+    }
+
+    /// Stores some other note of progress on `file`, which may be lost in the same ways.
+    pub fn put_note(&self, key: &str, note: &impl Serialize, file: &Path) {
+        self.store(&self.path_of_note(key), note, file);
+    }
+
+    /// Has a client forget which notes it has found missing.
+    pub fn refresh(&self) {
+        refresh(&self.folder);
+    }
+
+    fn find(&self, name: &str, sum: Sum) -> Option<Bookmark> {
+        self.load(&self.path_of(name, sum)?)
+    }
+
+    fn put(&self, name: &str, sum: Sum, mark: Bookmark, file: &Path) {
+        self.path_of(name, sum).inspect(|path| self.store(path, &mark, file));
+    }
+
+    fn load<T: DeserializeOwned>(&self, path: &Path) -> Option<T> {
+        let bytes = fs::read(path).ok()?;
+        let (note, checksum) = bytes.split_last_chunk()?;
+        (xxh3_64(note).to_le_bytes() == *checksum).then(|| postcard::from_bytes(note).ok())?
+    }
+
+    fn store(&self, path: &Path, note: &impl Serialize, file: &Path) {
+        if let Ok(mut bytes) = postcard::to_stdvec(note) {
+            bytes.extend(xxh3_64(&bytes).to_le_bytes());
+            let write = || fs::write(path, &bytes);
+            // A reader that wakes after the job has ended must not make the folder again.
+            if write().is_err() && fs::exists(file) {
+                let _ = fs::create_dir_all(&self.folder).and_then(|()| write());
+            }
+        }
+    }
+
+    fn path_of_note(&self, key: &str) -> PathBuf {
+        self.folder.join(format!("{:032x}", xxh3_128(key.as_bytes())))
+    }
+
+    /// Has the file `name` read from its first byte before it is next linked.
+    pub fn remove(&self, name: &str, sum: Sum) {
+        let _ = self.path_of(name, sum).map(fs::remove_file);
+    }
+
+    fn path_of(&self, name: &str, sum: Sum) -> Option<PathBuf> {
+        let name = self.aliases.get(name).map_or(name, String::as_str);
+        let key = || format!("{:016x}-{:016x}", xxh3_64(name.as_bytes()), sum.crc);
+        self.are_kept_for(sum).then(|| self.folder.join(key()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        cell::Cell,
+        sync::{Arc, atomic::Ordering::Relaxed},
+    };
+
+    use logstep_store::run::Traffic;
+
+    use super::*;
+
+    const TEXT: &[u8] = b"0123456789";
+
+    struct Bench {
+        dir: tempfile::TempDir,
+        bookmarks: Bookmarks,
+        epoch: Cell<u64>,
+    }
+
+    impl Bench {
+        fn new() -> Self {
+            let dir = tempfile::tempdir().unwrap();
+            fs::write(dir.path().join("part"), TEXT).unwrap();
+            let bookmarks = Bookmarks { step: 2, ..Bookmarks::new(dir.path()) };
+            Self { dir, bookmarks, epoch: Cell::new(0) }
+        }
+
+        /// An epoch that ends during its read of this number. Gives the outcome, and the bytes read.
+        fn read(&self, launch: u64, last_read: u32) -> (Result<(), Error>, u64) {
+            let (traffic, reads) = (Arc::new(Traffic::default()), Cell::new(0));
+            let folder = &Folder::new(self.dir.path(), traffic.clone());
+            self.epoch.update(|it| it + 1);
+            let (sum, date) = (Sum::of(TEXT), UNIX_EPOCH + Duration::from_secs(self.epoch.get()));
+            let reading = Reading { folder, file: "part", name: "name", sum, date, launch };
+            let progress = || {
+                reads.update(|it| it + 1);
+                if reads.get() == last_read { Err(Error::Cancelled) } else { Ok(()) }
+            };
+            (self.bookmarks.read_back(&reading, &progress), traffic.read.load(Relaxed))
+        }
+
+        fn is_vouched_for(&self) -> bool {
+            let date = fs::metadata(self.dir.path().join("part")).unwrap().modified;
+            self.bookmarks.vouch_for("name", Sum::of(TEXT), date)
+        }
+    }
+
+    #[test]
+    fn epochs_too_short_for_a_file_read_it_between_them() {
+        let bench = Bench::new();
+        for _ in 0..2 {
+            assert!(matches!(bench.read(1, 3), (Err(Error::Cancelled), 6)));
+            assert!(!bench.is_vouched_for());
+        }
+        assert!(matches!(bench.read(1, 3), (Ok(()), 2)));
+        assert!(bench.is_vouched_for());
+        assert!(matches!(bench.read(1, 3), (Ok(()), 0)));
+        assert!(matches!(bench.read(2, u32::MAX), (Ok(()), 10)));
+    }
+
+    #[test]
+    fn a_write_behind_a_bookmark_is_found() {
+        for last_read in [3, u32::MAX] {
+            let bench = Bench::new();
+            let _ = bench.read(1, last_read);
+            fs::write(bench.dir.path().join("part"), b"x123456789").unwrap();
+            assert!(!bench.is_vouched_for());
+            assert!(matches!(bench.read(1, 2), (Err(Error::Cancelled), 4)));
+            assert!(matches!(bench.read(1, u32::MAX), (Err(Error::Damaged { .. }), 8)));
+            assert!(!bench.is_vouched_for());
+            assert!(matches!(bench.read(1, u32::MAX), (Err(Error::Damaged { .. }), 10)));
+        }
+    }
+
+    #[test]
+    fn a_file_of_a_few_megabytes_is_read_only_once_in_a_launch() {
+        let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
+        let (folder, text) = (&Folder::new(dir.path(), traffic.clone()), vec![7; 5 << 20]);
+        fs::write(dir.path().join("part"), &text).unwrap();
+        for epoch in 1..4 {
+            let (sum, date) = (Sum::of(&text), UNIX_EPOCH + Duration::from_secs(epoch));
+            let reading = Reading { folder, file: "part", name: "name", sum, date, launch: 1 };
+            Bookmarks::new(dir.path()).read_back(&reading, &|| Ok(())).unwrap();
+        }
+        assert_eq!(traffic.read.load(Relaxed), 5 << 20);
+    }
+
+    #[test]
+    fn threads_that_share_a_large_file_read_each_byte_once_and_find_damage() {
+        let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
+        let (folder, mut text) = (&Folder::new(dir.path(), traffic.clone()), vec![0; 93_000_000]);
+        fastrand::Rng::with_seed(1).fill(&mut text);
+        let (sum, bookmarks) =
+            (Sum::of(&text), Bookmarks { threads: 4, ..Bookmarks::new(dir.path()) });
+        let reading =
+            Reading { folder, file: "part", name: "name", sum, date: UNIX_EPOCH, launch: 1 };
+        fs::write(dir.path().join("part"), &text).unwrap();
+        bookmarks.read_back(&reading, &|| Ok(())).unwrap();
+        assert_eq!(traffic.read.load(Relaxed), sum.bytes);
+        text[92_999_999] ^= 1;
+        fs::write(dir.path().join("part"), &text).unwrap();
+        assert!(matches!(bookmarks.read_back(&reading, &|| Ok(())), Err(Error::Damaged { .. })));
+    }
+
+    #[test]
+    fn a_launch_reads_again_what_was_read_only_once_or_long_ago() {
+        let bench = Bench::new();
+        let read = |launch| bench.read(launch, u32::MAX).1;
+        assert_eq!([read(1), read(2), read(3)], [10, 10, 0]);
+        bench.epoch.update(|seconds| seconds + 100);
+        assert_eq!([read(4), read(5)], [10, 0]);
+    }
+
+    #[test]
+    fn launches_too_short_for_a_file_read_it_between_them() {
+        let bench = Bench::new();
+        let is_read = (1..10).any(|launch| bench.read(launch, 3).0.is_ok());
+        assert!(is_read, "each launch reads from the first byte");
+    }
+
+    #[test]
+    fn a_damaged_bookmark_is_ignored() {
+        let bench = Bench::new();
+        let _ = bench.read(1, 3);
+        let path = bench.bookmarks.path_of("name", Sum::of(TEXT)).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[6] ^= 1;
+        fs::write(path, bytes).unwrap();
+        assert!(matches!(bench.read(1, u32::MAX), (Ok(()), 10)));
+    }
+}

@@ -1,0 +1,247 @@
+//! Taking an old output out of the way of the one that `--overwrite` has made.
+//!
+//! Any number of processes may be publishing, and one may wake up long after the others have
+//! finished. It must not then take the new output for the old. So all of them rename the old one to
+//! the same name, the *grave*, and put a marker in that before they publish. The marker stays for
+//! good, and no folder can be renamed onto one that is not empty.
+
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::parallel;
+use logstep_collective::view::Epoch;
+use logstep_io::fs::{self, FileKind, Metadata};
+use logstep_protocol::message::record::{OldOutput, Sealed};
+use logstep_state::{files, warn};
+use logstep_store::{
+    anchor::{Anchor, WrongMount},
+    run::{Error, Folder},
+    storage::{is_listed, patiently, refresh, sync_dir},
+    sum::Sum,
+};
+
+use super::{
+    checksums::{LIST, List},
+    inspection, named,
+    whereabouts::{is_empty, parent, unreadable},
+};
+
+const MARKER: &str = ".replaced";
+
+/// In a folder with this bit, an entry is replaced only by its owner, the folder's, or root.
+const STICKY: u32 = 0o1000;
+
+/// Snakemake leaves this empty file in a `directory` output, and makes it again.
+const TIMESTAMP: &str = ".snakemake_timestamp";
+
+/// Whether `output` is a folder whose list of checksums has this sum.
+pub fn is_output(output: &Path, list: Sum) -> Result<bool> {
+    refresh(parent(output));
+    let is_folder = || anyhow::Ok(describe(output)?.is_some_and(|it| it.is_dir()));
+    if !is_folder()? {
+        return Ok(false);
+    }
+    match List::read_sealed(&Folder::new(output, Arc::default()), list) {
+        Ok(_) => Ok(true),
+        Err(Error::Damaged { .. }) => Ok(false),
+        // Another process may have renamed it just now.
+        Err(_) if !is_folder()? => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Refuses an output that is there already, unless it is an empty folder that a rename can replace.
+pub fn check_output_is_free(output: &Path) -> Result<()> {
+    let Some(found) = describe(output)? else { return Ok(()) };
+    let holds_nothing = || match patiently(|| is_empty(output)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(true),
+        listed => listed.with_context(|| unreadable(output)),
+    };
+    ensure!(
+        found.is_dir() && holds_nothing()?,
+        "{} exists and is not this job's output: choose another --output",
+        output.display()
+    );
+    // These only spare the user the work. The rename would fail in any case.
+    let may_replace = |above: &Metadata| {
+        above.mode & STICKY == 0 || [0, found.owner.0, above.owner.0].contains(&fs::user())
+    };
+    ensure!(
+        fs::metadata(parent(output)).ok().as_ref().is_none_or(may_replace),
+        "{} belongs to another account, and cannot be replaced: choose another --output",
+        output.display()
+    );
+    let volumes = fs::volume(output).ok().zip(fs::volume(parent(output)).ok());
+    ensure!(
+        volumes.is_none_or(|(own, parents)| own == parents),
+        "{} is a mount point, which the output cannot replace: give --output a new folder in it",
+        output.display()
+    );
+    Ok(())
+}
+
+/// Refuses to replace an output in which the user keeps other files, or links.
+pub fn check_has_only_its_own(output: &Path) -> Result<()> {
+    let (list, _) = List::read(&Folder::new(output, Arc::default()))?;
+    let (_, mut extra) = inspection::compare_names(&list, output)?;
+    extra.remove(&output.join(TIMESTAMP));
+    let names = entries_of(&list);
+    let kinds = parallel::map(&names, |(name, _)| describe(&output.join(name)));
+    for ((name, kind), found) in names.iter().zip(kinds) {
+        extra.extend(found?.is_some_and(|it| it.kind != *kind).then(|| output.join(name)));
+    }
+    match extra.first() {
+        Some(extra) => bail!(
+            "--overwrite would replace {}, but the job did not write {}: move that elsewhere",
+            output.display(),
+            extra.display()
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Gives `staging` the mode, group and ACLs of the folder at `output`, if there is one. The user may
+/// have closed that to others.
+pub fn take_over_access(output: &Path, staging: &Path) -> Result<()> {
+    if !describe(output)?.is_some_and(|it| it.is_dir()) {
+        return Ok(());
+    }
+    match patiently(|| fs::copy_access(output, staging)) {
+        // Another process has renamed one of them, and has done this first.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        copied => copied.and_then(|()| sync_dir(staging)).with_context(|| {
+            format!("cannot give {} the permissions of {}", staging.display(), output.display())
+        }),
+    }
+}
+
+/// Renames a folder to the output's name, or from it. The other name was chosen to lie on the same mount.
+pub(super) fn rename(state: &Anchor, from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to).map_err(|error| match error.kind() {
+        ErrorKind::CrossesDevices => {
+            let over_the_target = state.open(to.parent().unwrap_or(to)).err();
+            let is_wrong = |it: &io::Error| WrongMount::of(it).is_some();
+            over_the_target.filter(is_wrong).unwrap_or_else(|| state.refuse(from))
+        }
+        _ => error,
+    })
+}
+
+/// Renames aside the output that a seal replaces, if there is one.
+pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
+    let output = &sealed.output;
+    let Some(old) = sealed.replaces else { return Ok(()) };
+    let grave = grave(sealed, old);
+    if is_output(output, old.list)? {
+        // The job may have run for days since its launch checked this.
+        let buried = check_has_only_its_own(output).and_then(|()| {
+            rename(state, output, &grave).map_err(|error| {
+                let output = output.display();
+                let failure = match error.kind() {
+                    ErrorKind::DirectoryNotEmpty => format!(
+                        "{output} has been put back since it was replaced: move it elsewhere, and \
+                         run the same command again. The new output is saved"
+                    ),
+                    _ => format!("cannot rename {output} to {}", grave.display()),
+                };
+                anyhow::Error::new(error).context(failure)
+            })
+        });
+        // Another process may have been quicker.
+        buried.or_else(|error| if is_output(output, old.list)? { Err(error) } else { Ok(()) })?;
+    }
+    put_back_if_another(&grave, old, output)?;
+    check_output_is_free(output)?;
+    // One at a time, so that a process that wakes late makes no removed folder again.
+    let make = |folder: &Path| match fs::create_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made,
+    };
+    // The rename is made durable first, or a power cut could put the old output back with the marker in it.
+    make(&grave)
+        .and_then(|()| [parent(&grave), parent(output)].into_iter().try_for_each(sync_dir))
+        .and_then(|()| make(&grave.join(MARKER)))
+        .and_then(|()| sync_dir(&grave))
+        .with_context(|| format!("cannot write in {}", grave.display()))
+}
+
+/// A process that was paused just before its rename buries whatever has the output's name by then. So
+/// no grave gets its marker until it has been seen to hold the old output, or nothing.
+fn put_back_if_another(grave: &Path, old: OldOutput, output: &Path) -> Result<()> {
+    if describe(grave)?.is_none() || is_output(grave, old.list)? {
+        return Ok(());
+    }
+    // It is emptied only once it has its marker, so this look must come second.
+    let marker = grave.join(MARKER);
+    let is_ours = || Ok(is_empty(grave)? || is_listed(&marker)?);
+    match patiently(is_ours) {
+        Ok(true) => Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() != ErrorKind::NotADirectory => {
+            Err(error).with_context(|| unreadable(grave))
+        }
+        _ => check_output_is_free(output)
+            .and_then(|()| Ok(fs::rename(grave, output)?))
+            .with_context(|| {
+                let (grave, output) = (grave.display(), output.display());
+                format!("{grave} came from {output}, and is not this job's: move it elsewhere")
+            }),
+    }
+}
+
+/// Once the new output is in place, deletes the older ones. There may be several, since a run can
+/// be killed before it gets here and then be replaced itself.
+pub(super) fn remove_old(sealed: &Sealed) {
+    let Some(old) = sealed.replaces else { return };
+    let is_older = |name: &str| {
+        let epoch = name.strip_suffix(&grave_suffix(old)).and_then(|it| it.parse().ok());
+        epoch.is_some_and(|epoch| Epoch(epoch) <= old.epoch)
+    };
+    let graves = files::leftovers(parent(&sealed.staging), is_older);
+    graves.iter().filter(|it| fs::exists(it.join(MARKER))).for_each(|grave| empty_grave(grave));
+}
+
+/// Deletes those files of an old output that its list names. It leaves anything else, and says so.
+pub fn empty_grave(grave: &Path) {
+    let Ok((list, _)) = List::read(&Folder::new(grave, Arc::default())) else { return };
+    let remove = |&(name, kind): &(&Path, FileKind)| match fs::remove_below(grave, name, kind) {
+        Err(error) if error.kind() == ErrorKind::NotFound => true,
+        removed => removed.is_ok(),
+    };
+    let entries = entries_of(&list);
+    let (files, folders) = entries.split_at(list.0.len());
+    // The list stays while any of its files does, so that a rerun tries again.
+    if parallel::map(files, remove).into_iter().all(|is_gone| is_gone) {
+        remove(&(LIST.as_ref(), FileKind::File));
+    }
+    folders.iter().for_each(|folder| _ = remove(folder));
+    remove(&(TIMESTAMP.as_ref(), FileKind::File));
+    let kept = files::leftovers(grave, |name| name != MARKER && name != LIST);
+    if let Some(kept) = kept.iter().min() {
+        warn(&[format!("{} is left of the old output, and is yours to remove", kept.display())]);
+    }
+}
+
+/// The files that a list names, and then their folders, the deepest first.
+fn entries_of(list: &List) -> Vec<(&Path, FileKind)> {
+    let folders = named::subfolders(list.0.keys().map(String::as_str)).into_iter().rev();
+    let files = list.0.keys().map(|name| (name.as_ref(), FileKind::File));
+    files.chain(folders.map(|name| (name, FileKind::Folder))).collect()
+}
+
+fn describe(path: &Path) -> Result<Option<Metadata>> {
+    files::describe(path).with_context(|| unreadable(path))
+}
+
+fn grave(sealed: &Sealed, old: OldOutput) -> PathBuf {
+    sealed.staging.with_file_name(format!("{}{}", old.epoch, grave_suffix(old)))
+}
+
+/// A hidden folder beside the output outlives the log, and the next log's epochs start again.
+fn grave_suffix(old: OldOutput) -> String {
+    format!("-{:016x}.replaced", old.log.0)
+}

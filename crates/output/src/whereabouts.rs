@@ -1,0 +1,236 @@
+//! Finding out what has become of a sealed folder.
+//!
+//! Whether work is deleted, discarded or done again rests on the answer. So a look that fails is an
+//! error, and only a plain "not found" on the shared storage means that something is absent.
+//!
+//! A folder that is nowhere may have been deleted from staging, or published and then moved by the user.
+//! Two empty files tell these apart. One is left beside the folder just before its rename. The other, the
+//! *receipt*, takes over from that before the clean-up, and stays for good.
+
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context as _, Result, bail};
+use logstep_io::fs::{self, File};
+use logstep_protocol::message::record::Sealed;
+use logstep_state::files::{LEAVING, WITHDRAWN};
+use logstep_store::{
+    anchor::Anchor,
+    run::{Error, Folder},
+    storage::{is_listed, patiently, refresh, sync_dir},
+    sum::Sum,
+};
+
+use super::{
+    checksums::{LIST, List},
+    inspection,
+};
+
+/// Where a sealed folder is, as far as this host can see. A cache may be behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Whereabouts {
+    /// It waits for its rename.
+    Staged,
+    /// It was found damaged, and its seal is void.
+    Withdrawn,
+    /// It is the output, whose list of checksums is the sealed one.
+    InPlace,
+    /// It became the output, but what is there now lacks the sealed list.
+    Altered,
+    /// It became the output, and nothing is there now.
+    Removed,
+    /// It has left staging, and this host's caches disagree on whether there is an output.
+    Unclear,
+    /// It is nowhere, and there is no sign that it ever became the output.
+    Lost,
+}
+
+/// What is at the output's path.
+#[derive(PartialEq, Eq)]
+enum Occupant {
+    /// Nothing, or an empty folder.
+    None,
+    /// A folder with the sealed list.
+    Listed,
+    Other,
+    Unclear,
+}
+
+/// Takes a fresh look.
+pub fn locate(state: &Anchor, sealed: &Sealed) -> Result<Whereabouts> {
+    // The looks follow the folder's own way, so that they cannot pass it by.
+    let had_receipt = has_receipt(state, sealed)?;
+    if !had_receipt && is_there(state, &sealed.staging)? {
+        return Ok(Whereabouts::Staged);
+    }
+    if !had_receipt && is_there(state, &withdrawn(sealed))? {
+        return Ok(Whereabouts::Withdrawn);
+    }
+    let was_renamed = || {
+        let has_mark = had_receipt || is_there(state, &leaving(sealed))?;
+        anyhow::Ok(has_mark || has_receipt(state, sealed)?)
+    };
+    let output = &sealed.output;
+    let occupant =
+        patiently(|| occupant(output, sealed.list)).with_context(|| unreadable(output))?;
+    // The output that is to be replaced may have the same list, and have lost files.
+    let may_be_the_old = sealed.replaces.is_some_and(|old| old.list == sealed.list);
+    Ok(match occupant {
+        Occupant::Unclear => Whereabouts::Unclear,
+        Occupant::Listed if !may_be_the_old => Whereabouts::InPlace,
+        _ if !was_renamed()? => Whereabouts::Lost,
+        Occupant::Listed => Whereabouts::InPlace,
+        Occupant::Other => Whereabouts::Altered,
+        Occupant::None => Whereabouts::Removed,
+    })
+}
+
+/// Whether a seal is void. The withdrawn folder is kept until the job is complete: it is the evidence.
+/// Its sound files are used again, and it is emptied after the next seal.
+pub fn is_withdrawn(state: &Anchor, sealed: &Sealed) -> Result<bool> {
+    Ok(!has_receipt(state, sealed)? && is_there(state, &withdrawn(sealed))?)
+}
+
+/// Refuses an output that was put in place, and now has a file missing or of the wrong size.
+pub fn check_is_whole(state: &Anchor, sealed: &Sealed) -> Result<()> {
+    let Some(damage) = find_damage(state, sealed)? else { return Ok(()) };
+    // Without the sealed list, `--overwrite` cannot tell the folder from another job's.
+    let first = match locate(state, sealed)? {
+        Whereabouts::Altered => "move the folder away, and ",
+        _ => "",
+    };
+    bail!(
+        "{0} is not this job's output as it was committed: {damage}. `logstep verify {0}` names \
+         every such file. Restore them, or {first}run the job again with --overwrite or another --output",
+        sealed.output.display()
+    )
+}
+
+/// What has happened to an output that was put in place, unless it is still whole.
+pub fn what_is_lost(state: &Anchor, sealed: &Sealed) -> Result<Option<String>> {
+    if locate(state, sealed)? == Whereabouts::Removed {
+        return Ok(Some(format!("{} has been removed", sealed.output.display())));
+    }
+    Ok(find_damage(state, sealed)?.map(|damage| damage.to_string()))
+}
+
+/// Says durably that the sealed folder is about to be renamed.
+pub(super) fn announce_rename(sealed: &Sealed) -> Result<()> {
+    let path = leaving(sealed);
+    patiently(|| touch(&path).and_then(|()| sync_dir(parent(&path))))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Says durably that the sealed folder has become the output.
+pub(super) fn leave_receipt(state: &Anchor, sealed: &Sealed) -> Result<()> {
+    let path = receipt(state, sealed);
+    if !is_there(state, &path)? {
+        patiently(|| touch(&path))?;
+    }
+    Ok(patiently(|| state.sync_dir(parent(&path)))?)
+}
+
+pub(super) fn has_receipt(state: &Anchor, sealed: &Sealed) -> Result<bool> {
+    is_there(state, &receipt(state, sealed))
+}
+
+pub(super) fn withdrawn(sealed: &Sealed) -> PathBuf {
+    sealed.staging.with_extension(WITHDRAWN)
+}
+
+pub(super) fn parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+pub(super) fn unreadable(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+pub(super) fn is_empty(folder: &Path) -> io::Result<bool> {
+    Ok(fs::read_dir(folder)?.next().transpose()?.is_none())
+}
+
+/// Whether the shared storage has a name in the state folder, or in the hidden folder beside the output.
+fn is_there(state: &Anchor, path: &Path) -> Result<bool> {
+    let anchor = match path.starts_with(state.home()) {
+        true => state.clone(),
+        false => state.elsewhere(parent(parent(path))),
+    };
+    refresh(parent(path));
+    Ok(patiently(|| anchor.find(path)).with_context(|| unreadable(path))?.is_some())
+}
+
+fn find_damage(state: &Anchor, sealed: &Sealed) -> Result<Option<Error>> {
+    let is_at_output = || {
+        locate(state, sealed).map(|it| matches!(it, Whereabouts::InPlace | Whereabouts::Altered))
+    };
+    if !is_at_output()? {
+        return Ok(None);
+    }
+    let folder = Folder::new(&sealed.output, Arc::default());
+    let whole = List::read_sealed(&folder, sealed.list).and_then(|list| {
+        inspection::dates(&list, &folder).into_iter().try_for_each(|it| it.map(drop))
+    });
+    match whole {
+        // The user is free to move a finished output away, even while a late host is checking it.
+        Err(_) if !is_at_output()? => Ok(None),
+        Err(Error::Io { path, cause, .. } | Error::Outage { path, cause }) => {
+            Err(cause).context(unreadable(&path))
+        }
+        whole => Ok(whole.err()),
+    }
+}
+
+/// A client caches names and listings apart, so either may be the one that is behind.
+fn occupant(output: &Path, list: Sum) -> io::Result<Occupant> {
+    // Any folder on the way may have been moved.
+    output.ancestors().for_each(fs::look_up_afresh);
+    refresh(parent(output));
+    let found = match has_list(output, list) {
+        Ok(true) => Ok(Occupant::Listed),
+        Ok(false) => is_empty(output).map(|it| if it { Occupant::None } else { Occupant::Other }),
+        Err(error) => Err(error),
+    };
+    let found = match found {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Some(Occupant::Other),
+        found => Some(found?),
+    };
+    let is_listed = match is_listed(output) {
+        // A folder may let this user through, and not let them list it.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => found.is_some(),
+        is_listed => is_listed?,
+    };
+    Ok(match (found, is_listed) {
+        (Some(found), true) => found,
+        (None, false) => Occupant::None,
+        _ => Occupant::Unclear,
+    })
+}
+
+fn has_list(folder: &Path, sum: Sum) -> io::Result<bool> {
+    let file = match File::open(folder.join(LIST)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        file => file?,
+    };
+    Ok(file.metadata()?.len() == sum.bytes && Sum::of(&file.read_all()?) == sum)
+}
+
+fn touch(path: &Path) -> io::Result<()> {
+    match File::create_new(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        created => created.map(drop),
+    }
+}
+
+fn leaving(sealed: &Sealed) -> PathBuf {
+    sealed.staging.with_extension(LEAVING)
+}
+
+fn receipt(state: &Anchor, sealed: &Sealed) -> PathBuf {
+    let name = sealed.staging.file_name().unwrap_or_default();
+    state.home().join("plans").join(name).with_extension("published")
+}

@@ -1,0 +1,111 @@
+//! Holding a plan against the folders that have been [delivered](logstep_api::Delivery), by this job or
+//! another, so that whatever is in the way is refused before any work is done.
+
+mod destination;
+mod inventory;
+
+use anyhow::{Result, ensure};
+use logstep_api::Source;
+use logstep_protocol::saved::ledger::Ledger;
+use logstep_state::{
+    JobSpec,
+    commit_log::CommitLog,
+    plans::{self, Deliveries},
+    refusal::refuse,
+    slots::Slots,
+};
+use logstep_store::ranges::RangeSet;
+
+pub use self::destination::{make_destination, restore};
+use self::{destination::absolute, inventory::Inventory};
+use super::planned::{Planned, saved_by};
+
+/// See [`logstep_api::Delivery::note_own`].
+pub fn note_own(spec: &JobSpec) -> Result<()> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(()) };
+    let is_sealed = || CommitLog::open(&spec.state, "planner").last_seal().map(|it| it.is_some());
+    let starts_afresh = spec.options.overwrite && is_sealed()?;
+    let earlier = if starts_afresh { None } else { saved_by(&spec.state)? };
+    let names = earlier.iter().flat_map(|earlier| {
+        let is_own =
+            |(slot, _): &(u64, _)| earlier.deliveries.iter().any(|it| it.own.contains(*slot));
+        earlier.slots.names().into_iter().filter(is_own).map(|(_, name)| name.to_owned())
+    });
+    delivery.note_own(names.collect());
+    Ok(())
+}
+
+/// Refuses a plan whose groups cannot all be delivered, and otherwise notes in it which of those that the
+/// `saved` work has delivered stand. Gives warnings for the user.
+pub fn admit(
+    spec: &JobSpec,
+    Planned { plan, dependencies, .. }: &mut Planned,
+    saved: Option<&Ledger>,
+    may_overwrite: bool,
+) -> Result<Vec<String>> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
+    let shape = &dependencies.shape;
+    ensure!(
+        shape.stages().all(|stage| shape.has_groups(stage) || shape.is_last(stage)),
+        "--deliver cannot tell whose files are whose in a job that release 0.1.0 has begun. Finish it without \
+         that option, and then give it with --reuse and another --output"
+    );
+    let (slots, destination) = (&dependencies.slots, absolute(delivery)?);
+    let delivered = &saved.map(|it| it.delivered().clone()).unwrap_or_default();
+    let earlier = saved_by(&spec.state)?.and_then(|it| it.deliveries);
+    let is_as_before = earlier.as_ref().is_some_and(|it| it.destination == destination);
+    let found = Inventory::take(spec, delivery, slots, (delivered, is_as_before))?;
+    let remade = found.check_can_replace(spec, &plan.sources)?;
+
+    let taken_away = match is_as_before && !may_overwrite {
+        true => delivered.within(&found.vacant),
+        false => RangeSet::default(),
+    };
+    let misfits = found.misfits.iter().map(|&(slot, ..)| slot..slot + 1).collect();
+    let standing =
+        delivered.minus(&misfits).minus(&found.unfamiliar).minus(&found.vacant).plus(&taken_away);
+    let own = earlier
+        .map(|it| it.own)
+        .unwrap_or_default()
+        .plus(&found.vacant)
+        .plus(&remade.within(&misfits));
+    let warnings = found.warnings(&destination, slots, &taken_away);
+    dependencies.deliveries = Some(Deliveries { destination, own, standing });
+    Ok(warnings)
+}
+
+/// The same for the reference run, which has no saved work.
+pub fn admit_serial(spec: &JobSpec, slots: &Slots, sources: &[Source]) -> Result<Vec<String>> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
+    let found = Inventory::take(spec, delivery, slots, (&RangeSet::default(), false))?;
+    found.check_can_replace(spec, sources)?;
+    Ok(found.warnings(delivery.destination(), slots, &RangeSet::default()))
+}
+
+/// Refuses to call the job that `launch` has finished this command's, unless it has delivered what this one
+/// would. Gives warnings for the user.
+pub fn check_finished(spec: &JobSpec, launch: u64) -> Result<Vec<String>> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
+    let (planned, destination) =
+        (plans::read_dependencies(&spec.state, launch)?, absolute(delivery)?);
+    let is_as_before = planned.deliveries.is_some_and(|it| it.destination == destination);
+    let found =
+        Inventory::take(spec, delivery, &planned.slots, (&planned.slots.taken(), is_as_before))?;
+
+    let mut differences = Vec::from_iter(found.misfits.iter().map(|(.., problem)| problem.clone()));
+    for (_, name) in
+        planned.slots.names().into_iter().filter(|(slot, _)| found.unfamiliar.contains(*slot))
+    {
+        differences
+            .push(format!("this job has not delivered {}", destination.join(name).display()));
+    }
+    if spec.options.overwrite || !is_as_before {
+        let lacking =
+            planned.slots.names().into_iter().filter(|(slot, _)| found.vacant.contains(*slot));
+        differences.extend(
+            lacking.map(|(_, name)| format!("{} is missing", destination.join(name).display())),
+        );
+    }
+    refuse(&spec.state, differences)?;
+    Ok(found.warnings(&destination, &planned.slots, &found.vacant))
+}

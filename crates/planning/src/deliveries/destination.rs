@@ -1,0 +1,114 @@
+//! Where deliveries go, and whether by links or by copies.
+
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::Delivery;
+use logstep_io::fs;
+use logstep_output::delivery::outbox;
+use logstep_state::{JobSpec, files, ownership, warn};
+use logstep_store::storage::patiently;
+
+use crate::out_folder::can_rename;
+
+/// How the name of the hidden folder starts in which copies are made ready.
+pub const HIDDEN: &str = ".deliver.logstep-";
+
+const OTHERS_READ: u32 = 0o004;
+
+/// Puts back any folder whose replacing was cut short, since the plan may need it.
+pub fn restore(spec: &JobSpec) -> Result<()> {
+    let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(()) };
+    outbox::settle_graves(&spec.state.join("out"), &destination);
+    let beside =
+        [&spec.output, &destination.join("deliver")].map(|it| files::out_beside(it, &spec.state));
+    for depot in beside {
+        ownership::check(&depot)?;
+        outbox::settle_graves(&depot, &destination);
+    }
+    Ok(())
+}
+
+/// Makes the destination, and a hidden folder in it that `check_is_shared` may write in. That stays, and is
+/// given, if the files in `out` cannot be linked into the destination. Copies are then made ready there.
+pub fn make_destination(
+    spec: &JobSpec,
+    out: &Path,
+    check_is_shared: impl FnOnce(&Path) -> Result<()>,
+) -> Result<Option<PathBuf>> {
+    let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(None) };
+    let hidden = files::out_beside(&destination.join("deliver"), &spec.state);
+    ownership::claim(&hidden)?;
+    // They are named as an old epoch's files, so a sweep deletes them too.
+    let probes = [out, &hidden].map(|it| it.join(format!("0-{:016x}.probe", fastrand::u64(..))));
+    let can_link = check_is_shared(&hidden).and_then(|()| can_link(&probes, &destination));
+    files::delete_all(
+        &[files::leftovers(&hidden, |it| it.ends_with(".probe")), probes.into()].concat(),
+    );
+    if matches!(can_link, Ok(false)) {
+        return Ok(Some(hidden));
+    }
+    let _ = patiently(|| fs::remove_dir(&hidden));
+    can_link.map(|_| None)
+}
+
+/// Tries, under two new names, whether a link from the first's folder to the second's would do for a copy.
+fn can_link([from, to]: &[PathBuf; 2], destination: &Path) -> Result<bool> {
+    let is_as_good = || {
+        fs::write(from, "").and_then(|()| fs::write(to, ""))?;
+        Ok(fs::metadata(from)?.mode & OTHERS_READ != 0 || fs::have_same_access(from, to)?)
+    };
+    let destination = destination.display();
+    if !can_rename(from, to)? {
+        return Ok(false);
+    }
+    let is_as_good =
+        patiently(is_as_good).with_context(|| format!("cannot write in {destination}"))?;
+    if !is_as_good {
+        warn(&[format!(
+            "--deliver copies each file, since {destination} gives its files another group or ACL than the output's"
+        )]);
+    }
+    Ok(is_as_good)
+}
+
+/// Refuses a destination, or a group's folder in it, that overlaps the output or the state folder, and
+/// a name that no folder can have.
+pub fn check_places(spec: &JobSpec, destination: &Path, groups: &[(u64, &str)]) -> Result<()> {
+    let real = |path: &Path| {
+        patiently(|| fs::resolve(path)).with_context(|| format!("cannot use {}", path.display()))
+    };
+    let (own, shown) = (real(destination)?, destination.display());
+    for (what, other) in [("output", real(&spec.output)?), ("state folder", real(&spec.state)?)] {
+        ensure!(
+            !own.starts_with(&other),
+            "--deliver {shown} lies in the {what}: put them side by side"
+        );
+        let entry = other.strip_prefix(&own).ok().and_then(|it| it.iter().next());
+        if let Some((_, name)) = groups.iter().find(|(_, name)| entry.is_some_and(|it| it == *name))
+        {
+            bail!(
+                "--deliver {shown} would put {name} where the {what} lies: put them side by side"
+            );
+        }
+    }
+    let is_odd = |name: &str| {
+        matches!(name, "" | "." | "..")
+            || name.len() > 255
+            || name.contains(['/', '\0'])
+            || name.starts_with(HIDDEN)
+    };
+    match groups.iter().find(|(_, name)| is_odd(name)) {
+        Some((_, name)) => {
+            bail!("--deliver cannot name a folder {name:?}: choose another name for that")
+        }
+        None => Ok(()),
+    }
+}
+
+pub fn absolute(delivery: &dyn Delivery) -> Result<PathBuf> {
+    let path = delivery.destination();
+    let absolute = path::absolute(path).with_context(|| format!("cannot use the path {path:?}"))?;
+    ensure!(absolute.to_str().is_some(), "the path {absolute:?} is not UTF-8: choose another");
+    Ok(absolute.components().collect())
+}

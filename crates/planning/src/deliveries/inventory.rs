@@ -1,0 +1,181 @@
+//! What lies in the destination as a launch is planned, group by group.
+
+use std::{
+    collections::{HashMap, HashSet},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::{Delivered, Delivery, Source, parallel};
+use logstep_io::fs;
+use logstep_output::{
+    check_has_only_its_own,
+    checksums::LIST,
+    delivery::parcel::{Occupant, REMEDY, describe_misfit, mark_of},
+};
+use logstep_protocol::{
+    message::record::{Record, SavedPhase},
+    saved::entry::Entry,
+};
+use logstep_state::{
+    JobSpec,
+    commit_log::{CommitLog, unless_lost},
+    files, panics,
+    refusal::listed,
+    slots::Slots,
+};
+use logstep_store::{ranges::RangeSet, storage::refresh};
+
+use super::destination::{HIDDEN, check_places};
+use crate::safeguards;
+
+const RECORDS_AT_ONCE: u64 = 32;
+
+/// A warning names so many folders.
+const MOST_NAMED: usize = 1000;
+
+/// The destination, as it is.
+#[derive(Default)]
+pub struct Inventory {
+    /// The slots that have no folder.
+    pub vacant: RangeSet,
+    /// Each folder that only `--overwrite` may replace, with its slot and what is wrong with it.
+    pub misfits: Vec<(u64, PathBuf, String)>,
+    /// The slots whose folders seem to fit, but are not those that the job has delivered. Only a delivery
+    /// can tell for sure.
+    pub unfamiliar: RangeSet,
+    /// The names of the folders that are no group's.
+    pub strays: Vec<String>,
+}
+
+impl Inventory {
+    /// The user is free to spoil a folder that the saved work has `delivered`, so such a one is a misfit
+    /// only under `--overwrite`, provided that the destination `is_as_before`.
+    pub fn take(
+        spec: &JobSpec,
+        delivery: &dyn Delivery,
+        slots: &Slots,
+        (delivered, is_as_before): (&RangeSet, bool),
+    ) -> Result<Self> {
+        let (destination, groups) = (delivery.destination(), slots.names());
+        check_places(spec, destination, &groups)?;
+        refresh(destination);
+        let entries = files::list(destination, |name| !name.starts_with(HIDDEN))
+            .with_context(|| format!("cannot read {}", destination.display()))?;
+        let mut entries = HashSet::<_>::from_iter(entries);
+        let (present, absent): (Vec<_>, Vec<_>) =
+            groups.into_iter().partition(|(_, name)| entries.remove(&destination.join(name)));
+
+        let vacant = absent.into_iter().map(|(slot, _)| slot..slot + 1).collect();
+        let (mut found, mut listed) = (Self { vacant, ..Self::default() }, Vec::new());
+        let marks = marks_of(delivered, &spec.state)?;
+        let occupant = |(slot, name): &(u64, &str)| {
+            let place = destination.join(name);
+            let is_as_delivered =
+                marks.get(slot).is_some_and(|&mark| mark_of(&place) == Some(mark));
+            let occupant = Occupant::of(&place, spec.options.overwrite || !is_as_delivered)?;
+            anyhow::Ok((occupant, is_as_delivered))
+        };
+        for (&(slot, name), occupant) in present.iter().zip(parallel::map(&present, occupant)) {
+            let (occupant, is_from_saved_work) = occupant?;
+            match occupant {
+                Occupant::None => found.vacant.add(&slot.into()),
+                Occupant::Whole => {
+                    listed.push(((slot, None), Delivered { name, is_from_saved_work }))
+                }
+                _ if is_as_before && delivered.contains(slot) && !spec.options.overwrite => {
+                    found.vacant.add(&slot.into())
+                }
+                Occupant::Damaged(flaw) => {
+                    listed.push(((slot, Some(flaw)), Delivered { name, is_from_saved_work }))
+                }
+                Occupant::Foreign(refusal) => bail!(refusal),
+            }
+        }
+        let (slots, listed): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
+        let differences = panics::catch("check", || delivery.check(&listed))?;
+        for (((slot, flaw), it), difference) in slots.into_iter().zip(listed).zip(differences) {
+            let place = destination.join(it.name);
+            match flaw.or(difference.map(|it| describe_misfit(&place, &it))) {
+                Some(problem) if fs::exists(&place) => found.misfits.push((slot, place, problem)),
+                // The user has taken it away just now.
+                Some(_) => found.vacant.add(&slot.into()),
+                None if it.is_from_saved_work => {}
+                None => found.unfamiliar.add(&slot.into()),
+            }
+        }
+
+        let stray = |path: &PathBuf| {
+            let is_delivered =
+                fs::exists(path.join(LIST)) && path.file_name() != spec.output.file_name();
+            is_delivered.then(|| path.file_name().unwrap_or_default().display().to_string())
+        };
+        found.strays.extend(parallel::map(&Vec::from_iter(entries), stray).into_iter().flatten());
+        found.strays.sort();
+        Ok(found)
+    }
+
+    /// If there is any misfit, this gives the groups that take in no earlier work.
+    pub fn check_can_replace(&self, spec: &JobSpec, sources: &[Source]) -> Result<RangeSet> {
+        let (places, problems): (Vec<_>, Vec<_>) =
+            self.misfits.iter().map(|(_, place, problem)| (place.clone(), problem.clone())).unzip();
+        ensure!(
+            problems.is_empty() || spec.options.overwrite,
+            "--deliver finds other folders in its way:\n  {}\n{REMEDY}.",
+            listed(problems).join("\n  ")
+        );
+        parallel::map(&places, |it| check_has_only_its_own(it))
+            .into_iter()
+            .collect::<Result<()>>()?;
+        safeguards::check_none_is_read(&places, &*spec.job, sources)
+    }
+
+    pub fn warnings(
+        &self,
+        destination: &Path,
+        slots: &Slots,
+        taken_away: &RangeSet,
+    ) -> Vec<String> {
+        let gone = slots.names().into_iter().filter(|(slot, _)| taken_away.contains(*slot));
+        let destination = destination.display();
+        let gone = enumerate(gone.map(|(_, name)| name)).map(|names| {
+            format!(
+                "these were delivered to {destination}, and are gone from there or no longer whole. Only \
+                 --overwrite delivers them again: {names}"
+            )
+        });
+        let strays = enumerate(self.strays.iter().map(String::as_str)).map(|names| {
+            format!("these folders in {destination} are no part of the job, and are left as they are: {names}")
+        });
+        gone.into_iter().chain(strays).collect()
+    }
+}
+
+/// The [mark](mark_of) that each of some `groups`' folders had when it was last delivered. Another job may
+/// have replaced it since, or a launch that has been undone.
+fn marks_of(groups: &RangeSet, state: &Path) -> Result<HashMap<u64, u64>> {
+    let (log, mut marks) = (CommitLog::open(state, "planner"), HashMap::new());
+    let mut records =
+        log.read_back(if groups.is_empty() { 0 } else { log.count()? }, RECORDS_AT_ONCE);
+    while (marks.len() as u64) < groups.len()
+        && let Some((_, record)) = records.next()
+    {
+        if let Some(Record::Phase(SavedPhase { entry: Entry::Delivered(all), .. })) =
+            unless_lost(record)?
+        {
+            for (slot, mark) in all.into_iter().filter(|&(slot, _)| groups.contains(slot.into())) {
+                marks.entry(slot.into()).or_insert(mark);
+            }
+        }
+    }
+    Ok(marks)
+}
+
+/// The first of some names, if there are any.
+fn enumerate<'a>(mut names: impl Iterator<Item = &'a str>) -> Option<String> {
+    let first = Vec::from_iter(names.by_ref().take(MOST_NAMED)).join(", ");
+    match names.count() {
+        0 => Some(first).filter(|it| !it.is_empty()),
+        more => Some(format!("{first} and {more} more")),
+    }
+}

@@ -1,0 +1,392 @@
+//! Making sure that a finished job is the one asked for, and that its output is in place.
+
+use std::{io::ErrorKind, path::Path, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::{Changed, Plan, Source};
+use logstep_inputs::{
+    listing::checks,
+    names::{self, Comparison, file::Reader},
+    receipts::{self, Work, review},
+    shared, used,
+};
+use logstep_io::fs;
+use logstep_output::{self as output, Fate, Whereabouts};
+use logstep_protocol::message::record::{Launch, Sealed};
+use logstep_state::{
+    JobSpec,
+    commit_log::CommitLog,
+    errors::{is_not_found, outlast_trouble, wrong_mount_in},
+    files, makers, panics, plans,
+    refusal::{refusal, refuse},
+    relocation, resume, warn,
+};
+use logstep_store::{
+    anchor::Anchor,
+    run::Traffic,
+    storage::{patiently, sync_dir},
+};
+use logstep_timing::OUTAGE;
+
+use super::{
+    command::check_is_same_job,
+    look::is_seen,
+    planned::{Planned, complete, plan},
+    rerun::{self, Errand, Look, Tick},
+};
+
+/// What a host has yet to make sure of, before it says that a job is complete.
+#[derive(Clone, Copy)]
+pub struct Doubts {
+    /// Whether the launch may have had other inputs than this command names.
+    pub of_inputs: bool,
+    /// Whether the output may have been written to a wrong mount.
+    pub of_output: bool,
+    /// Whether this host cannot be expected to find all of the inputs.
+    pub may_lack_inputs: bool,
+}
+
+/// Makes sure that a `launch` which other hosts have called complete is this command's.
+pub fn check_completion(
+    spec: &JobSpec,
+    state: &Anchor,
+    launch: &Launch,
+    doubts: Doubts,
+) -> Result<()> {
+    if doubts.of_output {
+        check_output_shows(spec, state, launch)?;
+    }
+    if !doubts.of_inputs {
+        return Ok(());
+    }
+    if !doubts.may_lack_inputs {
+        match check_inputs(spec, launch) {
+            // It would have been excluded for that, had it met it sooner.
+            Err(error) if wrong_mount_in(&error).is_some() => {}
+            checked => return checked,
+        }
+    }
+    let (spec, launch) = (spec.clone(), launch.clone());
+    let check = move |tick: Tick| check_visible_inputs(&spec, &launch, tick);
+    // A host whose storage hangs ends as the others do.
+    rerun::while_it_advances(OUTAGE, check)?.unwrap_or(Ok(()))
+}
+
+/// Refuses to call a finished `launch` this command's, if the inputs have changed since it was planned.
+fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    if launch.input_options.is_empty()
+        && plan(spec).is_ok_and(|it| it.dependencies.inputs.is_empty())
+    {
+        return Ok(());
+    }
+    let commit_log = CommitLog::open(&spec.state, "checker");
+    let check = || check_is_unchanged(spec, launch, &commit_log, &|| {});
+    share_check(spec, launch, check_of_inputs(spec), check)
+}
+
+fn check_of_inputs(spec: &JobSpec) -> Errand {
+    Errand::CheckInputs { run: logstep_launcher::unique_launch(&spec.options) }
+}
+
+/// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
+/// no reason to overwrite.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the hosts see different files, and the output stays as it is. Check their mounts, then run the \
+     same command again. Another host has found this job unchanged, but here"
+)]
+pub struct Disputed;
+
+/// Has one host make a `check` of a finished `launch` for all. If it passes the inputs, others look for
+/// what it may have missed for want of a mount.
+fn share_check(
+    spec: &JobSpec,
+    launch: &Launch,
+    errand: Errand,
+    check: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
+    match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
+        (Some(pass), Errand::CheckInputs { .. }) => {
+            let (spec, launch) = (spec.clone(), launch.clone());
+            pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
+                Look::Full => outlast_trouble(|| {
+                    let commit_log = CommitLog::open(&spec.state, "checker");
+                    check_is_unchanged(&spec, &launch, &commit_log, tick)
+                }),
+                Look::Visible => check_has_nothing_new(&spec, &launch, tick)
+                    .and_then(|()| check_visible_receipts(&spec, tick)),
+                Look::Names => check_has_no_new_name(&spec, &launch),
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// As [`check_inputs`], for a host that has been excluded. What it cannot find or read says nothing,
+/// since it may lack a mount. But no missing mount adds an input, or changes one.
+///
+/// `tick` is called as it gets on.
+fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    let sources = check_visible_plan(spec, launch)?.unwrap_or_default();
+    let check = |tick: Tick| check_visible_items(spec, &sources, tick).map(drop);
+    match logstep_launcher::host_number(&spec.options) {
+        Some(host) if !sources.is_empty() => {
+            rerun::check_once_for_excluded(&spec.state, host, tick, check)
+        }
+        _ => check(tick),
+    }
+}
+
+/// Refuses any input that is new or edited since a finished `launch`. What keeps this host from planning
+/// or listing may be a new input too, so it then compares their names.
+fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    // That takes files which are gone to be as they were.
+    if may_take_in_an_output(spec, launch)
+        && check_by_output(spec, launch.id, &CommitLog::open(&spec.state, "checker"))?
+    {
+        return Ok(());
+    }
+    if let Some(sources) = check_visible_plan(spec, launch)?
+        && check_visible_items(spec, &sources, tick)?
+    {
+        return Ok(());
+    }
+    check_has_no_new_name(spec, launch)
+}
+
+fn check_has_no_new_name(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    let more = compare_names(spec, launch)?.more;
+    ensure!(more.is_empty(), "there are inputs that the job has not read: {more}");
+    Ok(())
+}
+
+/// A job may stand though inputs are gone. But they may be gone on this host alone, and have changed. So under
+/// `--overwrite`, several hosts settle that as they would a launch.
+fn check_can_pass_alone(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    if spec.options.overwrite && logstep_launcher::host_number(&spec.options).is_some() {
+        let less = compare_names(spec, launch)?.less;
+        ensure!(
+            less.is_empty(),
+            "this host does not find {less}, which the job has read: check its mounts"
+        );
+    }
+    Ok(())
+}
+
+/// A host that cannot see the job's own files has nothing to compare.
+fn compare_names(spec: &JobSpec, launch: &Launch) -> Result<Comparison> {
+    let open = || Reader::open(&Anchor::new(&spec.state), launch.id).ok().flatten();
+    let Some(frozen) = (!launch.roots.is_empty()).then(open).flatten() else {
+        return Ok(Comparison::default());
+    };
+    outlast_trouble(|| match names::compare(&*spec.job, launch.names, Some(&frozen)) {
+        (found, Err(error))
+            if found.more.is_empty() && !found.is_whole && !is_not_found(&error) =>
+        {
+            Err(error)
+        }
+        (found, _) => Ok(found),
+    })
+}
+
+/// Refuses an edit of any file that this host sees. The host that has passed the job may have taken it for
+/// one that has been archived.
+fn check_visible_receipts(spec: &JobSpec, tick: Tick) -> Result<()> {
+    let commit_log = &CommitLog::open(&spec.state, "checker");
+    let saved =
+        commit_log.count().and_then(|it| Ok(commit_log.ledger(it)?.map(|saved| (it, saved))));
+    let (Ok(planned), Ok(Some((records, ledger)))) = (plan(spec), &saved) else { return Ok(()) };
+    let work = Work { commit_log, records: *records, ledger, planned: &planned.dependencies };
+    refuse(&spec.state, receipts::differences(&review::of_finished(spec, work, tick)?))
+}
+
+/// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,
+/// unless it cannot plan.
+fn check_visible_plan(spec: &JobSpec, launch: &Launch) -> Result<Option<Vec<Source>>> {
+    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(None) };
+    if let Ok(old) = relocation::dependencies_of(launch.id, state, &new.dependencies) {
+        refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
+    }
+    Ok(Some(new.plan.sources))
+}
+
+/// The same for the files of those sources. Says whether it could list them all.
+fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result<bool> {
+    if sources.is_empty() {
+        return Ok(true);
+    }
+    let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
+    let Ok(Some(saved)) = (|| commit_log.ledger(commit_log.count()?))() else { return Ok(false) };
+    let found = checks::new_or_edited(&*spec.job, sources, (&saved, state), tick);
+    let is_whole = found.iter().all(Option::is_some);
+    refuse(state, found.into_iter().flatten().flatten().collect()).map(|()| is_whole)
+}
+
+/// Refuses the word of other hosts that the job is complete, if this one finds no output. It takes
+/// their word if its storage fails, or if it knows its own mount to be wrong.
+fn check_output_shows(spec: &JobSpec, anchor: &Anchor, launch: &Launch) -> Result<()> {
+    // Without the launch's plan, an output here would be an earlier one.
+    let (plan, list) = (plans::basis_path(&spec.state, launch.id), output::checksums::LIST);
+    let is_there = || anyhow::Ok(is_seen(&plan)? && is_seen(&spec.output.join(list))?);
+    ensure!(
+        is_there().unwrap_or(true) || files::check_state_mounts(anchor).is_err(),
+        "other hosts have finished the job, but host {} finds no new output at {}. They or it lack a \
+         mount: check that, then run the same command again",
+        logstep_launcher::host_name(&spec.options),
+        spec.output.display()
+    );
+    Ok(())
+}
+
+/// A sealed output has stayed in staging. That says nothing of whether the job has changed.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot put the output in place")]
+pub struct Unpublished;
+
+/// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
+/// that has been withdrawn. The last check counts its reading in `traffic`.
+///
+/// A host that `has_taken_part` in the launch does not check the inputs again. It may have been
+/// excluded for not seeing them, and should still end as the others do.
+pub fn finish(
+    spec: &JobSpec,
+    launch: &Launch,
+    sealed: &Sealed,
+    has_taken_part: bool,
+    traffic: Arc<Traffic>,
+) -> Result<bool> {
+    let (state, anchor) = (&spec.state, &Anchor::new(&spec.state));
+    let sealed = &relocation::seal_of(sealed, state, Some(&spec.output));
+    if output::is_withdrawn(anchor, sealed)? {
+        // Whoever withdrew it may have failed to make that durable, and records are about to follow.
+        let out = sealed.staging.parent().unwrap_or(state);
+        let sync = || match sync_dir(out) {
+            // Others have finished meanwhile, and have cleared it away.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            synced => synced,
+        };
+        patiently(sync).with_context(|| format!("cannot sync {}", out.display()))?;
+        return Ok(false);
+    }
+    let commit_log = CommitLog::anchored(anchor, "finisher").expecting(launch.log);
+    let publish = || output::publish_and_clear_up(&commit_log, sealed, traffic.clone());
+    // Keep the result of publishing out of the check's result. That is shared with other hosts as a
+    // verdict on the inputs, and a failure to publish may be temporary.
+    let mut fate = None;
+    let check_and_publish = || {
+        if !has_taken_part {
+            check_is_unchanged(spec, launch, &commit_log, &|| {})?;
+            check_can_pass_alone(spec, launch)?;
+            warn(&super::deliveries::check_finished(spec, launch.id)?);
+        }
+        output::check_is_whole(anchor, sealed)?;
+        // Publishing would wait for a removed output to show, for up to a minute.
+        if spec.options.overwrite && output::locate(anchor, sealed)? == Whereabouts::Removed {
+            bail!("{} has been removed", sealed.output.display());
+        }
+        if let Ok(Fate::Published) = fate.insert(publish()) {
+            shared::sweep(state, &commit_log, &[]);
+            used::sweep(spec, &commit_log, launch.id);
+        }
+        Ok(())
+    };
+    check_is_same_job(spec, launch)?;
+    if spec.options.overwrite {
+        refuse(state, makers::reasons_to_reduce_again(&*spec.job, &launch.settings))?;
+    }
+    // Hosts take turns even if they only publish, since the last check may read the whole output.
+    let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
+    share_check(spec, launch, errand, check_and_publish)?;
+    // If another host did the check, publish here too. It has little left to do, but every host
+    // must see the output before it exits.
+    let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {
+        Ok(Whereabouts::Staged) => error.context(Unpublished),
+        _ => error,
+    });
+    Ok(fate? == Fate::Published)
+}
+
+/// As [`check_finished`], with a new plan, unless the job goes by its output.
+fn check_is_unchanged(
+    spec: &JobSpec,
+    launch: &Launch,
+    commit_log: &CommitLog,
+    tick: Tick,
+) -> Result<()> {
+    if may_take_in_an_output(spec, launch) && check_by_output(spec, launch.id, commit_log)? {
+        return Ok(());
+    }
+    match plan(spec).inspect(|_| tick()) {
+        Ok(planned) if planned.dependencies.digest()? == launch.basis => {
+            refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
+            check_files(spec, commit_log, &planned, tick)
+        }
+        Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
+        Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
+    }
+}
+
+fn may_take_in_an_output(spec: &JobSpec, launch: &Launch) -> bool {
+    launch.replaces.is_some() || spec.options.overwrite
+}
+
+/// Has the job hold itself against the output that `launch` has made, and refuses any change. Gives false
+/// if the job cannot do that.
+pub fn check_by_output(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> Result<bool> {
+    let JobSpec { job, output, state, .. } = spec;
+    let plan_by = |folder: &Path| panics::catch("plan", || job.plan_by_output(folder));
+    // Until it is published, the output's name is that of the one which it replaces.
+    let staging = commit_log.last_seal()?.map(|sealed| sealed.staging);
+    let plan = match staging.map(|it| (plan_by(&it), fs::exists(&it))) {
+        Some((plan, true)) => plan,
+        _ => plan_by(output),
+    };
+    let plan = plan.map_err(|error| match error.downcast() {
+        Ok(Changed(differences)) => refusal(state, differences),
+        Err(other) => other,
+    });
+    let Some(plan) = plan? else { return Ok(false) };
+    resume::check_finished_but_for_tasks(state, launch, &complete(spec, plan)?.dependencies)?;
+    Ok(true)
+}
+
+/// Refuses any change to a job that `launch` has finished.
+pub fn check_finished(
+    spec: &JobSpec,
+    launch: u64,
+    commit_log: &CommitLog,
+    planned: &Planned,
+) -> Result<()> {
+    resume::check_finished(&spec.state, launch, &planned.dependencies)?;
+    refuse(&spec.state, used::changes_since_finished(spec, launch)?)?;
+    check_files(spec, commit_log, planned, &|| {})
+}
+
+/// Refuses any change to the files of a finished job's sources, and to what its tasks have read.
+fn check_files(
+    spec: &JobSpec,
+    commit_log: &CommitLog,
+    planned: &Planned,
+    tick: Tick,
+) -> Result<()> {
+    let Planned { plan: Plan { sources, .. }, dependencies, .. } = planned;
+    if sources.is_empty() && dependencies.stamps.is_empty() {
+        return Ok(());
+    }
+    let records = commit_log.count()?;
+    commit_log.check_has_no_gap(records)?;
+    // A finished job has saved work, so a log that says otherwise is not the job's.
+    let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
+    let ledger = &commit_log.ledger(records)?.ok_or_else(hidden)?;
+    tick();
+    checks::all(&*spec.job, sources, Some(ledger), &spec.state)?;
+    tick();
+    let findings = review::of_finished(
+        spec,
+        Work { commit_log, records, ledger, planned: dependencies },
+        tick,
+    )?;
+    warn(receipts::warning_of(&findings.gone).as_slice());
+    refuse(&spec.state, receipts::differences(&findings))
+}

@@ -1,0 +1,210 @@
+//! Preparing a launch: what is settled and written once, before its first epoch.
+
+#![cfg_attr(
+    not(test),
+    warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
+)]
+#![expect(missing_docs, reason = "public only to the engine's other crates")]
+
+pub mod again;
+pub mod agreement;
+mod command;
+mod copies;
+pub mod deliveries;
+mod edits;
+mod finished;
+mod freeze;
+pub mod look;
+pub mod out_folder;
+pub mod overwrite;
+pub mod peers;
+mod planned;
+mod rerun;
+pub mod safeguards;
+mod shared_folders;
+mod survey;
+pub mod undo;
+mod vanished;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use logstep_inputs::listing::checks::Preview;
+use logstep_protocol::message::record::{FolderMark, Launch, OldOutput};
+use logstep_state::{
+    JobSpec, cleanup,
+    date::unix_ms,
+    files::{self, Folders},
+    plans::{self, NodePlan},
+    warn,
+};
+use logstep_store::{anchor::Anchor, ranges::RangeSet};
+
+use self::{
+    command::settings,
+    freeze::Settled,
+    out_folder::inherit_from_outputs_folder,
+    overwrite::Unconfirmed,
+    peers::Peers,
+    survey::{Survey, survey},
+};
+pub use self::{
+    command::{check_can_resume, check_input_options, check_settings},
+    finished::{Disputed, Doubts, Unpublished, check_completion, finish},
+    planned::name_shared_files,
+    rerun::Unchecked,
+    safeguards::is_still_running,
+    survey::is_needless,
+};
+pub use self::{
+    finished::{check_by_output, check_finished},
+    planned::{Planned, complete, plan},
+};
+
+/// Where the log stands, for a host that is about to launch.
+#[derive(Clone, Copy)]
+pub struct Outset {
+    /// How many records it has.
+    pub records: u64,
+    /// The launch whose work `--overwrite` may discard, if any.
+    pub overwrites: Option<u64>,
+    /// How many hosts have started, of how many that the user has named.
+    pub hosts: (usize, usize),
+}
+
+/// Plans the job, has other hosts confirm the plan, and writes it to storage for all.
+/// An error is a refusal to show to the user, and leaves the log unchanged.
+pub fn prepare(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    outset: Outset,
+    peers: &mut Peers,
+) -> Result<Launch> {
+    let ((started, named), unix_ms) = (outset.hosts, unix_ms());
+    let Settled { id, frozen, survey, witnesses, heard, stranger } =
+        freeze::settle(spec, anchor, outset, peers)?;
+    warn(&survey.warnings);
+    let Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, .. } =
+        survey;
+    // One host may have a wrong mount, a stale cache, or the command of an earlier run.
+    if let Some(discard) = discard.as_ref().filter(|_| named > 1) {
+        ensure!(
+            witnesses > 1 && 2 * started.max(witnesses) > named,
+            Unconfirmed(discard.account.clone())
+        );
+    }
+    let folders = Folders::new(anchor, &out, Arc::default());
+    folders.create_after(sealed)?;
+    inherit_from_outputs_folder(spec, &out);
+    out_folder::stripe(&spec.output, &folders);
+    let state_mark = mark_of(anchor)?;
+    let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));
+    if is_copy {
+        shared_folders::check_all_have_moved(
+            spec,
+            anchor,
+            anchor.home(),
+            witnesses > 1,
+            stranger,
+            peers,
+        )?;
+    }
+    let is_seconded = shared_folders::is_out_shared(spec, anchor, &out, witnesses > 1, peers)?;
+    let copies = deliveries::make_destination(spec, &out, |hidden| {
+        shared_folders::is_out_shared(spec, anchor, hidden, witnesses > 1, peers).map(drop)
+    })?;
+    let sight = planned.sight(&out, None)?;
+    frozen.warn();
+    if let Some(discard) = &discard {
+        let way_back = match superseded.last() == Some(&outset.records) {
+            true => ". Until the new output is in place, `logstep undo` takes that back",
+            false => "",
+        };
+        warn(&[format!("--overwrite discards {}{way_back}", discard.account)]);
+    }
+
+    let Planned { plan, dependencies, mut shared, distrusts_cursors, review, receipts, .. } =
+        planned;
+    if distrusts_cursors {
+        cleanup::remove_cursors(&spec.state);
+    }
+    let (tasks, seen) = match preview {
+        Preview::All(size) => (size.tasks, size),
+        Preview::Some(size) => (0, size),
+    };
+    let witness = folders.leave_witness(sealed, id)?;
+    witness.iter().for_each(|witness| copies::note(&out, witness));
+    let node_plan = NodePlan {
+        shape: dependencies.shape.clone(),
+        combine: plan.combine,
+        layout: plan.layout,
+        task_bytes: seen.bytes / seen.tasks.max(1),
+        out,
+        witness,
+        data_bytes: plan.data.len(),
+        places: dependencies.slots.places(),
+        launch: id,
+        copies,
+    };
+    if let Some(review) = review {
+        review.write(spec, anchor, id, outset.records)?;
+        logstep_inputs::shared::copies::make(anchor, id, &mut shared)
+            .with_context(|| format!("on host {}", logstep_launcher::host_name(&spec.options)))?;
+    }
+    let data = postcard::to_extend(&plan.sources, plan.data)?;
+    shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
+    Ok(Launch {
+        id,
+        log: <_>::default(),
+        unix_ms,
+        settings: settings(spec),
+        input_options: spec.job.input_options(),
+        sight,
+        lone_planner: (!is_seconded).then_some(peers.me.address),
+        mounts: heard,
+        names: frozen.digest,
+        signature: frozen.signature,
+        roots: frozen.roots,
+        barren_folder: frozen.barren.first().map(|it| it.display().to_string()),
+        state_mark,
+        basis: dependencies.digest()?,
+        read_bytes: (plan.read_bytes + receipts.read_bytes) * witnesses as u64,
+        input_bytes: dependencies.input_bytes(&shared),
+        tasks,
+        shared,
+        discards: discard.map(|it| it.tasks).unwrap_or_default(),
+        review: Some(receipts.save(outset.records, anchor)?),
+        superseded,
+        replaces,
+    })
+}
+
+/// Plans the first launch of the only host.
+pub fn prepare_alone(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
+    let outset = Outset { records: 0, overwrites: None, hosts: (1, 1) };
+    let me = ([127, 0, 0, 1], 0).into();
+    prepare(spec, anchor, outset, &mut Peers::none(me))
+}
+
+/// What `--overwrite` gives up after so many `records`: the tasks, and the output. It does all that
+/// `prepare` does on a lone host, but for writing the plan, which the model checker does beforehand.
+pub fn prepare_to_overwrite(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    records: u64,
+) -> Result<(RangeSet, Option<OldOutput>)> {
+    let Survey { discard, replaces, sealed, out, .. } = survey(spec, anchor, records, true)?;
+    Folders::new(anchor, &out, Arc::default()).create_after(sealed)?;
+    Ok((discard.map(|it| it.tasks).unwrap_or_default(), replaces))
+}
+
+fn mark_of(anchor: &Anchor) -> Result<Option<FolderMark>> {
+    let path = anchor.home().join("secret");
+    let secret =
+        files::describe(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let both = anchor.place().zip(secret);
+    Ok(both.map(|(place, secret)| FolderMark {
+        inode: place.inode,
+        secret_changed: secret.identity.1,
+    }))
+}

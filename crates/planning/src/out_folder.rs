@@ -1,0 +1,111 @@
+//! The folder in which the output is assembled.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use logstep_io::fs;
+use logstep_protocol::saved::ledger::Ledger;
+use logstep_state::{
+    JobSpec,
+    files::{Folders, out_beside},
+    ownership, plans, warn,
+};
+use logstep_store::{
+    anchor::Anchor,
+    retry::Outlast,
+    storage::{create_dir_durably, is_trouble, patiently},
+};
+
+/// Refuses to make `out` afresh if parts are saved on another file system than the state folder's.
+/// Nothing there tells a host whether their folder was deleted, or its own mount is missing.
+pub(super) fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
+    if ledger.parts().is_empty() || fs::try_exists(out)? {
+        return Ok(());
+    }
+    let saved_in = plans::read_node_plan(state, ledger.launch())?.out;
+    if out.starts_with(state) && saved_in.file_name() == out.file_name() {
+        return Ok(());
+    }
+    Err(io::Error::from(io::ErrorKind::NotFound)).with_context(|| {
+        format!(
+            "this host cannot find the output's saved parts in {}. Check its mounts, or, if they \
+             were deleted, make the folder {} to have them written again",
+            saved_in.display(),
+            out.display()
+        )
+    })
+}
+
+/// A rename keeps a file's group and ACL, and those are not to come from where the state folder lies.
+pub(super) fn inherit_from_outputs_folder(JobSpec { output, state, .. }: &JobSpec, out: &Path) {
+    if let Some(beside) = output.parent().filter(|&it| Some(it) != state.parent())
+        && out.starts_with(state)
+        && let Err(error) = patiently(|| fs::copy_inheritance(beside, out))
+    {
+        let beside = beside.display();
+        warn(&[format!("the output may not get the group and ACL of {beside}: {error}")]);
+    }
+}
+
+/// Stripes the folders of large files. A rename keeps a file's layout too, so the output's is to come
+/// from the folder that it will replace, or else lie in.
+pub(super) fn stripe(output: &Path, Folders { runs, out, .. }: &Folders) {
+    let destination = output.ancestors().find(|it| fs::is_dir(it)).unwrap_or(output);
+    let striped =
+        patiently(|| fs::stripe(runs.path(), runs.path()).and(fs::stripe(out.path(), destination)));
+    if let Err(error) = striped {
+        warn(&[cannot_stripe(&error)]);
+    }
+}
+
+pub fn cannot_stripe(error: &io::Error) -> String {
+    format!(
+        "cannot stripe on this Lustre ({error}): use `lfs setstripe` on the folder that holds the output"
+    )
+}
+
+/// The folder in which the output is assembled. It is in the state folder if a folder can be renamed from
+/// there to the output, and otherwise it is a hidden folder beside the output.
+pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
+    let (parent, state) = (output.parent().unwrap_or(output), anchor.home());
+    let volume = |dir: &Path| {
+        let volume = create_dir_durably(dir).and_then(|()| fs::volume(dir));
+        volume.with_context(|| format!("cannot create {}", dir.display()))
+    };
+    let is_one_mount = volume(parent)? == volume(state)?;
+    // A wrong mount over the state folder looks like another file system too.
+    anchor.find(state)?;
+    let (hidden, probe) = (out_beside(output, state), ownership::draft_in(state));
+    patiently(|| fs::create_dir_all(&probe))
+        .with_context(|| format!("cannot write in {}", state.display()))?;
+    let is_within_reach = ownership::check_is_outside(output, &probe).and_then(|()| {
+        Ok(is_one_mount && can_rename(&probe, &hidden.with_added_extension("probe"))?)
+    });
+    let _ = patiently(|| fs::remove_dir(&probe));
+    if is_within_reach? {
+        return Ok(state.join("out"));
+    }
+    // So does one that has come since.
+    anchor.find(state)?;
+    Ok(hidden)
+}
+
+/// Tries it with an empty folder. One mount may refuse too, as between project quotas or filesets.
+///
+/// Every host uses the same name `to`, so that the next try removes whatever a killed one has left.
+pub(super) fn can_rename(from: &Path, to: &Path) -> Result<bool> {
+    // After an error it may have been renamed all the same, and a cache may still show it.
+    let may_pass = |it: &io::Error| is_trouble(it) || it.kind() == io::ErrorKind::NotFound;
+    let rename = || fs::create_dir_all(from).and_then(|()| fs::rename(from, to));
+    let renamed = Outlast::Moment.errors(may_pass, rename);
+    let _ = patiently(|| fs::remove_dir(to));
+    match renamed {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => Ok(false),
+        renamed => {
+            renamed.map(|()| true).with_context(|| format!("cannot create {}", to.display()))
+        }
+    }
+}

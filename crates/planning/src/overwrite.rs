@@ -1,0 +1,207 @@
+//! `--overwrite`: which saved work and which output a new launch gives up.
+//!
+//! The launch goes into the job's own log, and its first record says what is discarded. So the old
+//! launch is fenced like any other, and a kill leaves the work either kept or discarded. Its files stay
+//! until the new output is in place, so the user can [`undo`](super::undo) a mistake.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use logstep_inputs::{listing::checks, receipts::Work, used::Review};
+use logstep_output as output;
+use logstep_protocol::{
+    message::record::{EpochRecord, FolderMark, OldOutput, Record, Sealed},
+    saved::{ledger::Ledger, progress::Progress},
+};
+use logstep_state::{
+    JobSpec,
+    commit_log::CommitLog,
+    makers,
+    refusal::{differences_in, listed},
+    relocation, resume,
+};
+use logstep_store::ranges::RangeSet;
+
+use super::{
+    Planned,
+    command::check_build,
+    edits,
+    finished::{check_by_output, check_finished},
+};
+
+/// What a launch has to give up.
+pub struct Discard {
+    /// Numbered as the saved work is.
+    pub tasks: RangeSet,
+    /// What they are and why they go, for the user.
+    pub account: String,
+}
+
+/// No other host has found that the same work must be discarded.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "--overwrite would discard {0}. It does so only if most of the hosts have started, and two of \
+     them find the same: check every host's command and mounts, and run it again"
+)]
+pub struct Unconfirmed(pub String);
+
+/// A job's log, as it was at one moment.
+pub struct History<'a> {
+    pub commit_log: &'a CommitLog,
+    /// How many records it had.
+    pub records: u64,
+    /// The id of the launch that has finished the job, and its seal, unless that has been withdrawn.
+    pub finished: Option<(u64, Sealed)>,
+    /// The output that the job has made before, if it has made one.
+    pub old_output: Option<OldOutput>,
+    /// Whether the last launch was to replace an output.
+    pub has_replaced: bool,
+    /// See [`Launch::superseded`](logstep_protocol::message::record::Launch::superseded).
+    pub superseded: Vec<u64>,
+    /// The state folder that the last launch ran in.
+    pub state_mark: Option<FolderMark>,
+}
+
+impl<'a> History<'a> {
+    /// As of the first `records`, for a command with this `output`.
+    pub fn read(commit_log: &'a CommitLog, records: u64, output: &Path) -> Result<Self> {
+        let mut history = Self {
+            commit_log,
+            records,
+            finished: None,
+            old_output: None,
+            has_replaced: false,
+            superseded: Vec::new(),
+            state_mark: None,
+        };
+        let mut sealed = None;
+        for (later, record) in commit_log.backwards(records).enumerate() {
+            match record? {
+                Record::Sealed(last) if later == 0 => {
+                    let last = relocation::seal_of(&last, commit_log.anchor().home(), Some(output));
+                    sealed = (!output::is_withdrawn(commit_log.anchor(), &last)?).then_some(last);
+                }
+                Record::Epoch(EpochRecord { view, launch, .. }) => {
+                    let (log, epoch) = (launch.log, view.epoch);
+                    let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
+                    history.old_output = own.or(launch.replaces);
+                    history.has_replaced = launch.replaces.is_some();
+                    history.state_mark = launch.state_mark;
+                    if sealed.is_none() {
+                        history.superseded = launch.superseded;
+                    }
+                    history.finished = sealed.map(|it| (launch.id, it));
+                    break;
+                }
+                _ => {}
+            }
+        }
+        Ok(history)
+    }
+}
+
+/// The least that must be discarded for `planned` to go on from `history`, if anything.
+pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Option<Discard>> {
+    let History { commit_log, records, finished, .. } = history;
+    let Some((launch, sealed)) = finished else {
+        let is_binding = |it: &Ledger| it.has_work() || it.listings().next().is_some();
+        return match commit_log.ledger(*records)?.filter(is_binding) {
+            Some(ledger) => assess_unfinished(spec, ledger, history, planned),
+            None => Ok(None),
+        };
+    };
+    let checked =
+        check_by_output(spec, *launch, commit_log).and_then(|is_judged| match is_judged {
+            true => Ok(()),
+            false => check_finished(spec, *launch, commit_log, planned),
+        });
+    let mut reasons = differences_in(checked)?;
+    if reasons.is_empty() {
+        let old = relocation::dependencies_of(*launch, &spec.state, &planned.dependencies)?;
+        reasons = makers::reasons_to_reduce_again(&*spec.job, &old.settings);
+    }
+    if reasons.is_empty() {
+        reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
+    }
+    if reasons.is_empty() {
+        reasons = differences_in(super::deliveries::check_finished(spec, *launch))?;
+    }
+    if reasons.is_empty() {
+        reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
+    }
+    // A finished job has no saved work left but its output. It is for the job to take in what it can of that.
+    let account = format!(
+        "the finished job in {}, since {}",
+        spec.state.display(),
+        listed(reasons.clone()).join("; ")
+    );
+    Ok((!reasons.is_empty()).then(|| Discard { tasks: (0..u64::MAX).into(), account }))
+}
+
+fn assess_unfinished(
+    spec: &JobSpec,
+    mut saved: Ledger,
+    &History { commit_log, records, .. }: &History,
+    Planned { plan, dependencies: new, .. }: &Planned,
+) -> Result<Option<Discard>> {
+    let (state, bad) = (&spec.state, &commit_log.bad_tasks(records)?);
+    let old = relocation::dependencies_of(saved.launch(), state, new)?;
+    // A resume drops these in any case.
+    saved.redo(&edits::repaired(spec, &plan.sources, &saved, bad)?);
+    let without = |tasks: &RangeSet| {
+        let mut ledger = saved.clone();
+        ledger.overwrite(tasks);
+        resume::check_against(state, ledger, &old, new)
+    };
+    let (mut tasks, mut reasons) =
+        (RangeSet::default(), differences_in(without(&RangeSet::default()))?);
+    if !reasons.is_empty() {
+        check_build(spec, &old.settings, |it| !it.last_reduce_only && !it.is_maker)?;
+        // Guess from the least to the most. It is the check of a resume that decides.
+        let changed = resume::tasks_of_changed_inputs(&old, new);
+        let group = changed.first().map_or(0, |first| old.shape.group_of(first));
+        let later = (old.shape.tasks_of(group..group + 1).start..u64::MAX).into();
+        let enough = [changed, later].into_iter().find(|tasks| without(tasks).is_ok());
+        tasks = enough.unwrap_or_else(|| (0..u64::MAX).into());
+    }
+    let kept = without(&tasks)?;
+    if let Some(review) = Review::of(spec, Some(&mut kept.clone()))? {
+        let found = review.reasons_to_overwrite();
+        tasks.add(&(0..if found.is_empty() { 0 } else { u64::MAX }).into());
+        reasons.extend(found);
+    }
+    for (source_tasks, differences) in checks::changed(&*spec.job, &plan.sources, &kept, state)? {
+        tasks.add(&source_tasks.into());
+        reasons.extend(differences);
+    }
+    let edits = edits::find(
+        spec,
+        Work { commit_log, records, ledger: &without(&tasks)?, planned: new },
+        bad,
+    )?;
+    tasks.add(&edits.stale);
+    reasons.extend(edits.differences);
+    let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
+    let (all, left) = (count(&saved), count(&without(&tasks)?));
+    let account = format!(
+        "{} of the {all} tasks saved in {}, since {}",
+        all - left,
+        state.display(),
+        listed(reasons.clone()).join("; ")
+    );
+    Ok((!reasons.is_empty()).then_some(Discard { tasks, account }))
+}
+
+/// Refuses an output folder that is neither free, nor the job's old one with leave to replace it.
+pub fn check_output(spec: &JobSpec, old_output: Option<OldOutput>) -> Result<()> {
+    let output = &spec.output;
+    if !old_output.map_or(Ok(false), |old| output::is_output(output, old.list))? {
+        return output::check_output_is_free(output);
+    }
+    ensure!(
+        spec.options.overwrite,
+        "{} is the output of an earlier run of this job: give --overwrite to replace it",
+        output.display()
+    );
+    output::check_has_only_its_own(output)
+}

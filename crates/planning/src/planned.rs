@@ -1,0 +1,199 @@
+//! A job's plan as one host has made it, and the saved work that it can go on from.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    path::{self, Path},
+};
+
+use anyhow::{Context, Result, bail};
+use logstep_api::{Checksum, FileStamp, Input, Plan};
+use logstep_inputs::{
+    listing,
+    receipts::{Work, review::Reviewed},
+    used::Review,
+};
+use logstep_protocol::{
+    message::record::{SharedFile, Sight},
+    saved::ledger::Ledger,
+    shape::Shape,
+};
+use logstep_state::{
+    JobSpec,
+    commit_log::CommitLog,
+    makers, panics,
+    plans::{self, Dependencies},
+    refusal::refuse,
+    resume,
+    slots::Slots,
+};
+use logstep_store::ranges::RangeSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    command::settings,
+    deliveries, edits,
+    overwrite::{Discard, History},
+};
+
+/// A job as one host has planned it.
+pub struct Planned {
+    /// The plan, without its inputs and settings, which are in `dependencies`.
+    pub plan: Plan,
+    pub dependencies: Dependencies,
+    pub shared: Vec<SharedFile>,
+    /// What has been made of the saved work's receipts.
+    pub(super) receipts: Reviewed,
+    /// A sequence may find cursors that were made from other bytes, and would pass those on.
+    pub(super) distrusts_cursors: bool,
+    /// It gives up parts of the output that are saved.
+    pub(super) drops_parts: bool,
+    /// For a job that is watching.
+    pub(super) review: Option<Review>,
+}
+
+impl Planned {
+    /// What hosts compare: all that the answer depends on, where it goes, and what is given up for it.
+    pub(super) fn sight(&self, out: &Path, discard: Option<&Discard>) -> Result<Sight> {
+        let Dependencies { shape, settings, inputs, .. } = &self.dependencies;
+        let all = (shape, settings, inputs, &self.plan.sources, out, discard.map(|it| &it.tasks));
+        let summary = format!(
+            "{} inputs of {} bytes, for an output by way of {}{}",
+            inputs.len(),
+            self.dependencies.input_bytes(&[]),
+            out.display(),
+            discard.map(|it| format!(", discarding {}", it.account)).unwrap_or_default()
+        );
+        Ok(Sight { digest: xxh3_64(&postcard::to_stdvec(&all)?), summary })
+    }
+
+    /// Gives the saved work that this plan can go on from once the tasks in `discards` are given
+    /// up, or refuses the plan.
+    pub fn resume(
+        &mut self,
+        spec @ JobSpec { state, .. }: &JobSpec,
+        &History { commit_log, records, .. }: &History,
+        discards: &RangeSet,
+    ) -> Result<Option<Ledger>> {
+        let (sources, bad) = (&self.plan.sources, commit_log.bad_tasks(records)?);
+        self.distrusts_cursors = !(bad.damaged.is_empty() && discards.is_empty());
+        let mut ledger = commit_log.ledger(records)?;
+        if let Some(ledger) = &mut ledger {
+            ledger.overwrite(discards);
+            self.dependencies.repaired = edits::repaired(spec, sources, ledger, &bad)?;
+        }
+        let parts = ledger.as_ref().map_or(0, |it| it.parts().len());
+        let ledger = ledger.map(|it| resume::check(state, it, &self.dependencies)).transpose()?;
+        let Some(mut ledger) = self.review_uses(spec, ledger)? else { return Ok(None) };
+        let edits = edits::find(
+            spec,
+            Work { commit_log, records, ledger: &ledger, planned: &self.dependencies },
+            &bad,
+        )?;
+        refuse(state, edits.differences)?;
+        self.distrusts_cursors |= !edits.mended.is_empty();
+        ledger.redo(&edits.mended);
+        self.dependencies.repaired.add(&edits.mended);
+        (self.receipts, self.drops_parts) = (edits.reviewed, ledger.parts().len() < parts);
+        if ledger.has_work() && self.dependencies.shape.has_named_groups() {
+            let old = plans::read_dependencies(state, ledger.launch())?;
+            self.dependencies.earlier_makers =
+                makers::check(&*spec.job, &ledger, old, &self.dependencies)?;
+        }
+        Ok(Some(ledger))
+    }
+
+    /// Gives what is left of the saved work by what it has [used](logstep_inputs::used), or refuses the plan.
+    fn review_uses(&mut self, spec: &JobSpec, mut saved: Option<Ledger>) -> Result<Option<Ledger>> {
+        if let Some(review) = Review::of(spec, saved.as_mut())? {
+            refuse(&spec.state, review.differences.clone())?;
+            self.dependencies.watched_tasks = Some(review.tasks.clone());
+            self.review = Some(review);
+        }
+        Ok(saved)
+    }
+}
+
+/// Each shared file by the name that the job will find it under.
+pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
+    let mut named = BTreeMap::new();
+    for file in &plan.shared {
+        let name = file
+            .file_name()
+            .and_then(|name| name.to_str())
+            .filter(|&name| name != plans::SHARED_NAME);
+        let name = name.with_context(|| format!("{} cannot be a shared file", file.display()))?;
+        match named.insert(name, file.as_path()) {
+            Some(twin) if twin != file => bail!(
+                "the shared files {} and {} have the same name: rename one",
+                twin.display(),
+                file.display()
+            ),
+            _ => {}
+        }
+    }
+    Ok(named)
+}
+
+/// The job's plan, with what saved work would depend on, and its shared files.
+pub fn plan(spec: &JobSpec) -> Result<Planned> {
+    deliveries::note_own(spec)?;
+    complete(spec, panics::catch("plan", || spec.job.plan())?)
+}
+
+/// The launch that numbers the saved work. Every host that plans the next finds the same slots by it,
+/// before that launch has saved anything and after.
+pub(super) fn saved_by(state: &Path) -> Result<Option<Dependencies>> {
+    let log = CommitLog::open(state, "planner");
+    log.ledger(log.count()?)?.map(|it| plans::read_dependencies(state, it.launch())).transpose()
+}
+
+/// Numbers a plan's sources, and stamps its shared files.
+pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
+    let earlier = if plan.group_names.is_empty() { None } else { saved_by(&spec.state)? };
+    let slots = earlier.as_ref().map(|it| Slots::of(it, &plan)).unwrap_or_default();
+    let slots = Slots::assign(&mut plan, &slots)?;
+    listing::set_numbers_aside(&mut plan)?;
+    let mut inputs = mem::take(&mut plan.inputs);
+    let mut stamps = mem::take(&mut plan.stamps);
+    let settings = [settings(spec), mem::take(&mut plan.settings)].concat();
+    let mut shared = Vec::new();
+    for (name, file) in name_shared_files(&plan)? {
+        let (path, stamp) = (path::absolute(file)?, FileStamp::of(file)?);
+        let mut input = Input::file(&path, stamp, 0..plan.tasks);
+        let checksum = plan.checksums.get(file).cloned();
+        if let Some(Checksum { crc32, .. }) = checksum {
+            input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
+        } else {
+            input.version = format!("{} bytes", stamp.bytes);
+            stamps.insert(input.name.clone(), stamp);
+        }
+        if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
+            inputs.push(input);
+        }
+        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum, copy_crc32: None });
+    }
+    let shape = earlier.iter().fold(Shape::of(&plan)?, |shape, it| shape.following(&it.shape));
+    let (repaired, earlier_makers) = Default::default();
+    let dependencies = Dependencies {
+        shape,
+        settings,
+        inputs,
+        stamps,
+        repaired,
+        slots,
+        earlier_makers,
+        watched_tasks: None,
+        guesses: Vec::new(),
+        deliveries: None,
+    };
+    Ok(Planned {
+        plan,
+        dependencies,
+        shared,
+        receipts: Reviewed::default(),
+        distrusts_cursors: false,
+        drops_parts: false,
+        review: None,
+    })
+}

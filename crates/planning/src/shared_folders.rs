@@ -1,0 +1,88 @@
+//! Making sure that the hosts of a launch have the same state folder, and the same folder for the output.
+//!
+//! A copy of either has the same secret and the same log. So only a file that has just been made tells.
+
+use logstep_state::JobSpec;
+use logstep_timing::ROUND;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use logstep_io::fs;
+use logstep_protocol::message::record::Sight;
+use logstep_store::{anchor::Anchor, storage::patiently};
+
+use super::{
+    agreement::{Objection, Views},
+    copies,
+    look::{Look, Outcome, Question},
+    peers::{Peer, Peers},
+};
+
+/// Whether another host has this one's `out` folder, given whether one `shares_state` with it. Those that
+/// have another are to stay out.
+pub(super) fn is_out_shared(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    out: &Path,
+    shares_state: bool,
+    peers: &mut Peers,
+) -> Result<bool> {
+    if out.starts_with(&spec.state) {
+        return Ok(shares_state);
+    }
+    let is_copy = copies::is_copy(out)?;
+    let (mut is_shared, mut stranger) = (false, None);
+    if shares_state {
+        let seen = Sight::default();
+        let views = Views::new(peers.me.address, Outcome::Plan(seen.clone()), probe(out, peers)?);
+        peers.unfit.extend(views.weigh()?);
+        is_shared = views.witnesses(&seen) > 1;
+        stranger = views.stranger();
+    }
+    if is_copy {
+        check_all_have_moved(spec, anchor, out, is_shared, stranger, peers)?;
+    }
+    Ok(is_shared)
+}
+
+/// For a `folder` that is a copy of the one that the job last ran in. If several hosts are named, that is
+/// right only if the user has moved it. So it must be shared, and no `stranger` may have another.
+pub(super) fn check_all_have_moved(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    folder: &Path,
+    is_shared: bool,
+    stranger: Option<Peer>,
+    peers: &Peers,
+) -> Result<()> {
+    if logstep_launcher::host_number(&spec.options).is_none() {
+        return Ok(());
+    }
+    let copy = format!("{} is a copy of the folder that the job last ran in", folder.display());
+    if !is_shared {
+        return Err(anchor.refuse(folder)).context(format!(
+            "{copy}, and no other host has been seen to share it. If you have moved it, start a \
+             second host too, or run on one host only"
+        ));
+    }
+    let Some(other) = stranger else { return Ok(()) };
+    bail!(Objection::Final(format!(
+        "on host {}, {copy}, and host {} sees another. Check their mounts, then run the same command \
+         again",
+        peers.me.address.ip(),
+        other.address.ip()
+    )))
+}
+
+/// Has other hosts look for a file that this one makes in `folder`.
+fn probe(folder: &Path, peers: &Peers) -> Result<Vec<(Peer, Look)>> {
+    // It is named as an old epoch's file, so a sweep of the output's folder deletes it too.
+    let probe = folder.join(format!("0-{:016x}.probe", fastrand::u64(..)));
+    let write = patiently(|| fs::create_dir_all(folder).and_then(|()| fs::write(&probe, "")));
+    write.with_context(|| format!("cannot write in {}", folder.display()))?;
+    let is_seen =
+        |looks: &[(Peer, Look)]| looks.iter().any(|(_, it)| it.confirms(&Sight::default()));
+    let looks = peers.gather(peers.ask(&Question::File(probe.clone())), ROUND, is_seen);
+    let _ = fs::remove_file(probe);
+    looks
+}

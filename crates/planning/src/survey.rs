@@ -1,0 +1,128 @@
+//! What one host would launch: its plan, held against the log and the output.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Result, bail, ensure};
+use logstep_collective::view::Epoch;
+use logstep_inputs::listing::checks::{self, Preview, Size};
+use logstep_output::{self as output, Whereabouts};
+use logstep_protocol::message::record::{FolderMark, OldOutput, Sight};
+use logstep_state::{
+    JobSpec, cleanup,
+    commit_log::CommitLog,
+    refusal::{listed, refuse},
+};
+use logstep_store::{anchor::Anchor, ranges::RangeSet};
+
+use super::{
+    deliveries,
+    out_folder::{check_parts_are_in, out_folder},
+    overwrite,
+    overwrite::{Discard, History},
+    planned::{Planned, plan},
+    safeguards, vanished,
+};
+
+/// Why no launch is needed, if `--overwrite` saw a change at its first look that planning does not.
+const NOTHING_TO_OVERWRITE: &str = "the job is finished, and nothing has changed";
+
+/// What a host would launch.
+pub(super) struct Survey {
+    pub planned: Planned,
+    pub discard: Option<Discard>,
+    pub replaces: Option<OldOutput>,
+    /// See [`History::superseded`]. It has this launch too, if that discards unfinished work.
+    pub superseded: Vec<u64>,
+    /// The state folder that the last launch ran in.
+    pub last_mark: Option<FolderMark>,
+    /// The epoch that has finished the job, if one has.
+    pub sealed: Option<Epoch>,
+    /// See [`out_folder`].
+    pub out: PathBuf,
+    pub preview: Preview,
+    /// What the user should know of the folders that have been delivered.
+    pub warnings: Vec<String>,
+    /// What hosts compare of all this.
+    pub sight: Sight,
+}
+
+/// Whether an error of [`prepare`](super::prepare) says only that the job is complete as it is.
+pub fn is_needless(refusal: &anyhow::Error) -> bool {
+    refusal.to_string().ends_with(NOTHING_TO_OVERWRITE)
+}
+
+/// Plans the job, and checks the plan against the work that the first `records` have saved.
+pub(super) fn survey(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    records: u64,
+    may_overwrite: bool,
+) -> Result<Survey> {
+    let JobSpec { output, state, .. } = spec;
+    // In a folder that is not the shared one, the log would seem empty.
+    anchor.find(state)?;
+    let commit_log = CommitLog::anchored(anchor, "planner");
+    commit_log.check_has_no_gap(records)?;
+    let mut history = History::read(&commit_log, records, output)?;
+    // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
+    if let Some((_, sealed)) = &history.finished
+        && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
+    {
+        output::check_is_no_copy(&commit_log, sealed, output)?;
+        output::publish_and_clear_up(&commit_log, sealed, Arc::default())?;
+        history = History::read(&commit_log, records, output)?;
+    }
+    // A wrong mount that hides the log would have this job's output taken for another's.
+    overwrite::check_output(spec, history.old_output).or_else(|refusal| {
+        anchor.find(&state.join("log"))?;
+        Err(refusal)
+    })?;
+    deliveries::restore(spec)?;
+    let mut planned = plan(spec)?;
+    let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
+    let mut discard = discard.transpose()?.flatten();
+    if history.finished.is_some() && discard.is_none() {
+        ensure!(!may_overwrite, NOTHING_TO_OVERWRITE);
+        bail!(
+            "the job in {} is finished, but could not be checked: run the same command again",
+            state.display()
+        );
+    }
+    safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
+    let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
+    let out = out_folder(output, anchor)?;
+    let saved = planned.resume(spec, &history, &discards)?;
+    let drops_work = discard.is_some() || planned.drops_parts;
+    safeguards::await_stillness(spec, &history, &planned, drops_work)?;
+    saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
+    match vanished::find(spec, &history, &planned)? {
+        gone if may_overwrite && !gone.is_empty() => {
+            let account = format!("no saved task, but {}", listed(gone).join("; "));
+            discard.get_or_insert(Discard { tasks: RangeSet::default(), account });
+        }
+        gone => refuse(state, gone)?,
+    }
+    let Planned { plan, dependencies, shared, .. } = &planned;
+    let preview = match &plan.sources[..] {
+        [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
+        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
+    };
+    let warnings = deliveries::admit(spec, &mut planned, saved.as_ref(), may_overwrite)?;
+    let sight = planned.sight(&out, discard.as_ref())?;
+    let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
+    let mut superseded = history.superseded.clone();
+    superseded.extend((sealed.is_none() && !discards.is_empty()).then_some(records));
+    let (replaces, last_mark) = (history.old_output, history.state_mark);
+    Ok(Survey {
+        planned,
+        discard,
+        replaces,
+        superseded,
+        last_mark,
+        sealed,
+        out,
+        preview,
+        warnings,
+        sight,
+    })
+}

@@ -1,0 +1,239 @@
+//! The files that a launch's plan is kept in.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+use anyhow::{Context, Result};
+use logstep_api::{FileStamp, Input, Layout, Setting, Source};
+use logstep_io::{
+    fs::{self, File, Mapping},
+    time,
+};
+use logstep_protocol::{
+    message::record::SharedFile,
+    shape::Shape,
+    stored::{self, Stored},
+};
+use logstep_store::{anchor::Anchor, ranges::RangeSet, retry::Outlast, storage};
+use logstep_timing::CACHE_LIFE;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{makers::EarlierMakers, slots::Slots};
+
+/// The node plan's name among the shared files.
+pub const SHARED_NAME: &str = ".logstep-plan";
+
+/// What every node needs of the plan. It travels as a shared file, followed by the job's own data,
+/// and then by its sources.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodePlan {
+    pub shape: Shape,
+    pub combine: bool,
+    pub layout: Layout,
+    /// What a task reads, on average.
+    pub task_bytes: u64,
+    /// See [`Folders::out`](crate::files::Folders::out).
+    pub out: PathBuf,
+    /// See [`Folders::leave_witness`](crate::files::Folders::leave_witness).
+    pub witness: Option<PathBuf>,
+    /// The size of the job's own data.
+    pub data_bytes: usize,
+    /// See [`Slots::places`].
+    #[serde(default)]
+    pub places: Vec<Option<u32>>,
+    /// The launch that it is of.
+    #[serde(default)]
+    pub launch: u64,
+    /// Where deliveries are made ready, if the output's files cannot be linked into them.
+    #[serde(default)]
+    pub copies: Option<PathBuf>,
+}
+
+/// What the saved work of a launch depends on. Its first leader reads it, and so does a later launch.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dependencies {
+    pub shape: Shape,
+    pub settings: Vec<Setting>,
+    pub inputs: Vec<Input>,
+    /// See [`Plan::stamps`](logstep_api::Plan::stamps). Those of shared files are among them.
+    pub stamps: BTreeMap<String, FileStamp>,
+    /// The tasks whose earlier work it drops, since their input has been repaired.
+    pub repaired: RangeSet,
+    #[serde(default)]
+    pub slots: Slots,
+    /// Set if it keeps a table of what its work has used: the tasks whose entries it has
+    /// taken over. It drops any other work, and the output's parts unless these are all numbers.
+    #[serde(default)]
+    pub watched_tasks: Option<RangeSet>,
+    #[serde(default)]
+    pub earlier_makers: EarlierMakers,
+    /// What version 0.1.0 had in the place of that table. See `used::guesses`.
+    #[serde(default)]
+    pub guesses: Vec<Setting>,
+    #[serde(default)]
+    pub deliveries: Option<Deliveries>,
+}
+
+/// What a launch has made of its destination.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deliveries {
+    /// As an absolute path.
+    pub destination: PathBuf,
+    /// The slots that had no folder there when this launch or an earlier one was planned, or one that
+    /// is to be made afresh.
+    pub own: RangeSet,
+    /// Those that earlier launches have delivered, and that are not to be delivered again.
+    pub standing: RangeSet,
+}
+
+logstep_protocol::stored!(NodePlan, Dependencies);
+
+/// A stretch of the plan, in the host's one copy.
+#[derive(Clone)]
+pub struct Section {
+    file: Arc<Mapping>,
+    bytes: Range<usize>,
+    /// Where each source in it starts, once any has been asked for.
+    starts: OnceLock<Vec<usize>>,
+}
+
+/// Makes both files of a launch durable, and gives the one to be shared.
+pub fn write(
+    anchor: &Anchor,
+    launch: u64,
+    dependencies: &Dependencies,
+    node_plan: &NodePlan,
+    data: &[u8],
+) -> Result<SharedFile> {
+    let (state, folder) = (anchor.home(), anchor.home().join("plans"));
+    let [basis, path] = ["basis", "blueprint"].map(|kind| path_of(state, launch, kind));
+    let write_both = || {
+        fs::create_dir_all(&folder)?;
+        write_checked(anchor, &basis, dependencies, &[])?;
+        write_checked(anchor, &path, node_plan, data)?;
+        anchor.open(&basis)?;
+        let stamp = FileStamp::from(anchor.open(&path)?.metadata()?);
+        anchor.sync_dir(&folder)?;
+        anchor.sync_dir(state)?;
+        anyhow::Ok(stamp)
+    };
+    let stamp =
+        write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
+    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None, copy_crc32: None })
+}
+
+pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
+    read_head(&basis_path(state, launch))
+}
+
+/// The file of a launch's [`Dependencies`].
+pub fn basis_path(state: &Path, launch: u64) -> PathBuf {
+    path_of(state, launch, "basis")
+}
+
+/// A launch's plan, without the sections that follow it.
+pub fn read_node_plan(state: &Path, launch: u64) -> Result<NodePlan> {
+    read_head(&path_of(state, launch, "blueprint"))
+}
+
+/// Opens the node plan in a host's folder of shared files, with the two sections that follow it.
+pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, [Section; 2])> {
+    let path = shared_dir.join(SHARED_NAME);
+    let open = || {
+        let file = open_patiently(&path)?.map_sealed()?;
+        let (node_plan, rest): (NodePlan, _) = decode((*file).as_ref())?;
+        let sources = rest.get(node_plan.data_bytes..).context("it is cut short")?;
+        let end = (*file).as_ref().len();
+        let (start, middle, file) = (end - rest.len(), end - sources.len(), Arc::new(file));
+        let sections = [start..middle, middle..end].map(|bytes| Section {
+            file: file.clone(),
+            bytes,
+            starts: OnceLock::new(),
+        });
+        anyhow::Ok((node_plan, sections))
+    };
+    open().with_context(|| format!("cannot read the plan {}", path.display()))
+}
+
+/// The copy is in memory, but the link to it is on storage, which may fail for a while.
+fn open_patiently(link: &Path) -> io::Result<File> {
+    Outlast::Outage
+        .errors(|it: &io::Error| it.kind() != io::ErrorKind::NotFound, || File::open(link))
+}
+
+impl Dependencies {
+    /// Equal only for plans that a finished job does not tell apart.
+    pub fn digest(&self) -> Result<u64> {
+        Ok(xxh3_64(&postcard::to_stdvec(&(&self.shape, &self.settings, &self.inputs))?))
+    }
+
+    /// The size of the inputs, apart from the shared files among them.
+    pub fn input_bytes(&self, shared: &[SharedFile]) -> u64 {
+        let is_shared =
+            |input: &&Input| shared.iter().any(|file| file.path.as_os_str() == &*input.name);
+        self.inputs.iter().filter(|input| !is_shared(input)).map(|input| input.bytes).sum()
+    }
+}
+
+impl Section {
+    /// Some of the sources in it. The others are not kept, so that they take no memory.
+    pub fn select(&self, places: impl Iterator<Item = u32>) -> Result<BTreeMap<u32, Source>> {
+        let starts = self.starts_of_sources()?;
+        let known = places.filter_map(|place| Some((place, *starts.get(place as usize)?)));
+        known.map(|(place, at)| Ok((place, postcard::from_bytes(&self.as_ref()[at..])?))).collect()
+    }
+
+    fn starts_of_sources(&self) -> Result<&[usize]> {
+        if let Some(starts) = self.starts.get() {
+            return Ok(starts);
+        }
+        let (count, mut rest): (u32, _) = postcard::take_from_bytes(self.as_ref())?;
+        let mut starts = Vec::new();
+        for _ in 0..count {
+            starts.push(self.bytes.len() - rest.len());
+            rest = postcard::take_from_bytes::<Source>(rest)?.1;
+        }
+        Ok(self.starts.get_or_init(|| starts))
+    }
+}
+
+impl AsRef<[u8]> for Section {
+    fn as_ref(&self) -> &[u8] {
+        &(**self.file).as_ref()[self.bytes.clone()]
+    }
+}
+
+pub fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
+    state.join(format!("plans/{launch:016x}.{extension}"))
+}
+
+fn write_checked(anchor: &Anchor, path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> {
+    let mut bytes = stored::encode(head)?;
+    bytes.extend_from_slice(rest);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes.rotate_right(8);
+    // Backdate the file. Any later write then changes its time, so taking its stamp need not wait
+    // for the clock to tick.
+    Ok(storage::replace_within(anchor, path, bytes, |file| {
+        file.set_modified(time::date() - CACHE_LIFE)
+    })?)
+}
+
+fn read_head<T: Stored>(path: &Path) -> Result<T> {
+    let read = || decode(&fs::read(path)?).map(|(head, _)| head);
+    read().with_context(|| {
+        format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
+    })
+}
+
+fn decode<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    let checked =
+        bytes.split_first_chunk().filter(|(sum, rest)| **sum == xxh3_64(rest).to_le_bytes());
+    stored::take(checked.context("it is damaged")?.1)
+}

@@ -37,6 +37,7 @@ a MooseFS file server on one machine.
 - [The shape of the control plane](control-plane.md): states as types, one table of timings, and what was deleted.
 - [Wrong mounts](mounts.md): no file counts, and none is missed, unless its handle lies on the shared mount.
 - [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
+- [One checksum for a file](checksums.md): a CRC-32 that was blind to a CRAM file, and what each other checksum can miss.
 - [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Idle cores](idle-cores.md): a timeline of each gap, what closed it, and what is left.

@@ -58,7 +58,10 @@ pub use input_file::InputFile;
 pub use listing::Items;
 pub use listing::{Item, Source};
 pub use logstep_io::process::{print_line, printable};
-pub use logstep_store::sum::{Sum, Summer};
+pub use logstep_store::{
+    checksums,
+    sum::{Sum, Summer},
+};
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
 pub use names::{Found, FrozenNames};
 pub use no_files::NoFiles;

@@ -39,7 +39,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::{
     assembly,
     begun::Begun,
-    checksums::List,
+    named::list_of,
     read_back::{Bookmark, Bookmarks, Reading},
 };
 
@@ -301,7 +301,7 @@ impl Joins {
             stretches.extend(earlier.written.into_iter().map(content));
             needless.push(path);
         }
-        let (staging, written, mut files) = (&self.shop.staging, List::of(stretches)?, Vec::new());
+        let (staging, written, mut files) = (&self.shop.staging, list_of(stretches)?, Vec::new());
         for recipe in recipes {
             let sum = written.0.get(&recipe.name).filter(|sum| sum.bytes == recipe.bytes());
             match sum.filter(|&&sum| recipe.expected().is_none_or(|expected| expected == sum)) {

@@ -14,7 +14,6 @@
 
 pub mod assembly;
 mod begun;
-pub mod checksums;
 pub mod delivery;
 mod inspection;
 mod joining;
@@ -45,6 +44,7 @@ use logstep_protocol::{
     appended::STRIPE_BYTES, message::orders::AssemblyOp, saved::files::Content,
 };
 use logstep_state::{files::Folders, manifests::SavedOutput, panics};
+pub use logstep_store::checksums;
 use logstep_store::{
     run::{Appender, Folder},
     storage::sync_dir,
@@ -155,7 +155,7 @@ impl Staged {
         let date =
             |it: &Content| self.folder.open(&it.file).map(|it| it.set_date(self.dates.written));
         parallel::map(&self.files, date);
-        let list = List::of([&linked[..], &self.joins.contents, &self.files].concat())?;
+        let list = named::list_of([&linked[..], &self.joins.contents, &self.files].concat())?;
         let bytes = list.bytes();
         let bytes_to_read = match inspection::is_small(list.0.len(), bytes) {
             true => bytes,

@@ -12,6 +12,7 @@ use logstep_api::{Context, FileSink, NamedOutputs};
 use logstep_io::sync::mpsc;
 use logstep_protocol::saved::files::Content;
 use logstep_store::{
+    checksums::List,
     run::{Appender, Error, OwnedFile},
     sum::{Sum, Summer},
 };
@@ -108,4 +109,33 @@ pub fn check_distinct<'a>(names: impl IntoIterator<Item = &'a str>) -> Result<()
         ensure!(seen.insert(name), "the job made two files named {name}");
     }
     Ok(())
+}
+
+/// Adds up the stretches of each file, which may come in any order.
+pub fn list_of(mut stretches: Vec<Content>) -> Result<List> {
+    stretches.sort_by_key(|stretch| stretch.offset);
+    let mut list = List::default();
+    for Content { file, offset, sum } in stretches {
+        ensure!(!file.contains('\n'), "{file:?} cannot name a file within the output folder");
+        let head = list.0.entry(file.clone()).or_default();
+        ensure!(head.bytes == offset, "the stretches of {file} do not meet at byte {offset}");
+        *head = head.followed_by(sum);
+    }
+    Ok(list)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stretch(file: &str, offset: u64, bytes: &[u8]) -> Content {
+        Content { file: file.into(), offset, sum: Sum::of(bytes) }
+    }
+
+    #[test]
+    fn a_file_has_one_sum_however_it_was_cut() {
+        let whole = list_of(vec![stretch("a", 0, b"abcde")]).unwrap();
+        assert_eq!(list_of(vec![stretch("a", 2, b"cde"), stretch("a", 0, b"ab")]).unwrap(), whole);
+        assert!(list_of(vec![stretch("a", 3, b"de"), stretch("a", 0, b"ab")]).is_err());
+    }
 }

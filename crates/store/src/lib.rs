@@ -6,6 +6,7 @@
 )]
 
 pub mod anchor;
+pub mod checksums;
 pub mod log;
 pub mod ranges;
 pub mod retry;

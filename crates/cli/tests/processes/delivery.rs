@@ -416,6 +416,28 @@ fn a_folder_is_replaced_if_the_same_files_are_paired_otherwise_but_not_if_they_a
     assert_eq!(facts(&job, "dir"), before);
 }
 
+/// The mates are alike but for one quality, so the two CRAM files have blocks of the same sizes.
+#[test]
+fn a_cram_of_swapped_mates_is_not_taken_for_the_old_one() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 1");
+    let crams = [["5", "I"], ["I", "5"]].map(|qualities| {
+        for (mate, quality) in ["R1", "R2"].into_iter().zip(qualities) {
+            job.sh(&format!(
+                "printf '@a\\nACGT\\n+\\nFFF{quality}\\n' | gzip >reads/P0001/00000_{mate}.fq.gz"
+            ));
+        }
+        job.run("--nodes 1 --overwrite").assert_success();
+        job.sh("cmp dir/P0001/P0001.cram out/samples/P0001.cram");
+        std::fs::read(job.path("out/samples/P0001.cram")).unwrap()
+    });
+    assert_ne!(crams[0], crams[1]);
+    assert_eq!(crc32fast::hash(&crams[0]), crc32fast::hash(&crams[1]));
+
+    job.sh("mv out old && rm -r out.state dir");
+    job.write("old/samples/P0001.cram", &crams[0]);
+    job.run("--nodes 1 --reuse old").assert_refused(&["old/samples/P0001.cram is damaged"]);
+}
+
 #[test]
 fn a_finished_job_whose_reads_are_gone_takes_no_other_jobs_folder_for_its_own() {
     let job = campaign();

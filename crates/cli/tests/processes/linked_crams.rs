@@ -73,3 +73,12 @@ fn a_damaged_cram_is_not_linked() {
         assert_eq!(job.sh("stat -c %h old/samples/P0001.cram"), "1\n");
     }
 }
+
+#[test]
+fn a_cram_is_not_taken_unchecked_if_the_list_is_gone_or_is_of_another_manifest() {
+    let job = reusing();
+    for change in ["echo >>old/evidence/manifest.json", "rm old/checksums.tsv"] {
+        job.sh(change);
+        job.run("--serial").assert_refused(&["has lost its checksums.tsv"]);
+    }
+}

@@ -23,8 +23,6 @@ mod tee;
 mod value;
 mod writer;
 
-use std::io::Write;
-
 use anyhow::{Context as _, Result, ensure};
 use libdeflater::{CompressionLvl, Compressor};
 use logstep_align::Genome;
@@ -34,10 +32,10 @@ use logstep_cram::Version;
 pub use self::{
     bin::Bin,
     emitter::Emitter,
-    files::{ArchivedCram, Checksums, check_is_whole, names},
+    files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, names},
     tee::Workspace,
 };
-use self::{files::SummedFile, header::Header, section::Section, tee::Tee};
+use self::{header::Header, section::Section, tee::Tee};
 use crate::{
     Options,
     crew::Crew,
@@ -130,18 +128,16 @@ impl<'a> Cram<'a> {
     }
 
     /// Writes the index, from what each section has said of itself.
-    pub fn index(&self, summaries: &mut Values) -> Result<Checksums> {
+    pub fn index(&self, summaries: &mut Values) -> Result<()> {
         let [_, name] = files::names(&self.header.sample.name);
         let mut text = Vec::new();
-        let checksum = section::write_index(summaries, &mut text)?;
+        section::write_index(summaries, &mut text)?;
         // A stream through flate2 would do too. But glibc before 2.38 seldom reuses a freed block for
         // an aligned request such as its encoder makes, so a reducer would grow with each sample.
         let mut compressor = Compressor::new(CompressionLvl::default());
         let mut packed = vec![0; compressor.gzip_compress_bound(text.len())];
         let size = compressor.gzip_compress(&text, &mut packed)?;
-        let mut index = SummedFile::new(self.cx.appender(&name)?);
-        index.write_all(&packed[..size])?;
-        Ok([checksum, index.finish()?])
+        self.cx.append_output(&name, &packed[..size])
     }
 
     fn section(&self) -> Section<'a> {

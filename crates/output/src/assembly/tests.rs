@@ -3,7 +3,7 @@ use std::{sync::Arc, time::UNIX_EPOCH};
 use logstep_store::{anchor::Anchor, sum::Sum};
 
 use super::*;
-use crate::checksums::List;
+use crate::named::list_of;
 
 struct Bench {
     folders: Folders,
@@ -71,7 +71,7 @@ fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
     let assembly = copies("joined", &mixed(&bench.folders, &parts), 64, 4 << 20, true);
     assert_eq!(assembly.len(), 3);
     let stretches = assembly.into_iter().rev().map(|op| bench.run(op).unwrap()).collect();
-    assert_eq!(List::of(stretches).unwrap().0["joined"], Sum::of(&parts.concat()));
+    assert_eq!(list_of(stretches).unwrap().0["joined"], Sum::of(&parts.concat()));
     assert!(fs::read(bench.staging.path().join("joined")).unwrap() == parts.concat());
 }
 

@@ -43,7 +43,7 @@ pub struct Candidate {
     /// The name that it was made under.
     pub sample: String,
     pub maker: Maker,
-    /// Whether it cannot do, since a CRAM file is wanted, and it has none with the sample's names.
+    /// Whether it cannot do, since a CRAM file is wanted, and its output lists none with the sample's names.
     pub lacks_cram: bool,
     /// Whether it has one, though none is wanted.
     pub has_unwanted_cram: bool,
@@ -139,10 +139,10 @@ impl Catalogue {
             let cram = cram
                 .as_ref()
                 .filter(|it| needs_cram && *name == sample.name && it.read_groups == sample.lanes)
-                .filter(|it| it.version == sample.cram_version);
+                .filter(|it| it.version == sample.cram_version && it.checksums.is_some());
             let (output, receipt) = (output.into(), receipt.clone());
             let archived =
-                Archived { output, receipt, cram: cram.map(|it| it.checksums), respelt: None };
+                Archived { output, receipt, cram: cram.and_then(|it| it.checksums), respelt: None };
             let is_spelt_alike = as_written.files == paths.as_written.files;
             Candidate {
                 archived,

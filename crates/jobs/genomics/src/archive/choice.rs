@@ -86,7 +86,9 @@ pub fn choose(
         ensure!(!has_lost, old.candidate.neither_is_whole(&sample));
     }
     let why = match unchanged.next() {
-        Some(_) => "that has no CRAM file with its names for the sample and the lanes",
+        Some(_) => {
+            "that has no CRAM file with its names for the sample and the lanes, or has lost its checksums.tsv"
+        }
         None => "its files are not the same, or have changed",
     };
     print_line(&format!("logstep: warning: {sample} is not taken from {}: {why}", first.output()));
@@ -124,8 +126,9 @@ fn choose_by_files<'a, 'c>(
     let Some(chosen) = equals.find(will_do) else {
         ensure!(
             gone == 0,
-            "{} has no CRAM file for {sample} with its names for the sample and the lanes, and {gone} \
-             of its files are gone. Restore those or the names, or leave out --cram",
+            "{} has no CRAM file for {sample} with its names for the sample and the lanes, or has lost \
+             its checksums.tsv, and {gone} of its files are gone. Restore those, the names or that list, \
+             or leave out --cram",
             fullest.candidate.output()
         );
         return Ok(None);

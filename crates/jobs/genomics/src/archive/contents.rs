@@ -104,7 +104,7 @@ impl Contents {
         Ok(Self { records: files.into_iter().map(record).collect(), old_hashes })
     }
 
-    /// The checksums of the whole files, ascending, if all are known.
+    /// The checksums of the whole files, in the order of their paths, if all are known.
     pub fn sums(&self) -> Option<Vec<Sum>> {
         let of_one_file = |records: &[Record]| {
             let receipts = records.iter().flat_map(|it| &it.receipts);
@@ -114,8 +114,7 @@ impl Contents {
                 .try_fold(Sum::default(), |head, sum| Some(head.followed_by(sum?)))
         };
         let files = self.records.chunk_by(|a, b| a.path == b.path);
-        let mut sums: Vec<_> = files.map(of_one_file).collect::<Option<_>>()?;
-        sums.sort();
+        let sums = files.map(of_one_file).collect::<Option<_>>()?;
         self.old_hashes.is_empty().then_some(sums)
     }
 

@@ -1,16 +1,20 @@
 //! `evidence/manifest.json`: whose evidence an output holds, and what it was made with.
 
-use std::{collections::BTreeMap, fs, ops::Range, path::Path};
+use std::{fs, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use logstep_api::{
+    Sum,
+    checksums::{LIST, List},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Extent, FOLDER, Maker, Receipt, format_1};
 use crate::{
-    cram::Checksums,
+    cram::{self, Checksums},
     digests::{self, CallerVersion},
     sheet::Paths,
-    study::{NO_TARGETS, Provenance, Study, TARGETS},
+    study::{NO_TARGETS, Provenance, Sample, Study, TARGETS},
 };
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,7 +46,9 @@ pub(super) struct CramEntry {
     pub read_groups: Vec<String>,
     #[serde(default, skip_serializing_if = "logstep_cram::Version::is_default")]
     pub version: logstep_cram::Version,
-    pub checksums: Checksums,
+    /// Those in the output's list. Without them its files cannot be checked, and so are not reused.
+    #[serde(skip)]
+    pub checksums: Option<Checksums>,
     /// That of the code that wrote it.
     digest: String,
 }
@@ -57,32 +63,25 @@ const NAME: &str = "manifest.json";
 pub(super) const FORMAT: u32 = 4;
 
 impl Manifest {
-    /// The name and the bytes of the manifest of the samples in some `columns`, whose files have these receipts and makers.
-    pub fn write(
+    /// The name and the bytes of the manifest of some `samples`, each with the receipt and the maker of its file.
+    pub fn write<'a>(
         study: &Study,
-        columns: Range<usize>,
-        mut receipts: BTreeMap<u32, (Receipt, Maker)>,
-        crams: &BTreeMap<u32, Checksums>,
+        samples: impl IntoIterator<Item = (&'a Sample, (Receipt, Maker))>,
     ) -> Result<(String, Vec<u8>)> {
-        let mut samples = Vec::new();
-        for (number, sample) in (columns.start as u32..).zip(&study.samples[columns]) {
-            let receipt = receipts.remove(&number);
-            let (receipt, maker) =
-                receipt.with_context(|| format!("{} has no evidence", sample.name))?;
-            samples.push(Entry {
-                sample: sample.name.clone(),
-                paths: sample.paths,
-                libraries: sample.libraries,
-                made_by: Some(maker.evidence),
-                cram: crams.get(&number).zip(maker.cram).map(|(&checksums, digest)| CramEntry {
-                    read_groups: sample.lanes.clone(),
-                    version: sample.cram_version,
-                    checksums,
-                    digest,
-                }),
-                receipt,
-            });
-        }
+        let entry = |(sample, (receipt, maker)): (&Sample, (_, Maker))| Entry {
+            sample: sample.name.clone(),
+            paths: sample.paths,
+            libraries: sample.libraries,
+            made_by: Some(maker.evidence),
+            cram: maker.cram.map(|digest| CramEntry {
+                read_groups: sample.lanes.clone(),
+                version: sample.cram_version,
+                checksums: None,
+                digest,
+            }),
+            receipt,
+        };
+        let samples = samples.into_iter().map(entry).collect();
         let (made_with, windows) = (study.provenance.clone(), study.extent.clone());
         let manifest = Self { format: FORMAT, made_with, windows, samples };
         Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&manifest)?))
@@ -92,7 +91,7 @@ impl Manifest {
     pub fn is_in(folder: &Path) -> Result<bool> {
         let path = folder.join(FOLDER).join(NAME);
         match path.try_exists() {
-            Err(error) if error.kind() == std::io::ErrorKind::NotADirectory => Ok(false),
+            Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
             found => found.with_context(|| format!("cannot read {}", path.display())),
         }
     }
@@ -122,12 +121,34 @@ impl Manifest {
              samples from their reads",
             digests::EVIDENCE
         );
-        if format == FORMAT {
-            return serde_json::from_slice(&text).with_context(damaged);
+        let mut manifest: Self = if format == FORMAT {
+            serde_json::from_slice(&text).with_context(damaged)?
+        } else {
+            let mut old = serde_json::from_slice(&text).with_context(damaged)?;
+            format_1::upgrade(&mut old).with_context(damaged)?;
+            serde_json::from_value(old).with_context(damaged)?
+        };
+        if manifest.samples.iter().any(|it| it.cram.is_some()) {
+            manifest.look_up_crams(&output.join(LIST), Sum::of(&text))?;
         }
-        let mut old = serde_json::from_slice(&text).with_context(damaged)?;
-        format_1::upgrade(&mut old).with_context(damaged)?;
-        serde_json::from_value(old).with_context(damaged)
+        Ok(manifest)
+    }
+
+    /// Takes the checksums of its CRAM files from the list at `path`, if that has its `own` too. Any other
+    /// list is of another output.
+    fn look_up_crams(&mut self, path: &Path, own: Sum) -> Result<()> {
+        let list = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            read => List::decode(&read.with_context(|| format!("cannot read {}", path.display()))?),
+        };
+        let is_its_own = |list: &List| list.0.get(&format!("{FOLDER}/{NAME}")) == Some(&own);
+        let list = list.filter(is_its_own).unwrap_or_default();
+        for Entry { sample, cram, .. } in &mut self.samples {
+            if let Some(cram) = cram {
+                cram.checksums = cram::checksums_in(&list, sample);
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless its evidence holds all that a run from scratch would make for the `study`. Gives

@@ -37,7 +37,7 @@ fn the_layout_changes_only_with_the_formats_version() {
                 "absolute": { "files": 1, "read_groups": 2 },
                 "as_written": { "files": 3, "read_groups": 4 },
             },
-            "cram": { "read_groups": ["lane"], "checksums": [3, 4], "digest": "d" },
+            "cram": { "read_groups": ["lane"], "digest": "d" },
             "file": "00001.evidence",
             "offset": 5,
             "bytes": 6,

@@ -4,13 +4,13 @@
 //! the rest of the cohort.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     fs, io,
     path::{Path, PathBuf},
     sync::PoisonError,
 };
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
 use logstep_api::{Context, Delivered, Delivery, Result, parallel};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -34,7 +34,7 @@ impl Delivery for Campaign {
     }
 
     fn rename<'a>(&self, file: &'a str) -> &'a str {
-        file.strip_prefix("samples/").unwrap_or(file)
+        cram::delivered_name(file)
     }
 
     fn more_files(
@@ -43,30 +43,19 @@ impl Delivery for Campaign {
         notes: &[Vec<u8>],
         cx: &Context,
     ) -> Result<Vec<(String, Vec<u8>)>> {
-        let (study, column) = (self.study(cx)?, cx.place_of_slot(slot)?);
+        let study = self.study(cx)?;
         let sample = study.in_slot(slot, cx)?;
         let settings = serde_json::to_vec_pretty(&settings(sample, study, &self.options)?)?;
-        let (mut receipts, mut crams) = (BTreeMap::new(), BTreeMap::new());
-        let mut files = vec![(SETTINGS.to_owned(), settings)];
-        for note in notes {
-            match postcard::from_bytes(note)? {
-                SampleNote::Evidence(all) => {
-                    let (profile, receipt, maker) = *all;
-                    files
-                        .push(("qc.tsv".into(), qc::own_tsv(sample, &profile, study).into_bytes()));
-                    receipts.insert(column, (receipt, maker));
-                }
-                SampleNote::Cram(checksums) => _ = crams.insert(column, checksums),
-                SampleNote::ArchivedCram(_) | SampleNote::Inputs(_) => {}
-            }
-        }
-        ensure!(
-            crams.is_empty() != self.options.cram,
-            "the CRAM file of {} has no checksums",
-            sample.name
-        );
-        files.push(Manifest::write(study, column as usize..column as usize + 1, receipts, &crams)?);
-        Ok(files)
+        let note = notes.first().map(|note| postcard::from_bytes(note)).transpose()?;
+        let Some(SampleNote::Evidence(all)) = note else {
+            bail!("{} has no evidence", sample.name)
+        };
+        let (profile, receipt, maker) = *all;
+        Ok(vec![
+            (SETTINGS.into(), settings),
+            ("qc.tsv".into(), qc::own_tsv(sample, &profile, study).into_bytes()),
+            Manifest::write(study, [(sample, (receipt, maker))])?,
+        ])
     }
 
     fn check(&self, found: &[Delivered]) -> Result<Vec<Option<String>>> {
@@ -102,11 +91,7 @@ impl Delivery for Campaign {
             let (old, new) =
                 (evidence_in(old, sample, options)?, evidence_in(new, sample, options)?);
             old.maker.check("it", options)?;
-            let has_same_cram = old.maker != new.maker || old.archived.cram == new.archived.cram;
-            ensure!(
-                has_same_cram && has_same_evidence([&old, &new], cx)?,
-                "its reads are not the same"
-            );
+            ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
             Ok(())
         };
         Ok(unless_trouble(compare())?.err().map(|difference| format!("{difference:#}")))
@@ -168,19 +153,6 @@ impl Campaign {
         }
         Ok(difference)
     }
-}
-
-/// Saves a `note` with the file that it is about, for the status and for [`Delivery::more_files`].
-pub fn keep_note(note: &SampleNote, sample: &Sample, cx: &Context) -> Result<()> {
-    let file = match note {
-        SampleNote::Evidence(all) => format!("{}/{}", archive::FOLDER, all.1.file),
-        SampleNote::Cram(_) => {
-            let [_, index] = cram::names(&sample.name);
-            index
-        }
-        SampleNote::ArchivedCram(_) | SampleNote::Inputs(_) => return Ok(()),
-    };
-    cx.note_output(&file, &postcard::to_stdvec(note)?)
 }
 
 /// The outputs that `--reuse` names. A destination of `--deliver` stands for the folders in it, apart from
@@ -276,13 +248,24 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     Ok(())
 }
 
-/// Whether two pieces of evidence are of the same files, used in the same way. Only their stamps may differ.
-fn has_same_evidence([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
+/// Whether two folders are of the same files, used in the same way. Only their stamps may differ.
+fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
+    if old.maker == new.maker && old.archived.cram != new.archived.cram {
+        return Ok(false);
+    }
     if old.archived.receipt.checksum() == new.archived.receipt.checksum() {
         return Ok(true);
     }
-    let sums = old.archived.contents()?.sums();
-    if sums.is_none() || sums != new.archived.contents()?.sums() {
+    let sums = (old.archived.contents()?.sums(), new.archived.contents()?.sums());
+    let (Some(mut then), Some(mut now)) = sums else { return Ok(false) };
+    if old.maker == new.maker {
+        // The files may have other names, since what was made of them shows how they were used.
+        then.sort();
+        now.sort();
+    } else if !old.has_same_rows() {
+        return Ok(false);
+    }
+    if then != now {
         return Ok(false);
     }
     let read = |Candidate { archived, .. }: &Candidate| {

@@ -17,14 +17,13 @@ use self::{
 };
 use super::{
     artefact::{Counts, Piece},
-    delivery,
     joint::SampleNote,
-    reuse,
+    reuse::ReusedCram,
 };
 use crate::{
     Options,
-    archive::{Chunk, Contents, Maker, Section, provenance::Inputs},
-    cram::{ArchivedCram, Checksums},
+    archive::{self, Chunk, Contents, Maker, Section, provenance::Inputs},
+    cram::ArchivedCram,
     crew::Crew,
     grid::{ArtefactKey, EvidenceKey, Kind},
     index::Dictionary,
@@ -57,7 +56,7 @@ impl Finisher<'_> {
         &self,
         pairs: &mut Pairs,
         out: &mut dyn Emit,
-        index_cram: impl Fn(u32, &mut Values) -> Result<Checksums>,
+        index_cram: impl Fn(u32, &mut Values) -> Result<()>,
     ) -> Result<()> {
         while let Some(mut values) = pairs.next_key()? {
             let Some(ArtefactKey { slot, kind }) = ArtefactKey::decode(values.key()) else {
@@ -65,9 +64,7 @@ impl Finisher<'_> {
             };
             let column = self.cx.place_of_slot(slot)?;
             match kind {
-                Kind::Cram => {
-                    self.tell(column, &SampleNote::Cram(index_cram(slot, &mut values)?), out)?
-                }
+                Kind::Cram => index_cram(slot, &mut values)?,
                 Kind::Evidence => self.take_evidence((slot, column), &mut values, out)?,
             }
         }
@@ -112,8 +109,9 @@ impl Finisher<'_> {
         )?;
         let mut profile = windows.finish(out)?;
         let Rest { counts, archived_cram, inventory, contents } = rest;
-        if let Some(cram) = archived_cram {
-            self.take_archived_cram((slot, column), cram, out)?;
+        if let Some(ArchivedCram { checksums, .. }) = archived_cram {
+            let cram = ReusedCram { reads: counts.tally.files, checksums };
+            self.take_reused_cram((slot, column), cram, out)?;
         }
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
@@ -123,31 +121,31 @@ impl Finisher<'_> {
         self.tell(column, &SampleNote::Inputs(inputs), out)?;
         let receipt =
             section.finish(&profile.tally, &Inventory::from_bytes(&inventory), &contents)?;
-        self.tell(column, &SampleNote::Evidence(Box::new((profile, receipt, maker))), out)
+        let file = format!("{}/{}", archive::FOLDER, receipt.file);
+        let note = SampleNote::Evidence(Box::new((profile, receipt, maker)));
+        // The status and a delivery need it long before the last stage.
+        cx.note_output(&file, &postcard::to_stdvec(&note)?)?;
+        self.tell(column, &note, out)
     }
 
     /// Unless the file is to be delivered, that is left to the last stage, which edits of the sheet seldom repeat.
-    fn take_archived_cram(
+    fn take_reused_cram(
         &self,
         (slot, column): (u32, u32),
-        cram: ArchivedCram,
+        cram: ReusedCram,
         out: &mut dyn Emit,
     ) -> Result<()> {
         if self.options.deliver.is_none() {
-            return self.tell(column, &SampleNote::ArchivedCram(cram), out);
+            return self.tell(column, &SampleNote::ReusedCram(cram), out);
         }
         let sample = &self.study.samples[column as usize].name;
-        reuse::take_cram(cram.checksums, column, sample, self.cx).map_err(|error| {
-            match error.is::<Damage>() {
-                true => BadGroup { slot, cause: error.to_string() }.into(),
-                false => error,
-            }
-        })?;
-        self.tell(column, &SampleNote::Cram(cram.checksums), out)
+        cram.take(column, sample, self.cx).map_err(|error| match error.is::<Damage>() {
+            true => BadGroup { slot, cause: error.to_string() }.into(),
+            false => error,
+        })
     }
 
     fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {
-        delivery::keep_note(note, &self.study.samples[column as usize], self.cx)?;
         let key = EvidenceKey::of_sample(column, self.study.samples.len(), self.genome.size());
         out.emit(&key.encode(), &postcard::to_stdvec(note)?)
     }

@@ -10,7 +10,7 @@ use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
-use super::reuse;
+use super::reuse::ReusedCram;
 use crate::{
     Caller, Options,
     annotation::Filter,
@@ -19,7 +19,6 @@ use crate::{
         provenance::{self, Inputs},
     },
     bcftools, copies,
-    cram::{ArchivedCram, Checksums},
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::EvidenceKey,
     index::Dictionary,
@@ -43,10 +42,8 @@ pub struct Joint<'a> {
 #[derive(Serialize, Deserialize)]
 pub enum SampleNote {
     Evidence(Box<(Profile, Receipt, Maker)>),
-    /// This job has written its CRAM file.
-    Cram(Checksums),
-    /// That is yet to be taken from an earlier output.
-    ArchivedCram(ArchivedCram),
+    /// Its CRAM file is yet to be taken from an earlier output.
+    ReusedCram(ReusedCram),
     Inputs(Inputs),
 }
 
@@ -58,7 +55,6 @@ pub struct Note {
     unreliable: Bed,
     summary: Summary,
     receipts: BTreeMap<u32, (Receipt, Maker)>,
-    crams: BTreeMap<u32, Checksums>,
     inputs: BTreeMap<u32, Inputs>,
 }
 
@@ -67,13 +63,12 @@ impl Note {
     pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
         let mut all = Self::default();
         for part in parts {
-            let Self { shards, unreliable, summary, receipts, crams, inputs } =
+            let Self { shards, unreliable, summary, receipts, inputs } =
                 postcard::from_bytes(&part.note)?;
             all.shards.append(shards, part.offset);
             all.unreliable.append(unreliable);
             all.summary.merge(summary);
             all.receipts.extend(receipts);
-            all.crams.extend(crams);
             all.inputs.extend(inputs);
         }
         Ok(all)
@@ -120,6 +115,7 @@ impl Joint<'_> {
 
     pub fn finish(&self, whole: &WrittenPart, settings: &[Setting]) -> Result<Finish> {
         let all = Note::merge(std::slice::from_ref(whole))?;
+        ensure!(all.receipts.len() == self.study.samples.len(), "some samples have no evidence");
         let mut report = all.summary.report(self.study, self.genome);
         let makers = all.receipts.values().map(|(_, maker)| maker);
         let samples = Vec::from_iter(self.study.samples.iter().zip(makers));
@@ -133,12 +129,8 @@ impl Joint<'_> {
         ]);
         let inputs = all.inputs.into_values();
         finish.files.push(provenance::file(self.study, settings, &samples, inputs)?);
-        finish.files.push(Manifest::write(
-            self.study,
-            0..self.study.samples.len(),
-            all.receipts,
-            &all.crams,
-        )?);
+        let receipts = self.study.samples.iter().zip(all.receipts.into_values());
+        finish.files.push(Manifest::write(self.study, receipts)?);
         Ok(Finish { tables: report.tables, warnings: report.warnings, ..finish })
     }
 
@@ -157,12 +149,8 @@ impl Joint<'_> {
                     note.summary.add_profile(column, profile);
                     note.receipts.insert(column, (receipt, maker));
                 }
-                SampleNote::Cram(checksums) => _ = note.crams.insert(column, checksums),
                 SampleNote::Inputs(inputs) => _ = note.inputs.insert(column, inputs),
-                SampleNote::ArchivedCram(cram) => {
-                    reuse::take_cram(cram.checksums, column, &sample.name, cx)?;
-                    note.crams.insert(column, cram.checksums);
-                }
+                SampleNote::ReusedCram(cram) => cram.take(column, &sample.name, cx)?,
             }
         }
         Ok(())

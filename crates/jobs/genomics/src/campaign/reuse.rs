@@ -1,7 +1,7 @@
 //! The evidence that may take the place of a sample's reads: that of `--reuse`, and that of the output
 //! which `--overwrite` is to replace.
 
-use std::{collections::BTreeSet, io, path::Path};
+use std::{collections::BTreeSet, io};
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Trust, print_line};
@@ -15,7 +15,7 @@ use crate::{
     Options,
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
     cram::{ArchivedCram, Checksums},
-    sheet::{Folders, RowSet},
+    sheet::{Digest, Folders, RowSet},
     study::{Sample, Study},
 };
 
@@ -35,6 +35,15 @@ pub struct Candidates {
     pub named: Vec<Candidate>,
     /// From the job's own output.
     pub own: Replaced,
+}
+
+/// The CRAM file that comes with a reused sample's evidence.
+#[derive(Serialize, Deserialize)]
+pub struct ReusedCram {
+    /// The files that both were made from.
+    pub reads: Digest,
+    /// These pick it from among several of those files. Work that release 0.1.0 has saved has another kind.
+    pub checksums: Checksums,
 }
 
 impl<'a> Outputs<'a> {
@@ -105,13 +114,6 @@ impl Candidates {
         self.own.candidates.iter().any(|it| it.archived.output == chosen.output)
     }
 
-    /// The output that has the sample's CRAM file with these checksums.
-    pub fn output_with(&self, cram: Checksums) -> Result<&Path> {
-        let mut all = self.own.candidates.iter().chain(&self.named).map(|it| &it.archived);
-        let found = all.find(|it| it.cram == Some(cram));
-        Ok(&found.context("no output that --reuse names has the CRAM file that was reused")?.output)
-    }
-
     /// The maker of the evidence that has been chosen.
     pub fn maker_of(&self, chosen: &Archived) -> Result<&Maker> {
         let is_chosen = |Candidate { archived, .. }: &&Candidate| {
@@ -122,12 +124,19 @@ impl Candidates {
     }
 }
 
-/// Puts the reused CRAM file with these `checksums` in the output, for the `sample` in a `column`.
-pub fn take_cram(checksums: Checksums, column: u32, sample: &str, cx: &Context) -> Result<()> {
-    // The project may have moved since the sample was reused.
-    let candidates = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
-    let output = candidates.output_with(checksums)?.to_owned();
-    Suspects::mark_unless(ArchivedCram { output, checksums }.take(sample, cx), sample, cx)
+impl ReusedCram {
+    /// Puts it in the output, for the `sample` in a `column`.
+    pub fn take(&self, column: u32, sample: &str, cx: &Context) -> Result<()> {
+        // The project may have moved since the sample was reused.
+        let Candidates { named, own } = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
+        let all = own.candidates.into_iter().chain(named).map(|it| it.archived);
+        let cram = all
+            .filter(|it| it.receipt.reads == self.reads)
+            .filter_map(|it| Some(ArchivedCram { checksums: it.cram?, output: it.output }))
+            .min_by_key(|it| it.checksums != self.checksums)
+            .context("no output that --reuse names has the CRAM file that was reused")?;
+        Suspects::mark_unless(cram.take(sample, cx), sample, cx)
+    }
 }
 
 /// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.

@@ -95,11 +95,11 @@ impl Work {
         Self::of_item(item, index).with_context(|| format!("task {task}"))
     }
 
-    /// If an item is a sample's evidence, a hash of the checksums of that and of its CRAM file.
+    /// If an item is a sample's evidence, a hash of its checksum, and of whether a CRAM file comes with it.
     pub fn checksum_of(item: &Item) -> Option<u64> {
         let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
         let (slot, Archived { receipt, cram, .. }) = postcard::from_bytes::<(u32, _)>(data).ok()?;
-        Some(xxh3_64(&postcard::to_stdvec(&(slot, receipt.checksum(), cram)).ok()?))
+        Some(xxh3_64(&postcard::to_stdvec(&(slot, receipt.checksum(), cram.is_some())).ok()?))
     }
 
     /// That of an item's task of this `index`.

@@ -1,21 +1,22 @@
-//! A sample's CRAM file and its index in the output, with checksums for `--reuse`.
+//! A sample's CRAM file and its index in an output, and taking them from an earlier one.
+//!
+//! They are known by that output's list of checksums. Each block of a CRAM file ends with its own CRC-32, so
+//! a CRC-32 of the file would tell only the blocks' sizes. See `journal/checksums.md`.
 
 use std::{
     fs::File,
-    io::{self, BufReader, Write},
+    io::{self, BufRead, BufReader, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use crc32fast::Hasher;
-use flate2::CrcReader;
-use logstep_api::{Context, Damage, OutputFile};
+use logstep_api::{Context, Damage, Sum, Summer, checksums::List};
 use logstep_cram::END_MARKER;
 use serde::{Deserialize, Serialize};
 
-/// The CRC-32 of the CRAM file and of its index.
-pub type Checksums = [u32; 2];
+/// The [`Sum::crc`] of the CRAM file and of its index.
+pub type Checksums = [u64; 2];
 
 /// A sample's files in an earlier output.
 #[derive(Serialize, Deserialize)]
@@ -24,20 +25,26 @@ pub struct ArchivedCram {
     pub checksums: Checksums,
 }
 
-/// An output file that keeps a checksum of what is written to it.
-pub struct SummedFile {
-    file: OutputFile,
-    sum: Hasher,
-}
-
 /// The names of the CRAM file and of its index, within an output.
 pub fn names(sample: &str) -> [String; 2] {
     ["cram", "cram.crai"].map(|suffix| format!("samples/{sample}.{suffix}"))
 }
 
-/// Where an earlier `output` has the file of this `name`. A folder that was delivered has it at its top.
+/// What the file of this `name` in an output is called in a folder that is delivered.
+pub fn delivered_name(name: &str) -> &str {
+    name.strip_prefix("samples/").unwrap_or(name)
+}
+
+/// Those of a `sample`'s files, if an output's `list` has both.
+pub fn checksums_in(list: &List, sample: &str) -> Option<Checksums> {
+    let [cram, index] =
+        names(sample).map(|name| list.0.get(delivered_name(&name)).or(list.0.get(&name)));
+    Some([cram?.crc, index?.crc])
+}
+
+/// Where an earlier `output`, or a folder that was delivered, has the file of this `name`.
 fn path_in(output: &Path, name: &str) -> PathBuf {
-    let at_the_top = output.join(Path::new(name).file_name().unwrap_or_default());
+    let at_the_top = output.join(delivered_name(name));
     if at_the_top.exists() { at_the_top } else { output.join(name) }
 }
 
@@ -53,12 +60,10 @@ pub fn check_is_whole(output: &Path, sample: &str, sums: Checksums, most_read: u
     };
     let ends_well = ends_well().with_context(|| format!("cannot read {}", cram.display()))?;
     ensure!(ends_well, "{} is cut short", cram.display());
-    for (path, sum) in [cram, index].iter().zip(sums) {
-        let is_sound = File::open(path).and_then(|file| {
-            let mut read = CrcReader::new(BufReader::with_capacity(256 << 10, &file));
-            let is_large = file.metadata()?.len() > most_read;
-            Ok(is_large || io::copy(&mut read, &mut io::sink()).map(|_| read.crc().sum() == sum)?)
-        });
+    for (path, crc) in [cram, index].iter().zip(sums) {
+        let is_sound = path
+            .metadata()
+            .and_then(|it| Ok(it.len() > most_read || read_into(path, io::sink())?.crc == crc));
         let is_sound = is_sound.with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(is_sound, "{} is damaged", path.display());
     }
@@ -77,36 +82,25 @@ impl ArchivedCram {
     }
 }
 
-fn copy(path: &Path, name: &str, checksum: u32, cx: &Context) -> Result<()> {
-    let mut copy = SummedFile::new(cx.create_output(name)?);
-    let copied = File::open(path)
-        .and_then(|file| io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut copy));
-    cx.count_read(copied.with_context(|| format!("cannot copy {}", path.display()))?);
+fn copy(path: &Path, name: &str, crc: u64, cx: &Context) -> Result<()> {
+    let mut copy = cx.create_output(name)?;
+    let sum =
+        read_into(path, &mut copy).with_context(|| format!("cannot copy {}", path.display()))?;
+    cx.count_read(sum.bytes);
     let remedy = "restore it, or delete it and call this sample from its reads";
-    ensure!(
-        copy.finish()? == checksum,
-        Damage::unless_io(anyhow!("{} is damaged: {remedy}", path.display()))
-    );
-    Ok(())
+    ensure!(sum.crc == crc, Damage::unless_io(anyhow!("{} is damaged: {remedy}", path.display())));
+    copy.finish()
 }
 
-impl SummedFile {
-    pub fn new(file: OutputFile) -> Self {
-        Self { file, sum: Hasher::new() }
+/// Writes the file at `path` to `out`, and gives its sum.
+fn read_into(path: &Path, mut out: impl Write) -> io::Result<Sum> {
+    let mut file = BufReader::with_capacity(256 << 10, File::open(path)?);
+    let mut summer = Summer::default();
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        summer.add(bytes);
+        out.write_all(bytes)?;
+        let read = bytes.len();
+        file.consume(read);
     }
-
-    /// Gives the checksum.
-    pub fn finish(self) -> Result<u32> {
-        self.file.finish().map(|()| self.sum.finalize())
-    }
-}
-
-impl Write for SummedFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes).inspect(|&written| self.sum.update(&bytes[..written]))
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
-    }
+    Ok(summer.sum())
 }

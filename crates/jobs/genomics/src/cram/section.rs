@@ -4,7 +4,6 @@
 use std::io::Write;
 
 use anyhow::Result;
-use crc32fast::Hasher;
 use logstep_api::{Context, Emit, Values};
 use logstep_cram::IndexEntry;
 use serde::{Deserialize, Serialize};
@@ -21,7 +20,8 @@ pub struct Section<'a> {
 #[derive(Default, Serialize, Deserialize)]
 struct Summary {
     bytes: u64,
-    crc32: u32,
+    /// Samples that release 0.1.0 has saved have a checksum here, which nothing reads.
+    unused: u32,
     containers: Vec<IndexEntry>,
 }
 
@@ -37,9 +37,6 @@ impl<'a> Section<'a> {
 
     /// For the bytes before the file's first container, or after its last.
     pub fn push(&mut self, bytes: &[u8]) -> Result<()> {
-        let mut hasher = Hasher::new_with_initial(self.summary.crc32);
-        hasher.update(bytes);
-        self.summary.crc32 = hasher.finalize();
         self.summary.bytes += bytes.len() as u64;
         self.cx.append_output(&self.file, bytes)
     }
@@ -50,18 +47,17 @@ impl<'a> Section<'a> {
     }
 }
 
-/// Writes the lines of a file's index, from the summaries of its sections. Gives the file's CRC.
-pub fn write_index(summaries: &mut Values, index: &mut impl Write) -> Result<u32> {
-    let (mut start, mut file) = (0, Hasher::new());
+/// Writes the lines of a file's index, from the summaries of its sections.
+pub fn write_index(summaries: &mut Values, index: &mut impl Write) -> Result<()> {
+    let mut start = 0;
     while let Some(summary) = summaries.next_value()? {
-        let Summary { bytes, crc32, containers } = postcard::from_bytes(summary)?;
+        let Summary { bytes, containers, .. } = postcard::from_bytes(summary)?;
         let mut offset = start;
         for container in containers {
             container.write(offset, index)?;
             offset += container.bytes;
         }
-        file.combine(&Hasher::new_with_initial_len(crc32, bytes));
         start += bytes;
     }
-    Ok(file.finalize())
+    Ok(())
 }

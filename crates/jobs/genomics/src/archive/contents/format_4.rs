@@ -68,13 +68,22 @@ pub(super) fn recognise(
 }
 
 /// Whether a file has these `excerpts`, and they are all of it, or hold a checksum of all its text that is right.
+///
+/// They are a CRC-32, which is blind to bytes that their own CRC-32 follows. So they never vouch for a CRAM
+/// file, or for gzip that stores its text as it is.
 pub fn excerpts_vouch_for(path: &Path, excerpts: u32) -> Result<bool> {
     let read = || {
         let (file, mut reader) = (File::open(path)?, Reader::open(path)?);
         let size = file.metadata()?.len();
-        let is_alike = excerpts_of(&file, size)? == excerpts;
-        if !is_alike || size <= 3 * EXCERPT_BYTES || reader.format() != Format::Gzip {
-            return Ok(is_alike && size <= 3 * EXCERPT_BYTES);
+        let are_all_of_it = size <= 3 * EXCERPT_BYTES;
+        if excerpts_of(&file, size)? != excerpts {
+            return Ok(false);
+        }
+        if reader.format() == Format::Plain {
+            return Ok(are_all_of_it && !reader.fill()?.starts_with(b"CRAM"));
+        }
+        if !are_all_of_it && reader.format() != Format::Gzip {
+            return Ok(false);
         }
         let (mut sum, mut trailer) = (crc32fast::Hasher::new(), [0; 8]);
         while let text @ [_, ..] = reader.fill()? {
@@ -85,7 +94,9 @@ pub fn excerpts_vouch_for(path: &Path, excerpts: u32) -> Result<bool> {
         // A file of several members ends with the last one's checksum.
         file.read_exact_at(&mut trailer, size - 8)?;
         let expected = [sum.finalize(), reader.text_offset() as u32].map(u32::to_le_bytes);
-        anyhow::Ok(trailer == expected.as_flattened())
+        anyhow::Ok(
+            reader.text_offset() > size && (are_all_of_it || trailer == expected.as_flattened()),
+        )
     };
     match read().map_err(Damage::unless_io) {
         Err(error) if error.is::<Damage>() => Ok(false),
@@ -140,4 +151,40 @@ fn sum_if_known(
 
 fn is_known(hash: u64, evidence: &Recogniser) -> bool {
     evidence.contents.old_hashes.binary_search(&hash.to_le_bytes()).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, io::Read};
+
+    use flate2::{Compression, read::GzEncoder};
+
+    use super::*;
+
+    fn gzip(text: &[u8], level: u32) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        GzEncoder::new(text, Compression::new(level)).read_to_end(&mut bytes).unwrap();
+        bytes
+    }
+
+    /// Whether the excerpts of what a file held `then` vouch for what it holds `now`.
+    fn vouches(then: &[u8], now: &[u8]) -> bool {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, now).unwrap();
+        excerpts_vouch_for(file.path(), crc32fast::hash(then)).unwrap()
+    }
+
+    #[test]
+    fn excerpts_do_not_vouch_for_bytes_that_their_own_crc_follows() {
+        let texts = [[b'A'; 500], [b'C'; 500]];
+        let cram = |text: &[u8]| [b"CRAM", text, &crc32fast::hash(text).to_le_bytes()].concat();
+        for [then, now] in [texts.map(|it| cram(&it)), texts.map(|it| gzip(&it, 0))] {
+            assert_eq!(crc32fast::hash(&then), crc32fast::hash(&now));
+            assert_ne!(Sum::of(&then), Sum::of(&now));
+            assert!(!vouches(&then, &now));
+        }
+        for [then, now] in [texts.map(Vec::from), texts.map(|it| gzip(&it, 6))] {
+            assert!(vouches(&then, &then) && !vouches(&then, &now));
+        }
+    }
 }

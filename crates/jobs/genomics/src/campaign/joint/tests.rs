@@ -59,7 +59,6 @@ fn share_of(node: u32) -> Result<Note> {
             "contents_bytes": 9000, "contents_xxh64": u64::MAX,
         });
         note.receipts.insert(sample, (from_value(receipt)?, Maker::this(&Options::default())));
-        note.crams.insert(sample, [u32::MAX; 2]);
     }
     Ok(note)
 }

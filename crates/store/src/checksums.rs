@@ -8,9 +8,7 @@
 
 use std::{collections::BTreeMap, fmt::Write as _};
 
-use anyhow::{Result, ensure};
-use logstep_protocol::saved::files::Content;
-use logstep_store::{
+use crate::{
     run::{Error, Flaw, Folder},
     sum::Sum,
 };
@@ -28,19 +26,6 @@ const MOST_BYTES: u64 = 1 << 30;
 pub struct List(pub BTreeMap<String, Sum>);
 
 impl List {
-    /// Adds up the stretches of each file, which may come in any order.
-    pub fn of(mut stretches: Vec<Content>) -> Result<Self> {
-        stretches.sort_by_key(|stretch| stretch.offset);
-        let mut files = BTreeMap::<_, Sum>::new();
-        for Content { file, offset, sum } in stretches {
-            ensure!(!file.contains('\n'), "{file:?} cannot name a file within the output folder");
-            let head = files.entry(file.clone()).or_default();
-            ensure!(head.bytes == offset, "the stretches of {file} do not meet at byte {offset}");
-            *head = head.followed_by(sum);
-        }
-        Ok(Self(files))
-    }
-
     /// Reads the list in `folder`. Gives it with its own sum.
     pub fn read(folder: &Folder) -> Result<(Self, Sum), Error> {
         let file = folder.open(LIST)?;
@@ -73,7 +58,8 @@ impl List {
         text.into_bytes()
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    /// The list that has these bytes, unless they are damaged.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
         let lines = str::from_utf8(bytes).ok()?.split_terminator('\n');
         let row = |line: &str| {
             let (crc, rest) = line.split_once('\t')?;
@@ -91,20 +77,9 @@ impl List {
 mod tests {
     use super::*;
 
-    fn stretch(file: &str, offset: u64, bytes: &[u8]) -> Content {
-        Content { file: file.into(), offset, sum: Sum::of(bytes) }
-    }
-
-    #[test]
-    fn a_file_has_one_sum_however_it_was_cut() {
-        let whole = List::of(vec![stretch("a", 0, b"abcde")]).unwrap();
-        assert_eq!(List::of(vec![stretch("a", 2, b"cde"), stretch("a", 0, b"ab")]).unwrap(), whole);
-        assert!(List::of(vec![stretch("a", 3, b"de"), stretch("a", 0, b"ab")]).is_err());
-    }
-
     #[test]
     fn any_flipped_bit_or_cut_shows() {
-        let list = List::of(vec![stretch("#a\tb", 0, b""), stretch("c/d", 0, b"d")]).unwrap();
+        let list = List([("#a\tb".into(), Sum::of(b"")), ("c/d".into(), Sum::of(b"d"))].into());
         let bytes = list.encode();
         assert_eq!(List::decode(&bytes), Some(list));
         for bit in 0..8 * bytes.len() {

@@ -200,7 +200,7 @@ def _run_engine(arguments: list[str]) -> None:
             if stop_signal:
                 forward(stop_signal)
             while (line := lines.readline()) and not line.startswith(_END):
-                said = [*said[-200:], line.decode(errors="replace")]
+                said = [*said[-200:], _in_plain_words(line.decode(errors="replace"))]
                 is_warning = line.startswith(b"logstep: warning:")
                 if is_warning or time.monotonic() > started + _QUIET_SECONDS:
                     say(said[-1])
@@ -209,9 +209,12 @@ def _run_engine(arguments: list[str]) -> None:
         _stops.stop()
     if status != 0:
         cause = ("\n" + "".join(said)).rpartition("\nlogstep: ")[2].strip()
-        # Such a setting is only there once something differs from the first launch.
-        cause = re.sub(r" was not given, and is now `\w+`", " has changed", cause)
         raise JobFailed(cause if status > 0 else f"the engine was killed by signal {-status}")
+
+
+def _in_plain_words(line: str) -> str:
+    """Some settings are only there once something differs from the first launch."""
+    return re.sub(r" was not given, and is now `\w+`", " has changed", line)
 
 
 def _start(arguments: list[str]) -> socket.socket:

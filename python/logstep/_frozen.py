@@ -41,7 +41,10 @@ class Frozen:
         if frozen is None and is_due:
             self._write(renewals)
         elif may_renew and (differing := self._differences(frozen)) and may_renew():
-            warn(f"the job begins again, since the environment differs in {_listed(differing)}")
+            warn(
+                f"the job begins again, since the environment differs in {_listed(differing)}. "
+                "Name in host_var= what may differ"
+            )
             self._write(renewals := renewals + 1)
         return {ENVIRONMENT: str(renewals)} if renewals else {}
 

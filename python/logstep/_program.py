@@ -5,13 +5,25 @@ from __future__ import annotations
 import os
 import shutil
 import sysconfig
-from functools import lru_cache
 
 from ._errors import JobFailed
 
+_chosen: str | None = None
 
-@lru_cache(maxsize=1)
+
 def program() -> str:
+    """The same one throughout a script."""
+    return _chosen or choose(_find())
+
+
+def choose(path: str) -> str:
+    """A script that starts again keeps its program, though it may get an earlier PATH."""
+    global _chosen
+    _chosen = path
+    return path
+
+
+def _find() -> str:
     """The one that was installed with this module, or else the one on the PATH."""
     beside = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]
     found = shutil.which("logstep", path=os.pathsep.join([*beside, os.environ.get("PATH", "")]))

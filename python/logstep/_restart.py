@@ -16,7 +16,7 @@ import sys
 from contextlib import suppress
 from typing import Any
 
-from . import _descriptors, _salt, _watcher
+from . import _descriptors, _program, _salt, _watcher
 from ._errors import JobFailed
 from ._own_code import read_sources, source_of
 from ._watcher import WATCHER
@@ -39,6 +39,8 @@ def at_import() -> None:
     """Returns only if there is no need to start again, or if it is too late."""
     sources = b"".join(map(source_of, read_sources().values()))
     if PASSED_ON:
+        if "program" in PASSED_ON:
+            _program.choose(PASSED_ON["program"])
         WATCHER.address, WATCHER.is_watching = PASSED_ON["watcher"]
         WATCHER.has_missed_code = not WATCHER.is_watching
     else:
@@ -81,6 +83,8 @@ def start_again(variables: dict[str, str | None], **passed_on: Any) -> None:
     with open("/proc/self/cmdline", "rb") as file:
         command = [os.fsencode(sys.executable), *file.read().split(b"\0")[1:-1]]
     passed_on["watcher"] = WATCHER.address, WATCHER.is_watching
+    with suppress(JobFailed):
+        passed_on["program"] = _program.program()
     values = {**_salt.first_environment(), **variables, _VARIABLE: json.dumps(passed_on)}
     if _FOLDER:
         os.chdir(_FOLDER)

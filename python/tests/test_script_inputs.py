@@ -94,6 +94,16 @@ def test_the_script_runs_in_the_frozen_environment_and_prints_once():
     assert done.stdout == "[(0, 0)]\n" + OLD and "differs in $K," in done.stderr
 
 
+@pytest.mark.parametrize("overwrites", [False, True])
+def test_an_upgrade_may_put_logstep_on_another_path(overwrites):
+    script("'old'", options=f"threads=1, overwrite={overwrites}")
+    shell("mkdir v1 && ln -s $(command -v logstep) v1")
+    stop("PATH=$PWD/v1:/usr/bin JOB")
+    done = shell("mv v1 v2 && PATH=$PWD/v2:/usr/bin JOB")
+    assert done.stdout == OLD and "differs in $PATH" in done.stderr and "host_var=" in done.stderr
+    assert ("since the environment has changed" in done.stderr) == overwrites
+
+
 def test_unless_it_has_used_up_its_input():
     script("input()"), stop("K=old JOB <<<old")
     assert "differs in $K, and this script cannot" in shell("K=new JOB <<<old", 1).stderr

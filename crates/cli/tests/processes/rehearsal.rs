@@ -69,11 +69,23 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
     host.wait().assert_success();
     let reads = format!("{}\n", whole + 12 * sliced).repeat(PATIENTS);
     assert_eq!(job.sh("tail -n +2 out/qc.tsv | cut -f2"), reads);
+    assert_provenance_names(&job, whole + sliced);
     assert_eq!(job.reported("total_tasks") as usize, PATIENTS * (whole + 3 * sliced));
     let [largest_message, phases, requests] =
         ["largest_message_bytes", "phases", "storage_requests"].map(|it| job.reported(it) as usize);
     let largest_record = sizes_in(&job.state().join("log")).into_iter().max().unwrap();
     Counts { largest_message, largest_record, files, phases, requests }
+}
+
+/// Checks that each sample has so many files in the provenance, by path.
+fn assert_provenance_names(job: &Job, lanes: usize) {
+    let provenance: serde_json::Value =
+        serde_json::from_str(&job.sh("cat out/evidence/provenance.json")).unwrap();
+    for sample in 0..PATIENTS {
+        let files = provenance["samples"][sample]["inputs"]["files"].as_array().unwrap();
+        assert_eq!(files.len(), lanes);
+        assert!(files.is_sorted_by(|a, b| a["path"].as_str() < b["path"].as_str()));
+    }
 }
 
 /// The size of each file below a path, which may be changing. Bookmarks count only if it is their folder.

@@ -16,6 +16,9 @@ use crate::{
 const MOST_NAMED: usize = 1 << 18;
 const LEAST_A_SAMPLE: usize = 8;
 
+/// So many names travel in one pair. A pair of over 64 KiB would take a file of its own.
+const NAMES_A_PAIR: usize = 128;
+
 /// The files that one sample was aligned from, however often it has been reused since. Evidence of
 /// release 0.1.0 knows of none.
 #[derive(Default, Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub struct Inputs {
     files: Vec<Input>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Input {
     /// As the sheet had it.
     pub path: String,
@@ -53,25 +56,36 @@ struct Origin<'a> {
 }
 
 impl Inputs {
-    /// Those of one among so many `samples`.
-    pub fn new(mut files: Vec<Input>, samples: usize) -> Self {
+    /// Those of one among so many `samples`, in pieces that are small enough for a pair. Each has the totals.
+    pub fn pieces(mut files: Vec<Input>, samples: usize) -> Vec<Self> {
         let (count, bytes) = (files.len(), files.iter().map(|file| file.bytes).sum());
         files.truncate((MOST_NAMED / samples).max(LEAST_A_SAMPLE));
-        Self { count, bytes, files }
+        files.chunks(NAMES_A_PAIR).map(|some| Self { count, bytes, files: some.to_vec() }).collect()
+    }
+
+    /// Adds a piece. They may come in any order.
+    pub fn merge(&mut self, piece: Self) {
+        (self.count, self.bytes) = (piece.count, piece.bytes);
+        self.files.extend(piece.files);
+    }
+
+    fn sorted(mut self) -> Self {
+        self.files.sort();
+        self
     }
 }
 
-/// The file's name and bytes. The `inputs` are in the order of the `samples`.
+/// The file's name and bytes. The `inputs` are by their place among the `samples`.
 pub fn file(
     study: &Study,
     options: &[Setting],
     samples: &[(&Sample, &Maker)],
-    inputs: impl Iterator<Item = Inputs>,
+    mut inputs: BTreeMap<u32, Inputs>,
 ) -> Result<(String, Vec<u8>)> {
-    let origins = samples.iter().zip(inputs).map(|((sample, maker), inputs)| Origin {
+    let origins = samples.iter().zip(0..).map(|((sample, maker), column)| Origin {
         sample: &sample.name,
         caller_version: CallerVersion::of_digest(&maker.evidence).to_string(),
-        inputs,
+        inputs: inputs.remove(&column).unwrap_or_default().sorted(),
     });
     let options = options.iter().map(|option| (&option.name, &option.value));
     // A node's own words come before the user's.

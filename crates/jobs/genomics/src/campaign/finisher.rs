@@ -117,8 +117,9 @@ impl Finisher<'_> {
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
         let contents = Contents::from_bytes(&contents)?;
-        let inputs = Inputs::new(contents.inputs(), study.samples.len());
-        self.tell(column, &SampleNote::Inputs(inputs), out)?;
+        for inputs in Inputs::pieces(contents.inputs(), study.samples.len()) {
+            self.tell(column, &SampleNote::Inputs(inputs), out)?;
+        }
         let receipt =
             section.finish(&profile.tally, &Inventory::from_bytes(&inventory), &contents)?;
         let file = format!("{}/{}", archive::FOLDER, receipt.file);

@@ -127,8 +127,7 @@ impl Joint<'_> {
             ("qc.tsv".into(), report.tsv.into_bytes()),
             (Bed::FILE.into(), all.unreliable.text(self.genome).into_bytes()),
         ]);
-        let inputs = all.inputs.into_values();
-        finish.files.push(provenance::file(self.study, settings, &samples, inputs)?);
+        finish.files.push(provenance::file(self.study, settings, &samples, all.inputs)?);
         let receipts = self.study.samples.iter().zip(all.receipts.into_values());
         finish.files.push(Manifest::write(self.study, receipts)?);
         Ok(Finish { tables: report.tables, warnings: report.warnings, ..finish })
@@ -149,7 +148,7 @@ impl Joint<'_> {
                     note.summary.add_profile(column, profile);
                     note.receipts.insert(column, (receipt, maker));
                 }
-                SampleNote::Inputs(inputs) => _ = note.inputs.insert(column, inputs),
+                SampleNote::Inputs(inputs) => note.inputs.entry(column).or_default().merge(inputs),
                 SampleNote::ReusedCram(cram) => cram.take(column, &sample.name, cx)?,
             }
         }

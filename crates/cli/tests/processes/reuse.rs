@@ -617,3 +617,30 @@ fn copy_numbers_from_reused_evidence_on_small_nodes_are_those_of_the_serial_run(
          bcftools query -r $(cat contigs) -f '%ALT[ %CN]\\n' out/cnv.vcf.gz");
     assert_eq!(copies, "<DEL> 0 0 0 0\n");
 }
+
+#[test]
+fn lanes_of_one_name_size_and_date_are_told_apart() {
+    let job = Job::new();
+    job.sh(r#"set -e; logstep simulate --output . --patients 1 --genome-size 30k --depth 1; logstep index ref.fa
+        for run in A C; do mkdir $run; printf '@a\nACG%s\n+\nFFFF\n' $run >$run/R1.fq; done
+        touch -d 2020-01-01 ?/R1.fq"#);
+    let name_lanes = |first, second| {
+        let rows = format!("p,s,{first},A/R1.fq,\np,s,{second},C/R1.fq,\n");
+        job.write("sheet.csv", format!("patient,sample,lane,fastq_1,fastq_2\n{rows}"));
+    };
+    let call = "logstep call --reference ref.fa --samples sheet.csv --cram --serial --output";
+    let is_reused = || {
+        let said = job.sh(&format!(
+            "rm -rf new fresh; {call} fresh && {call} new --reuse old 2>&1 && diff -r fresh/samples new/samples"
+        ));
+        !said.contains("is not taken from old")
+    };
+    name_lanes(1, 2);
+    job.sh(&format!("{call} old"));
+    assert!(is_reused());
+    name_lanes(2, 1);
+    assert!(!is_reused());
+    name_lanes(1, 2);
+    job.sh("cp -p A/R1.fq C");
+    assert!(!is_reused());
+}

@@ -23,6 +23,8 @@ struct Compared<'c> {
     left: Inventory,
     /// The same of the sample's lanes, if none has lost a file.
     digest: Option<Digest>,
+    /// Whether each of those lanes has its old files and its old name.
+    has_same_lanes: bool,
 }
 
 /// Chooses for the sample that has these `sets` of rows.
@@ -56,10 +58,7 @@ pub fn choose(
     let of_same_rows: Vec<_> = all.iter().filter(has_same_rows).collect();
     let mut unchanged = all.iter().filter(|it| it.is_unchanged());
     let evidence = if of_same_rows.iter().all(|it| it.is_unchanged()) {
-        let will_do = |it: &&Compared| {
-            it.candidate.will_do(it.digest == Some(it.candidate.archived.receipt.reads))
-        };
-        unchanged.clone().find(will_do)
+        unchanged.clone().find(|it| it.candidate.will_do(it.has_same_lanes))
     } else {
         choose_by_files(&of_same_rows, &sample)?
     };
@@ -121,7 +120,7 @@ fn choose_by_files<'a, 'c>(
     let gone = files.files() - left.files();
     let mut equals = fitting.iter().copied().filter(|other| other.files.includes(files));
     let will_do = |Compared { candidate, .. }: &&Compared| {
-        candidate.will_do(candidate.likeness == Likeness::Rows { has_same_lanes: true })
+        candidate.will_do(candidate.has_same_lanes_in_its_rows())
     };
     let Some(chosen) = equals.find(will_do) else {
         ensure!(
@@ -156,7 +155,8 @@ impl<'c> Compared<'c> {
         lanes: Option<&[Lane]>,
     ) -> Result<Self> {
         let versions = recogniser.versions(files)?;
-        let digest = lanes.map(|lanes| {
+        let is_comparable = recogniser.tells_files_apart() || candidate.has_same_rows();
+        let mut digest = lanes.filter(|_| is_comparable).map(|lanes| {
             let (mut sum, mut rest) = (Digest::default(), &versions[..]);
             for lane in lanes {
                 sum += Digest::of(lane, rest.split_off(..lane.files.len()).unwrap_or_default());
@@ -171,10 +171,11 @@ impl<'c> Compared<'c> {
                 "{} was made from more of them, and does not say which: restore the others",
                 candidate.output()
             );
-            let digest = format_1::is_made_from(reads, lanes).then_some(reads);
-            return Ok(Self { candidate, files, left, digest });
+            digest = format_1::is_made_from(reads, lanes).then_some(reads);
         }
-        Ok(Self { candidate, files, left, digest })
+        let has_same_lanes = digest == Some(reads)
+            && (recogniser.tells_files_apart() || candidate.has_same_lanes_in_its_rows());
+        Ok(Self { candidate, files, left, digest, has_same_lanes })
     }
 
     /// Whether the sample's lanes are those that it was made from.
@@ -187,6 +188,10 @@ impl Candidate {
     /// Whether it has any CRAM file that is wanted, given whether each read keeps its read group.
     fn will_do(&self, has_same_lanes: bool) -> bool {
         !self.lacks_cram && (self.archived.cram.is_none() || has_same_lanes)
+    }
+
+    fn has_same_lanes_in_its_rows(&self) -> bool {
+        self.likeness == Likeness::Rows { has_same_lanes: true }
     }
 
     fn neither_is_whole(&self, sample: &str) -> String {

@@ -53,6 +53,8 @@ struct Record {
 pub struct Recogniser<'a> {
     contents: Contents,
     inventory: Inventory,
+    /// See [`Inventory::shared_versions`].
+    shared: HashSet<Version>,
     /// The places of the records, by their paths and by their outlines.
     by_hash: HashMap<u64, Vec<usize>>,
     root: &'a Path,
@@ -191,12 +193,18 @@ impl<'a> Recogniser<'a> {
         for (at, record) in contents.records.iter().enumerate() {
             record.hashes().into_iter().for_each(|hash| by_hash.entry(hash).or_default().push(at));
         }
-        Ok(Self { contents, inventory, by_hash, root, trust, task: None })
+        let shared = inventory.shared_versions();
+        Ok(Self { contents, inventory, shared, by_hash, root, trust, task: None })
     }
 
     /// The files that the evidence was made from.
     pub fn inventory(&self) -> &Inventory {
         &self.inventory
+    }
+
+    /// Whether each of those has a version of its own, so that a digest of versions shows how they were used.
+    pub fn tells_files_apart(&self) -> bool {
+        self.shared.is_empty()
     }
 
     /// The version of each of a sample's files, which is one of the inventory's only if the file holds what
@@ -229,7 +237,10 @@ impl<'a> Recogniser<'a> {
         let ((name, now), own) =
             (&found.file, Record::new(&found.file, Version::of(&found.file), vec![]));
         let places = own.hashes().into_iter().filter_map(|it| self.by_hash.get(&it));
-        let records = places.flatten().map(|&at| &self.contents.records[at]);
+        let may_be_its_own = |record: &&Record| {
+            !self.shared.contains(&record.version) || found.is_at(record.path.as_ref(), self.root)
+        };
+        let records = places.flatten().map(|&at| &self.contents.records[at]).filter(may_be_its_own);
         let path = self.root.join(name);
         let is_sure = |it: &Receipt| self.trust.verdict(&path, it.stamp, *now) == Verdict::Stands;
         let has_its_date = |record: &&Record| {
@@ -306,8 +317,11 @@ impl Archived {
             }
         }
         let Contents { records: mut others, old_hashes } = recogniser.contents;
-        let renewed = HashSet::<_>::from_iter(records.iter().map(|it| it.version));
-        others.retain(|old| !renewed.contains(&old.version));
+        let name_of = |it: &Record| {
+            (it.version, recogniser.shared.contains(&it.version).then(|| it.path.clone()))
+        };
+        let renewed = HashSet::<_>::from_iter(records.iter().map(name_of));
+        others.retain(|old| !renewed.contains(&name_of(old)));
         Ok(Contents { records: [records, others].concat(), old_hashes })
     }
 }

@@ -182,6 +182,13 @@ impl Inventory {
         self.0.binary_search_by_key(&version.0, |mark| mark[0]).is_ok()
     }
 
+    /// The versions that several of its files have, as `run1/R1.fq` and `run2/R1.fq` may. Only their paths tell
+    /// such files apart.
+    pub fn shared_versions(&self) -> HashSet<Version> {
+        let neighbours = self.0.array_windows().filter(|[one, next]| one[0] == next[0]);
+        neighbours.map(|[one, _]| Version(one[0])).collect()
+    }
+
     /// Whether it has each file of `other`, unchanged.
     pub fn includes(&self, other: &Self) -> bool {
         let mut ours = self.0.iter();
@@ -231,6 +238,12 @@ impl Inventory {
 }
 
 impl LaneFile {
+    /// Whether it has this `path`, in a sheet whose paths start from `root`.
+    pub fn is_at(&self, path: &Path, root: &Path) -> bool {
+        let whole = |path| std::path::absolute(root.join(path)).map(|it| tidy(&it)).ok();
+        whole(path) == whole(&self.file.0)
+    }
+
     fn mark(&self, version: Version) -> Mark {
         let path = tidy(&self.file.0);
         let hash = |steps: usize, seed: u64| {

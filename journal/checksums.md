@@ -19,6 +19,10 @@ Saved work names a reused sample by its evidence's hash, and finds its CRAM file
 
 Two builds write different headers, so their CRAM files cannot be compared. Such folders were equal if they had the same evidence and the same set of inputs, which missed the same swap. They must now have the same rows, and the same content in the order of the paths.
 
+## Lanes that share a version
+The independent check then found a like fault without a CRC. A lane's version is a hash of its name, size and date, so `run1/R1.fq` and `run2/R1.fq` from one archive may share it. Either's content passed for both, and swapping their `lane` cells changed no digest.
+Putting the path in the version would have left all old evidence as it was. So files that share a version are recognised only at their own paths and for the same rows. Otherwise their sample is aligned again.
+
 ## Every other checksum
 A CRC is blind only where the data has a CRC of *the same polynomial*, in binary, of bytes that it covers too.
 

@@ -54,6 +54,8 @@ A wrong guess: I gave each folder the output's last check as it was. That reads 
 - On a cluster, a reused CRAM lost its note, so its folder's manifest denied having one. My tests compared everything but `evidence/`, and never reused such a folder in its turn.
 - Equal checksums of the inputs passed for equal reads, though the sheet had paired the files otherwise. The windows of the two folders are now compared too.
 - A damaged folder went round the guard on a sample's only CRAM, a new job adopted an edited folder, and a setgid destination's group could not read links.
+- A launch that was to fail under `--keep-going` did so while deliveries waited for a host with other mounts to look at the inputs. It now waits with them, under the output's limit.
+- The CRC-32 of a CRAM file [told only its blocks' sizes](checksums.md).
 
 ## What it costs
 On the rig as above, with a later build, the job with `--deliver` was served 2.75 GB, and took 1.34 times the floor.

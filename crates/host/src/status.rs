@@ -86,6 +86,9 @@ pub enum State {
     Complete,
 }
 
+/// What a job waits for that was killed between its seal and the rename.
+const AWAITS_PUBLISHING: &str = "the same command, to put the output in place. The job is finished, so a change takes --overwrite";
+
 /// Reads a few records, however long the log is. It takes up to three seconds to tell a job that
 /// has just died from one that is out of this machine's reach.
 pub fn read(state: &Path) -> Result<Status> {
@@ -127,6 +130,7 @@ pub fn read(state: &Path) -> Result<Status> {
         (_, Some(Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. })), _) => {
             (status.state, status.error) = (State::Failed, Some(cause.clone()));
         }
+        (Some(_), ..) => status.waiting_for = Some(AWAITS_PUBLISHING.into()),
         _ => {}
     }
     status.samples = history.groups(state, status.state == State::Running).unwrap_or_default();

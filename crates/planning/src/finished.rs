@@ -81,11 +81,11 @@ fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     }
     let commit_log = CommitLog::open(&spec.state, "checker");
     let check = || check_is_unchanged(spec, launch, &commit_log, &|| {});
-    share_check(spec, launch, check_of_inputs(spec), check)
+    share_check(spec, launch, check_of_inputs(spec, launch), check)
 }
 
-fn check_of_inputs(spec: &JobSpec) -> Errand {
-    Errand::CheckInputs { run: logstep_launcher::unique_launch(&spec.options) }
+fn check_of_inputs(spec: &JobSpec, launch: &Launch) -> Errand {
+    Errand::CheckInputs { launch: launch.id, run: logstep_launcher::unique_launch(&spec.options) }
 }
 
 /// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
@@ -296,7 +296,8 @@ pub fn finish(
         refuse(state, makers::reasons_to_reduce_again(&*spec.job, &launch.settings))?;
     }
     // Hosts take turns even if they only publish, since the last check may read the whole output.
-    let errand = if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec) };
+    let errand =
+        if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec, launch) };
     share_check(spec, launch, errand, check_and_publish)?;
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.

@@ -70,6 +70,8 @@ enum Verdict {
 pub enum Errand {
     /// It checks the inputs of this command line, and publishes.
     CheckInputs {
+        /// The one that has finished. Under `--overwrite`, one command line may meet two.
+        launch: u64,
         /// See [`logstep_launcher::unique_launch`].
         run: Option<u64>,
     },
@@ -140,7 +142,7 @@ pub fn check_once(
     check: impl FnOnce() -> Result<()>,
 ) -> Result<Option<Pass>> {
     let name = match errand {
-        Errand::CheckInputs { run } => command_digest() ^ run.unwrap_or(0),
+        Errand::CheckInputs { launch, run } => command_digest() ^ launch ^ run.unwrap_or(0),
         Errand::Publish(launch) => launch,
     };
     let (folder, progress) = (folder_of(state, name), &|| last_check::progress(state));
@@ -448,7 +450,7 @@ mod tests {
 
     use super::*;
 
-    const CHECK: Errand = Errand::CheckInputs { run: None };
+    const CHECK: Errand = Errand::CheckInputs { launch: 1, run: None };
 
     /// Runs 50 hosts, and gives how many checked and how many refused.
     fn run(state: &Path, refuses: impl Fn(u32) -> bool + Sync) -> (u32, usize) {
@@ -487,6 +489,17 @@ mod tests {
         assert!(check_once(state.path(), CHECK, 0, refuse).is_err());
         assert!(check_once(state.path(), CHECK, 1, || Ok(())).is_ok());
         assert!(check_once(state.path(), CHECK, 0, refuse).is_err());
+    }
+
+    /// As for a host that joins an `--overwrite` late.
+    #[test]
+    fn a_refusal_of_one_launch_is_not_taken_for_that_of_the_next() {
+        let state = tempfile::tempdir().unwrap();
+        for host in 0..2 {
+            assert!(check_once(state.path(), CHECK, host, || Err(anyhow!("changed"))).is_err());
+        }
+        let next = Errand::CheckInputs { launch: 2, run: None };
+        assert!(check_once(state.path(), next, 2, || Ok(())).is_ok());
     }
 
     #[test]

@@ -397,12 +397,11 @@ impl Coordinator {
         }
     }
 
-    /// Whether the output waits only for a host that may yet find inputs which the job has missed.
+    /// Whether the output, or the last delivery, waits only for a host that may yet find inputs which the job has missed.
     pub fn is_output_held(&self) -> bool {
         self.health.host_status.awaits_a_look
             && matches!(self.activity, Activity::Idle)
-            && self.ledger.is_finished()
-            && self.map.is_listed()
+            && (self.ledger.is_finished() && self.map.is_listed() || self.is_last_delivery_held())
     }
 
     /// Whether a new epoch now would throw away costly work, such as a shuffle.

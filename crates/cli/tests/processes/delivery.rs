@@ -5,6 +5,7 @@ use crate::harness::{
     file_faults::{Calls, Fault},
     machine, wait_until,
 };
+use crate::views;
 
 const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv --cram --gvcf";
 
@@ -386,6 +387,26 @@ fn folders_go_to_the_destination_that_most_hosts_see() {
     );
     hosts.into_iter().rev().take(2).for_each(|host| host.wait().assert_success());
     assert_as_fresh(&job);
+}
+
+/// Deliveries wait for the look of the host that has other mounts, and the failure must wait for them.
+#[test]
+fn a_bad_sample_holds_back_nobody_though_a_host_lacks_a_mount_of_the_inputs() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = campaign();
+    job.sh(&format!(
+        "set -e; {SPOIL}; echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv
+         for it in P0001 P0002 P0003; do
+             echo \"$it,$it,1,reads/$it/*/*_R1.fq.gz,reads/$it/*/*_R2.fq.gz\" >>sheet.csv
+             (cd reads/$it; mkdir a b; mv 00000_* a; mv *.gz b)
+         done"
+    ));
+    for host in views::start(&job, 3, (&[0], "reads/P0003/b"), "--keep-going") {
+        host.wait().assert_refused(&["P0002", "truncated"]);
+    }
+    assert_eq!(job.sh("ls dir"), "P0001\nP0003\n");
 }
 
 #[test]

@@ -145,6 +145,9 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
         })],
     );
     assert_eq!(read(dir.path()).unwrap().state, State::Stopped);
+    assert!(
+        read(dir.path()).unwrap().to_string().contains("finished, so a change takes --overwrite")
+    );
     fs::write(staging.join("part"), "").unwrap();
     fs::write(staging.join(LIST), list).unwrap();
     fs::rename(staging, &output).unwrap();

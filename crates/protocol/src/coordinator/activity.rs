@@ -340,7 +340,7 @@ impl Coordinator {
 
     /// The groups to reduce now: the rest of one that is begun, or else, if a wave `is_due`, those
     /// that are complete.
-    fn ripe_groups(&self, is_due: bool) -> Option<(Stage, RangeSet)> {
+    pub(super) fn ripe_groups(&self, is_due: bool) -> Option<(Stage, RangeSet)> {
         let ripe = |stage| match self.ledger.open(stage) {
             Some((group, _)) if self.unusable_in(stage).contains(group) => None,
             Some((group, _)) => Some((stage, group.into())),

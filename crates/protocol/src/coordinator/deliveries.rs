@@ -97,6 +97,15 @@ impl Coordinator {
         }
     }
 
+    /// Whether all that a launch has left to do is a delivery that waits for a look at the inputs. One that is
+    /// to fail under `--keep-going` must not do so before.
+    pub(super) fn is_last_delivery_held(&self) -> bool {
+        self.health.host_status.doubts_the_inputs
+            && !self.undelivered().is_empty()
+            && self.map.is_over(self.health.bad_tasks())
+            && self.ripe_groups(true).is_none()
+    }
+
     /// Starts a delivery if one is due, and says whether the job's own output must wait.
     pub(super) fn start_delivery(&mut self, now: Duration) -> bool {
         let groups = self.undelivered().take(MOST_GROUPS);

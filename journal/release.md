@@ -59,11 +59,23 @@ These are extrapolations. With 10,000 samples of 20 kb at 30x, `--reuse` took 7.
 | | Each genome | 100,000 |
 | --- | --- | --- |
 | CPU time | 70 to 190 s | 2,000 to 5,300 core-hours, or 0.2 to 0.5 for each of 10,000 new genomes |
-| Evidence, which is read three times and written three | 1.06 GB | 106 TB |
+| Evidence, which is read three times and written twice | 1.06 GB | 106 TB |
 | The VCF, at 500 million variants, which is written twice and read twice | 1 GB | 100 TB |
-| Traffic | 10 GB | 1 PB |
+| Traffic | 9 GB | 0.9 PB |
 
-**Not built.** A reused sample's evidence could be hard-linked, as its CRAM is, and could skip the first stage. That would save two fifths of the traffic, and 95 TB of each release.
+## Linked evidence
+
+A reused sample's file of evidence is a hard link, under the [rules for CRAM files](sample-as-the-unit.md#linked-cram-files). Its map task finds out whether a new file would be the same: no window dropped or recoded, and no input with a new stamp.
+For six samples of 8 Mb at 12x, with 9.7 MB of evidence, a release wrote 22.9 MB against 32.5, and took 1.9 MB of new space against 11.4. It read the same, since the link's check takes the place of the read-back. At the real size that is 95 TB less to write and to keep.
+Files under 1 MiB are still copied. They get no bookmark, so the leader's last check would read them all. With that limit lifted, 35 histories of the independent check held.
+
+Evidence is still written twice among the saved pairs, and a fresh sample's a third time in its file. These ways out were weighed, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Stage 2 reads a reused file itself, and the first stage passes on only its name | Waves are sized by the bytes that go in. One would take all 90,000 samples and emit 95 TB, and any failure would start it again. |
+| The last stage reads the samples' files | One request for each sample and block. |
+| Stage 2's pairs are held unsaved, as map output is | Only a cohort whose evidence fits in memory gains, and the ledger would need a second kind of finished group. |
 
 ## Exomes
 

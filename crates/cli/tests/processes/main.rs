@@ -33,6 +33,7 @@ mod late_looks;
 mod launchers;
 mod leaving;
 mod linked_crams;
+mod linked_evidence;
 mod listing;
 mod loading;
 mod memory;

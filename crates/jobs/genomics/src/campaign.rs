@@ -339,13 +339,11 @@ impl Job for Campaign {
                         "logstep: warning: the files of sample {sample} are gone, so its evidence in {output} stands for them"
                     ));
                 }
-                relay::emit_contents(
-                    sample,
-                    &archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?,
-                    out,
-                )?;
+                let contents =
+                    archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?;
                 let (maker, study) = (candidates.maker_of(&archived)?, self.study(cx)?);
-                let taken = relay::reload(sample, &archived, maker, study.extent.as_ref(), out, cx);
+                let extent = study.extent.as_ref();
+                let taken = relay::reload(sample, &archived, maker, &contents, extent, out, cx);
                 replaced::Suspects::mark_unless(taken, &study.in_slot(sample, cx)?.name, cx)
             }
         }

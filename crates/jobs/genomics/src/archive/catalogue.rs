@@ -169,7 +169,7 @@ impl Candidate {
 
 impl Archived {
     pub fn path(&self) -> PathBuf {
-        self.output.join(FOLDER).join(&self.receipt.file)
+        self.output.join(self.receipt.name())
     }
 
     /// Fails if its file, or any CRAM file that is wanted for the `sample`, is gone or cut short. One of

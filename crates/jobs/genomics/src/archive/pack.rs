@@ -55,6 +55,18 @@ impl Receipt {
         Ok(())
     }
 
+    /// Whether the section is followed by this inventory and these `contents`.
+    pub fn ends_with(&self, files: &Inventory, contents: &Contents) -> Result<bool> {
+        // This puts its records in the order in which they are stored.
+        let contents = Contents::from_bytes(&contents.bytes()?)?.bytes()?;
+        Ok([files.bytes(), &contents].map(xxh3_64) == [self.inventory_xxh64, self.contents_xxh64])
+    }
+
+    /// The path of its file within the output.
+    pub fn name(&self) -> String {
+        format!("{FOLDER}/{}", self.file)
+    }
+
     /// That of the section's windows and tally.
     pub fn checksum(&self) -> &str {
         &self.xxh128
@@ -63,9 +75,14 @@ impl Receipt {
 
 impl Section {
     /// Any name will do for the sample. Its hash names the file, and picks one of 256 subfolders.
-    pub fn create(sample: &str, cx: &Context) -> Result<Self> {
+    pub fn file_of(sample: &str) -> String {
         let mut file = format!("{:032x}.evidence", xxh3_128(sample.as_bytes()));
         file.insert(2, '/');
+        file
+    }
+
+    pub fn create(sample: &str, cx: &Context) -> Result<Self> {
+        let file = Self::file_of(sample);
         // Each append may have to wait for one to the gVCF.
         let mut out =
             BufWriter::with_capacity(256 << 10, cx.appender(&format!("{FOLDER}/{file}"))?);

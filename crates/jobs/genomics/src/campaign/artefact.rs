@@ -12,12 +12,12 @@ use logstep_api::Emit;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    archive::{Chunk, Maker},
+    archive::{Chunk, Maker, Receipt},
     grid::{ArtefactKey, Kind},
     qc::Tally,
 };
 
-/// What a value under the [`Kind::Evidence`] key is. They come in this order, after the sample's [`Maker`].
+/// What a value under the [`Kind::Evidence`] key is. They come in this order, after the sample's [`Origin`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Piece {
     /// A [`Chunk`]. They come in the genome's order.
@@ -30,6 +30,14 @@ pub enum Piece {
     Inventory,
     /// Some of the [`Contents`](crate::archive::Contents) of those files.
     Contents,
+}
+
+/// Where an artefact comes from.
+#[derive(Serialize, Deserialize)]
+pub struct Origin {
+    pub maker: Maker,
+    /// That of the file that it is reused from, if that holds just what the artefact does.
+    pub original: Option<Receipt>,
 }
 
 /// What one reducer has found in the reads, apart from their evidence.
@@ -84,8 +92,8 @@ impl Writer {
     }
 
     /// One reducer of each sample says this.
-    pub fn add_maker(&self, maker: &Maker, out: &mut dyn Emit) -> Result<()> {
-        out.emit(&self.key, &postcard::to_stdvec(maker)?)
+    pub fn add_origin(&self, origin: &Origin, out: &mut dyn Emit) -> Result<()> {
+        out.emit(&self.key, &postcard::to_stdvec(origin)?)
     }
 
     /// However the sample's keys were cut into ranges, their counts add up the same.

@@ -16,13 +16,13 @@ use self::{
     windows::Windows,
 };
 use super::{
-    artefact::{Counts, Piece},
+    artefact::{Counts, Origin, Piece},
     joint::SampleNote,
-    reuse::ReusedCram,
+    reuse::{self, ReusedCram},
 };
 use crate::{
     Options,
-    archive::{self, Chunk, Contents, Maker, Section, provenance::Inputs},
+    archive::{Chunk, Contents, Maker, Receipt, Section, provenance::Inputs},
     cram::ArchivedCram,
     crew::Crew,
     grid::{ArtefactKey, EvidenceKey, Kind},
@@ -49,6 +49,13 @@ struct Rest {
     archived_cram: Option<ArchivedCram>,
     inventory: Vec<u8>,
     contents: Vec<u8>,
+}
+
+/// A sample's file of evidence.
+enum EvidenceFile {
+    /// It is that of an earlier output.
+    Linked(Receipt),
+    Written(Box<Section>),
 }
 
 impl Finisher<'_> {
@@ -80,8 +87,8 @@ impl Finisher<'_> {
     ) -> Result<()> {
         let Self { genome, study, options, crew, cx, .. } = *self;
         let sample = &study.samples[column as usize];
-        let maker = match ArtefactKey::is_of_format_9(values.key()) {
-            true => Maker::of_format_9(options),
+        let Origin { maker, original } = match ArtefactKey::is_of_format_9(values.key()) {
+            true => Origin { maker: Maker::of_format_9(options), original: None },
             false => postcard::from_bytes(values.next_value()?.context("a key has no value")?)?,
         };
         // The launch has checked this, but the one before may have saved more since.
@@ -91,14 +98,19 @@ impl Finisher<'_> {
             column.into(),
             &postcard::to_stdvec(&maker)?,
         )?;
-        let mut section = Section::create(&sample.name, cx)?;
+        let mut file = match original {
+            Some(it) if reuse::link_evidence(&it, column, &sample.name, cx)? => {
+                EvidenceFile::Linked(it)
+            }
+            _ => EvidenceFile::Written(Section::create(&sample.name, cx)?.into()),
+        };
         let subject = Subject { sample, study, genome, is_diploid: options.diploid_gvcf };
         let gvcf = options.gvcf.then(|| Gvcf::create(subject, &maker, self.dictionary, cx));
         let mut gvcf = gvcf.transpose()?;
         let mut rest = Rest::default();
         let mitochondrion = study.karyotype.mitochondrion();
         let fetch = |chunk: &mut Chunk| rest.until_chunk(values, chunk);
-        let segments = Segments::new(fetch, &mut section, genome.size(), mitochondrion);
+        let segments = Segments::new(fetch, &mut file, genome.size(), mitochondrion);
         let mut windows = Windows::new(self, column, gvcf.as_mut());
         pipeline::run(
             crew,
@@ -120,12 +132,16 @@ impl Finisher<'_> {
         for inputs in Inputs::pieces(contents.inputs(), study.samples.len()) {
             self.tell(column, &SampleNote::Inputs(inputs), out)?;
         }
-        let receipt =
-            section.finish(&profile.tally, &Inventory::from_bytes(&inventory), &contents)?;
-        let file = format!("{}/{}", archive::FOLDER, receipt.file);
+        let receipt = match file {
+            EvidenceFile::Linked(receipt) => receipt,
+            EvidenceFile::Written(section) => {
+                section.finish(&profile.tally, &Inventory::from_bytes(&inventory), &contents)?
+            }
+        };
+        let name = receipt.name();
         let note = SampleNote::Evidence(Box::new((profile, receipt, maker)));
         // The status and a delivery need it long before the last stage.
-        cx.note_output(&file, &postcard::to_stdvec(&note)?)?;
+        cx.note_output(&name, &postcard::to_stdvec(&note)?)?;
         self.tell(column, &note, out)
     }
 
@@ -149,6 +165,15 @@ impl Finisher<'_> {
     fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {
         let key = EvidenceKey::of_sample(column, self.study.samples.len(), self.genome.size());
         out.emit(&key.encode(), &postcard::to_stdvec(note)?)
+    }
+}
+
+impl EvidenceFile {
+    fn push(&mut self, windows: &[u8]) -> Result<()> {
+        match self {
+            Self::Linked(_) => Ok(()),
+            Self::Written(section) => section.push(windows),
+        }
     }
 }
 

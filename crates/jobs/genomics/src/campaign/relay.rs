@@ -9,7 +9,7 @@ use anyhow::ensure;
 use logstep_api::{BadGroup, Context, Emit, Result, Values};
 
 use super::{
-    artefact::{self, Counts, Piece},
+    artefact::{self, Counts, Origin, Piece},
     twins::{Lanes, Note},
 };
 use crate::{
@@ -37,8 +37,8 @@ const NOTE: u64 = SEAMS + 1;
 /// The order of a piece of the [`Contents`] of a sample's files, among its tallies.
 const CONTENTS: u64 = NOTE + 1;
 
-/// The order of a reused sample's [`Maker`] among its tallies.
-const MAKER: u64 = CONTENTS + 1;
+/// The order of a reused sample's [`Origin`] among its tallies.
+const ORIGIN: u64 = CONTENTS + 1;
 
 /// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths.
 pub fn note_reads(lane: &Lane, slice: Slice, hashes: Hashes, out: &mut dyn Emit) -> Result<()> {
@@ -78,47 +78,55 @@ fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit)
     files.pieces().try_for_each(|piece| out.emit_ordered(&key, INVENTORY, piece))
 }
 
-/// The map task of a sample that is reused, for the whole genome or an `extent` of it.
+/// The map task of a sample that is reused, for the whole genome or an `extent` of it. Its files now have
+/// these `contents`.
 pub fn reload(
     sample: u32,
     archived: &Archived,
     maker: &Maker,
+    contents: &Contents,
     extent: Option<&Extent>,
     out: &mut dyn Emit,
     cx: &Context,
 ) -> Result<()> {
+    let files = archived.inventory()?;
+    let mut is_unchanged = !maker.has_format_1 && archived.receipt.ends_with(&files, contents)?;
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
         let recoded = maker.has_format_1.then(|| archive::format_1::recode(chunk)).transpose()?;
         let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
         let narrowed = extent.map(|extent| extent.narrow(chunk)).transpose()?;
+        is_unchanged &= narrowed.as_ref().is_none_or(|it| it.bytes().len() == chunk.len());
         let chunk @ [_, ..] = narrowed.as_ref().map_or(chunk, Chunk::bytes) else { return Ok(()) };
         let region = Chunk::first_window(chunk)? / WINDOWS_A_KEY;
         out.emit(&ReadKey::Archived { sample, region }.encode(), chunk)
     })?;
-    out.emit_ordered(&ReadKey::Tally { sample }.encode(), MAKER, &postcard::to_stdvec(maker)?)?;
+    let origin =
+        Origin { maker: maker.clone(), original: is_unchanged.then(|| archived.receipt.clone()) };
+    out.emit_ordered(&ReadKey::Tally { sample }.encode(), ORIGIN, &postcard::to_stdvec(&origin)?)?;
+    emit_contents(sample, contents, out)?;
     if let Some(checksums) = archived.cram {
         let cram = ArchivedCram { output: archived.output.clone(), checksums };
         out.emit(&ReadKey::ArchivedCram { sample }.encode(), &postcard::to_stdvec(&cram)?)?;
     }
-    emit_tally(sample, &tally, &archived.inventory()?, out)
+    emit_tally(sample, &tally, &files, out)
 }
 
 /// Adds up the tallies of the `sample` of this slot and name, and passes on what comes with them. Unless
 /// it is reused, it has this `maker`.
 pub fn sum_tallies(
     (slot, sample): (u32, &str),
-    mut maker: Maker,
+    maker: Maker,
     values: &mut Values,
     artefact: &artefact::Writer,
     out: &mut dyn Emit,
 ) -> Result<Counts> {
     let (mut tally, mut seams) = (Tally::default(), Wrapping(0));
-    let mut lanes = Lanes::default();
+    let (mut lanes, mut origin) = (Lanes::default(), Origin { maker, original: None });
     while let Some(pair) = values.next_pair()? {
         match pair.order {
             INVENTORY => artefact.add(Piece::Inventory, pair.value, out)?,
             CONTENTS => artefact.add(Piece::Contents, pair.value, out)?,
-            MAKER => maker = postcard::from_bytes(pair.value)?,
+            ORIGIN => origin = postcard::from_bytes(pair.value)?,
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add(postcard::from_bytes(pair.value)?),
             _ => tally += postcard::from_bytes(pair.value)?,
@@ -131,6 +139,6 @@ pub fn sum_tallies(
         )
     };
     ensure!(seams.0 == 0, BadGroup { slot, cause: cause() });
-    artefact.add_maker(&maker, out)?;
+    artefact.add_origin(&origin, out)?;
     Ok(Counts { tally, twins: lanes.twins() })
 }

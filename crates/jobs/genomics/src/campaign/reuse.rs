@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{self, Archived, Candidate, Catalogue, Choice, Maker},
+    archive::{self, Archived, Candidate, Catalogue, Choice, Maker, Receipt, Section},
     cram::{ArchivedCram, Checksums},
     sheet::{Digest, Folders, RowSet},
     study::{Sample, Study},
@@ -127,16 +127,35 @@ impl Candidates {
 impl ReusedCram {
     /// Puts it in the output, for the `sample` in a `column`.
     pub fn take(&self, column: u32, sample: &str, cx: &Context) -> Result<()> {
-        // The project may have moved since the sample was reused.
-        let Candidates { named, own } = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
-        let all = own.candidates.into_iter().chain(named).map(|it| it.archived);
-        let cram = all
+        let cram = evidence_of(column, cx)?
             .filter(|it| it.receipt.reads == self.reads)
             .filter_map(|it| Some(ArchivedCram { checksums: it.cram?, output: it.output }))
             .min_by_key(|it| it.checksums != self.checksums)
             .context("no output that --reuse names has the CRAM file that was reused")?;
         Suspects::mark_unless(cram.take(sample, cx), sample, cx)
     }
+}
+
+/// Links the file of evidence that has this `receipt` into the output, for the `sample` in a `column`. Says
+/// whether it could. If not, the file is written from the sample's artefact, as any other is.
+pub fn link_evidence(receipt: &Receipt, column: u32, sample: &str, cx: &Context) -> Result<bool> {
+    /// A link takes more requests than a copy, and the output's last check reads a smaller one again.
+    const LEAST_BYTES: u64 = 1 << 20;
+    if receipt.bytes < LEAST_BYTES || receipt.file != Section::file_of(sample) {
+        return Ok(false);
+    }
+    match evidence_of(column, cx)?.find(|it| it.receipt == *receipt) {
+        // The link is as its output's list has it. Its end shows that the output has not been replaced.
+        Some(it) if cx.link_output(&receipt.name(), &it.output)? => it.contents().map(|_| true),
+        _ => Ok(false),
+    }
+}
+
+/// All the evidence that this launch has found for the sample in a `column`. The project may have moved since
+/// the sample was reused.
+fn evidence_of(column: u32, cx: &Context) -> Result<impl Iterator<Item = Archived>> {
+    let Candidates { named, own } = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
+    Ok(own.candidates.into_iter().chain(named).map(|it| it.archived))
 }
 
 /// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.

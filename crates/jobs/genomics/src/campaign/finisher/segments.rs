@@ -7,8 +7,9 @@ use std::{iter, mem, ops::Range};
 
 use anyhow::Result;
 
+use super::EvidenceFile;
 use crate::{
-    archive::{Chunk, Section},
+    archive::Chunk,
     evidence::Evidence,
     grid::{WINDOW, window_start},
 };
@@ -26,21 +27,21 @@ pub struct Segment {
 pub struct Segments<'a, F> {
     /// Extends a chunk by the sample's next, and says whether there was one.
     fetch: F,
-    section: &'a mut Section,
+    file: &'a mut EvidenceFile,
     mitochondrion: Range<u64>,
     /// The rest of the genome, and those of its windows that have been fetched.
     rest: Option<Segment>,
 }
 
 impl<'a, F: FnMut(&mut Chunk) -> Result<bool>> Segments<'a, F> {
-    pub fn new(
+    pub(super) fn new(
         fetch: F,
-        section: &'a mut Section,
+        file: &'a mut EvidenceFile,
         genome_size: u64,
         mitochondrion: Range<u64>,
     ) -> Self {
         let rest = Some(Segment { span: 0..genome_size, windows: Chunk::default() });
-        Self { fetch, section, mitochondrion, rest }
+        Self { fetch, file, mitochondrion, rest }
     }
 
     /// Gives ever more at a time, up to `most`. Passing a turn on to a sleeping thread takes longer than one segment does.
@@ -73,12 +74,12 @@ impl<'a, F: FnMut(&mut Chunk) -> Result<bool>> Segments<'a, F> {
                 self.rest =
                     Some(Segment { span: cut..mem::replace(&mut span.end, cut), windows: rest });
             } else if taken >= written + Chunk::FULL {
-                self.section.push(&windows.bytes()[mem::replace(&mut written, taken)..taken])?;
+                self.file.push(&windows.bytes()[mem::replace(&mut written, taken)..taken])?;
             }
         }
         windows.truncate(taken);
         if written < taken {
-            self.section.push(&windows.bytes()[written..])?;
+            self.file.push(&windows.bytes()[written..])?;
         }
         Ok(Some(Segment { span, windows }))
     }

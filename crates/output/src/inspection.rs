@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io, mem,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -66,7 +67,7 @@ pub struct Verification {
 
 impl Dates {
     /// Whole seconds before a new folder was made, by the clock of its own file system.
-    pub fn before(folder: &Path) -> std::io::Result<Self> {
+    pub fn before(folder: &Path) -> io::Result<Self> {
         let made = fs::metadata(folder)?.modified.duration_since(UNIX_EPOCH).unwrap_or_default();
         let back =
             |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
@@ -287,7 +288,7 @@ fn read_past_outage<'l>(
         .into_iter()
         .partition(|(_, error)| matches!(error, Error::Damaged { flaw, .. } if flaw.may_pass()));
     if let Some((name, _)) = unreadable.get(MAX_UNREADABLE) {
-        let cause = std::io::Error::from_raw_os_error(EIO);
+        let cause = io::Error::from_raw_os_error(EIO);
         return Err(Error::Outage { path: folder.path_of(name), cause });
     }
     let is_unreadable = |file: &(&String, &Sum)| unreadable.iter().any(|it| it.0 == file.0);
@@ -310,31 +311,32 @@ pub(super) fn compare_names<'l>(
 ) -> Result<(BTreeSet<&'l str>, BTreeSet<PathBuf>)> {
     let mut missing: BTreeSet<_> = list.0.keys().map(String::as_str).chain([LIST]).collect();
     let subfolders = named::subfolders(missing.iter().copied());
-    let (mut strays, mut folders) = (BTreeSet::new(), vec![PathBuf::new()]);
-    while let Some(below) = folders.pop() {
-        let path = root.join(&below);
-        let entries = fs::read_dir(&path).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
-        let entries = entries.with_context(|| format!("cannot read {}", path.display()))?;
-        if entries.is_empty() && path != root && !subfolders.contains(&*below) {
-            strays.insert(path);
-        }
-        for entry in entries {
-            let name = below.join(entry.file_name());
-            if name.to_str().is_some_and(|name| missing.remove(name)) {
-                continue;
+    let (mut strays, mut unknown) = (BTreeSet::new(), vec![PathBuf::new()]);
+    // What lies in a folder, or nothing if it is none.
+    let names_in = |name: &PathBuf| {
+        let path = root.join(name);
+        // A link to a folder is followed only where the list has a folder, so no loop is.
+        let is_folder = match subfolders.contains(&**name) {
+            true => fs::metadata(&path)?.is_dir(),
+            false => path == root || fs::symlink_metadata(&path).is_ok_and(|it| it.is_dir()),
+        };
+        let list = || fs::read_dir(&path)?.map(|entry| Ok(name.join(entry?.file_name()))).collect();
+        is_folder.then(list).transpose()
+    };
+    while !unknown.is_empty() {
+        let level = mem::take(&mut unknown);
+        let listings: Vec<io::Result<Option<Vec<_>>>> =
+            parallel::map_on(threads_for(level.len(), 0), &level, names_in);
+        for (name, listing) in level.iter().zip(listings) {
+            let (path, is_expected) = (root.join(name), subfolders.contains(&**name));
+            match listing.with_context(|| format!("cannot read {}", path.display()))? {
+                Some(names) if !names.is_empty() || is_expected || path == root => {
+                    unknown.extend(names)
+                }
+                _ => drop(strays.insert(path)),
             }
-            // A link to a folder is followed only where the list has a folder, so no loop is.
-            let is_folder = match subfolders.contains(&*name) {
-                true => fs::metadata(entry.path())
-                    .with_context(|| format!("cannot read {}", entry.path().display()))?
-                    .is_dir(),
-                false => fs::symlink_metadata(entry.path()).is_ok_and(|it| it.is_dir()),
-            };
-            match is_folder {
-                true => folders.push(name),
-                false => drop(strays.insert(entry.path())),
-            }
         }
+        unknown.retain(|name| !name.to_str().is_some_and(|name| missing.remove(name)));
     }
     Ok((missing, strays))
 }

@@ -121,13 +121,18 @@ pub fn writers_folders(root: &Path, last: Epoch) -> Vec<PathBuf> {
 
 /// Every other name in the folder `out` that a file of the output may have: the one that it was
 /// written or kept under, and any in a withdrawn folder.
+///
+/// The folders take turns, since a client deletes only one file of a folder at a time.
 pub fn parts_in(out: &Path, last: Epoch) -> Vec<PathBuf> {
     let hosts = writers_folders(out, last);
     let mut names = parallel::map(&hosts, |host| leftovers(host, |name| name.ends_with(".part")));
     names.push(leftovers(out, |name| is_second_name(name) && is_made_by(name, last)));
     let withdrawn = leftovers(out, |name| name.ends_with(WITHDRAWN));
     names.extend(withdrawn.iter().map(|folder| leftovers(folder, |_| true)));
-    names.concat()
+    let mut names =
+        Vec::from_iter(names.into_iter().flat_map(|folder| folder.into_iter().enumerate()));
+    names.sort_by_key(|&(turn, _)| turn);
+    names.into_iter().map(|(_, name)| name).collect()
 }
 
 /// Deletes one of the [`writers_folders`] of the runs, once the output is in place.

@@ -59,6 +59,8 @@ These are shares of the old time, at 3.1 Gb. The parts of a row were not timed a
 
 ## What it cost
 
+[Most of this has since been won back.](aligner-accuracy.md)
+
 "Sure" is a mapping quality of 10 or more.
 
 | Reads at 3.1 Gb | Sure and right, before | Now | Sure and wrong, before | Now |

@@ -9,7 +9,7 @@
 //! | Module | What it knows |
 //! | --- | --- |
 //! | `planes`, `minimizer`, `table` | Sequences as bits, and the table's file |
-//! | `penalty`, `place`, `extension` | How well a read fits one place, without gaps and with them |
+//! | `penalty`, `place`, `extension`, `gaps` | How well a read fits one place, without gaps and with them |
 //! | `seeds`, `lookup`, `queues`, `rescue` | Where one read might lie |
 //! | `candidate`, `mate`, `findings` | Which of those places matter |
 //! | `plain`, `pairing`, `search` | Where the pair lies, how surely, and when to stop looking |
@@ -17,6 +17,7 @@
 mod candidate;
 mod extension;
 mod findings;
+mod gaps;
 mod lookup;
 mod mate;
 pub mod minimizer;

@@ -278,6 +278,23 @@ fn gaps_of_any_likely_length_are_found_and_adapters_are_clipped() {
 }
 
 #[test]
+fn a_read_with_many_close_gaps_fits_as_well_as_it_was_made() {
+    let rng = &mut Rng::with_seed(12);
+    for _ in 0..300 {
+        let start = rng.usize(..UNIQUE - 400);
+        let (mut read, mut at, mut paid) = (WORLD.letters[start..][..80].to_vec(), start + 80, 0);
+        for run in [rng.usize(14..20), rng.usize(14..20), rng.usize(14..20), 50] {
+            let length = rng.usize(1..7);
+            let (inserted, deleted) = if rng.bool() { (length, 0) } else { (0, length) };
+            read.extend([&random(rng, inserted), &WORLD.letters[at + deleted..][..run]].concat());
+            (at, paid) = (at + deleted + run, paid + 12 + 2 * (length + inserted) as u32);
+        }
+        let hits = align(lean(), [&read].into_iter(), None);
+        assert!(penalty(hits.get(0).unwrap(), &read) <= paid, "{:?}", hits.get(0));
+    }
+}
+
+#[test]
 fn short_reads_are_placed_as_by_minibwa_and_foreign_ones_are_dismissed_without_it() {
     let mut reads = sequence(6, 1000, UNIQUE, 0.01);
     reads.iter_mut().zip((25..64).cycle()).for_each(|(read, length)| read.0.truncate(length));

@@ -20,7 +20,7 @@ pub enum Guess {
     /// Those of its own whose hashes are in the lowest third, as those of 97% of minimizers are.
     Exact,
     /// Those that differ from its own by one transition, and whose hashes are in the lowest
-    /// 4%. Two in three SNPs are transitions.
+    /// 8%. Two in three SNPs are transitions.
     Transition,
 }
 
@@ -129,7 +129,7 @@ impl Lookup {
                         for (changed, offsets) in offsets.iter_mut().enumerate() {
                             let covering = u32::MAX << changed.saturating_sub(K - 1)
                                 & u32::MAX >> (31 - changed);
-                            *offsets = window.with_transition(changed).lowest(24) & new & covering;
+                            *offsets = window.with_transition(changed).lowest(12) & new & covering;
                             any |= u32::from(*offsets != 0) << changed;
                         }
                         for changed in ones(any.into()) {

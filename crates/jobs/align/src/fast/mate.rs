@@ -1,7 +1,8 @@
 //! The places found so far for one read, and how good one that has not been found could be.
 
 use super::{
-    extension::{Extender, WIDEST_GAP},
+    extension::Extender,
+    gaps::WIDEST_GAP,
     minimizer::{K, WINDOW},
     penalty::{self, DECISIVE, INFINITE, LEAST_SCORE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place},
@@ -102,10 +103,11 @@ impl Mate {
                 self.is_settled = true;
                 break;
             };
+            let limit = self.limit(self.places[index].rescued);
             let place = &mut self.places[index];
             let strand = &read.strands[usize::from(place.reverse)];
             let tried = place.origins[0];
-            extender.extend(place, strand, reference, &mut self.cigars);
+            extender.extend(place, limit, strand, reference, &mut self.cigars);
             self.least = self.least.min(place.penalty());
             if !place.cigar.is_empty() {
                 self.absorb(index, tried, read, reference);

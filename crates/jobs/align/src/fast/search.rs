@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use self::Seeding::{Dense, Guessed, Sparse};
 use super::{
-    extension::WIDEST_GAP,
     findings::Findings,
+    gaps::WIDEST_GAP,
     lookup::{Guess, Lookup},
     mate::Mate,
     minimizer::WINDOW,
@@ -25,7 +25,7 @@ struct Effort {
     seeding: Seeding,
     /// It checks the seeds that have at most this many places...
     longest_list: usize,
-    /// ...rarest first, until it has had this many.
+    /// ...rarest first, until it has had this many. With 0, it checks them all.
     places: usize,
     /// How many places it tries of each read's rarest unchecked seed.
     sample: usize,
@@ -51,7 +51,7 @@ const ROUNDS: [Effort; 9] = [
     Effort { seeding: Dense, longest_list: COMMON, places: 150, sample: 0 },
     Effort { seeding: Dense, longest_list: COMMON, places: 300, sample: 32 },
     Effort::rare(Guessed(Guess::Exact)),
-    Effort::rare(Guessed(Guess::Transition)),
+    Effort { longest_list: 100, ..Effort::rare(Guessed(Guess::Transition)) },
 ];
 
 /// With this [margin](Mate::margin), more seeds would tell nothing about a mate.
@@ -122,7 +122,7 @@ impl Search {
                 }
                 Sparse | Dense => {}
                 Guessed(guess) if self.needs(guess, reads) => {
-                    self.lookup.guess(guess, &mut reads[doubtful.clone()], RARE, reference);
+                    self.lookup.guess(guess, &mut reads[doubtful.clone()], longest_list, reference);
                 }
                 Guessed(_) => break,
             }
@@ -130,7 +130,8 @@ impl Search {
             if longest_list == COMMON && sample > 0 && !self.verdict.proper {
                 self.queues.reset();
             }
-            has_news |= self.queues.add_rare(reads, &self.found.mates, longest_list.min(RARE));
+            let rare = if places == 0 { longest_list } else { RARE };
+            has_news |= self.queues.add_rare(reads, &self.found.mates, rare);
             has_news |= self.queues.add_common(reads, doubtful.clone(), longest_list, places);
             has_news |= self.queues.add_sample(reads, doubtful, sample, name);
             if has_news {
@@ -206,11 +207,7 @@ impl Search {
         match guess {
             // In a proper pair, one mate that fits well vouches for the other.
             Guess::Exact => poor_fits > usize::from(self.verdict.proper),
-            Guess::Transition => {
-                self.sensitivity == Sensitivity::High
-                    && !self.verdict.proper
-                    && poor_fits == reads.len()
-            }
+            Guess::Transition => self.sensitivity == Sensitivity::High && poor_fits == reads.len(),
         }
     }
 
@@ -249,12 +246,8 @@ impl Search {
     #[inline(always)]
     fn is_distinct(&self) -> bool {
         if self.verdict.proper {
-            // Those that were crowded out may be closer than they seemed.
-            let is_crowded =
-                self.found.mates.iter().any(|it| it.crowded_out < it.least + UNPAIRED + DECISIVE);
             return self.found.mates[0].support + self.found.mates[1].support > 0
-                && self.pairs_elsewhere(if is_crowded { INFINITE } else { UNPAIRED + DECISIVE })
-                    == 0;
+                && self.pairs_elsewhere(UNPAIRED + DECISIVE) == 0;
         }
         let mut mates = self.found.mates.iter().zip(self.verdict.choices);
         mates
@@ -338,9 +331,10 @@ impl Search {
     }
 }
 
-/// The number of places of the rarest seed that has not been checked.
+/// The number of places of the rarest seed that was too common to check. One that was only passed
+/// over, for overlapping another, counts if there is no such seed.
 #[inline(always)]
 fn copies(reads: &[Seeds]) -> Option<usize> {
     let unchecked = reads.iter().flat_map(|read| &read.seeds).filter(|seed| !seed.checked);
-    unchecked.map(|seed| seed.list.len()).min()
+    unchecked.map(|seed| seed.list.len()).min_by_key(|&places| (places <= COMMON, places))
 }

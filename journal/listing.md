@@ -44,6 +44,7 @@ ones that almost no test did. A large file could be repaired only on the first p
 **Now the nodes list every source.** The planning host *previews* the first 32,768 files with the same code, and keeps
 only their count and size. So a mistake in a small cohort is still refused before anything is saved, and the total is
 known at once. The price is a second look at those files, a read of one page for most tasks, and task numbers with gaps.
+On a real file server that look [took 20 s](many-machines.md#the-first-round), so it now ends after 2,048 files unless they average 8 MiB.
 
 A listing has a digest of its items. If a stored listing is damaged, the launch fails, and the next one goes on
 if its own listing has the same digest. `provenance.json` takes the files' names from the listings, up to 32,768.

@@ -295,7 +295,9 @@ impl Coordinator {
             self.start_save(now);
         }
         if !self.is_stopping() {
-            let (batches, listings) = self.map.poll_listing(&self.ledger, &self.members, now);
+            // On slow storage, listings that queued up would keep every wave and save from starting.
+            let (batches, listings) =
+                self.map.poll_listing(&self.ledger, &self.members, self.commits.is_settled(), now);
             self.next.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
             listings.into_iter().for_each(|listings| self.commits.push(Change::Listed(listings)));
             let read_back = self.poll_read_back();

@@ -21,6 +21,11 @@ use super::changes::{self, list_checked};
 /// The most files that the planning host looks at before a launch.
 const PREVIEW_FILES: u64 = 1 << 15;
 
+/// All hosts wait meanwhile, for about a millisecond a file. So beyond this many, the files must average
+/// [`WORTHWHILE_BYTES`]. Smaller ones make a short job, whose nodes will soon have listed them anyway.
+const FEW_FILES: u64 = 1 << 11;
+const WORTHWHILE_BYTES: u64 = 8 << 20;
+
 /// Sources that are listed at once if they may be of any size. Each may take some megabytes.
 const THREADS: usize = 8;
 
@@ -50,7 +55,7 @@ struct Check<'a> {
     saved: Option<&'a Ledger>,
     settled: RangeSet,
     state: &'a Path,
-    most_files: u64,
+    is_preview: bool,
     files: AtomicU64,
     tasks: AtomicU64,
     bytes: AtomicU64,
@@ -64,7 +69,7 @@ pub fn all(
     saved: Option<&Ledger>,
     state: &Path,
 ) -> Result<Size> {
-    let check = Check::new(job, saved, state, u64::MAX);
+    let check = Check::new(job, saved, state, false);
     check.list(&Vec::from_iter((0..).zip(sources)), THREADS).collect::<Result<()>>()?;
     Ok(check.size())
 }
@@ -110,7 +115,7 @@ pub fn preview(
     saved: Option<&Ledger>,
     state: &Path,
 ) -> Result<Preview> {
-    let check = Check::new(job, saved, state, PREVIEW_FILES);
+    let check = Check::new(job, saved, state, true);
     let (sources, mut done, mut count) = (Vec::from_iter((0..).zip(sources)), 0, 1);
     while done < sources.len() {
         let next = &sources[done..sources.len().min(done + count)];
@@ -127,14 +132,15 @@ pub fn preview(
 }
 
 impl<'a> Check<'a> {
-    fn new(job: &'a dyn Job, saved: Option<&'a Ledger>, state: &'a Path, most_files: u64) -> Self {
+    fn new(job: &'a dyn Job, saved: Option<&'a Ledger>, state: &'a Path, is_preview: bool) -> Self {
         let settled = saved.map(Ledger::settled_tasks).unwrap_or_default();
         let (files, tasks, bytes) = Default::default();
-        Self { job, saved, settled, state, most_files, files, tasks, bytes }
+        Self { job, saved, settled, state, is_preview, files, tasks, bytes }
     }
 
     fn list(&self, sources: &[(u32, &Source)], threads: usize) -> vec::IntoIter<Result<()>> {
         let list = |&(place, source): &(u32, &Source)| {
+            self.check_limit()?;
             let expected = self.saved.and_then(|ledger| ledger.expected_of(place, &self.settled));
             let count = |_, item| Ok(self.count(&item)?);
             let listed = match &expected {
@@ -149,8 +155,13 @@ impl<'a> Check<'a> {
     fn count(&self, item: &Item) -> Result<(), TooMany> {
         self.tasks.fetch_add(item.tasks, Relaxed);
         self.bytes.fetch_add(item.bytes(), Relaxed);
-        let files = item.files.len().max(1) as u64;
-        match self.files.fetch_add(files, Relaxed) + files > self.most_files {
+        self.files.fetch_add(item.files.len().max(1) as u64, Relaxed);
+        self.check_limit()
+    }
+
+    fn check_limit(&self) -> Result<(), TooMany> {
+        let limit = (self.bytes.load(Relaxed) / WORTHWHILE_BYTES).clamp(FEW_FILES, PREVIEW_FILES);
+        match self.is_preview && self.files.load(Relaxed) > limit {
             true => Err(TooMany),
             false => Ok(()),
         }

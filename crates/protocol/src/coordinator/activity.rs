@@ -315,10 +315,19 @@ impl Coordinator {
     }
 
     /// Whether short waves have fallen behind the map. That then waits, or it would make more than they
-    /// can reduce before it must be saved, which costs storage several times as much.
+    /// can reduce before it must be saved, which costs storage several times as much. Tasks whose
+    /// group still lacks a straggler wait for that, and not for a wave.
     pub(super) fn are_waves_behind(&self, now: Duration) -> bool {
-        self.pacing.is_overdue(self.longest_wait(now), now)
-            && self.complete_groups(Stage::FIRST).len() > 1
+        let is_overdue = |tasks: &RangeSet| {
+            self.pacing.is_overdue(self.map.scheduler.longest_wait(tasks, now), now)
+        };
+        let held = self.map.scheduler.held();
+        if !is_overdue(held) {
+            return false;
+        }
+        let complete = self.complete_groups(Stage::FIRST);
+        let ripe = held.within(&self.ledger.shape().units_of(Stage::FIRST, &complete));
+        complete.len() > 1 && is_overdue(&ripe)
     }
 
     fn longest_wait(&self, now: Duration) -> Option<Duration> {

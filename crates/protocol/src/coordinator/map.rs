@@ -65,14 +65,16 @@ impl Map {
         self.planner.handle_results(results, members, now).map_err(Halt::Failed)
     }
 
-    /// Gives batches for nodes to list, and listings to commit.
+    /// Gives batches for nodes to list, and listings to commit if it `may_commit`.
     pub fn poll_listing(
         &mut self,
         ledger: &Ledger,
         members: &Members,
+        may_commit: bool,
         now: Duration,
     ) -> (Vec<(Rank, Batch)>, Option<Vec<Listing>>) {
-        (self.planner.poll_batches(ledger, members, now), self.planner.poll_commit(now))
+        let batches = self.planner.poll_batches(ledger, members, now);
+        (batches, may_commit.then(|| self.planner.poll_commit(now)).flatten())
     }
 
     pub fn poll_assignment(

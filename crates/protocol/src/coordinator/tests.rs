@@ -1,11 +1,12 @@
 use std::{ops::Range, time::UNIX_EPOCH};
 
+use logstep_api::{Plan, Source};
 use logstep_collective::{
     router::Audit,
     view::{Epoch, Host, HostId, Node, NodeId, Rank, View},
 };
 
-use logstep_store::run::{Resolution, Sketch};
+use logstep_store::run::{Extent, Resolution, Sketch};
 
 use super::*;
 use crate::{
@@ -19,7 +20,9 @@ use crate::{
     saved::{
         files::{Content, SavedRuns},
         ledger::fixtures::{entry_for, saved_runs, shape},
+        listing::{BatchResult, Listing, Totals},
     },
+    shape::{Shape, reserved_for},
 };
 
 const SAVE_EVERY: Duration = Duration::from_secs(60);
@@ -37,6 +40,10 @@ impl Bench {
     }
 
     fn with_hosts(stages: u8, hosts: u8) -> Self {
+        Self::of(shape(stages), hosts)
+    }
+
+    fn of(shape: Shape, hosts: u8) -> Self {
         let host = |number: u8| {
             let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 1).into());
             let nodes = vec![Node { serial: 0, port: 2 }];
@@ -58,7 +65,7 @@ impl Bench {
             group_overhead: 0,
         };
         let vigil = Vigil::new(&view, &mut Memory::default(), Duration::ZERO);
-        let coordinator = Coordinator::new(vigil, Ledger::new(1, shape(stages)), settings);
+        let coordinator = Coordinator::new(vigil, Ledger::new(1, shape), settings);
         Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
     }
 
@@ -521,4 +528,43 @@ fn members(nodes: u32) -> Members {
         nodes,
     };
     Members::of(&View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() })
+}
+
+#[test]
+fn listings_do_not_queue_up_behind_a_slow_commit() {
+    let groups = (0..10).map(|source| reserved_for(source).start).collect();
+    let sources = vec![Source::default(); 10];
+    let plan = Plan { groups, sources, stages: 2, ..Plan::new(reserved_for(10).start) };
+    let mut bench = Bench::of(Shape::of(&plan).unwrap(), 1);
+    let mut listed = Vec::new();
+    for _ in 0..20 {
+        bench.now += Duration::from_secs(1);
+        let orders = bench.tick(Report { listed: mem::take(&mut listed), ..Report::default() });
+        for command in orders.commands {
+            let Command::List(batches) = command else { continue };
+            listed.extend(batches.into_iter().map(|(_, batch)| {
+                let listing = |&(source, _): &(u32, _)| Listing {
+                    source,
+                    source_digest: 0,
+                    lone_lister: None,
+                    launch: 1,
+                    batch: batch.id,
+                    directory: Extent::of(&[], 0),
+                    totals: Totals { tasks: 5, ..Totals::default() },
+                    sequences: Default::default(),
+                };
+                BatchResult {
+                    id: batch.id,
+                    listings: Ok(batch.sources.iter().map(listing).collect()),
+                }
+            }));
+        }
+    }
+    let sizes = std::iter::from_fn(|| {
+        let Change::Listed(listings) = bench.commit()? else { return None };
+        assert!(bench.coordinator.commits.is_settled(), "no wave could start");
+        bench.tick(Report::default());
+        Some(listings.len())
+    });
+    assert_eq!(Vec::from_iter(sizes), [2, 8]);
 }

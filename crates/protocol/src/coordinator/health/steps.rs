@@ -281,7 +281,9 @@ impl FailedSteps {
             true => errors().count() == 1,
             false => epochs_of(errors()) == 1 && errors().all(may_pass),
         };
-        let may_be_chance = members.hosts().len() == 1 && is_one_mishap;
+        // A file server that restarts fails the calls of every host. The next epoch waits for its return.
+        let may_be_an_outage = errors().all(|it| it.origin == Origin::Io);
+        let may_be_chance = may_be_an_outage || members.hosts().len() == 1 && is_one_mishap;
         // Errors of storage on a few hosts may be theirs. The judge gets the time to exclude them.
         let erring =
             hosts_of(errors()).into_iter().filter(|&host| members.host(host).is_some()).count();

@@ -844,3 +844,21 @@ fn a_lone_member_saves_again_after_an_error_that_may_have_passed() {
     bench.replay(Work::Save, Cause::Error, &[(8, 0)]);
     assert!(bench.health.fatal(&bench.members, false).is_some());
 }
+
+#[test]
+fn a_save_that_fails_on_every_host_is_tried_again_if_the_file_server_may_have_restarted() {
+    let is_fatal = |origin, epochs: Range<u32>| {
+        let mut bench = Bench::of(2);
+        let failure = |(epoch, host)| Failure {
+            epoch: Epoch(epoch),
+            origin,
+            ..bench.failure(host, Work::Save, Cause::Error)
+        };
+        let failures = epochs.flat_map(|epoch| [(epoch, 0), (epoch, 1)]).map(failure).collect();
+        bench.report(failures);
+        bench.health.fatal(&bench.members, false).is_some()
+    };
+    assert!(!is_fatal(Origin::Io, 8..10));
+    assert!(is_fatal(Origin::Io, 7..10));
+    assert!(is_fatal(Origin::FullDisk, 9..10));
+}

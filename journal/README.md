@@ -113,7 +113,7 @@ a MooseFS file server on one machine.
 - [Leases](leases.md): a promise stricter than anyone needed, what it cost, and its removal.
 - [What a failure costs](recovery.md): how long work stops after each kind of fault.
 - [Many nodes on one machine](many-on-one-machine.md): 2,048 processes and then 8,000, and what broke.
-- [Many machines](scale.md): the same questions across a network, and a model of the real campaign. [Earlier versions](scale-earlier.md) have a page of their own.
+- [Many machines](many-machines.md): the same questions across a network, and a model of the real campaign. [The build before 0.1.0](scale.md) and [earlier ones](scale-earlier.md) have pages of their own.
 - [What grows with the cluster](log-n.md): a node's peers and control state up to 64,000 nodes.
 
 ## Testing

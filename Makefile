@@ -19,7 +19,10 @@ TEST_FOLDERS := $(wildcard crates/*/tests crates/jobs/*/tests)
 TEST_ROOTS := $(wildcard $(TEST_FOLDERS:=/*.rs) $(TEST_FOLDERS:=/*/main.rs))
 INTEGRATION_TESTS := $(sort $(basename $(notdir $(TEST_ROOTS:/main.rs=))))
 
-.PHONY: build wheel demo test test-processes test-crates test-file-systems test-promises simulate lint
+# So that a commit passes or fails every time. A plain `cargo test` tries new cases in each run.
+export PROPTEST_RNG_SEED ?= 1
+
+.PHONY: build wheel demo test test-processes test-crates test-file-systems test-gluster test-nfs test-promises simulate lint
 
 build:
 	@scripts/need-packages.sh $(BUILD_PACKAGES)
@@ -39,7 +42,7 @@ test:
 	$(CARGO_TEST) --no-run
 	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync \
 		test-processes test-crates lint test-promises
-	@$(MAKE) --no-print-directory test-file-systems
+	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync test-file-systems
 
 test-processes:
 	$(CARGO_TEST) --test processes
@@ -50,12 +53,13 @@ test-crates:
 	scripts/old-bugs.py --dry-run
 
 # A job whose leader is killed, on other people's file systems. It runs the program that `test` has built.
-test-file-systems:
+test-file-systems: test-gluster test-nfs
+
+test-gluster test-nfs: test-%:
 ifdef IS_ROOT
-	rig/file-systems/gluster.sh target/tmp/gluster target/debug/logstep
-	rig/file-systems/nfs.sh target/tmp/nfs target/debug/logstep
+	rig/file-systems/$*.sh target/tmp/$* target/debug/logstep
 else
-	@echo "*** SKIPPED NFS and GlusterFS: they need root ***"
+	@echo "*** SKIPPED $*: it needs root ***"
 endif
 
 # A few seeds of check/, held to the promises that no timing can excuse. It runs the program that `test` has built.

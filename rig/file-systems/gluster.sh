@@ -5,7 +5,7 @@
 set -u
 [[ $$ == 1 ]] || exec timeout 600 unshare --net --mount --pid --uts --fork --mount-proc --kill-child "$0" "$@"
 export here=$(dirname "$(realpath "$0")") logstep=$(realpath "$2") work=$(realpath -m "$1")
-export shared=$work/shared signals=$work/signals
+export shared=$work/shared signals=$work/signals hosts=10.9.0.2,10.9.0.3
 rm -rf "$work"; mkdir -p "$work"/{shared,signals,state,log,brick1,brick2}; cd "$work" || exit
 
 mount -t tmpfs tmpfs /run; hostname server

@@ -1,6 +1,6 @@
 # What two hosts do on a shared file system. Sourced by the scripts beside it, which set:
 #   logstep  the program     shared  the mount     signals  a folder in which the hosts leave each other word
-# The hosts are 10.9.0.2 and 10.9.0.3.
+#   hosts    their addresses, with a comma between
 
 say() { echo "[${SECONDS}s] $*"; }
 await() { until [[ -e $signals/$1 ]]; do sleep 0.2; done; }
@@ -10,7 +10,7 @@ make_input() { seq 100000 | awk '{ print "w" ($1 * 7919) % 5003 "\t" $1 }'; }
 # HOST OUTPUT MAPPER
 set_command() {
   command=("$logstep" stream --input "$shared/in.txt" --output "$shared/$2" --map "$3" --reduce 'uniq -c'
-    --task-lines 4000 --hosts 10.9.0.2,10.9.0.3 --host-index "$1" --nodes 2 --threads 1 --memory 128MiB
+    --task-lines 4000 --hosts "$hosts" --host-index "$1" --nodes 2 --threads 1 --memory 128MiB
     --save-every 1s)
 }
 

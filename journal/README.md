@@ -123,6 +123,7 @@ a MooseFS file server on one machine.
 - [The first simulator](first-simulator.md): a model of the node, what it found, and its run of 64,000 nodes.
 - [Checking the commit protocol exhaustively](model-checking.md): the production leader, in every interleaving of three hosts.
 - [Testing on real processes](fault-tests.md): kills, pauses and cuts, with the serial run as judge.
+- [Steady tests](steady-tests.md): tests that failed only on a fast machine or on a crowded one.
 - [The independent check](independent-check.md): the promises, checked without sight of the code.
 - [Histories of a campaign](campaign-histories.md): faults, edits and chores, judged from outside.
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.

@@ -66,24 +66,3 @@ CPU seconds for 100 Mb at 30x of simulated reads, with AVX2, on four cores of a 
 - The stages were first tuned on a crowded machine with AVX-512. There the aligner's first step seemed to halve its time. On the quiet cores it saved a fifth: the two builds had been timed under different loads, and AVX2 gained less.
   Only builds that run side by side, or in turn, can be compared.
 - A first count of idle cores from `/proc/stat` gave about 45% during the map. It had left out the column of niced time, in which map threads run.
-
-## The tests on a crowded machine
-
-With five to seven runnable threads for each core, three parts of the suite failed once, none with a wrong answer.
-
-- The emulated NFS hosts ran out of time. They now run after the other parts.
-- A test of `--overwrite` counted attempts where it meant tasks, and found 10 for 9. A straggler's second attempt is the likely cause. It now counts tasks.
-- `strays::the_job_finishes_while_a_replaced_launch_has_only_its_nodes_awake` gave its strays two seconds for 16 tasks, and they had begun 13. It now waits until they rest.
-
-With six to sixteen threads for each core, these failed too. Again no answer was wrong.
-
-| Test | Cause | Now |
-| --- | --- | --- |
-| `watching`: `false \| cat &` | Both close their output before they exit, so the task can end first | It waits for them. See [the limits](../docs/limits.md#your-own-commands) |
-| Python: the order of a set | It compared progress lines too | It compares the result |
-| `bad_tasks` twice, `sick_hosts` | Sound tasks outlasted a `--task-timeout` of 1.5 or 2 s | Unchanged |
-| `bad_input`: what a refused job leaves | A slow start also writes `waiting` | Unchanged |
-| `resume`: a changed input | It assumes that task 0 is saved first | Unchanged |
-| `call`: bytes moved at 6x | It read 1.47 MB more than on an idle machine. That is two tasks' input, so probably second attempts | Unchanged |
-| Python: a reducer that computes for long | It was begun again, probably since it got so little CPU time that it seemed stalled | Unchanged |
-| `bad_tasks` and `streaming`, counts of attempts; `cram`, a dry run's spill | Not traced | Unchanged |

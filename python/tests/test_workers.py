@@ -35,6 +35,7 @@ def test_a_reducer_that_computes_for_long_is_not_taken_for_stalled(run):
             while time.monotonic() < end:
                 sum(range(1_000_000))
                 time.sleep(0.02)
+        os.setsid()  # A session has its own share of the processors, whatever else runs.
         with logstep.Job("out", threads=1) as job:
             job.run([(0, 0)], reduce=slow)
     """)

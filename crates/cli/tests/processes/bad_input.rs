@@ -28,14 +28,15 @@ fn a_missing_file_is_named() {
 #[test]
 fn a_refused_job_leaves_nothing_but_its_secret() {
     let job = small().args(["--input", "absent.txt"]);
-    let left = || job.sh("find out* | xargs");
+    // A command that is slow to plan also says so, for `logstep status`.
+    let left = || job.sh("find out* ! -path out.state/waiting | xargs");
     job.run("--nodes 2").assert_refused(&["absent.txt"]);
     assert_eq!(left(), "out.state out.state/secret\n");
     job.reset();
     for host in job.start_hosts(&[1, 1, 1], "") {
         host.wait().assert_refused(&["absent.txt"]);
     }
-    assert_eq!(left().replace(" out.state/waiting", ""), "out.state out.state/secret\n");
+    assert_eq!(left(), "out.state out.state/secret\n");
 }
 
 #[test]

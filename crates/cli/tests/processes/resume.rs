@@ -174,6 +174,8 @@ fn a_new_reducer_drops_the_parts_that_the_old_one_saved() {
 fn a_changed_input_or_shared_file_is_refused_by_name() {
     let job = job().args(["--share", "table"]);
     job.write("table", "one\n");
+    // Only a lone node is sure to save the first task, whose byte is edited.
+    start_and_save(&job, 1).kill();
     start_and_save(&job, 2).kill();
     for file in ["in0", "table"] {
         job.sh(&format!("cp -p {file} old; printf X | dd of={file} conv=notrunc"));

@@ -156,9 +156,8 @@ fn what_eval_is_given_is_run_though_the_shell_is_held_up_as_it_asks_for_the_chec
 
 #[test]
 fn a_slow_command_has_its_files_to_itself() {
-    // A task is overdue after half a second.
-    let slow = "[ $LOGSTEP_TASK != 0 ] || ! mkdir first 2>/dev/null ||
-        for _ in $(seq 80); do [ $(grep -c '^0' ran) = 1 ] || break; sleep 0.1; done";
+    // A task is overdue after half a second, and has stalled only after twenty.
+    let slow = "[ $LOGSTEP_TASK != 0 ] || ! mkdir first 2>/dev/null || sleep 8";
     let job = Job::numbered(10, slow, "");
     job.run("--threads 2").assert_success();
     assert!(job.sh("grep -c ^0 ran") == "1\n", "a second attempt was started beside the first");
@@ -283,7 +282,7 @@ fn reading_a_header(first: &str) -> Job {
 
 #[test]
 fn the_rest_of_a_whole_file_that_its_mapper_has_left_unread_does_not_time_out() {
-    let job = reading_a_header(":");
+    let job = reading_a_header(":").with_fair_shares();
     let slow = job.preload("slow_reads");
     job.finish([job.start_under(&["env", &slow], "--nodes 1 --threads 1 --task-timeout 5s")]);
 }

@@ -9,13 +9,17 @@ use std::{
 };
 
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid,
+    Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, test_kill_process_group,
+    waitid,
 };
 
 use super::{
     procfs::{self, Process},
     wait_until,
 };
+
+/// Runs its arguments in a new session. Linux shares the processors evenly among sessions.
+pub const SETSID: &str = "/usr/bin/setsid";
 
 /// A command in a process group of its own. Dropping it kills the group.
 pub struct Host {
@@ -35,8 +39,15 @@ pub struct Exit {
 impl Host {
     pub fn spawn(command: &mut Command, log: PathBuf) -> Self {
         let stderr = fs::File::create(&log).unwrap();
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr).process_group(0);
-        Self { child: command.spawn().unwrap(), log, gone: false }
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
+        // `setsid` makes the group itself, and would fork if it led one already.
+        if command.get_program() != SETSID {
+            command.process_group(0);
+        }
+        let host = Self { child: command.spawn().unwrap(), log, gone: false };
+        let pid = Pid::from_child(&host.child);
+        wait_until("its group exists", || test_kill_process_group(pid).is_ok());
+        host
     }
 
     pub fn processes(&self) -> Vec<Process> {

@@ -12,7 +12,7 @@ use std::{
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Exit, Host, machine, wait_until};
+use super::{Exit, Host, host::SETSID, machine, wait_until};
 
 const LOGSTEP: &str = env!("CARGO_BIN_EXE_logstep");
 
@@ -28,6 +28,8 @@ pub struct Job {
     hosts_started: AtomicUsize,
     /// See [`Self::comparing`].
     compares: bool,
+    /// See [`Self::with_fair_shares`].
+    has_fair_shares: bool,
 }
 
 /// The commands of a `stream` job. An empty one is left out.
@@ -60,6 +62,7 @@ impl Job {
             answer: "cat part-*",
             hosts_started: 0.into(),
             compares: false,
+            has_fair_shares: false,
         }
     }
 
@@ -136,6 +139,13 @@ impl Job {
         self
     }
 
+    /// Gives each host its own share of the processors. This is for light jobs whose tasks must be
+    /// prompt. Mappers run at a low priority, so other tests could otherwise starve them for seconds.
+    pub fn with_fair_shares(mut self) -> Self {
+        self.has_fair_shares = true;
+        self
+    }
+
     /// Adds to the command line.
     pub fn args<'a>(mut self, args: impl IntoIterator<Item = &'a str>) -> Self {
         self.command.extend(args.into_iter().map(str::to_owned));
@@ -185,9 +195,9 @@ impl Job {
 
     /// Starts one host by way of a command that ends by running its arguments.
     pub fn start_under(&self, wrapper: &[&str], options: &str) -> Host {
-        let mut command = self.command("/usr/bin/setpriv");
+        let mut command = self.command(if self.has_fair_shares { SETSID } else { "/usr/bin/env" });
         // So that an interrupted test leaves nothing running.
-        command.args(["--pdeathsig", "KILL"]).args(wrapper).args(&self.command);
+        command.args(["/usr/bin/setpriv", "--pdeathsig", "KILL"]).args(wrapper).args(&self.command);
         command.arg("--output").arg(&self.output).args(options.split_whitespace());
         if self.command.get(1).is_some_and(|it| it == "stream") {
             if !self.compares {
@@ -371,7 +381,7 @@ impl Job {
         let input: String = (0..tasks).map(|task| format!("{task:05}\n")).collect();
         let map = format!("echo $LOGSTEP_TASK $HOST >>ran\n{map}\ncat");
         let reduce = format!("{reduce}\ncat");
-        Self::grouping(input.as_bytes()).args([
+        Self::grouping(input.as_bytes()).with_fair_shares().args([
             "--task-lines",
             "1",
             "--map",

@@ -1,0 +1,43 @@
+# Steady tests
+
+**The problem.** The suite has over 800 tests on real processes. If each fails once in 5,000 runs, one run of CI in seven fails.
+Some tests failed only on a crowded machine, and two failed only on an idle one. None of them found a wrong answer.
+
+## A failure that needed a fast machine
+
+At 5d5d6d5f both tests of `rehearsal.rs` failed in CI, though they had always passed on ours. The state folder held 28 files, and the test allowed 26.
+
+The job leaves 14 files, and two more for each phase. The test allows 17, and three for each phase. Since cc7d7a14, a sample's file names went to the
+provenance in one pair. With thousands of lanes that pair was over 64 KiB and took a file, so the eight samples added eight files.
+A slow machine reduces the samples in several waves, and five phases were enough to hide them. A fast one needs only three. `--save-every 1h` gives three anywhere, and the same 28 files.
+
+The test was right. The names now go in small pairs, and three phases leave 20 files.
+
+## Failures that needed a crowded machine
+
+These failed with 5 to 16 runnable threads for each core.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| The emulated NFS hosts | They ran out of time | They run after the other parts |
+| `overwrite` | It counted attempts where it meant tasks, and a straggler may have two | It counts tasks |
+| `strays` | It gave its strays two seconds for 16 tasks | It waits until they rest |
+| `watching`: `false \| cat &` | Both close their output before they exit, so the task can end first | It waits for them. See [the limits](../docs/limits.md#your-own-commands) |
+| Python: the order of a set | It compared progress lines too | It compares the result |
+| `bad_tasks` twice, `sick_hosts` | Starved tasks outlasted a `--task-timeout` of 1.5 or 2 s | Each host has a session |
+| `bad_tasks`: a count of attempts | Probably a starved attempt was overdue, and got a second. We could not repeat it | The same |
+| Python: a reducer that computes for long | Probably it got under a tenth of a core, which counts as a stall | The script has a session |
+| `streaming`: a slow command | Its loop of 80 short sleeps took over 20 s, which counts as a stall | It sleeps once, for 8 s |
+| `bad_input`: what a refused job leaves | A slow start also writes `waiting`, by design | It allows that file |
+| `resume`: a changed input | It edits task 0, which one of two nodes may not have saved | A lone node saves first |
+| `call`: bytes moved at 6x | It had room for one second attempt, and two failed it | It counts the reads of a lone thread |
+| `cram`: a dry run's advice | One of two nodes mapped more than its share, and spilled | It tries the advice for one node |
+
+**Sessions.** Mappers run at a lower priority, so that they leave room for their own host. In the suite they gave way to every other test as well.
+Linux shares the processors among sessions first, if `sched_autogroup_enabled` is set. So each host of a light job now starts under `setsid`, and no timeout had to grow.
+We ran eight such tests beside 96 spinning processes on four cores. Without sessions, two failed and three had not ended after 100 s. With them, all passed in 28 s.
+Heavy jobs get no sessions, since the harness and the file servers would then share one part in dozens.
+
+## Chance
+
+Ten files of property tests drew new cases in each run. `make test` now fixes their seed.

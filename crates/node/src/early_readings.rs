@@ -4,19 +4,16 @@
 use std::{pin::Pin, sync::Arc};
 
 use logstep_api::{Context, parallel};
-use logstep_io::thread;
+use logstep_io::{thread, time::Instant};
 use logstep_output::{
     Dates,
     read_back::{Bookmarks, Reading},
 };
-use logstep_protocol::saved::files::{AppendedFile, Content};
+use logstep_protocol::{message::orders::EarlyReading, saved::files::Content};
 use logstep_store::{run::Error, storage::is_local};
-use logstep_timing::DATE_LAG;
+use logstep_timing::POLL;
 
 use super::{blocking::blocking, runtime::JobRuntime};
-
-/// The wait before a reading is cut into so many, so that it soon ends if it is cancelled.
-const PAUSES: u32 = 40;
 
 /// Those that a node has started. They are cancelled when this is dropped.
 #[derive(Default)]
@@ -25,10 +22,10 @@ pub struct EarlyReadings(Vec<(Context, Ended)>);
 type Ended = Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
 
 impl EarlyReadings {
-    pub fn start(&mut self, files: Vec<AppendedFile>, launch: u64, runtime: Arc<JobRuntime>) {
+    pub fn start(&mut self, files: Vec<EarlyReading>, launch: u64, runtime: Arc<JobRuntime>) {
         let cx = runtime.context();
         let own = cx.clone();
-        self.0.push((cx, Box::pin(blocking(move || read(&files, launch, &runtime, &own)))));
+        self.0.push((cx, Box::pin(blocking(move || read(files, launch, &runtime, &own)))));
     }
 
     /// Returns once each has left its last bookmark.
@@ -46,18 +43,17 @@ impl Drop for EarlyReadings {
     }
 }
 
-fn read(files: &[AppendedFile], launch: u64, runtime: &JobRuntime, cx: &Context) {
+fn read(mut files: Vec<EarlyReading>, launch: u64, runtime: &JobRuntime, cx: &Context) {
     let (folder, budget) = (&runtime.folders.out, runtime.node_state.budget);
-    // A file server may yet move a date for the last write.
-    if !is_local(folder.path()) {
-        (0..PAUSES)
-            .take_while(|_| !cx.is_cancelled())
-            .for_each(|_| thread::sleep(DATE_LAG / PAUSES));
-    }
+    let (began, has_a_server) = (Instant::now(), !is_local(folder.path()));
     let bookmarks = Bookmarks::new(&runtime.node_state.spec.state).shared_by(files.len(), budget);
-    parallel::map_on(budget.threads, files, |AppendedFile { name, content, .. }| {
+    files.sort_by_key(|file| file.wait);
+    parallel::map_on(budget.threads, &files, |EarlyReading { name, part, wait }| {
+        while has_a_server && began.elapsed() < *wait && !cx.is_cancelled() {
+            thread::sleep(POLL.first);
+        }
         let progress = || if cx.is_cancelled() { Err(Error::Cancelled) } else { Ok(()) };
-        let &Content { ref file, sum, .. } = content;
+        let &Content { ref file, sum, .. } = part;
         let date = progress().ok().and_then(|()| Dates::before(&folder.path_of(file)).ok())?.joined;
         bookmarks.read_back(&Reading { folder, file, name, sum, date, launch }, &progress).ok()
     });

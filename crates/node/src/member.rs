@@ -16,7 +16,7 @@ use logstep_protocol::{
     message::{
         answer::{Answer, Answers, SaveAnswers},
         health::{HealthOrders, Work},
-        orders::{AssemblyOp, Command, Orders, Slice, Step, ToChild, WriteId},
+        orders::{Command, Orders, Slice, Step, ToChild, WriteId},
         record::EpochRecord,
         report::Report,
         usage::{Usage, add_counters},
@@ -370,11 +370,8 @@ impl Member<'_> {
         };
         let unsaved =
             if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
-        let is_link = |(_, op): &(_, _)| matches!(op, AssemblyOp::Link { .. });
         let superseded = match &step {
-            Step::Assemble { assembly, .. } if assembly.iter().any(is_link) => {
-                mem::take(&mut self.early_readings)
-            }
+            Step::Assemble { reads_back: true, .. } => mem::take(&mut self.early_readings),
             _ => EarlyReadings::default(),
         };
         self.steps.under_way = self.orders.send(Order { step, tasks, unsaved, superseded }).is_ok();

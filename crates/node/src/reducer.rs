@@ -158,8 +158,10 @@ impl Reduction<'_> {
 
     /// The files that are sure to start in a node's range of keys.
     fn starting(&self, stage: Stage, place: u32, keys: &KeyRange) -> Starting {
-        let shared_group = self.runtime.plan.shape.group_of_key(stage, &keys.from);
-        let group = if place == 0 { 0 } else { shared_group + 1 };
+        let shape = &self.runtime.plan.shape;
+        let first = shape.group_of_key(stage, &keys.from);
+        let has_its_start = place == 0 || shape.has_prefix(stage) && keys.from == prefix(first);
+        let group = if has_its_start { first } else { first + 1 };
         Starting { group, kind: Own::appended(self.has_whole_groups) }
     }
 

@@ -201,7 +201,7 @@ impl Steps {
                 let stripes = Stripes::new(fragments, placements, runtime, cx)?;
                 (write(stripes, peers, bytes_per_pair).await?, WaveState::Idle)
             }
-            (Step::Assemble { write_id, assembly, is_for_delivery }, _) => {
+            (Step::Assemble { write_id, assembly, is_for_delivery, .. }, _) => {
                 let (launch, name) =
                     (self.launch, files::staging_name(epoch, write_id, self.launch));
                 let depot = if is_for_delivery {

@@ -105,12 +105,14 @@ pub fn appended_files(mut files: Vec<AppendedFile>) -> Vec<Making> {
     files.chunk_by(|a, b| (a.group, &a.name) == (b.group, &b.name)).map(assemble).collect()
 }
 
-/// The reading of a joined file, in at most one stretch for each node. A few nodes more or less
+/// The reading of the `rest` of a file, in at most one stretch for each node. A few nodes more or less
 /// seldom change the stretches, so those that an earlier epoch has begun go on.
-pub fn reads(name: &str, bytes: u64, nodes: usize) -> Vec<AssemblyOp> {
-    let stretch = bytes.div_ceil(nodes as u64).next_power_of_two().max(STRIPE_BYTES);
-    let read = |at| AssemblyOp::Read { name: name.to_owned(), range: at..bytes.min(at + stretch) };
-    (0..bytes).step_by(stretch as usize).map(read).collect()
+pub fn reads(name: &str, rest: Range<u64>, nodes: usize) -> Vec<AssemblyOp> {
+    let share = rest.end.saturating_sub(rest.start).div_ceil(nodes as u64);
+    let stretch = share.next_power_of_two().max(STRIPE_BYTES);
+    let read =
+        |at| AssemblyOp::Read { name: name.to_owned(), range: at..rest.end.min(at + stretch) };
+    rest.clone().step_by(stretch as usize).map(read).collect()
 }
 
 /// At most one stretch of the joined file for each node.

@@ -265,8 +265,8 @@ impl Joins {
             if self.unread.is_empty() {
                 return Ok(None);
             }
-            let reads = |(file, _): &(Joined, _)| {
-                (assembly::reads(&file.name, file.sum.bytes, nodes), file.sum.bytes)
+            let reads = |(Joined { name, sum, .. }, mark): &(Joined, Bookmark)| {
+                (assembly::reads(name, mark.read.bytes..sum.bytes, nodes), sum.bytes)
             };
             let files;
             (files, ops, bytes) = take_round(&mut self.unread, budget, reads);
@@ -357,7 +357,8 @@ impl Joins {
     /// other itself, so it takes more than one node's word to withdraw the folder.
     fn vouch(&mut self, files: &[(Joined, Bookmark)], mut stretches: Vec<Content>) {
         stretches.sort_by_key(|stretch| stretch.offset);
-        let mut read = BTreeMap::<_, Sum>::new();
+        let mut read =
+            BTreeMap::from_iter(files.iter().map(|(file, mark)| (file.name.clone(), mark.read)));
         for Content { file, sum, .. } in stretches {
             let head = read.entry(file).or_default();
             *head = head.followed_by(sum);

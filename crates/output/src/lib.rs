@@ -76,6 +76,11 @@ pub struct Staged {
     joins: Joins,
     /// The operations of the last round.
     links: Vec<AssemblyOp>,
+    /// Those of its files whose reading is still to be shared among the nodes, by their names in the output.
+    large: Vec<(String, Content)>,
+    /// Where those lie.
+    parts: Folder,
+    launch: u64,
 }
 
 /// What the nodes are to do next in a staging folder.
@@ -122,27 +127,26 @@ impl Staged {
         let (folder, (tables, warnings, files)) = (shop.staging.clone(), Default::default());
         let (launch, date) = (shop.launch, dates.linked);
         let share = links.iter().map(|(_, part)| part.sum.bytes).sum::<u64>() / shop.nodes as u64;
-        let mut joins = Joins::new(shop, recipes)?;
-        for (name, Content { file, sum, .. }) in &links {
-            if sum.bytes > MOST_SHARES * share.max(STRIPE_BYTES) {
-                joins.share_reading(&Reading {
-                    folder: parts,
-                    file,
-                    name,
-                    sum: *sum,
-                    date,
-                    launch,
-                })?;
-            }
-        }
+        let joins = Joins::new(shop, recipes)?;
+        let most = MOST_SHARES * share.max(STRIPE_BYTES);
+        let large = links.iter().filter(|(_, part)| part.sum.bytes > most).cloned().collect();
         let links =
             links.into_iter().map(|(name, part)| AssemblyOp::Link { part, name, date }).collect();
-        Ok(Self { tables, warnings, dates, folder, files, joins, links })
+        let parts = parts.clone();
+        Ok(Self { tables, warnings, dates, folder, files, joins, links, large, parts, launch })
     }
 
     /// Takes the nodes' answers to the last round, if there was one, and gives the next.
     pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Round> {
-        Ok(match self.joins.advance(stretches)? {
+        if let Some(ops) = self.joins.advance(stretches)? {
+            return Ok(Round::Joins(ops));
+        }
+        // These come last, so that the nodes go on from where their early readings have ended.
+        let (folder, date, launch) = (&self.parts, self.dates.linked, self.launch);
+        for (name, Content { file, sum, .. }) in &mem::take(&mut self.large) {
+            self.joins.share_reading(&Reading { folder, file, name, sum: *sum, date, launch })?;
+        }
+        Ok(match self.joins.advance(Vec::new())? {
             Some(ops) => Round::Joins(ops),
             None => Round::Links(mem::take(&mut self.links)),
         })

@@ -80,7 +80,8 @@ pub struct Bookmark {
     date: SystemTime,
     /// For how long after that date other launches go on from it.
     life: Duration,
-    read: Sum,
+    /// The first bytes of the file.
+    pub read: Sum,
 }
 
 impl Bookmark {

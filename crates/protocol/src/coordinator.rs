@@ -300,7 +300,7 @@ impl Coordinator {
                 self.map.poll_listing(&self.ledger, &self.members, self.commits.is_settled(), now);
             self.next.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
             listings.into_iter().for_each(|listings| self.commits.push(Change::Listed(listings)));
-            let read_back = self.poll_read_back();
+            let read_back = self.poll_read_back(now);
             self.next.commands.extend(read_back);
         }
         self.start_effect();

@@ -1,7 +1,7 @@
 //! The nodes of an epoch, as the leader shares work among them.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     net::SocketAddr,
     ops::Range,
 };
@@ -204,27 +204,23 @@ impl Members {
         self.able().map(|rank| (rank, self.threads[rank.index()])).collect()
     }
 
-    /// Gives each part of the output to the node that wrote it, which can check it from its page
-    /// cache, and spreads the other operations evenly.
-    pub(crate) fn assign(&self, assembly: Vec<AssemblyOp>) -> Vec<(Rank, AssemblyOp)> {
-        self.to_writers(assembly, |op| match op {
-            AssemblyOp::Link { part, .. } => Some(&part.file),
-            AssemblyOp::Copy { .. } | AssemblyOp::Read { .. } => None,
-        })
-    }
-
-    /// The same for any work, some of which is about one `file`.
-    pub(crate) fn to_writers<T>(
+    /// Gives each part of the output to the one of the `readers` that has begun it, or else to the node that
+    /// wrote it. It spreads the other operations evenly.
+    pub(crate) fn assign(
         &self,
-        work: Vec<T>,
-        file: fn(&T) -> Option<&str>,
-    ) -> Vec<(Rank, T)> {
+        assembly: Vec<AssemblyOp>,
+        readers: &BTreeMap<String, Rank>,
+    ) -> Vec<(Rank, AssemblyOp)> {
         let able: BTreeSet<_> = self.able().collect();
-        let able = self.ranks.iter().filter(|(_, rank)| able.contains(rank));
-        let ranks: HashMap<_, _> = able.map(|(node, &rank)| (node.to_string(), rank)).collect();
+        let ranks: HashMap<_, _> =
+            self.ranks.iter().map(|(node, &rank)| (node.to_string(), rank)).collect();
+        let node_of = |op: &AssemblyOp| {
+            let AssemblyOp::Link { part, .. } = op else { return None };
+            readers.get(&part.file).or_else(|| ranks.get(file_names::writer_of(&part.file)?))
+        };
         let (mut assigned, mut others) = (Vec::new(), Vec::new());
-        for op in work {
-            match file(&op).and_then(file_names::writer_of).and_then(|writer| ranks.get(writer)) {
+        for op in assembly {
+            match node_of(&op).filter(|rank| able.contains(rank)) {
                 Some(&rank) => assigned.push((rank, op)),
                 None => others.push(op),
             }

@@ -165,8 +165,13 @@ impl Branch {
             Step::Deliver { write_id, parcels } => {
                 Step::Deliver { write_id: *write_id, parcels: addressed(ranks, parcels) }
             }
-            &Step::Assemble { write_id, ref assembly, is_for_delivery } => {
-                Step::Assemble { write_id, assembly: addressed(ranks, assembly), is_for_delivery }
+            &Step::Assemble { write_id, ref assembly, is_for_delivery, reads_back } => {
+                Step::Assemble {
+                    write_id,
+                    assembly: addressed(ranks, assembly),
+                    is_for_delivery,
+                    reads_back,
+                }
             }
         }
     }

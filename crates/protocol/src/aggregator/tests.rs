@@ -159,6 +159,7 @@ fn everyone_gets_a_step_but_only_the_assembly_of_its_own_ranks() {
         write_id: WriteId(1),
         assembly: [1, 4, 5].map(op).into(),
         is_for_delivery: false,
+        reads_back: false,
     };
     let shares =
         command(&mut Aggregator::new(Rank(0), &[1..5, 5..9], SUSPECT_AFTER), Command::Step(step));

@@ -24,7 +24,7 @@ use crate::{
     members::Members,
     message::{
         answer::{Answer, Answers, Damage},
-        orders::{Command, Step, WriteId},
+        orders::{AssemblyOp, Command, Step, WriteId},
     },
     saved::{files::Change, progress::Progress},
 };
@@ -197,14 +197,11 @@ impl Coordinator {
                 self.start_step(step, Activity::Auditing(write_id, None));
             }
             (OutputOutcome::Joining(assembly), &Activity::Staging(write_id)) => {
-                let (assembly, is_for_delivery) =
-                    (self.members.assign(assembly), self.deliveries.is_under_way());
-                let step = Step::Assemble { write_id, assembly, is_for_delivery };
+                let step = self.assemble(write_id, assembly, self.deliveries.is_under_way());
                 self.start_step(step, Activity::Joining(write_id, None));
             }
             (OutputOutcome::Staged(assembly), &Activity::Staging(write_id)) => {
-                let assembly = self.members.assign(assembly);
-                let step = Step::Assemble { write_id, assembly, is_for_delivery: false };
+                let step = self.assemble(write_id, assembly, false);
                 self.start_step(step, Activity::Assembling(None));
             }
             (OutputOutcome::Sharing(twins), &Activity::Staging(write_id)) => {
@@ -249,6 +246,12 @@ impl Coordinator {
         }
     }
 
+    fn assemble(&self, write_id: WriteId, ops: Vec<AssemblyOp>, is_for_delivery: bool) -> Step {
+        let reads_back = !ops.iter().all(|op| matches!(op, AssemblyOp::Copy { .. }));
+        let assembly = self.members.assign(ops, &self.unread.readers);
+        Step::Assemble { write_id, assembly, is_for_delivery, reads_back }
+    }
+
     fn start_step(&mut self, step: Step, activity: Activity) {
         self.next.commands.push(Command::Step(step));
         self.activity = activity;
@@ -265,7 +268,7 @@ impl Coordinator {
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, self.map.scheduler.time_left(), now);
             let mut wave = wave.sized_by(self.pacing.limit(stage, now), each);
-            wave.group_overhead = if stage == Stage::FIRST { self.group_overhead } else { 0 };
+            wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if is_map_over
@@ -293,7 +296,7 @@ impl Coordinator {
                 if let Some(load) = wave.load() {
                     self.pacing.handle_wave_end(load, reduced.measures.planning, now);
                 }
-                self.unread.add(&reduced.appended);
+                self.unread.add(&reduced.appended, now);
                 let change = Change::Reduced(reduced);
                 match wave.is_partial() {
                     true => {

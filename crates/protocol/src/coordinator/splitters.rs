@@ -1,12 +1,20 @@
 //! Cutting keys into waves and into reducers' ranges, by weight.
 
+use std::collections::BTreeMap;
+
 use logstep_collective::view::Rank;
 use logstep_store::run::Sketch;
 
-use crate::message::splitters::cut;
+use crate::{message::splitters::cut, shape::prefix};
 
 /// A group that has next to no bytes has next to no keys either, and so little of the overhead.
 const MOST_COST_A_BYTE: f64 = 8.0;
+
+/// One in so many of a group's bytes is not worth another node.
+const NEGLIGIBLE_SHARE: u64 = 16;
+
+/// Ascending keys, with their weights.
+type Samples = Vec<(Vec<u8>, u64)>;
 
 /// The first key that no longer fits a wave of `capacity` bytes, if there is one.
 ///
@@ -39,19 +47,34 @@ pub fn by_cost(
     (overhead, spare): (u64, u64),
     group_of: impl Fn(&[u8]) -> u64,
 ) -> Sketch {
-    let (mut reader, mut samples) = (sketch.reader(), Vec::new());
-    while let Some(weight) = reader.advance() {
-        samples.push((reader.key().to_vec(), weight));
-    }
-    let are_of_one_group =
-        |a: &(Vec<u8>, u64), b: &(Vec<u8>, u64)| group_of(&a.0) == group_of(&b.0);
-    let overhead = overhead.min(spare / samples.chunk_by(are_of_one_group).count().max(1) as u64);
-    for group in samples.chunk_by_mut(are_of_one_group) {
-        let bytes: f64 = group.iter().map(|&(_, weight)| weight as f64).sum();
+    let mut groups = by_group(sketch, group_of);
+    let overhead = overhead.min(spare / groups.len().max(1) as u64);
+    for samples in groups.values_mut() {
+        let bytes: f64 = samples.iter().map(|&(_, weight)| weight as f64).sum();
         let factor = (1.0 + overhead as f64 / bytes).min(MOST_COST_A_BYTE);
-        group.iter_mut().for_each(|(_, weight)| *weight = (*weight as f64 * factor) as u64);
+        samples.iter_mut().for_each(|(_, weight)| *weight = (*weight as f64 * factor) as u64);
     }
-    samples.into_iter().collect()
+    groups.into_values().flatten().collect()
+}
+
+/// The same keys, but a group that is nearly all one key has only its prefix. To cut it would gain nothing, and
+/// a node whose range starts with the group can write its files as it reduces.
+pub fn without_idle_cuts(sketch: &Sketch, group_of: impl Fn(&[u8]) -> u64) -> Sketch {
+    let simplify = |(group, samples): (u64, Samples)| {
+        let weights = samples.iter().map(|&(_, weight)| weight);
+        let all = weights.clone().fold(0, u64::saturating_add);
+        let is_one_key = weights.max() >= Some(all - all / NEGLIGIBLE_SHARE);
+        if is_one_key { vec![(prefix(group).to_vec(), all)] } else { samples }
+    };
+    by_group(sketch, group_of).into_iter().flat_map(simplify).collect()
+}
+
+fn by_group(sketch: &Sketch, group_of: impl Fn(&[u8]) -> u64) -> BTreeMap<u64, Samples> {
+    let (mut reader, mut groups) = (sketch.reader(), BTreeMap::<_, Samples>::new());
+    while let Some(weight) = reader.advance() {
+        groups.entry(group_of(reader.key())).or_default().push((reader.key().to_vec(), weight));
+    }
+    groups
 }
 
 /// About as few neighbours among the `reducers` as have over so many `threads`. Neighbours share hosts,
@@ -98,6 +121,15 @@ mod tests {
         };
         assert_eq!(costs(u64::MAX), [40, 40, 130, 130, 8]);
         assert_eq!(costs(60), [20, 20, 110, 110, 8]);
+    }
+
+    #[test]
+    fn a_group_that_is_nearly_one_key_is_not_cut() {
+        let keys = [(0, 1, 50), (0, 2, 50), (1, 1, 1), (1, 2, 60)];
+        let sketch = keys.map(|(group, key, weight)| ([0, 0, 0, group, key], weight));
+        let sketch = without_idle_cuts(&sketch.into_iter().collect(), |key| key[3].into());
+        let starts = cut(&sketch, &[], &[1; 3]);
+        assert_eq!(starts, [vec![], vec![0, 0, 0, 0, 2], prefix(1).to_vec()]);
     }
 
     #[test]

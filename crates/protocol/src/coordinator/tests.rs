@@ -460,7 +460,8 @@ fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
             date: UNIX_EPOCH,
         }
     });
-    let ranks: Vec<_> = members.assign(links.into()).into_iter().map(|(rank, _)| rank.0).collect();
+    let ranks: Vec<_> =
+        members.assign(links.into(), &<_>::default()).into_iter().map(|(rank, _)| rank.0).collect();
     assert_eq!(ranks, [2, 2, 0]);
 }
 

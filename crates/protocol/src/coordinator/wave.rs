@@ -12,7 +12,10 @@ use std::{iter, mem, time::Duration};
 
 use logstep_api::Stage;
 use logstep_collective::view::Rank;
-use logstep_store::{ranges::RangeSet, run::Resolution};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Resolution, Sketch},
+};
 
 use super::{
     pacing::{Limit, Load},
@@ -49,7 +52,7 @@ const LOADS: usize = 129;
 pub struct Wave {
     /// The answers so far to the step under way.
     pub answers: Option<Answers>,
-    /// What reducing each group costs beyond its bytes.
+    /// What reducing each group of the first stage costs beyond its bytes.
     pub group_overhead: u64,
     step: Kind,
     scope: Scope,
@@ -229,9 +232,8 @@ impl Wave {
                 let (heaviest, bytes) = sketch.weights().fold((0, 0), weigh);
                 let reducers = self.chosen.clone().unwrap_or_else(|| members.reducers());
                 let spare = room.saturating_mul(reducers.len() as u64).saturating_sub(bytes);
-                let group_of = |key: &[u8]| ledger.shape().group_of_key(self.scope.stage, key);
-                let costs = (self.group_overhead > 0 && reducers.len() > 1)
-                    .then(|| splitters::by_cost(&sketch, (self.group_overhead, spare), group_of));
+                let costs =
+                    (reducers.len() > 1).then(|| self.costs(&sketch, spare, ledger)).flatten();
                 let starts = splitters::ranges(
                     costs.as_ref().unwrap_or(&sketch),
                     &self.scope.keys.from,
@@ -332,6 +334,18 @@ impl Wave {
             self.scope.clone(),
             Resolution { stride, max_bytes: (members.plan_bytes() / 2) as u32 },
         )
+    }
+
+    /// What to cut the keys by, unless that is just their bytes. The reducers have so much memory to `spare`.
+    fn costs(&self, sketch: &Sketch, spare: u64, ledger: &Ledger) -> Option<Sketch> {
+        let (shape, stage) = (ledger.shape(), self.scope.stage);
+        let group_of = |key: &[u8]| shape.group_of_key(stage, key);
+        if stage == Stage::FIRST {
+            return (self.group_overhead > 0)
+                .then(|| splitters::by_cost(sketch, (self.group_overhead, spare), group_of));
+        }
+        (shape.has_prefix(stage) && shape.may_append(stage))
+            .then(|| splitters::without_idle_cuts(sketch, group_of))
     }
 
     /// What its limit comes to. That cuts a group only if it is begun, is the whole stage, is far too large,

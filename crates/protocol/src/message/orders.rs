@@ -27,7 +27,7 @@ use super::{
 use crate::{
     appended::Placement,
     saved::{
-        files::{AppendedFile, Body, Content},
+        files::{Body, Content},
         intake::Reading,
         listing::{Batch, Listing},
         manifest::{Manifest, ManifestId, Scan},
@@ -143,13 +143,24 @@ pub enum Command {
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
     /// Start to read these files back, each on its node. Only their bookmarks tell how far that has come.
-    ReadBack(Vec<(Rank, AppendedFile)>),
+    ReadBack(Vec<(Rank, EarlyReading)>),
     /// Report what the job counted in these tasks, which are about to be saved.
     Count(RangeSet),
     /// Deal with failures and delays.
     Health(HealthOrders),
     /// Have the host keep failures that otherwise only the leader's would know of.
     Remember(Vec<(Rank, Failure)>),
+}
+
+/// A file of the output that is read back before the assembly.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EarlyReading {
+    /// Its name in the output.
+    pub name: String,
+    /// The saved file.
+    pub part: Content,
+    /// For how long a file server may yet move its date, for the last write.
+    pub wait: Duration,
 }
 
 /// A step of a wave, or of the output.
@@ -208,6 +219,8 @@ pub enum Step {
         assembly: Vec<(Rank, AssemblyOp)>,
         /// Whether it is to hold only the files of some groups, for their parcels.
         is_for_delivery: bool,
+        /// Whether any node reads files back in it. All then stop their [`EarlyReading`]s.
+        reads_back: bool,
     },
     /// Have the output share the files of folders that were delivered before their groups were last reduced.
     Share(Vec<(Rank, Twins)>),

@@ -46,8 +46,12 @@ impl fmt::Display for WriteId {
     }
 }
 
-/// A name's first field is its folder. A node moves on to another after so many files.
+/// A name's first field is its folder. A node puts so many files in its first, and so many in each other.
+const FILES_IN_THE_FIRST: u32 = 512;
 const FILES_A_FOLDER: u32 = 2048;
+
+/// It fills so many of those side by side, since a kernel makes or deletes only one name of a folder at a time.
+const OPEN_FOLDERS: u32 = 8;
 
 /// The file that a node numbers `serial`.
 pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
@@ -58,10 +62,11 @@ pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
         Own::Linked => "linked.part",
         Own::Section => "section",
     };
-    match serial as u32 / FILES_A_FOLDER {
-        0 => format!("{epoch}-{node}-{serial}.{extension}"),
-        later => format!("{epoch}+{later}-{node}-{serial}.{extension}"),
-    }
+    let Some(later) = (serial as u32).checked_sub(FILES_IN_THE_FIRST) else {
+        return format!("{epoch}-{node}-{serial}.{extension}");
+    };
+    let full_folders = later / (OPEN_FOLDERS * FILES_A_FOLDER) * OPEN_FOLDERS;
+    format!("{epoch}+{}-{node}-{serial}.{extension}", 1 + full_folders + later % OPEN_FOLDERS)
 }
 
 /// The node in a name that [`own_name`] gave.

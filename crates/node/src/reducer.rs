@@ -161,8 +161,12 @@ impl Reduction<'_> {
         let shape = &self.runtime.plan.shape;
         let first = shape.group_of_key(stage, &keys.from);
         let has_its_start = place == 0 || shape.has_prefix(stage) && keys.from == prefix(first);
-        let group = if has_its_start { first } else { first + 1 };
-        Starting { group, kind: Own::appended(self.has_whole_groups) }
+        let end = match &keys.to {
+            None if shape.has_prefix(stage) => u64::MAX,
+            to => shape.group_of_key(stage, to.as_deref().unwrap_or_default()) + 1,
+        };
+        let groups = first + u64::from(!has_its_start)..end;
+        Starting { groups, kind: Own::appended(self.has_whole_groups) }
     }
 
     /// Calls `Job::chain` on a delivery of a stage that is not the last, and saves the next stage's pairs.

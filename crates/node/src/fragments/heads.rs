@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     mem,
+    ops::Range,
     sync::Arc,
 };
 
@@ -26,8 +27,8 @@ use super::{Chunk, Chunks, Fragments};
 use crate::runtime::JobRuntime;
 
 /// Writers mostly wait for a sync, so there are several for each thread, up to a limit.
-const WRITERS_A_THREAD: usize = 2;
-const MOST_WRITERS: usize = 32;
+const WRITERS_A_THREAD: usize = 4;
+const MOST_WRITERS: usize = 128;
 
 /// The files that one writer keeps open.
 const MOST_UNSYNCED: usize = 16;
@@ -40,8 +41,8 @@ const SYNC_BYTES: u64 = 16 * WRITEBACK_BYTES;
 
 /// Which files start on a node.
 pub struct Starting {
-    /// Those of this group and all later ones.
-    pub group: u64,
+    /// Those of these groups.
+    pub groups: Range<u64>,
     /// What they are saved as.
     pub kind: Own,
 }
@@ -82,15 +83,17 @@ impl Heads {
         cx: &Context,
         reduce: impl FnOnce(&Arc<Self>) -> Result<T> + Send,
     ) -> Result<(T, Fragments)> {
-        let count = (WRITERS_A_THREAD * runtime.node_state.budget.threads).min(MOST_WRITERS);
-        let batch = (runtime.node_state.budget.open_runs / count).min(MOST_UNSYNCED);
+        let budget = runtime.node_state.budget;
+        let most = (budget.open_runs / MOST_UNSYNCED).clamp(1, MOST_WRITERS);
+        let count =
+            starting.groups.clone().take(most.min(WRITERS_A_THREAD * budget.threads)).count();
         let (writers, queues): (_, Vec<_>) = (0..count).map(|_| channel()).unzip();
         let state = Mutex::new(State { writers, ..State::default() });
         let heads =
             Arc::new(Self { runtime: runtime.clone(), spill: Mutex::default(), starting, state });
         let ((reduced, fragments), written) = thread::join(
             || (reduce(&heads), mem::take(&mut *heads.state.lock()).in_order),
-            || parallel::each(queues, |queue| write(&queue, batch, runtime, cx)),
+            || parallel::each(queues, |queue| write(&queue, runtime, cx)),
         );
         let reduced = reduced?;
         written.into_iter().collect::<Result<()>>().map(|()| (reduced, fragments))
@@ -130,7 +133,8 @@ impl Heads {
 
     /// Gives a writer the chunks that it lacks of a node's first fragment of a file, if that is a head.
     fn send(&self, group: u64, fragment: &mut Chunks, writers: &[Sender<Append>]) {
-        if group < self.starting.group || fragment.list.is_empty() || writers.is_empty() {
+        if !self.starting.groups.contains(&group) || fragment.list.is_empty() || writers.is_empty()
+        {
             return;
         }
         let name = || self.runtime.node_state.files.new_name(self.starting.kind);
@@ -142,11 +146,14 @@ impl Heads {
     }
 }
 
-/// Writes and syncs the files of one group after another. They are synced a `batch` at a time, since one
-/// commit of a file system's journal then does for all.
-fn write(queue: &Receiver<Append>, batch: usize, runtime: &JobRuntime, cx: &Context) -> Result<()> {
+/// Writes and syncs the files of one group after another. While it is behind, it syncs many at a time, since
+/// one commit of a file system's journal then does for all.
+fn write(queue: &Receiver<Append>, runtime: &JobRuntime, cx: &Context) -> Result<()> {
     let (mut open, mut open_group) = (BTreeMap::new(), None);
-    while let Ok(Append { group, file, offset, chunks }) = queue.recv() {
+    while let waiting = queue.try_recv().ok()
+        && let batch = if waiting.is_some() { MOST_UNSYNCED } else { 1 }
+        && let Some(Append { group, file, offset, chunks }) = waiting.or_else(|| queue.recv().ok())
+    {
         if open_group.replace(group) != Some(group) && open.len() >= batch {
             sync(mem::take(&mut open))?;
         }

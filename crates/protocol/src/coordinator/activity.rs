@@ -259,14 +259,15 @@ impl Coordinator {
 
     fn start_wave(&mut self, now: Duration) {
         let is_map_over = self.map.is_over(self.health.bad_tasks());
-        let waited = self.longest_wait(now);
+        let (waited, map_left) = (self.longest_wait(now), self.map.time_left(&self.members));
         let is_due = is_map_over
             || self.deliveries.is_wave_due(now)
+            || self.map.is_listed() && self.pacing.is_tapering(map_left, now)
             || self.pacing.is_wave_due(waited, self.levels.fullest, now);
         if let Some((stage, groups)) = self.ripe_groups(is_due) {
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
-            let each = self.pacing.bytes_a_thread(stage, self.map.scheduler.time_left(), now);
+            let each = self.pacing.bytes_a_thread(stage, map_left, now);
             let mut wave = wave.sized_by(self.pacing.limit(stage, now), each);
             wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);

@@ -91,6 +91,13 @@ impl Map {
         assignment
     }
 
+    /// About how long it will take until the tasks that are known have been dealt.
+    pub fn time_left(&self, members: &Members) -> Duration {
+        let rounds = self.scheduler.pending().len() / self.throttle.limit(members.threads()).max(1);
+        let task_time = self.scheduler.task_time().unwrap_or_default();
+        task_time.saturating_mul(rounds.try_into().unwrap_or(u32::MAX))
+    }
+
     /// Whether every source is listed.
     pub fn is_listed(&self) -> bool {
         self.planner.sources_left() == 0

@@ -14,7 +14,7 @@ use std::{
 };
 
 use logstep_api::Stage;
-use logstep_timing::{EPOCH_COST, ROUND};
+use logstep_timing::{EPOCH_COST, FALTERING, ROUND};
 
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
@@ -200,6 +200,13 @@ impl Pacing {
         self.is_behind || fullest >= CROWDED || since_the_last >= self.period(now)
     }
 
+    /// Whether a wave is due sooner than that, since the map has less time left than has passed since the last.
+    /// Storage has little to do during a wave that follows the map, so little should be left for it.
+    pub fn is_tapering(&self, map_left: Duration, now: Duration) -> bool {
+        let is_long_job = now >= self.period(now);
+        is_long_job && self.last_wave.is_some_and(|start| now - start >= map_left.max(FALTERING))
+    }
+
     /// Whether a save is due, if the oldest unsaved task has `waited` so long. Where few `hosts` are lost
     /// often, most would be lost before `--save-every` is over, so it is due after half their mean life.
     /// After a crash of all, the time since then stands for that life.
@@ -382,6 +389,16 @@ mod tests {
         pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
         assert_eq!([100, 4, 0].map(|left| bytes(&pacing, left)), [7500, 2000, 0].map(Some));
         assert_eq!(bytes(&after_two_losses(pacing.retire(None, seconds(2))), 100), None);
+    }
+
+    #[test]
+    fn waves_come_sooner_as_a_long_map_ends() {
+        let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
+        for (last_wave, is_due) in [(2, false), (30, true)] {
+            pacing.handle_wave_start(STAGE, seconds(last_wave));
+            let with_left = |left| pacing.is_tapering(seconds(left), seconds(last_wave + 5));
+            assert_eq!([6, 4].map(with_left), [false, is_due]);
+        }
     }
 
     #[test]

@@ -213,12 +213,6 @@ impl Scheduler {
         Duration::try_from_secs_f64(self.timed.1 / self.timed.0).ok()
     }
 
-    /// About how long the tasks that are still to be dealt will keep all threads busy.
-    pub fn time_left(&self) -> Duration {
-        let rounds = (self.pending.len() / self.threads.max(1)).try_into().unwrap_or(u32::MAX);
-        self.task_time().unwrap_or_default().saturating_mul(rounds)
-    }
-
     /// The pause between ticks: much shorter than a task, but much longer than the processor time
     /// that a tick costs.
     fn pause(&self) -> Duration {

@@ -22,8 +22,8 @@ use crate::{
 const LARGE_BYTES: u64 = 8 << 20;
 const LARGE_SHARE: u64 = 8;
 
-/// A smaller file is not worth its bookmark.
-const LEAST_BYTES: u64 = 2 << 20;
+/// A smaller file gets no bookmark, so it would be read again.
+const LEAST_BYTES: u64 = (1 << 20) + 1;
 
 /// The large files that this epoch's waves have completed.
 #[derive(Default)]

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_io::fs::{self, File};
-use logstep_store::storage::{patiently, sync_dir};
+use logstep_store::storage::{create_once, patiently, sync_dir};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The variables that say where and when a process runs, and what it has been given there.
@@ -80,18 +80,10 @@ impl Environment {
             self.0.iter().map(|(name, value)| [name.as_bytes(), b"\0", value.as_bytes(), b"\0"]);
         let text = Vec::from_iter(variables.flatten()).concat();
         let bytes = [&xxh3_64(&text).to_le_bytes()[..], &text].concat();
+        let private = File::options().write(true).create_new(true).mode(0o600);
         let save = || {
-            let number = u64::from_le_bytes(logstep_io::process::random_bytes()?);
-            let draft = path.with_added_extension(format!("{number:016x}"));
-            let file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-            let written = file.write_all_at(&bytes, 0).and_then(|()| file.sync_all());
-            drop(file);
-            let linked = written.and_then(|()| fs::hard_link(&draft, path));
-            _ = fs::remove_file(&draft);
-            match linked {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-                _ => path.parent().map_or(Ok(()), sync_dir),
-            }
+            create_once(path, &bytes, |draft| private.open(draft))?;
+            path.parent().map_or(Ok(()), sync_dir)
         };
         patiently(save).with_context(|| format!("cannot write {}", path.display()))
     }

@@ -11,12 +11,12 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use logstep_io::{
-    fs::{Advice, File},
+    fs::{Advice, File, unreadable},
     sync::Mutex,
 };
 use logstep_store::sum::{Sum, Summer};
 
-use crate::{Context, FileStamp, Receipt, receipt::REQUEST_BYTES, stamp::unreadable};
+use crate::{Context, FileStamp, Receipt, receipt::REQUEST_BYTES};
 
 /// No request for expected bytes is smaller, however little memory a task has.
 const LEAST_REQUEST_BYTES: u64 = 128 << 10;

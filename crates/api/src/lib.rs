@@ -13,20 +13,17 @@
     warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
 )]
 
-mod changed;
 mod checksum;
 mod computing;
 mod context;
-mod damage;
 mod delivery;
 mod environment;
-mod full_disk;
+mod errors;
 mod handover;
 mod input_file;
 mod listing;
 mod named_output;
 mod names;
-mod no_files;
 mod output;
 mod pairs;
 pub mod parallel;
@@ -42,14 +39,13 @@ use std::{
 };
 
 pub use anyhow::{Error, Result};
-pub use changed::Changed;
 pub use checksum::Checksum;
 pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
-pub use damage::{BadGroup, Damage};
 pub use delivery::{Delivered, Delivery};
+use derive_more::Display;
 pub use environment::{Environment, is_host_variable};
-pub use full_disk::FullDisk;
+pub use errors::{BadGroup, Changed, Damage, FullDisk, NoFiles};
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId, Width};
@@ -64,7 +60,6 @@ pub use logstep_store::{
 };
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
 pub use names::{Found, FrozenNames};
-pub use no_files::NoFiles;
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
@@ -267,7 +262,9 @@ pub trait Job: Send + Sync + 'static {
 }
 
 /// Numbers a job's tasks from 0. There are gaps only where nodes list the [`Source`]s.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
+)]
 pub struct TaskId(pub u64);
 
 /// Numbers a job's shuffles from 0. [`Job::map`] feeds the first.
@@ -289,11 +286,5 @@ impl Stage {
     /// The stage that feeds this one, unless map tasks do.
     pub fn previous(self) -> Option<Self> {
         self.0.checked_sub(1).map(Self)
-    }
-}
-
-impl std::fmt::Display for TaskId {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.fmt(f)
     }
 }

@@ -19,14 +19,11 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_io::fs::{self, File};
+use logstep_io::fs::{self, File, unreadable};
 use logstep_store::sum::{Sum, Summer};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    FileStamp, parallel,
-    stamp::{settled_metadata, unreadable},
-};
+use crate::{FileStamp, parallel, stamp::settled_metadata};
 
 /// The size of a request for an input's bytes. File servers such as Lustre's are slow with less.
 pub(crate) const REQUEST_BYTES: u64 = 4 << 20;

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_io::{
-    fs::{self, FileKind, Metadata},
+    fs::{self, FileKind, Metadata, unreadable},
     thread, time,
 };
 use logstep_timing::DATE_LAG;
@@ -114,10 +114,6 @@ fn metadata_of_input(path: &Path) -> Result<Metadata> {
         ensure!(!hides_size, "{} does not tell its size: copy it to a plain file", path.display());
     }
     Ok(found)
-}
-
-pub(crate) fn unreadable(path: &Path) -> String {
-    format!("cannot read {}", path.display())
 }
 
 fn date_of(nanoseconds: i64) -> SystemTime {

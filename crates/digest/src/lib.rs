@@ -37,6 +37,7 @@ const NEUTRAL: &[&str] = &[
     "bindgen",
     "cc",
     "clap",
+    "derive_more",
     "libc",
     "memmap2",
     "pkg-config",

@@ -37,7 +37,6 @@ mod tests;
 use std::{
     collections::{HashMap, HashSet},
     ffi::OsString,
-    hash::{Hash, Hasher},
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -53,7 +52,6 @@ use logstep_store::{
     storage::{patiently, refresh, until_seen},
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use self::changes::Changes;
 pub use self::{
@@ -61,6 +59,7 @@ pub use self::{
     review::{Review, changes_since_finished},
     table::Table,
 };
+use crate::receipts::audit::hash_of;
 
 const FOLDER: &str = "used";
 const HEAD: &str = "head";
@@ -163,7 +162,7 @@ pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<(
         return Ok(());
     }
     let (folder, head) = (launch_folder(&spec.state, launch), read_head(&spec.state, launch)?);
-    let key_of = |used: &Use| digest_of((&used.path, used.version.aspect()));
+    let key_of = |used: &Use| hash_of(&(&used.path, used.version.aspect()));
     census::check(&spec.state, launch)
         .context("cannot make the output (give --overwrite to do the work again)")?;
     // Ten million entries would take gigabytes, so only those whose paths come twice are held.
@@ -285,11 +284,4 @@ fn first_path(launch_folder: &Path, is_of_reducer: bool) -> PathBuf {
 
 fn working_folder() -> PathBuf {
     process::command_line().into_iter().next().unwrap_or_default().into()
-}
-
-/// For use within one process.
-fn digest_of(value: impl Hash) -> u64 {
-    let mut hasher = Xxh3Default::new();
-    value.hash(&mut hasher);
-    hasher.finish()
 }

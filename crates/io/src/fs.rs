@@ -77,10 +77,20 @@ pub fn symlink_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
 
 /// Whether a path leads anywhere. The answer may come from the client's cache.
 pub fn try_exists(path: impl AsRef<Path>) -> io::Result<bool> {
-    match metadata(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        found => found.map(|_| true),
+    Ok(unless_absent(metadata(path))?.is_some())
+}
+
+/// Turns a call's "not found" into nothing.
+pub fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
     }
+}
+
+/// The context for an error of reading.
+pub fn unreadable(path: &Path) -> String {
+    format!("cannot read {}", path.display())
 }
 
 /// Like [`try_exists`], but a failure counts as "no".

@@ -36,7 +36,8 @@ pub struct AbortHandle {
 pub struct JoinSet<T>(FuturesUnordered<JoinHandle<T>>);
 
 /// A task ended without a result: it was aborted, or its event loop has ended.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("a task was aborted")]
 pub struct JoinError;
 
 /// Makes the calling thread an event loop, until `main` is ready. Its tasks then end too.
@@ -171,14 +172,6 @@ impl<T> fmt::Debug for JoinSet<T> {
         write!(f, "JoinSet({})", self.0.len())
     }
 }
-
-impl fmt::Display for JoinError {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a task was aborted")
-    }
-}
-
-impl std::error::Error for JoinError {}
 
 /// A task's end of its handle.
 struct Report<T> {

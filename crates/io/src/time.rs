@@ -19,7 +19,8 @@ use crate::machine;
 pub struct Instant(std::time::Instant);
 
 /// A deadline passed before a future was ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("timed out")]
 pub struct Elapsed;
 
 /// Ticks at once, and then every period. A late tick delays all that follow.
@@ -133,14 +134,6 @@ impl fmt::Debug for Interval {
         write!(f, "Interval({:?})", self.period)
     }
 }
-
-impl fmt::Display for Elapsed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("timed out")
-    }
-}
-
-impl std::error::Error for Elapsed {}
 
 impl From<Elapsed> for io::Error {
     fn from(_: Elapsed) -> Self {

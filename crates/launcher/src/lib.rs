@@ -23,7 +23,6 @@ use std::{
     env,
     fmt::Display,
     fs,
-    io::Write as _,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     process::ExitCode,
@@ -33,6 +32,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use logstep_collective::view::View;
+use logstep_io::process::{machine_name, print_line};
 use logstep_timing::{POLL, RENDEZVOUS};
 use serde::{Deserialize, Serialize};
 
@@ -290,12 +290,7 @@ fn launched(options: &ClusterOptions) -> Option<LauncherRank> {
 }
 
 fn warn(text: impl Display) {
-    say(format_args!("warning: {text}"));
-}
-
-/// In one write, since many tasks share the stream. A line that cannot be written fails nothing.
-fn say(text: impl Display) {
-    _ = std::io::stderr().write_all(format!("logstep: {text}\n").as_bytes());
+    print_line(&format!("logstep: warning: {text}"));
 }
 
 /// Polls `look` at growing intervals.
@@ -313,8 +308,4 @@ fn wait_for<T>(
         ensure!(waited < limit, "waited {} in vain for {what}", humantime::format_duration(limit));
         thread::sleep(POLL.having_waited(waited));
     }
-}
-
-fn machine_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

@@ -26,6 +26,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_io::process::print_line;
 use logstep_store::storage::is_local;
 use logstep_timing::{POLL, RENDEZVOUS};
 use rustix::io::Errno;
@@ -36,7 +37,6 @@ use super::{
     interfaces::{self, Interface},
     network::{self, Choice, Offer},
     options::ClusterOptions,
-    say,
     task::{Estimate, LauncherRank},
     wait_for, warn,
 };
@@ -261,7 +261,7 @@ impl Meeting {
             // Without the note, they choose for themselves.
             _ = fs::write(self.board.network_file(), used.to_string());
             if !self.is_quiet {
-                say(format_args!("the hosts talk over {}", used.describe()));
+                print_line(&format!("logstep: the hosts talk over {}", used.describe()));
             }
         }
         warning.into_iter().for_each(warn);

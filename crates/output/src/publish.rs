@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_io::{
-    fs::{self, File},
+    fs::{self, File, unreadable},
     process, thread,
     time::Instant,
 };
@@ -38,7 +38,7 @@ use super::{
     inspection,
     read_back::Bookmarks,
     replacement::{self, check_output_is_free},
-    whereabouts::{self, Whereabouts, locate, parent, unreadable, withdrawn},
+    whereabouts::{self, Whereabouts, locate, parent, withdrawn},
 };
 
 /// What has become of a sealed folder.

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::parallel;
 use logstep_collective::view::Epoch;
-use logstep_io::fs::{self, FileKind, Metadata};
+use logstep_io::fs::{self, FileKind, Metadata, unreadable};
 use logstep_protocol::message::record::{OldOutput, Sealed};
 use logstep_state::{files, warn};
 use logstep_store::{
@@ -27,7 +27,7 @@ use logstep_store::{
 use super::{
     checksums::{LIST, List},
     inspection, named,
-    whereabouts::{is_empty, parent, unreadable},
+    whereabouts::{is_empty, parent},
 };
 
 const MARKER: &str = ".replaced";

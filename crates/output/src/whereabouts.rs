@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail};
-use logstep_io::fs::{self, File};
+use logstep_io::fs::{self, File, unreadable};
 use logstep_protocol::message::record::Sealed;
 use logstep_state::files::{LEAVING, WITHDRAWN};
 use logstep_store::{
@@ -143,10 +143,6 @@ pub(super) fn withdrawn(sealed: &Sealed) -> PathBuf {
 
 pub(super) fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
-}
-
-pub(super) fn unreadable(path: &Path) -> String {
-    format!("cannot read {}", path.display())
 }
 
 pub(super) fn is_empty(folder: &Path) -> io::Result<bool> {

@@ -1,12 +1,13 @@
 //! The names of the files that nodes write.
 
-use std::fmt;
-
+use derive_more::Display;
 use logstep_collective::view::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Numbers the commands of an epoch that write files, so that no two write the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display,
+)]
 pub struct WriteId(pub u32);
 
 /// The kinds of file that a node writes by itself, as opposed to a pack that it shares with its
@@ -37,12 +38,6 @@ impl WriteId {
     pub fn advance(&mut self) -> Self {
         self.0 += 1;
         *self
-    }
-}
-
-impl fmt::Display for WriteId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
     }
 }
 

@@ -295,7 +295,7 @@ impl Anchor {
     /// Gives the mount of what is at the home now, if that is the shared folder. After the storage
     /// has been mounted afresh the folder has the inode number that it had, and a copy has another.
     fn find_home(&self) -> io::Result<Option<MountId>> {
-        let Some(home) = open_if_there(self.home())? else { return Ok(None) };
+        let Some(home) = fs::unless_absent(File::open(self.home()))? else { return Ok(None) };
         let place = home.place()?;
         let is_another = |known: &Place| known.mount != place.mount && known.inode != place.inode;
         let is_shared = match self.place() {
@@ -312,7 +312,7 @@ impl Anchor {
     fn has_witness_on(&self, mount: MountId) -> io::Result<bool> {
         let Some(witness) = self.0.witness.get() else { return Ok(true) };
         let look = || {
-            let found = open_if_there(witness)?;
+            let found = fs::unless_absent(File::open(witness))?;
             if found.is_none() {
                 witness.ancestors().skip(1).take(2).for_each(refresh);
             }
@@ -348,13 +348,6 @@ fn replaced(folder: &Path) -> io::Error {
 impl fmt::Debug for Anchor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Anchor").field(&self.home()).finish()
-    }
-}
-
-fn open_if_there(path: &Path) -> io::Result<Option<File>> {
-    match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        opened => opened.map(Some),
     }
 }
 

@@ -96,6 +96,25 @@ fn replace_by(
     })
 }
 
+/// Makes a whole file appear at once, unless another has come first. `create` makes its draft. Its
+/// content is durable on return, but its name is not.
+pub fn create_once(
+    path: &Path,
+    bytes: &[u8],
+    create: impl Fn(&Path) -> io::Result<File>,
+) -> io::Result<()> {
+    let draft = path.with_added_extension(format!("{:016x}", fastrand::u64(..)));
+    let file = create(&draft)?;
+    let written = file.write_all_at(bytes, 0).and_then(|()| file.sync_all());
+    drop(file);
+    let linked = written.and_then(|()| fs::hard_link(&draft, path));
+    _ = fs::remove_file(&draft);
+    match linked {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        linked => linked,
+    }
+}
+
 /// Some mounts have nothing to sync, and say so with an error. "Read-only" is no such error: a file
 /// system turns so when it fails, and drops what it had not yet written.
 pub(crate) fn sync(file: &File) -> io::Result<()> {

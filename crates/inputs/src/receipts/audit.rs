@@ -158,7 +158,7 @@ pub fn at_once(job: &dyn Job, trust: &Trust, readings: Vec<Reading>) -> Result<(
     Ok(())
 }
 
-pub(super) fn hash_of(value: &impl Hash) -> u64 {
+pub(crate) fn hash_of(value: &impl Hash) -> u64 {
     let mut hasher = Xxh3Default::new();
     value.hash(&mut hasher);
     hasher.finish()

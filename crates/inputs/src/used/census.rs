@@ -6,7 +6,6 @@
 
 use std::{
     collections::BTreeMap,
-    io::ErrorKind,
     mem,
     path::{Path, PathBuf},
 };
@@ -77,7 +76,8 @@ pub fn check(state: &Path, launch: u64) -> Result<()> {
     };
     let check = |&(name, &bytes): &(&String, &u64)| {
         let path = launch_folder(state, launch).join(name);
-        let found = until_seen(|| patiently(|| open(&path)?.map(|it| it.metadata()).transpose()));
+        let describe = || fs::unless_absent(File::open(&path))?.map(|it| it.metadata()).transpose();
+        let found = until_seen(|| patiently(describe));
         let found = found.with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(found.is_some_and(|it| it.len() >= bytes), Damaged(path));
         Ok(())
@@ -90,7 +90,7 @@ fn grown_files(anchor: &Anchor, folder: &Path, known: &Sizes) -> Result<Vec<(Str
     // It raises the alarm under a wrong mount, and has an NFS client look at the folder afresh.
     patiently(|| anchor.find(folder))?;
     let look = |path: &PathBuf| {
-        let Some(file) = open(path)? else { return Ok(None) };
+        let Some(file) = fs::unless_absent(File::open(path))? else { return Ok(None) };
         let (name, bytes) =
             (path.file_name().unwrap_or_default().display(), file.metadata()?.len());
         let name = name.to_string();
@@ -126,13 +126,6 @@ fn last_of(commit_log: &CommitLog, launch: u64) -> Result<Option<(u64, Sizes)>> 
     };
     let frame = until_seen(read)?.and_then(|frames| frames.into_iter().next());
     Ok(Some((digest, stored::decode(&frame.ok_or(Damaged(path))?)?)))
-}
-
-fn open(path: &Path) -> std::io::Result<Option<File>> {
-    match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        opened => opened.map(Some),
-    }
 }
 
 fn path_of(folder: &Path, digest: u64) -> PathBuf {

@@ -13,7 +13,10 @@ use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_io::fs::{self, File};
 use logstep_protocol::stored::{self, Stored};
-use logstep_store::{anchor::Anchor, storage::patiently};
+use logstep_store::{
+    anchor::Anchor,
+    storage::{create_once, patiently},
+};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -116,19 +119,11 @@ pub fn frame(value: &(impl Serialize + ?Sized)) -> Result<Vec<u8>> {
 
 /// Makes a whole file appear at once, and durably, unless another has come first.
 pub fn create(anchor: &Anchor, path: &Path, bytes: &[u8]) -> Result<()> {
+    // The head has digests of variables, from which a short secret could be guessed.
+    let private = |draft: &Path| anchor.create_new(draft).inspect(|file| _ = file.set_mode(0o600));
     let create = || {
-        let draft = path.with_added_extension(format!("{:016x}", fastrand::u64(..)));
-        let file = anchor.create_new(&draft)?;
-        // The head has digests of variables, from which a short secret could be guessed.
-        _ = file.set_mode(0o600);
-        let written = file.write_all_at(bytes, 0).and_then(|()| file.sync_all());
-        drop(file);
-        let linked = written.and_then(|()| fs::hard_link(&draft, path));
-        _ = fs::remove_file(&draft);
-        match linked {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => path.parent().map_or(Ok(()), |folder| anchor.sync_dir(folder)),
-        }
+        create_once(path, bytes, private)?;
+        path.parent().map_or(Ok(()), |folder| anchor.sync_dir(folder))
     };
     patiently(create).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Comparer, ENVIRONMENT, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, USES, census, changes,
-    digest_of, each_entry, find_head, first_path, guesses,
+    each_entry, find_head, first_path, guesses, hash_of,
     journal::{self, Damaged},
     launch_folder, read_head, work_folder, working_folder,
 };
@@ -186,7 +186,7 @@ impl Review {
                 let is_needed = if it.is_of_reducer { self.reducers.is_some() } else { true };
                 is_needed
                     && !(is_finished && it.used.version.aspect() == Aspect::Made)
-                    && seen.insert(digest_of(postcard::to_stdvec(it).ok()))
+                    && seen.insert(hash_of(&postcard::to_stdvec(it).ok()))
             });
             let findings = parallel::map(&entries, |it| {
                 examine(&it.used, &comparer, old_working, &is_cleared_away)

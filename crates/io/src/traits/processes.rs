@@ -7,6 +7,7 @@ use std::{
     task::{Context, Poll},
 };
 
+use derive_more::Display;
 use tokio::io::AsyncWrite;
 
 use super::transport::ReadHalf;
@@ -115,11 +116,13 @@ pub enum Signal {
 }
 
 /// How a process ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
 pub enum Exit {
     /// By itself, with this status.
+    #[display("exited with status {_0}")]
     Status(i32),
     /// By the signal with this number.
+    #[display("was killed by signal {_0}")]
     Signal(i32),
 }
 
@@ -131,13 +134,4 @@ pub struct Vitals {
     pub is_held_up: bool,
     /// How often its main thread has gone to sleep.
     pub naps: u64,
-}
-
-impl std::fmt::Display for Exit {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Status(status) => write!(f, "exited with status {status}"),
-            Self::Signal(signal) => write!(f, "was killed by signal {signal}"),
-        }
-    }
 }

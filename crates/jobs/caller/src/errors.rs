@@ -26,3 +26,13 @@ pub fn phred(chance: f64) -> f64 {
 pub fn chance(phred: f64) -> f64 {
     libm::exp10(phred / -10.0)
 }
+
+/// `f64::powi` may round differently from one processor to another.
+pub fn power(mut base: f64, mut exponent: u32) -> f64 {
+    let mut product = 1.0;
+    while exponent > 0 {
+        product *= if exponent & 1 == 1 { base } else { 1.0 };
+        (base, exponent) = (base * base, exponent >> 1);
+    }
+    product
+}

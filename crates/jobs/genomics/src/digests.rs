@@ -1,8 +1,7 @@
 //! The digests of this build's code, which `build.rs` makes. Whatever is kept names the code that
 //! made it.
 
-use std::fmt;
-
+use derive_more::Display;
 use logstep_api::Setting;
 
 use crate::Options;
@@ -20,11 +19,12 @@ pub const CRAM: &str = env!("CRAM_DIGEST");
 const VERSIONS: &str = include_str!("../caller-versions.tsv");
 
 /// Builds of one version make the same evidence from the same reads.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Display)]
 pub enum CallerVersion {
     /// One that `caller-versions.tsv` lists.
     Listed(u32),
     /// Any other digest is a version of its own.
+    #[display("unlisted-{_0}")]
     Unlisted(String),
 }
 
@@ -42,15 +42,6 @@ impl CallerVersion {
         };
         let listed = VERSIONS.lines().find_map(version_in);
         listed.map_or_else(|| Self::Unlisted(digest.to_owned()), Self::Listed)
-    }
-}
-
-impl fmt::Display for CallerVersion {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Listed(version) => version.fmt(f),
-            Self::Unlisted(digest) => write!(f, "unlisted-{digest}"),
-        }
     }
 }
 

@@ -18,13 +18,13 @@ mod tests;
 use std::{
     borrow::Cow,
     collections::{HashMap, HashSet},
-    fmt,
     io::Read,
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use self::{file_columns::FileColumns, headings::Headings, overlap::Glob, phenotype::Phenotypes};
@@ -75,7 +75,8 @@ struct Cell {
     place: Place,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Display)]
+#[display("line {line}, column {} ({heading})", column + 1)]
 struct Place {
     line: u64,
     column: usize,
@@ -164,12 +165,6 @@ impl Cell {
 impl Place {
     fn new(line: u64, column: usize, heading: &'static str) -> Self {
         Self { line, column, heading: heading.into() }
-    }
-}
-
-impl fmt::Display for Place {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "line {}, column {} ({})", self.line, self.column + 1, self.heading)
     }
 }
 

@@ -8,12 +8,12 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixStream},
     },
-    sync::{Mutex, PoisonError},
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use logstep_api::{Context, CpuWatch, FullDisk, Pairs, TaskId};
+use logstep_io::sync::Mutex;
 use logstep_watch::Watcher;
 use rustix::{net::sockopt::socket_peercred, process::geteuid};
 
@@ -92,13 +92,13 @@ impl Workers {
             Request::Map { task } => !it.mapped.contains(&task),
             Request::Reduce | Request::Inquest { .. } => true,
         };
-        let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner).pop();
+        let idle = self.idle.lock().pop();
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
         match worker.call(request, cx, converse) {
             Ok(retires) => {
                 worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))?;
                 if !retires {
-                    self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(worker);
+                    self.idle.lock().push(worker);
                 }
             }
             Err(error) if error.is::<Died>() && !cx.is_cancelled() => {

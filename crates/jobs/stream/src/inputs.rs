@@ -10,8 +10,9 @@ use std::{
 
 use anyhow::{Context, Error, Result, ensure};
 use logstep_api::{Found, parallel};
+use logstep_io::fs::unreadable;
 
-use crate::{look, survey::unreadable};
+use crate::look;
 
 /// The files that show a folder to be another job's: their names, how they start, and what to tell the user.
 const OF_OTHER_JOBS: [(&str, &str, &str); 2] = [

@@ -7,9 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_io::fs::unreadable;
 use rustix::io::Errno;
-
-use crate::survey::unreadable;
 
 /// What a path leads to, if anything. It need not be a possible name.
 pub fn metadata(path: &Path) -> Result<Option<Metadata>> {

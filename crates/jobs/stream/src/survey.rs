@@ -3,19 +3,12 @@
 //! A plain file that is cut by size is only glanced at. Any other is read to its end, which also
 //! finds damage before a command has run.
 
-use std::{
-    fs::File,
-    io,
-    num::NonZeroU64,
-    os::unix::fs::FileExt,
-    path::Path,
-    slice,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{fs::File, io, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slice, sync::Arc};
 
 use anyhow::{Context, Result, bail};
 use logstep_api::{FileStamp, Sum, Summer};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
+use logstep_io::{fs::unreadable, sync::Mutex};
 use memchr::memchr_iter;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -134,7 +127,7 @@ impl<'a> InputFile<'a> {
             }
         }
         (survey.bytes, survey.checksum) = (reader.text_offset(), Some(sum.digest()));
-        survey.sum = summer.lock().unwrap_or_else(PoisonError::into_inner).sum();
+        survey.sum = summer.lock().sum();
         survey.starts.pop_if(|start| *start == survey.bytes);
         Ok(survey)
     }
@@ -168,17 +161,13 @@ struct Summed(File, Arc<Mutex<Summer>>);
 impl FileExt for Summed {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let read = self.0.read_at(buffer, offset)?;
-        self.1.lock().unwrap_or_else(PoisonError::into_inner).add(&buffer[..read]);
+        self.1.lock().add(&buffer[..read]);
         Ok(read)
     }
 
     fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
         Err(io::ErrorKind::Unsupported.into())
     }
-}
-
-pub fn unreadable(path: &Path) -> String {
-    format!("cannot read {}", path.display())
 }
 
 /// A file's format, and its last byte.

@@ -5,13 +5,13 @@
 
 use std::{
     collections::HashMap,
-    fmt,
     num::NonZeroU64,
     ops::Range,
     path::{self, Path, PathBuf},
 };
 
 use anyhow::Result;
+use derive_more::Display;
 use logstep_api::{Input, Plan, parallel};
 use logstep_compressed::Format;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -29,16 +29,20 @@ const FEW_FILES: usize = 32;
 const MOST_FILES_A_BATCH: u64 = 512;
 
 /// How much text a task takes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Display)]
 pub enum TaskSize {
     /// About a thousandth of the input, so that many nodes get work, but 256 KiB to 8 MiB.
     #[default]
+    #[display("(none)")]
     Auto,
     /// The lines that start within so many bytes of one file, or a batch of tiny files.
+    #[display("{_0} bytes")]
     Bytes(NonZeroU64),
     /// So many lines, counted anew in each file. Planning then has to read all of the input.
+    #[display("{_0} lines")]
     Lines(NonZeroU64),
     /// One file, whose bytes are passed as they are.
+    #[display("whole files")]
     WholeFile,
 }
 
@@ -212,17 +216,6 @@ impl TaskSize {
             Self::Bytes(bytes) => Cut::Bytes(bytes),
             Self::Lines(lines) => Cut::Lines { lines, opens_mid_line: false },
             Self::WholeFile => Cut::Whole,
-        }
-    }
-}
-
-impl fmt::Display for TaskSize {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Auto => f.write_str("(none)"),
-            Self::Bytes(bytes) => write!(f, "{bytes} bytes"),
-            Self::Lines(lines) => write!(f, "{lines} lines"),
-            Self::WholeFile => f.write_str("whole files"),
         }
     }
 }

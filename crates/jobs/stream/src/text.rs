@@ -5,17 +5,16 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{self, PathBuf},
-    sync::{Mutex, PoisonError},
 };
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, FileStamp, InputFile, Receipt};
 use logstep_compressed::{Bookmark, Reader};
+use logstep_io::{fs::unreadable, sync::Mutex};
 use memchr::memchr;
 
 use crate::{
     buffer_bytes,
-    survey::unreadable,
     table::{File, Table},
 };
 
@@ -139,7 +138,7 @@ impl<'a> Text<'a> {
     pub fn close(self, task_end: u64, parked: &Parked) -> Result<()> {
         self.check()?;
         if self.file.is_compressed && task_end < self.file.text_bytes {
-            let mut cursors = parked.0.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut cursors = parked.0.lock();
             if cursors.len() >= self.cx.threads() {
                 cursors.remove(0);
             }
@@ -200,7 +199,7 @@ impl Supply {
 impl Parked {
     /// The furthest cursor in a file whose last task ended within `task_ends`.
     fn take(&self, file: usize, task_ends: Range<u64>) -> Option<Cursor> {
-        let mut cursors = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut cursors = self.0.lock();
         let fits =
             |&at: &usize| cursors[at].file == file && task_ends.contains(&cursors[at].task_end);
         let best = (0..cursors.len()).filter(fits).max_by_key(|&at| cursors[at].task_end)?;

@@ -6,14 +6,14 @@
 use std::{
     io,
     process::{Child, ExitStatus},
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Arc, Weak},
     thread,
     time::Duration,
 };
 
 use anyhow::Result;
 use logstep_api::Context;
-use logstep_io::process::kill_tree;
+use logstep_io::{process::kill_tree, sync::Mutex};
 use logstep_timing::CANCELLATION;
 use logstep_watch::{Rules, Watcher};
 
@@ -50,7 +50,7 @@ impl Ward {
             None => Shell::Unwatched(Mutex::new(child)),
         };
         let ward = Arc::new(Self { shell, cx: cx.clone() });
-        let mut wards = lock(&WARDS);
+        let mut wards = WARDS.lock();
         if wards.is_none() {
             logstep_io::thread::spawn("warden", make_rounds).inspect_err(|_| ward.end())?;
         }
@@ -65,7 +65,7 @@ impl Ward {
     pub fn try_wait(&self) -> io::Result<Option<ExitStatus>> {
         match &self.shell {
             Shell::Watched(watcher) => Ok(watcher.status()),
-            Shell::Unwatched(child) => lock(child).try_wait(),
+            Shell::Unwatched(child) => child.lock().try_wait(),
         }
     }
 
@@ -88,7 +88,7 @@ impl Ward {
         match &self.shell {
             Shell::Watched(watcher) => watcher.kill(),
             Shell::Unwatched(child) => {
-                let mut child = lock(child);
+                let mut child = child.lock();
                 if matches!(child.try_wait(), Ok(None)) {
                     kill_tree(child.id());
                 }
@@ -101,7 +101,7 @@ fn make_rounds() {
     loop {
         thread::sleep(ROUND);
         let mut cancelled = Vec::new();
-        lock(&WARDS).get_or_insert_default().retain(|ward| {
+        WARDS.lock().get_or_insert_default().retain(|ward| {
             let Some(ward) = ward.upgrade() else { return false };
             let is_wanted = !ward.cx.is_cancelled();
             cancelled.extend((!is_wanted).then_some(ward));
@@ -109,8 +109,4 @@ fn make_rounds() {
         });
         cancelled.iter().for_each(|ward| ward.kill());
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -17,14 +17,14 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_collective::view::Epoch;
-use logstep_io::fs;
+use logstep_io::fs::{self, unreadable};
 use logstep_state::files;
 use logstep_store::{
     log::LogId,
     storage::{patiently, refresh},
 };
 
-use crate::{check_sizes, empty_grave, whereabouts::unreadable};
+use crate::{check_sizes, empty_grave};
 
 const OPEN: &str = "outbox";
 const CLOSED: &str = "closed";

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, Delivery};
-use logstep_io::fs;
+use logstep_io::fs::{self, unreadable};
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_state::{errors::is_trouble, files, panics};
 use logstep_store::{
@@ -23,7 +23,7 @@ use crate::{
     check_has_only_its_own, check_sizes,
     checksums::{LIST, List},
     inspection, make_folder, named, sync_rename, take_over_access,
-    whereabouts::{is_empty, unreadable},
+    whereabouts::is_empty,
     write_file, write_list,
 };
 

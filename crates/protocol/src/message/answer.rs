@@ -1,7 +1,8 @@
 //! The nodes' answers to a step or a save, added up on their way to the leader.
 
-use std::{cmp::Ordering, fmt, iter, path::PathBuf};
+use std::{cmp::Ordering, iter, path::PathBuf};
 
+use derive_more::Display;
 use logstep_collective::{router::Audit, view::HostId};
 use logstep_store::{
     ranges::RangeSet,
@@ -138,7 +139,8 @@ pub struct UsedTasks {
 }
 
 /// One host's report that a file is damaged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Display)]
+#[display("{} is damaged: {flaw}", folder.join(file).display())]
 pub struct Damage {
     /// The file, as records name it.
     pub file: String,
@@ -148,12 +150,6 @@ pub struct Damage {
     pub flaw: Flaw,
     /// The host that says so.
     pub seen_by: HostId,
-}
-
-impl fmt::Display for Damage {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} is damaged: {}", self.folder.join(&self.file).display(), self.flaw)
-    }
 }
 
 impl Answers {

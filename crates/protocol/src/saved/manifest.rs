@@ -8,8 +8,9 @@
 //! | page of pieces | ... | page of pieces | files of large pairs | appended files | parts | directory |
 //! ```
 
-use std::{fmt, num::NonZeroUsize, ops::Range};
+use std::{num::NonZeroUsize, ops::Range};
 
+use derive_more::Display;
 use logstep_collective::view::Epoch;
 use logstep_store::{ranges::RangeSet, run::Extent};
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,8 @@ pub const PAGE_PIECES: u64 = 256;
 const UNIT_STRETCHES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 /// Names a manifest, and the folder of its phase's packs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
+#[display("{epoch}-{write_id}")]
 pub struct ManifestId {
     /// The epoch that wrote it.
     pub epoch: Epoch,
@@ -158,12 +160,6 @@ impl Scan {
             }
         }
         shares
-    }
-}
-
-impl fmt::Display for ManifestId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.epoch, self.write_id)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Where a job stands.
 
+use derive_more::Display;
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,8 @@ pub struct GroupProgress {
 }
 
 /// The work that has been running longest.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
+#[display("{work} on {host}, for {seconds} s")]
 pub struct LongestRunning {
     /// Such as `task 7`.
     pub work: String,
@@ -45,10 +47,4 @@ pub struct LongestRunning {
     pub host: String,
     /// For how long.
     pub seconds: u64,
-}
-
-impl std::fmt::Display for LongestRunning {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} on {}, for {} s", self.work, self.host, self.seconds)
-    }
 }

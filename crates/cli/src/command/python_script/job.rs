@@ -3,12 +3,12 @@
 use std::{
     collections::{BTreeSet, HashMap},
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use anyhow::Result;
 use logstep_api::{Change, Trust};
 use logstep_engine::used::finished;
+use logstep_io::sync::{Mutex, MutexGuard};
 use logstep_watch::Folders;
 use serde::Serialize;
 
@@ -101,7 +101,7 @@ impl Job {
     }
 
     pub fn progress(&self) -> MutexGuard<'_, Progress> {
-        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+        self.progress.lock()
     }
 
     /// Waits for the lead's next note. None means that this script leads.
@@ -122,23 +122,23 @@ impl Job {
     /// `term` is that of this script, if it leads. A step `is_new` unless its saved result is to stay.
     pub fn begin_step(&self, term: Option<u64>, step: u64, is_new: bool) -> Result<()> {
         self.progress().step = step;
-        term.filter(|_| is_new).map_or(Ok(()), |term| self.ledger().begin_step(term, step))
+        term.filter(|_| is_new).map_or(Ok(()), |term| self.ledger.lock().begin_step(term, step))
     }
 
     pub fn settle_step(&self, term: u64, step: u64, changed: Vec<PathBuf>) -> Result<()> {
-        self.ledger().settle_step(term, step, changed)
+        self.ledger.lock().settle_step(term, step, changed)
     }
 
     /// Before the lead's script changes a path.
     pub fn note_change(&self, term: u64, path: &Path, change: Change) {
         let step = self.progress().step;
         if step > 0 {
-            self.ledger().note(term, Moment { step, is_after: true }, path, change);
+            self.ledger.lock().note(term, Moment { step, is_after: true }, path, change);
         }
     }
 
     pub fn settle_script(&self, term: u64) {
-        self.ledger().settle_script(term);
+        self.ledger.lock().settle_script(term);
     }
 
     /// The tasks' inputs lie in `places`. `scripts_own` are the paths that the script has changed in this launch.
@@ -154,7 +154,7 @@ impl Job {
         let (ledger, rewritten) = (self.loaded_ledger()?, Mutex::new(BTreeSet::new()));
         let is_own = |path: &Path| {
             let is_own = ledger.explains(&real(path), Moment { step, is_after: true });
-            let mut rewritten = rewritten.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut rewritten = rewritten.lock();
             if is_own && rewritten.len() < PATHS_NAMED {
                 rewritten.insert(path.to_owned());
             }
@@ -167,7 +167,7 @@ impl Job {
         let put_back = put_back.filter(|it| !scripts_own.contains_key(*it) && !trust.assumes(it));
         let name =
             |path: &PathBuf| path.strip_prefix(working).unwrap_or(path).display().to_string();
-        let mut rewritten = rewritten.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let mut rewritten = rewritten.into_inner();
         let written = self.changed_by(step)?;
         let is_rewritten = |it: &&PathBuf| ledger.has_changed(it, Moment { step, is_after: true });
         rewritten.extend(written.iter().filter(is_rewritten).take(PATHS_NAMED).cloned());
@@ -251,13 +251,9 @@ impl Job {
     }
 
     fn loaded_ledger(&self) -> Result<MutexGuard<'_, Ledger>> {
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger.lock();
         ledger.load(|step| self.changed_by(step))?;
         Ok(ledger)
-    }
-
-    fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

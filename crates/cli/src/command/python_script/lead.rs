@@ -21,12 +21,12 @@ use std::{
     fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard, PoisonError},
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Result, bail, ensure};
+use logstep_io::sync::Mutex;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use serde::{Deserialize, Serialize};
 
@@ -117,9 +117,9 @@ impl Lead {
         let term = Term { launch: place.launch.clone(), run, series: 0 };
         let role = Mutex::new(Role { number: 0, term, leads: false });
         let lead = Self { state: state.to_owned(), held: HeldFolder::open(state)?, place, role };
-        *lead.role() = lead.find_role(run, past)?;
+        *lead.role.lock() = lead.find_role(run, past)?;
         if lead.place.launch.is_some() {
-            let joined = lead.joined(&lead.role().term);
+            let joined = lead.joined(&lead.role.lock().term);
             // Without it, a later launch's script may take itself for late, and do nothing.
             let _ = fs::create_dir_all(joined);
         }
@@ -183,22 +183,22 @@ impl Lead {
     }
 
     pub fn leads(&self) -> bool {
-        self.role().leads
+        self.role.lock().leads
     }
 
     /// Whether other scripts may be at work on the job.
     pub fn has_others(&self) -> bool {
-        self.role().term.launch.is_some()
+        self.role.lock().term.launch.is_some()
     }
 
     /// Whether this script follows those of another launch, which may be for another command.
     pub fn is_guest(&self) -> bool {
-        self.role().term.launch != self.place.launch
+        self.role.lock().term.launch != self.place.launch
     }
 
     /// Tells this script's term from all others.
     pub fn term(&self) -> u64 {
-        self.role().number
+        self.role.lock().number
     }
 
     /// Waits for a note. None means that this script leads, and that the note is its to leave.
@@ -206,7 +206,7 @@ impl Lead {
         let (mut silent, mut stuck, mut last) = (Waited::new(), Duration::ZERO, None);
         let mut waited = Waited::new();
         while is_wanted() {
-            let role = self.role().clone();
+            let role = self.role.lock().clone();
             if let Some(note) = read(&self.note(&role.term, number))? {
                 return Ok(Some(note));
             }
@@ -226,7 +226,7 @@ impl Lead {
             }
             let is_lost = silent.total > SILENCE || stuck > STUCK || self.is_gone(&role)?;
             if is_lost && self.claim(role.number + 1, &role.term)? {
-                *self.role() = Role { number: role.number + 1, leads: true, ..role };
+                *self.role.lock() = Role { number: role.number + 1, leads: true, ..role };
                 self.beat(0, None);
                 continue;
             }
@@ -239,7 +239,7 @@ impl Lead {
 
     /// Follows the next term, if there is one. Fails if that is another command's.
     pub fn heed_later_term(&self) -> Result<bool> {
-        let ours = self.role().clone();
+        let ours = self.role.lock().clone();
         let number = ours.number + 1;
         let Some(term) = read::<Term>(&self.term_file(number))? else { return Ok(false) };
         ensure!(
@@ -250,13 +250,13 @@ impl Lead {
         );
         // Those that have gone on to the job's next run have left this one's notes behind.
         let term = if term.run == ours.term.run { term } else { ours.term };
-        *self.role() = Role { number, term, leads: false };
+        *self.role.lock() = Role { number, term, leads: false };
         Ok(true)
     }
 
     /// Returns the note that counts, which is another's if this script has been replaced meanwhile.
     pub fn leave_note(&self, number: u64, note: Note) -> Result<Note> {
-        let term = self.role().term.clone();
+        let term = self.role.lock().term.clone();
         let path = self.note(&term, number);
         // Nobody follows a script that was started alone.
         if term.launch.is_none() {
@@ -271,7 +271,7 @@ impl Lead {
 
     /// As the lead leaves the `with` block. Without this, the next launch looks for life first.
     pub fn mark_left(&self, is_well: bool) {
-        let series = self.role().term.series;
+        let series = self.role.lock().term.series;
         let _ = write_once(&self.file(series, "left"), &is_well);
         if self.has_others() {
             self.beat(0, None);
@@ -280,17 +280,17 @@ impl Lead {
 
     /// Lets another script take over at once. Without this, it waits for the silence.
     pub fn resign(&self) {
-        let role = self.role().clone();
+        let role = self.role.lock().clone();
         if role.leads {
             // One that is alone goes on with its ledger.
-            self.role().leads = role.term.launch.is_none();
+            self.role.lock().leads = role.term.launch.is_none();
             let _ = write_once(&self.file(role.number, "gone"), &());
         }
     }
 
     /// A lead that cannot write is replaced.
     pub fn beat(&self, count: u64, busy_with: Option<u64>) {
-        let role = self.role().clone();
+        let role = self.role.lock().clone();
         if role.leads {
             let _ = replace(&self.file(role.number, "beat"), &Beat { count, busy_with });
         }
@@ -299,7 +299,7 @@ impl Lead {
     /// As [`Self::beat`], past the `with` block. It makes no file, since the script may be removing the
     /// state folder.
     pub fn beat_in_place(&self) {
-        let (role, now) = (self.role().clone(), Timespec { tv_sec: 0, tv_nsec: UTIME_NOW });
+        let (role, now) = (self.role.lock().clone(), Timespec { tv_sec: 0, tv_nsec: UTIME_NOW });
         let dates = Timestamps { last_access: now, last_modification: now };
         if role.leads {
             _ = utimensat(CWD, self.file(role.number, "beat"), &dates, AtFlags::empty());
@@ -356,10 +356,6 @@ impl Lead {
 
     fn file(&self, term: u64, name: &str) -> PathBuf {
         self.held.join(&format!("lead/{term}/{name}"))
-    }
-
-    fn role(&self) -> MutexGuard<'_, Role> {
-        self.role.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     env, io, mem,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     thread,
@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_api::{Change, Use, Version};
+use logstep_io::sync::Mutex;
 use logstep_watch::{Folders, Pretend, Rules, Watcher};
 use rustix::io::Errno;
 
@@ -60,7 +61,7 @@ impl Script {
         let gate = Box::new(move |path: &Path, change| script.admit(path, change));
         let watcher = Watcher::attach(thread, Rules { folders, gate: Some(gate), job: None })?;
         watcher.take_for_script();
-        watcher.pause(self.state().pauses > 0);
+        watcher.pause(self.state.lock().pauses > 0);
         _ = self.watcher.set((watcher, working.to_owned()));
         Ok(())
     }
@@ -68,7 +69,7 @@ impl Script {
     /// Leaves these paths unwatched from now on, and returns the job's number.
     pub fn add(&self, job: Job, ignored: &[PathBuf]) -> usize {
         self.watcher.get().inspect(|(watcher, _)| watcher.ignore(ignored));
-        let mut state = self.state();
+        let mut state = self.state.lock();
         state.newly_changed.clear();
         state.changed_by_jobs.extend(job.own_folders());
         state.jobs.push(Arc::new(job));
@@ -76,17 +77,17 @@ impl Script {
     }
 
     pub fn job(&self, number: usize) -> Result<Arc<Job>> {
-        self.state().jobs.get(number).cloned().context("the script has no such job")
+        self.state.lock().jobs.get(number).cloned().context("the script has no such job")
     }
 
     /// As the script enters logstep's own code. Returns what it has seen since it last did.
     pub fn pause(&self) -> Result<Vec<Seen>> {
-        self.state().pauses += 1;
+        self.state.lock().pauses += 1;
         let Some((watcher, working)) = self.watcher.get() else { return Ok(Vec::new()) };
         watcher.pause(true);
         let uses = watcher.take_uses().inspect_err(|_| self.resume())?;
         self.settle();
-        let state = self.state();
+        let state = self.state.lock();
         let uses = uses.into_iter().map(|it| Use { path: working.join(it.path), ..it });
         let is_own =
             |path: &Path| state.changed.get(path).is_some_and(|it| !it.has_left_alone(path));
@@ -97,13 +98,13 @@ impl Script {
     pub fn settle_step(&self, job: &Job, step: u64) -> Result<()> {
         let Some(term) = self.term_in(job) else { return Ok(()) };
         let changed = job.changed_by(step)?;
-        self.state().changed_by_jobs.extend(changed.iter().take(SETTLED_A_STEP).cloned());
+        self.state.lock().changed_by_jobs.extend(changed.iter().take(SETTLED_A_STEP).cloned());
         job.settle_step(term, step, changed)
     }
 
     /// Those of some `paths`, and of the entries of some `folders`, that this launch has changed.
     pub fn own_among(&self, mut paths: Vec<PathBuf>, folders: &[PathBuf]) -> Vec<PathBuf> {
-        let state = self.state();
+        let state = self.state.lock();
         let own: HashSet<_> = state.changed.keys().chain(&state.changed_by_jobs).cloned().collect();
         let whole: HashSet<_> = state.jobs.iter().flat_map(|job| job.own_folders()).collect();
         drop(state);
@@ -118,7 +119,7 @@ impl Script {
     }
 
     pub fn resume(&self) {
-        let mut state = self.state();
+        let mut state = self.state.lock();
         state.pauses = state.pauses.saturating_sub(1);
         let is_paused = state.pauses > 0;
         drop(state);
@@ -127,9 +128,9 @@ impl Script {
 
     /// As the script starts again from its first line.
     pub fn restart(&self) {
-        self.state().jobs.iter().for_each(|job| *job.progress() = Progress::default());
-        self.state().pauses = 0;
-        self.state().changed.clear();
+        self.state.lock().jobs.iter().for_each(|job| *job.progress() = Progress::default());
+        self.state.lock().pauses = 0;
+        self.state.lock().changed.clear();
         self.resume();
     }
 
@@ -144,7 +145,7 @@ impl Script {
 
     /// Returns what the note that counts says.
     pub fn leave_note(&self, job: &Job, reached: Reached) -> Result<Reached> {
-        let note = Note { reached, changed: self.state().newly_changed.clone() };
+        let note = Note { reached, changed: self.state.lock().newly_changed.clone() };
         let number = job.progress().note + 1;
         let note = job.lead.as_ref().context("the job has no lead")?.leave_note(number, note)?;
         self.pass_note(job);
@@ -154,18 +155,18 @@ impl Script {
     /// Goes on without waiting for the lead.
     pub fn pass_note(&self, job: &Job) {
         job.progress().note += 1;
-        self.state().newly_changed.clear();
+        self.state.lock().newly_changed.clear();
     }
 
     /// The files that the script has changed since the lead's latest note, as they are now.
     pub fn newly_written(&self) -> Vec<Use> {
-        let paths = self.state().newly_changed.clone();
+        let paths = self.state.lock().newly_changed.clone();
         let version = |path: PathBuf| Some(Use { version: Version::of(&path).ok()?, path });
         paths.into_iter().filter_map(version).filter(|it| it.version.stamp().is_some()).collect()
     }
 
     pub fn changed(&self) -> HashMap<PathBuf, Changed> {
-        self.state().changed.clone()
+        self.state.lock().changed.clone()
     }
 
     /// The term in which this script leads its latest job, if it does.
@@ -185,13 +186,13 @@ impl Script {
     fn admit(&self, path: &Path, change: Change) -> io::Result<()> {
         let job = self.led_job().filter(|_| change != Change::Append);
         if let Some(job) = job.filter(|it| it.lead.as_ref().is_some_and(Lead::has_others)) {
-            self.state().is_held = true;
+            self.state.lock().is_held = true;
             let note = job.await_next_note(|| !self.has_ended.load(Ordering::Relaxed));
-            self.state().is_held = false;
+            self.state.lock().is_held = false;
             match note {
                 Ok(Some(note)) if path.ancestors().any(|it| note.changed.contains(it)) => {
                     let harmless = Changed { how: change, had_data: false, bytes_before: None };
-                    self.state().changed.entry(path.to_owned()).or_insert(harmless);
+                    self.state.lock().changed.entry(path.to_owned()).or_insert(harmless);
                     // It may want to read the file. If it is SQLite, it then opens it just for that.
                     let is_update = change == Change::Update;
                     return Err(if is_update {
@@ -209,7 +210,7 @@ impl Script {
         let before = path.symlink_metadata().ok();
         let had_data = before.as_ref().is_some_and(|it| it.is_dir() || it.len() > 0);
         let bytes_before = before.filter(|it| it.is_file()).map(|it| it.len());
-        let mut state = self.state();
+        let mut state = self.state.lock();
         if change != Change::Update {
             let first = Changed { how: change, had_data, bytes_before };
             let changed = state.changed.entry(path.to_owned()).or_insert(first);
@@ -228,18 +229,18 @@ impl Script {
     }
 
     fn for_ledgers(&self, write: impl Fn(&Job, u64)) {
-        let jobs = Vec::from_iter(self.state().jobs.iter().rev().take(JOBS_TOLD).cloned());
+        let jobs = Vec::from_iter(self.state.lock().jobs.iter().rev().take(JOBS_TOLD).cloned());
         for job in jobs {
             self.term_in(&job).inspect(|&term| write(&job, term));
         }
     }
 
     fn led_job(&self) -> Option<Arc<Job>> {
-        self.state().jobs.iter().rfind(|job| job.lead.is_some()).cloned()
+        self.state.lock().jobs.iter().rfind(|job| job.lead.is_some()).cloned()
     }
 
     pub fn note_running(&self, is_running: bool) {
-        self.has_run.fetch_or(is_running || self.state().is_held, Ordering::Relaxed);
+        self.has_run.fetch_or(is_running || self.state.lock().is_held, Ordering::Relaxed);
     }
 
     /// Shows life for as long as the script runs, even if that is in one long call.
@@ -249,8 +250,8 @@ impl Script {
             if !self.has_run.swap(false, Ordering::Relaxed) {
                 continue;
             }
-            let jobs = self.state().jobs.clone();
-            let is_paused = self.state().pauses > 0;
+            let jobs = self.state.lock().jobs.clone();
+            let is_paused = self.state.lock().pauses > 0;
             for (job, lead) in jobs.iter().filter_map(|job| Some((job, job.lead.as_ref()?))) {
                 let progress = *job.progress();
                 match progress {
@@ -274,13 +275,9 @@ impl Script {
     pub fn handle_end(&self) {
         self.has_ended.store(true, Ordering::Relaxed);
         self.settle();
-        let jobs = mem::take(&mut self.state().jobs);
+        let jobs = mem::take(&mut self.state.lock().jobs);
         let unended = jobs.iter().filter(|job| !job.progress().has_ended);
         unended.filter_map(|job| job.lead.as_ref()).for_each(Lead::resign);
         self.watcher.get().inspect(|(watcher, _)| watcher.await_end(Duration::MAX));
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -3,7 +3,7 @@
 //! The rates are fitted by expectation and maximisation at the repeats of the reference. The reads of
 //! a repeat count as far as the sample is likely to have the reference's length there.
 
-use super::chance;
+use super::{chance, power};
 use crate::{prior, repeat::Repeat};
 
 /// What the reads show at the reference's repeats, and elsewhere.
@@ -213,16 +213,6 @@ fn place(repeat: Repeat) -> (usize, usize) {
 fn cell(table: &mut Table, repeat: Repeat) -> &mut f64 {
     let (unit, tract) = place(repeat);
     &mut table[unit][tract]
-}
-
-/// `f64::powi` may round differently from one processor to another.
-fn power(mut base: f64, mut exponent: u32) -> f64 {
-    let mut product = 1.0;
-    while exponent > 0 {
-        product *= if exponent & 1 == 1 { base } else { 1.0 };
-        (base, exponent) = (base * base, exponent >> 1);
-    }
-    product
 }
 
 #[cfg(test)]

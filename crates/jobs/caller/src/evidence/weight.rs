@@ -3,17 +3,16 @@
 //! A read shows its chromosome's allele, or with chance `e` one of three others. So the likelihood
 //! of any genotype, over any set of alleles, follows from two sums for each allele that was seen.
 
-use std::{
-    ops::{Add, AddAssign},
-    sync::LazyLock,
-};
+use std::sync::LazyLock;
+
+use derive_more::{Add, AddAssign};
 
 use super::genotypes;
 
 /// The reads of one sample that show one allele.
 ///
 /// The sums are log-likelihood ratios against a genotype without the allele, in tenths of a decibel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Add, AddAssign)]
 pub struct Weight {
     pub reads: u32,
     /// For a genotype with two copies of it.
@@ -43,24 +42,6 @@ impl Weight {
     pub fn advantage_over(self, rival: Self) -> i32 {
         let best = self.two_copies.max(self.one_copy + rival.one_copy);
         (best as i32 - rival.two_copies as i32) / Self::DECIBEL as i32
-    }
-}
-
-impl Add for Weight {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            reads: self.reads + other.reads,
-            two_copies: self.two_copies + other.two_copies,
-            one_copy: self.one_copy + other.one_copy,
-        }
-    }
-}
-
-impl AddAssign for Weight {
-    fn add_assign(&mut self, other: Self) {
-        *self = *self + other;
     }
 }
 

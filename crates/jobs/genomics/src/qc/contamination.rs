@@ -4,6 +4,7 @@
 //! has it. The cohort's own frequencies stand in for the population's, so no panel is needed. Each
 //! SNP adds to the slope of the log-likelihood at a few shares, and the estimate is where that is 0.
 
+use logstep_caller::errors::power;
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::Observation;
@@ -39,7 +40,7 @@ impl Contamination {
         // The likelihood if a `share` of the chromosomes has the other allele, over a heterozygote's.
         let likelihood = |share: f64| {
             let each_minor = (1.0 - share + share * odds) / (0.5 + 0.5 * odds);
-            power(2.0 - 2.0 * share, major) * power(each_minor, minor)
+            power(2.0 - 2.0 * share, major as u32) * power(each_minor, minor as u32)
         };
         let slope = |share: f64| {
             f64::from(minor) * (odds - 1.0) / (1.0 - share + share * odds)
@@ -95,14 +96,4 @@ fn odds_of_a_minor_read(reads: &Observation, own: u32, major: i32, minor: i32) -
         [[own; 2], [0, 1]].map(|pair| f64::from(reads.likelihood(pair)));
     let decibels = (homozygote - heterozygote + 3.01 * f64::from(major)) / f64::from(minor);
     (2.0 * libm::exp10(decibels / 10.0) - 1.0).clamp(1.0, 5000.0)
-}
-
-/// `f64::powi` does not promise the same bits on every host.
-fn power(mut base: f64, mut exponent: i32) -> f64 {
-    let mut product = 1.0;
-    while exponent > 0 {
-        product *= if exponent & 1 == 1 { base } else { 1.0 };
-        (base, exponent) = (base * base, exponent >> 1);
-    }
-    product
 }

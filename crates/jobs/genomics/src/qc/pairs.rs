@@ -1,12 +1,11 @@
 //! How the mates of a sample's pairs lie to each other.
 
-use std::ops::AddAssign;
-
+use derive_more::AddAssign;
 use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
 
 /// Counts of pairs. Those of which neither mate maps are only in `all`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, AddAssign)]
 pub struct PairCounts {
     all: u64,
     proper: u64,
@@ -74,17 +73,5 @@ impl PairCounts {
     /// The mean over the proper pairs, or NaN if there are none.
     pub(super) fn insert_size(&self) -> f64 {
         self.proper_bases as f64 / self.proper as f64
-    }
-}
-
-impl AddAssign for PairCounts {
-    fn add_assign(&mut self, other: Self) {
-        self.all += other.all;
-        self.proper += other.proper;
-        self.proper_bases += other.proper_bases;
-        self.half_mapped += other.half_mapped;
-        self.outward += other.outward;
-        self.same_strand += other.same_strand;
-        self.distant += other.distant;
     }
 }

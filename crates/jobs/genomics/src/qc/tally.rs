@@ -1,15 +1,14 @@
 //! Counts of one sample's reads.
 
-use std::ops::AddAssign;
-
 use anyhow::Result;
+use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use super::pairs::PairCounts;
 use crate::sheet::Digest;
 
 /// Counts of some of one sample's reads. They ride through the shuffles, so each read counts once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, AddAssign)]
 pub struct Tally {
     pub reads: u64,
     pub bases: u64,
@@ -27,17 +26,5 @@ pub struct Tally {
 impl Tally {
     pub fn encode(&self) -> Result<Vec<u8>> {
         Ok(postcard::to_stdvec(self)?)
-    }
-}
-
-impl AddAssign for Tally {
-    fn add_assign(&mut self, other: Self) {
-        self.reads += other.reads;
-        self.bases += other.bases;
-        self.mapped += other.mapped;
-        self.pairs += other.pairs;
-        self.sifted += other.sifted;
-        self.duplicates += other.duplicates;
-        self.files += other.files;
     }
 }

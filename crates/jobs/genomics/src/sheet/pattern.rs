@@ -4,12 +4,13 @@ use std::{
     collections::VecDeque,
     fs, io, mem,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, OnceLock, PoisonError},
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context, Result, ensure};
 use glob::{MatchOptions, Pattern};
 use logstep_api::FrozenNames;
+use logstep_io::sync::Mutex;
 
 /// Older listings are forgotten once those in memory have this many names, or are this many.
 const MOST_NAMES: usize = 50_000;
@@ -55,19 +56,19 @@ impl Folders {
 
     /// Forgets every listing, so that files are looked for afresh.
     pub fn clear(&self) {
-        self.listings.lock().unwrap_or_else(PoisonError::into_inner).clear();
+        self.listings.lock().clear();
     }
 
     /// Has patterns stand for these `names` from now on, whatever this host's folders hold.
     pub fn freeze(&self, names: Arc<dyn FrozenNames>) {
-        *self.frozen.lock().unwrap_or_else(PoisonError::into_inner) = Some(names);
+        *self.frozen.lock() = Some(names);
     }
 
     /// The paths that `pattern` stands for, in order, which may be none. A plain path stands for itself.
     pub fn expand(&self, pattern: &str, dead_links: DeadLinks) -> Result<Vec<PathBuf>> {
         // Frozen names do not show a dead link, so the folders are searched in any case.
         let found = self.search(pattern, dead_links)?.files;
-        let frozen = self.frozen.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let frozen = self.frozen.lock().clone();
         let frozen = frozen.filter(|_| is_pattern(pattern)).map(|names| names.of(pattern));
         Ok(frozen.transpose()?.flatten().unwrap_or(found))
     }
@@ -132,7 +133,7 @@ impl Folders {
 
     /// The place for a folder's listing. Whoever finds it empty fills it.
     fn listing_of(&self, folder: &Path) -> Arc<Listing> {
-        let mut listings = self.listings.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut listings = self.listings.lock();
         let known = listings.iter().position(|(path, _)| path.as_os_str() == folder.as_os_str());
         let known = known.and_then(|at| listings.remove(at));
         let (path, listing) = known.unwrap_or_else(|| (folder.to_owned(), Arc::default()));
@@ -174,7 +175,7 @@ struct Listing {
 
 impl Listing {
     fn names(&self, folder: &Path) -> io::Result<Option<&[String]>> {
-        let _turn = self.reading.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = self.reading.lock();
         if let Some(names) = self.names.get() {
             return Ok(names.as_deref());
         }

@@ -1,10 +1,9 @@
 //! The sheet's optional columns about the person: `sex`, which sarek once called `gender`, and
 //! `status`.
 
-use std::fmt;
-
 use anyhow::{Result, bail, ensure};
 use csv::StringRecord;
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -13,14 +12,17 @@ use super::{
 };
 
 /// A sample's sex chromosomes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Display)]
 pub enum Sex {
     /// `XX`
+    #[display("XX")]
     Female,
     /// `XY`
+    #[display("XY")]
     Male,
     /// `NA`, an empty cell, or no such column.
     #[default]
+    #[display("NA")]
     Unknown,
 }
 
@@ -93,15 +95,5 @@ impl Phenotypes {
             )
         });
         (sexes, warning)
-    }
-}
-
-impl fmt::Display for Sex {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Female => "XX",
-            Self::Male => "XY",
-            Self::Unknown => "NA",
-        })
     }
 }

@@ -1,6 +1,6 @@
 //! The letters that a CRAM's reads are stored as differences from.
 
-use std::{fmt, ops::Range};
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use md5::{Digest, Md5};
@@ -34,16 +34,9 @@ pub enum Letters<'a> {
 }
 
 /// The reference lacks the contig that has this place in the header, or has other letters for it.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("it was made with another reference")]
 pub struct MissingContig(pub usize);
-
-impl fmt::Display for MissingContig {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str("it was made with another reference")
-    }
-}
-
-impl std::error::Error for MissingContig {}
 
 impl<'a> Genome<'a> {
     /// The memory that it takes for this header.

@@ -16,6 +16,6 @@ and make it again within a second if it goes (`host/hidden_folder`). A node look
 **Open.** A file that is deleted in the moment before any host has looked at it is not made again, and the launch fails. The same command resumes it.
 
 **Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder`, the two after it, and `saved_work::a_running_job_makes_good_a_purge_of_its_packs_and_markers`.
-Expected to fail: `known_issues::state::a_launch_outlives_a_purge_that_takes_its_witness_before_any_host_has_seen_it`.
+Expected to fail: `known_issues::state::a_launch_outlives_a_purge_that_takes_its_sentinel_before_any_host_has_seen_it`.
 
 **Cost.** A thread on each host, and 16 reads of the plan's head an epoch. With `--state` on another file system, 16 opens a second.

@@ -117,9 +117,6 @@ class Step:
         if encoded:
             yield encoded, self._record(key, values, trail)
 
-    def items_by_task(self) -> Iterator[Iterable[Any]]:
-        return map(self._tasks, range(self.task_count()))
-
     def describe(self, trail: Trail) -> str:
         """What the worker that left this trail was at."""
         place = trail.read()

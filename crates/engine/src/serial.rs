@@ -73,22 +73,22 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));
     ownership::claim(&scratch)?;
 
-    let (staging, grave) = (scratch.join("output"), scratch.join("replaced"));
+    let (staging, trash) = (scratch.join("output"), scratch.join("replaced"));
     let done = Serial::new(job.as_ref(), plan, &slots, &scratch, options).and_then(|serial| {
         used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
         let warnings = serial.write(&staging)?;
         let cx = Context::new(serial.node.clone());
         deliveries::deliver(spec, serial.parcels.lock().values(), (&scratch, &staging), &cx)?;
-        commit(spec, &staging, &grave)?;
+        commit(spec, &staging, &trash)?;
         warn(&warnings);
-        output::empty_grave(&grave);
+        output::empty_trash(&trash);
         Ok(())
     });
     for own in [staging, scratch.join("shared"), scratch.join("created")] {
         let _ = fs::remove_dir_all(own);
     }
-    // These stay if the old output, or anything of the user's, is still in the grave.
-    let _ = [grave, scratch].map(fs::remove_dir);
+    // These stay if the old output, or anything of the user's, is still in the trash.
+    let _ = [trash, scratch].map(fs::remove_dir);
     done
 }
 
@@ -107,22 +107,22 @@ fn has_old_output(JobSpec { output, options, .. }: &JobSpec) -> Result<bool> {
     }
 }
 
-/// Renames `staging` to the output, and any old output to `grave`.
-fn commit(spec: &JobSpec, staging: &Path, grave: &Path) -> Result<()> {
+/// Renames `staging` to the output, and any old output to `trash`.
+fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
     let (output, replaces) = (&spec.output, has_old_output(spec)?);
     output::take_over_access(output, staging)?;
     let swap = || {
         sync_dir(staging)?;
         if replaces {
-            rename(output, grave)?;
+            rename(output, trash)?;
         }
         rename(staging, output)?;
         output::sync_rename(output)
     };
     let swapped = swap().with_context(|| format!("cannot create {}", output.display()));
-    swapped.map_err(|error| match rename(grave, output) {
+    swapped.map_err(|error| match rename(trash, output) {
         Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
-            error.context(format!("the old output is kept in {}", grave.display()))
+            error.context(format!("the old output is kept in {}", trash.display()))
         }
         _ => error,
     })

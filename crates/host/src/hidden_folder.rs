@@ -1,4 +1,4 @@
-//! Making a launch's [witness](Folders::leave_witness) again, if a purge of old files takes it.
+//! Making a launch's [sentinel](Folders::leave_sentinel) again, if a purge of old files takes it.
 //!
 //! Without that file, a process that starts later cannot tell the hidden folder from an old copy. A host
 //! that has seen it, and has kept the mount open since, still can.
@@ -18,13 +18,13 @@ use logstep_state::{commit_log::CommitLog, files::Folders, plans};
 use logstep_store::anchor::Anchor;
 use logstep_timing::ROUND;
 
-/// The witness of one launch.
+/// The sentinel of one launch.
 struct Watch {
     folders: Folders,
-    witness: PathBuf,
+    sentinel: PathBuf,
 }
 
-/// Starts a thread that looks after the witness of the launch that it was last sent, if any. A process
+/// Starts a thread that looks after the sentinel of the launch that it was last sent, if any. A process
 /// that misses the file looks again for some rounds.
 pub(super) fn keep(state: &Path) -> io::Result<mpsc::Sender<Option<u64>>> {
     let ((launches, queue), state) = (mpsc::channel(), Anchor::new(state));
@@ -55,20 +55,20 @@ pub(super) fn keep(state: &Path) -> io::Result<mpsc::Sender<Option<u64>>> {
 fn look(state: &Anchor, launch: u64, watch: &mut Option<Watch>) -> Result<bool> {
     if watch.is_none() {
         let plan = plans::read_node_plan(state.home(), launch)?;
-        *watch = plan.witness.map(|witness| Watch {
-            folders: Folders::with_witness(state, &plan.out, &witness, Arc::default()),
-            witness,
+        *watch = plan.sentinel.map(|sentinel| Watch {
+            folders: Folders::with_sentinel(state, &plan.out, &sentinel, Arc::default()),
+            sentinel,
         });
     }
-    let Some(Watch { folders, witness }) = watch else { return Ok(false) };
-    // This fails unless the witness has once been seen on the mount that is there now.
-    if folders.out.anchor().find(witness)?.is_some() {
+    let Some(Watch { folders, sentinel }) = watch else { return Ok(false) };
+    // This fails unless the sentinel has once been seen on the mount that is there now.
+    if folders.out.anchor().find(sentinel)?.is_some() {
         return Ok(true);
     }
     // After a seal, it is the clean-up that has taken it.
     let is_running = CommitLog::anchored(state, "keeper").last_seal()?.is_none();
     if is_running {
-        folders.renew_witness(witness)?;
+        folders.renew_sentinel(sentinel)?;
     }
     Ok(is_running)
 }

@@ -72,7 +72,7 @@ pub(super) struct LateLooks {
     /// How often a host has failed to answer, and when it may next be asked.
     failures: BTreeMap<SocketAddr, (u32, Duration)>,
     /// The hosts that have answered on a lone planner's plan, until one confirms it.
-    seconders: Option<Vec<(SocketAddr, Look)>>,
+    confirmers: Option<Vec<(SocketAddr, Look)>>,
     /// For how much longer the output may wait. A limit for each epoch would never be reached if epochs
     /// were short.
     patience: Duration,
@@ -121,7 +121,7 @@ impl LateLooks {
             tried: BTreeSet::new(),
             looking: BTreeMap::new(),
             failures: BTreeMap::new(),
-            seconders: launch.lone_planner.map(|_| Vec::new()),
+            confirmers: launch.lone_planner.map(|_| Vec::new()),
             patience: means.suspect_after.max(OUTAGE),
             held_at: None,
             wanted_since: None,
@@ -169,15 +169,15 @@ impl LateLooks {
         match look {
             Ok((look, Verdict::Disputed)) => self.objection = Some(self.describe(&[(host, look)])),
             Ok((look, verdict))
-                if look.names.is_whole && (self.seconders.is_none() || look.outcome.is_some()) =>
+                if look.names.is_whole && (self.confirmers.is_none() || look.outcome.is_some()) =>
             {
                 self.handle_look(host, look, verdict);
             }
             // It has another state folder, and so cannot compare its names.
             Ok((look @ Look { outcome: Some(Outcome::Elsewhere(_)), .. }, _))
-                if self.is_seconder(host) =>
+                if self.is_confirmer(host) =>
             {
-                self.seconders.iter_mut().for_each(|it| it.push((host, look.clone())));
+                self.confirmers.iter_mut().for_each(|it| it.push((host, look.clone())));
             }
             failure => {
                 match failure {
@@ -189,7 +189,7 @@ impl LateLooks {
                 (*next, *count) = (now + POLL.after(*count).max(REST * took), *count + 1);
             }
         }
-        if !self.wanted().any(|(host, _)| self.is_seconder(host)) {
+        if !self.wanted().any(|(host, _)| self.is_confirmer(host)) {
             self.object_to_lone_plan();
         }
     }
@@ -214,7 +214,7 @@ impl LateLooks {
             return;
         }
         self.object_to_lone_plan();
-        let is_alone = self.seconders.as_ref().is_some_and(Vec::is_empty);
+        let is_alone = self.confirmers.as_ref().is_some_and(Vec::is_empty);
         match self.barren_folder() {
             Some(folder) if is_alone || !self.announced.is_subset(&self.heard) => {
                 let who =
@@ -243,7 +243,7 @@ impl LateLooks {
 
     /// Whether deliveries are to wait, since the output would if it were due now.
     pub fn holds_deliveries(&self) -> bool {
-        let is_unconfirmed = self.seconders.as_ref().is_some_and(Vec::is_empty)
+        let is_unconfirmed = self.confirmers.as_ref().is_some_and(Vec::is_empty)
             || !self.announced.is_subset(&self.heard);
         let is_patient = self.wanted_since.is_none_or(|(_, is_recent)| is_recent);
         self.barren_folder().is_some() && is_unconfirmed
@@ -295,19 +295,19 @@ impl LateLooks {
         let again = self.again.as_ref().filter(|it| !it.is_empty());
         let may_be_any = self.objection.is_none()
             && (again.is_some()
-                || self.seconders.is_some()
+                || self.confirmers.is_some()
                 || !self.announced.is_subset(&self.heard));
         let hosts = may_be_any.then_some(&self.hosts).into_iter().flatten();
         hosts.map(|(&host, &mounts)| (host, mounts)).filter(move |(host, mounts)| {
             !self.heard.contains(mounts)
                 || again.is_some_and(|it| it.contains(mounts))
-                || self.is_seconder(*host)
+                || self.is_confirmer(*host)
         })
     }
 
     /// Whether a host is to say what it makes of a lone planner's plan.
-    fn is_seconder(&self, host: SocketAddr) -> bool {
-        self.seconders.as_ref().is_some_and(|answered| {
+    fn is_confirmer(&self, host: SocketAddr) -> bool {
+        self.confirmers.as_ref().is_some_and(|answered| {
             answered.len() < SECONDERS
                 && self.launch().lone_planner != Some(host)
                 && answered.iter().all(|(other, _)| *other != host)
@@ -335,10 +335,10 @@ impl LateLooks {
                 look.names.more
             ));
         }
-        if self.is_seconder(host) && look.confirms(&self.launch().sight) {
-            self.seconders = None;
-        } else if self.is_seconder(host) {
-            self.seconders.iter_mut().for_each(|it| it.push((host, look.clone())));
+        if self.is_confirmer(host) && look.confirms(&self.launch().sight) {
+            self.confirmers = None;
+        } else if self.is_confirmer(host) {
+            self.confirmers.iter_mut().for_each(|it| it.push((host, look.clone())));
         }
     }
 
@@ -350,7 +350,7 @@ impl LateLooks {
             Some(Outcome::Elsewhere(_)) => true,
             _ => false,
         };
-        if let Some(looks) = self.seconders.as_ref().filter(|it| it.iter().any(differs)) {
+        if let Some(looks) = self.confirmers.as_ref().filter(|it| it.iter().any(differs)) {
             self.objection = Some(self.describe(looks));
         }
     }
@@ -367,7 +367,7 @@ impl LateLooks {
 
     fn ask(&self, host: SocketAddr, mounts: Mounts) {
         let Means { witness, events, .. } = self.means.clone();
-        let (launch, is_lone) = (self.launch().id, self.seconders.is_some());
+        let (launch, is_lone) = (self.launch().id, self.confirmers.is_some());
         let question = Question::about(self.launch(), is_lone, self.known.clone());
         // A member with mounts that were heard at the launch, and if possible with others than this host's.
         let members = self.epoch.view.hosts.iter();

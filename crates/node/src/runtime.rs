@@ -163,9 +163,9 @@ impl JobRuntime {
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
         let Loaded { dir, took, tally } = loaded;
         let (plan, [data, sources]) = plans::open_node_plan(&dir)?;
-        let (files, witness) = (&node_state.files, plan.witness.as_ref().unwrap_or(&plan.out));
+        let (files, sentinel) = (&node_state.files, plan.sentinel.as_ref().unwrap_or(&plan.out));
         let folders =
-            Folders::with_witness(&files.anchor, &plan.out, witness, files.traffic.clone());
+            Folders::with_sentinel(&files.anchor, &plan.out, sentinel, files.traffic.clone());
         folders.settle();
         let runtime = Arc::new(Self {
             use_table: used::Table::of(&node_state.spec, Some((files.anchor.clone(), plan.launch))),

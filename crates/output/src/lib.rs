@@ -55,7 +55,7 @@ pub use publish::{
 };
 use read_back::{Bookmarks, Reading};
 pub use replacement::{
-    check_has_only_its_own, check_output_is_free, empty_grave, is_output, take_over_access,
+    check_has_only_its_own, check_output_is_free, empty_trash, is_output, take_over_access,
 };
 pub use whereabouts::{Whereabouts, check_is_whole, is_withdrawn, locate, what_is_lost};
 use writer::Writer;

@@ -2,7 +2,7 @@
 //!
 //! Any number of processes may be publishing, and one may wake up long after the others have
 //! finished. It must not then take the new output for the old. So all of them rename the old one to
-//! the same name, the *grave*, and put a marker in that before they publish. The marker stays for
+//! the same name, the *trash*, and put a marker in that before they publish. The marker stays for
 //! good, and no folder can be renamed onto one that is not empty.
 
 use std::{
@@ -135,18 +135,18 @@ pub(super) fn rename(state: &Anchor, from: &Path, to: &Path) -> io::Result<()> {
 pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
     let output = &sealed.output;
     let Some(old) = sealed.replaces else { return Ok(()) };
-    let grave = grave(sealed, old);
+    let trash = trash(sealed, old);
     if is_output(output, old.list)? {
         // The job may have run for days since its launch checked this.
         let buried = check_has_only_its_own(output).and_then(|()| {
-            rename(state, output, &grave).map_err(|error| {
+            rename(state, output, &trash).map_err(|error| {
                 let output = output.display();
                 let failure = match error.kind() {
                     ErrorKind::DirectoryNotEmpty => format!(
                         "{output} has been put back since it was replaced: move it elsewhere, and \
                          run the same command again. The new output is saved"
                     ),
-                    _ => format!("cannot rename {output} to {}", grave.display()),
+                    _ => format!("cannot rename {output} to {}", trash.display()),
                 };
                 anyhow::Error::new(error).context(failure)
             })
@@ -154,7 +154,7 @@ pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
         // Another process may have been quicker.
         buried.or_else(|error| if is_output(output, old.list)? { Err(error) } else { Ok(()) })?;
     }
-    put_back_if_another(&grave, old, output)?;
+    put_back_if_another(&trash, old, output)?;
     check_output_is_free(output)?;
     // One at a time, so that a process that wakes late makes no removed folder again.
     let make = |folder: &Path| match fs::create_dir(folder) {
@@ -162,33 +162,33 @@ pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
         made => made,
     };
     // The rename is made durable first, or a power cut could put the old output back with the marker in it.
-    make(&grave)
-        .and_then(|()| [parent(&grave), parent(output)].into_iter().try_for_each(sync_dir))
-        .and_then(|()| make(&grave.join(MARKER)))
-        .and_then(|()| sync_dir(&grave))
-        .with_context(|| format!("cannot write in {}", grave.display()))
+    make(&trash)
+        .and_then(|()| [parent(&trash), parent(output)].into_iter().try_for_each(sync_dir))
+        .and_then(|()| make(&trash.join(MARKER)))
+        .and_then(|()| sync_dir(&trash))
+        .with_context(|| format!("cannot write in {}", trash.display()))
 }
 
 /// A process that was paused just before its rename buries whatever has the output's name by then. So
-/// no grave gets its marker until it has been seen to hold the old output, or nothing.
-fn put_back_if_another(grave: &Path, old: OldOutput, output: &Path) -> Result<()> {
-    if describe(grave)?.is_none() || is_output(grave, old.list)? {
+/// no trash folder gets its marker until it has been seen to hold the old output, or nothing.
+fn put_back_if_another(trash: &Path, old: OldOutput, output: &Path) -> Result<()> {
+    if describe(trash)?.is_none() || is_output(trash, old.list)? {
         return Ok(());
     }
     // It is emptied only once it has its marker, so this look must come second.
-    let marker = grave.join(MARKER);
-    let is_ours = || Ok(is_empty(grave)? || is_listed(&marker)?);
+    let marker = trash.join(MARKER);
+    let is_ours = || Ok(is_empty(trash)? || is_listed(&marker)?);
     match patiently(is_ours) {
         Ok(true) => Ok(()),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         Err(error) if error.kind() != ErrorKind::NotADirectory => {
-            Err(error).with_context(|| unreadable(grave))
+            Err(error).with_context(|| unreadable(trash))
         }
         _ => check_output_is_free(output)
-            .and_then(|()| Ok(fs::rename(grave, output)?))
+            .and_then(|()| Ok(fs::rename(trash, output)?))
             .with_context(|| {
-                let (grave, output) = (grave.display(), output.display());
-                format!("{grave} came from {output}, and is not this job's: move it elsewhere")
+                let (trash, output) = (trash.display(), output.display());
+                format!("{trash} came from {output}, and is not this job's: move it elsewhere")
             }),
     }
 }
@@ -198,17 +198,20 @@ fn put_back_if_another(grave: &Path, old: OldOutput, output: &Path) -> Result<()
 pub(super) fn remove_old(sealed: &Sealed) {
     let Some(old) = sealed.replaces else { return };
     let is_older = |name: &str| {
-        let epoch = name.strip_suffix(&grave_suffix(old)).and_then(|it| it.parse().ok());
+        let epoch = name.strip_suffix(&trash_suffix(old)).and_then(|it| it.parse().ok());
         epoch.is_some_and(|epoch| Epoch(epoch) <= old.epoch)
     };
-    let graves = files::leftovers(parent(&sealed.staging), is_older);
-    graves.iter().filter(|it| fs::exists(it.join(MARKER))).for_each(|grave| empty_grave(grave));
+    let trash_folders = files::leftovers(parent(&sealed.staging), is_older);
+    trash_folders
+        .iter()
+        .filter(|it| fs::exists(it.join(MARKER)))
+        .for_each(|trash| empty_trash(trash));
 }
 
 /// Deletes those files of an old output that its list names. It leaves anything else, and says so.
-pub fn empty_grave(grave: &Path) {
-    let Ok((list, _)) = List::read(&Folder::new(grave, Arc::default())) else { return };
-    let remove = |&(name, kind): &(&Path, FileKind)| match fs::remove_below(grave, name, kind) {
+pub fn empty_trash(trash: &Path) {
+    let Ok((list, _)) = List::read(&Folder::new(trash, Arc::default())) else { return };
+    let remove = |&(name, kind): &(&Path, FileKind)| match fs::remove_below(trash, name, kind) {
         Err(error) if error.kind() == ErrorKind::NotFound => true,
         removed => removed.is_ok(),
     };
@@ -220,7 +223,7 @@ pub fn empty_grave(grave: &Path) {
     }
     folders.iter().for_each(|folder| _ = remove(folder));
     remove(&(TIMESTAMP.as_ref(), FileKind::File));
-    let kept = files::leftovers(grave, |name| name != MARKER && name != LIST);
+    let kept = files::leftovers(trash, |name| name != MARKER && name != LIST);
     if let Some(kept) = kept.iter().min() {
         warn(&[format!("{} is left of the old output, and is yours to remove", kept.display())]);
     }
@@ -237,11 +240,11 @@ fn describe(path: &Path) -> Result<Option<Metadata>> {
     files::describe(path).with_context(|| unreadable(path))
 }
 
-fn grave(sealed: &Sealed, old: OldOutput) -> PathBuf {
-    sealed.staging.with_file_name(format!("{}{}", old.epoch, grave_suffix(old)))
+fn trash(sealed: &Sealed, old: OldOutput) -> PathBuf {
+    sealed.staging.with_file_name(format!("{}{}", old.epoch, trash_suffix(old)))
 }
 
 /// A hidden folder beside the output outlives the log, and the next log's epochs start again.
-fn grave_suffix(old: OldOutput) -> String {
+fn trash_suffix(old: OldOutput) -> String {
     format!("-{:016x}.replaced", old.log.0)
 }

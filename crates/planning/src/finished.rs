@@ -32,7 +32,7 @@ use super::{
     command::check_is_same_job,
     look::is_seen,
     planned::{Planned, complete, plan},
-    rerun::{self, Errand, Look, Tick},
+    rerun::{self, Look, Purpose, Tick},
 };
 
 /// What a host has yet to make sure of, before it says that a job is complete.
@@ -84,8 +84,8 @@ fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
     share_check(spec, launch, check_of_inputs(spec, launch), check)
 }
 
-fn check_of_inputs(spec: &JobSpec, launch: &Launch) -> Errand {
-    Errand::CheckInputs { launch: launch.id, run: logstep_launcher::unique_launch(&spec.options) }
+fn check_of_inputs(spec: &JobSpec, launch: &Launch) -> Purpose {
+    Purpose::CheckInputs { launch: launch.id, run: logstep_launcher::unique_launch(&spec.options) }
 }
 
 /// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
@@ -102,12 +102,12 @@ pub struct Disputed;
 fn share_check(
     spec: &JobSpec,
     launch: &Launch,
-    errand: Errand,
+    purpose: Purpose,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
-    match (rerun::check_once(&spec.state, errand, host, check)?, errand) {
-        (Some(pass), Errand::CheckInputs { .. }) => {
+    match (rerun::check_once(&spec.state, purpose, host, check)?, purpose) {
+        (Some(pass), Purpose::CheckInputs { .. }) => {
             let (spec, launch) = (spec.clone(), launch.clone());
             pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
                 Look::Full => outlast_trouble(|| {
@@ -296,9 +296,9 @@ pub fn finish(
         refuse(state, makers::reasons_to_reduce_again(&*spec.job, &launch.settings))?;
     }
     // Hosts take turns even if they only publish, since the last check may read the whole output.
-    let errand =
-        if has_taken_part { Errand::Publish(launch.id) } else { check_of_inputs(spec, launch) };
-    share_check(spec, launch, errand, check_and_publish)?;
+    let purpose =
+        if has_taken_part { Purpose::Publish(launch.id) } else { check_of_inputs(spec, launch) };
+    share_check(spec, launch, purpose, check_and_publish)?;
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.
     let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {

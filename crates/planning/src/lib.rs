@@ -132,15 +132,15 @@ pub fn prepare(
         Preview::All(size) => (size.tasks, size),
         Preview::Some(size) => (0, size),
     };
-    let witness = folders.leave_witness(sealed, id)?;
-    witness.iter().for_each(|witness| copies::note(&out, witness));
+    let sentinel = folders.leave_sentinel(sealed, id)?;
+    sentinel.iter().for_each(|sentinel| copies::note(&out, sentinel));
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
         combine: plan.combine,
         layout: plan.layout,
         task_bytes: seen.bytes / seen.tasks.max(1),
         out,
-        witness,
+        sentinel,
         data_bytes: plan.data.len(),
         places: dependencies.slots.places(),
         launch: id,

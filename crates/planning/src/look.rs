@@ -176,10 +176,10 @@ fn look(
 fn plan_again(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<Outcome> {
     let out = out_folder(&spec.output, anchor)?;
     if !out.starts_with(&spec.state)
-        && let Some(witness) = plans::read_node_plan(&spec.state, launch)?.witness
-        && !is_seen(&witness)?
+        && let Some(sentinel) = plans::read_node_plan(&spec.state, launch)?.sentinel
+        && !is_seen(&sentinel)?
     {
-        return Ok(Outcome::Elsewhere(witness.parent().unwrap_or(&witness).to_owned()));
+        return Ok(Outcome::Elsewhere(sentinel.parent().unwrap_or(&sentinel).to_owned()));
     }
     plan(spec)?.sight(&out, None).map(Outcome::Plan)
 }

@@ -65,9 +65,9 @@ enum Verdict {
     Refused { message: String, weight: u8, by: Vec<u64> },
 }
 
-/// What one host does for all. A verdict on one errand says nothing of another.
+/// What one host does for all. A verdict on one purpose says nothing of another.
 #[derive(Clone, Copy)]
-pub enum Errand {
+pub enum Purpose {
     /// It checks the inputs of this command line, and publishes.
     CheckInputs {
         /// The one that has finished. Under `--overwrite`, one command line may meet two.
@@ -137,13 +137,13 @@ pub struct Unchecked;
 /// Gives the result of `check`, as made by host number `host`, or else the pass of another.
 pub fn check_once(
     state: &Path,
-    errand: Errand,
+    purpose: Purpose,
     host: u64,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<Option<Pass>> {
-    let name = match errand {
-        Errand::CheckInputs { launch, run } => command_digest() ^ launch ^ run.unwrap_or(0),
-        Errand::Publish(launch) => launch,
+    let name = match purpose {
+        Purpose::CheckInputs { launch, run } => command_digest() ^ launch ^ run.unwrap_or(0),
+        Purpose::Publish(launch) => launch,
     };
     let (folder, progress) = (folder_of(state, name), &|| last_check::progress(state));
     take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)
@@ -450,7 +450,7 @@ mod tests {
 
     use super::*;
 
-    const CHECK: Errand = Errand::CheckInputs { launch: 1, run: None };
+    const CHECK: Purpose = Purpose::CheckInputs { launch: 1, run: None };
 
     /// Runs 50 hosts, and gives how many checked and how many refused.
     fn run(state: &Path, refuses: impl Fn(u32) -> bool + Sync) -> (u32, usize) {
@@ -498,7 +498,7 @@ mod tests {
         for host in 0..2 {
             assert!(check_once(state.path(), CHECK, host, || Err(anyhow!("changed"))).is_err());
         }
-        let next = Errand::CheckInputs { launch: 2, run: None };
+        let next = Purpose::CheckInputs { launch: 2, run: None };
         assert!(check_once(state.path(), next, 2, || Ok(())).is_ok());
     }
 

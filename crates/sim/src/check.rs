@@ -64,7 +64,7 @@ pub struct Checker {
     /// The files of the output that the job is to replace.
     old_output: Option<BTreeMap<PathBuf, Vec<u8>>>,
     /// Where that has been renamed to. Its bytes may not tell it from the new output.
-    grave: Option<PathBuf>,
+    trash: Option<PathBuf>,
     /// Whether a power cut would undo that rename.
     is_burial_unsynced: bool,
     /// Whether a stall has been reported, and excused.
@@ -190,16 +190,16 @@ impl Checker {
             self.saved_work.note_withdrawal(path.with_extension("staging"));
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "replaced") {
-            (self.grave, self.is_burial_unsynced) = (Some(path.to_owned()), true);
+            (self.trash, self.is_burial_unsynced) = (Some(path.to_owned()), true);
         }
         self.is_burial_unsynced &= call != Call::Sync || Some(path) != Path::new(OUTPUT).parent();
-        if call == Call::Create && self.is_burial_unsynced && path.parent() == self.grave.as_deref()
+        if call == Call::Create && self.is_burial_unsynced && path.parent() == self.trash.as_deref()
         {
             violation("the old output was changed while a power cut could still put it back");
         }
-        let is_in_grave =
+        let is_in_trash =
             path.ancestors().any(|it| it.extension().is_some_and(|it| it == "replaced"));
-        if call == Call::Remove && is_in_grave && self.committed.is_none() {
+        if call == Call::Remove && is_in_trash && self.committed.is_none() {
             violation(format!("{} was deleted before the new output was there", path.display()));
         }
         if call == Call::Rename && path == OUTPUT {
@@ -248,8 +248,8 @@ impl Checker {
     }
 
     fn shows_old_output(&self) -> bool {
-        let is_buried = |grave: &PathBuf| server(|server| server.exists(grave));
-        !self.grave.as_ref().is_some_and(is_buried)
+        let is_buried = |trash: &PathBuf| server(|server| server.exists(trash));
+        !self.trash.as_ref().is_some_and(is_buried)
             && self.old_output == Some(server(|server| server.read_all(OUTPUT.as_ref())))
     }
 

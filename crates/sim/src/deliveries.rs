@@ -63,7 +63,7 @@ impl Expected {
 
     /// Judges a call that storage has carried out.
     pub fn observe(&self, call: Call, path: &Path) {
-        let is_grave = |it: &Path| it.extension().is_some_and(|it| it == "grave");
+        let is_trash = |it: &Path| it.extension().is_some_and(|it| it == "grave");
         for (folder, files) in &self.folders {
             if call == Call::Rename && path == folder {
                 trace::count("groups delivered", 1);
@@ -73,7 +73,7 @@ impl Expected {
                 }
             } else if call.changes_anything() && path.starts_with(folder) {
                 violation(format!("{call:?} of {}, which has been delivered", path.display()));
-            } else if call == Call::Rename && path.parent().is_some_and(is_grave) {
+            } else if call == Call::Rename && path.parent().is_some_and(is_trash) {
                 if read(path) == *files {
                     violation(format!("{} was replaced, though it was right", folder.display()));
                 }

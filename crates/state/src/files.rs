@@ -88,18 +88,23 @@ pub struct Folders {
 impl Folders {
     /// Touches nothing.
     pub fn new(state: &Anchor, out: &Path, traffic: Arc<Traffic>) -> Self {
-        Self::with_witness(state, out, out, traffic)
+        Self::with_sentinel(state, out, out, traffic)
     }
 
     /// The same for one who writes work. A hidden folder `out` counts only if it has the launch's
-    /// [`witness`](Self::leave_witness).
-    pub fn with_witness(state: &Anchor, out: &Path, witness: &Path, traffic: Arc<Traffic>) -> Self {
+    /// [`sentinel`](Self::leave_sentinel).
+    pub fn with_sentinel(
+        state: &Anchor,
+        out: &Path,
+        sentinel: &Path,
+        traffic: Arc<Traffic>,
+    ) -> Self {
         let folder =
             |name| Folder::marked(&state.home().join(name), state.clone(), traffic.clone());
         let out = match out.parent() {
             Some(home) if home != state.home() => {
                 let anchor = state.elsewhere(home);
-                anchor.expect(witness.to_owned());
+                anchor.expect(sentinel.to_owned());
                 anchor.confine(out.to_owned(), ownership::open_closed);
                 Folder::marked(out, anchor, traffic.clone())
             }
@@ -153,7 +158,7 @@ impl Folders {
 
     /// Makes a file by which the hosts of a `launch` tell the hidden folder from an older copy, if there
     /// is such a folder. It is a lease too, and goes as those do.
-    pub fn leave_witness(&self, sealed: Option<Epoch>, launch: u64) -> Result<Option<PathBuf>> {
+    pub fn leave_sentinel(&self, sealed: Option<Epoch>, launch: u64) -> Result<Option<PathBuf>> {
         if self.out.path().starts_with(self.runs.anchor().home()) {
             return Ok(None);
         }
@@ -165,9 +170,9 @@ impl Folders {
     }
 
     /// Makes that file again, if the hidden folder is still there, and is the user's own.
-    pub fn renew_witness(&self, witness: &Path) -> io::Result<()> {
+    pub fn renew_sentinel(&self, sentinel: &Path) -> io::Result<()> {
         match ownership::open_closed(self.out.path())? {
-            Some(_) => self.out.make(&witness.file_name().unwrap_or_default().to_string_lossy()),
+            Some(_) => self.out.make(&sentinel.file_name().unwrap_or_default().to_string_lossy()),
             None => Ok(()),
         }
     }

@@ -40,8 +40,9 @@ pub struct NodePlan {
     pub task_bytes: u64,
     /// See [`Folders::out`](crate::files::Folders::out).
     pub out: PathBuf,
-    /// See [`Folders::leave_witness`](crate::files::Folders::leave_witness).
-    pub witness: Option<PathBuf>,
+    /// See [`Folders::leave_sentinel`](crate::files::Folders::leave_sentinel).
+    #[serde(rename = "witness")]
+    pub sentinel: Option<PathBuf>,
     /// The size of the job's own data.
     pub data_bytes: usize,
     /// See [`Slots::places`].

@@ -46,7 +46,7 @@ pub struct Anchor(Arc<Inner>);
 
 struct Inner {
     home: PathBuf,
-    witness: OnceLock<PathBuf>,
+    sentinel: OnceLock<PathBuf>,
     /// Where another process of this machine has found the shared folder.
     inherited: OnceLock<Place>,
     /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
@@ -68,7 +68,7 @@ struct Confinement {
 type OpenOwn = fn(&Path) -> io::Result<Option<File>>;
 
 /// What one look for a name has shown.
-pub(crate) enum Sight {
+pub(crate) enum Lookup {
     Found(File),
     /// The shared storage has no such name.
     Absent,
@@ -110,12 +110,12 @@ impl Anchor {
     /// Names a file that is known to be in the shared folder, so that a folder without it is not
     /// taken for that one. A new file tells an old copy from the original too. Only the first call
     /// counts.
-    pub fn expect(&self, witness: PathBuf) {
-        let _ = self.0.witness.set(witness);
+    pub fn expect(&self, sentinel: PathBuf) {
+        let _ = self.0.sentinel.set(sentinel);
     }
 
     /// Takes the [`place`](Self::place) of an anchor that another process of this machine holds.
-    /// A witness alone does not tell the shared folder from a copy that was made after it.
+    /// A sentinel alone does not tell the shared folder from a copy that was made after it.
     pub fn inherit(&self, place: Place) {
         let _ = self.0.inherited.set(place);
     }
@@ -145,8 +145,8 @@ impl Anchor {
         {
             return Ok(());
         }
-        // Until the witness has been seen nothing is admitted, though the wrong mount may be over it alone.
-        let unseen = self.0.witness.get().filter(|_| self.place().is_none());
+        // Until the sentinel has been seen nothing is admitted, though the wrong mount may be over it alone.
+        let unseen = self.0.sentinel.get().filter(|_| self.place().is_none());
         Err(self.refuse(unseen.map_or(path, PathBuf::as_path)))
     }
 
@@ -186,17 +186,17 @@ impl Anchor {
     }
 
     /// One look for a name below the home.
-    pub(crate) fn look(&self, path: &Path) -> io::Result<Sight> {
+    pub(crate) fn look(&self, path: &Path) -> io::Result<Lookup> {
         match self.open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
-            opened => return opened.map(Sight::Found),
+            opened => return opened.map(Lookup::Found),
         }
         let below_home = path.parent().zip(path.file_name()).filter(|_| path != self.home());
         let (parent, name) = below_home.ok_or_else(|| self.refuse(path))?;
         // Ask the open folder and not the path, since a mount may come and go at any moment.
         Ok(match self.look(parent)? {
-            Sight::Found(folder) if folder.holds(name)? => Sight::Hidden,
-            Sight::Found(_) => Sight::Absent,
+            Lookup::Found(folder) if folder.holds(name)? => Lookup::Hidden,
+            Lookup::Found(_) => Lookup::Absent,
             parents => parents,
         })
     }
@@ -205,11 +205,11 @@ impl Anchor {
     pub(crate) fn until_clear(
         &self,
         path: &Path,
-        look: impl Fn() -> io::Result<Sight>,
+        look: impl Fn() -> io::Result<Lookup>,
     ) -> io::Result<Option<File>> {
-        let clear = || look().map(|it| Some(it).filter(|it| !matches!(it, Sight::Hidden)));
+        let clear = || look().map(|it| Some(it).filter(|it| !matches!(it, Lookup::Hidden)));
         match until_seen(clear)?.ok_or_else(|| self.refuse(path))? {
-            Sight::Found(file) => Ok(Some(file)),
+            Lookup::Found(file) => Ok(Some(file)),
             _ => Ok(None),
         }
     }
@@ -278,11 +278,11 @@ impl Anchor {
     }
 
     fn at(home: &Path, alarm: Alarm) -> Self {
-        let (witness, inherited, held, was_replaced, has_met_trouble, confinement) =
+        let (sentinel, inherited, held, was_replaced, has_met_trouble, confinement) =
             Default::default();
         Self(Arc::new(Inner {
             home: home.to_owned(),
-            witness,
+            sentinel,
             inherited,
             held,
             was_replaced,
@@ -301,7 +301,7 @@ impl Anchor {
         let is_shared = match self.place() {
             Some(held) if held.mount == place.mount => return Ok(Some(place.mount)),
             known if known.as_ref().or(self.0.inherited.get()).is_some_and(is_another) => false,
-            _ => self.has_witness_on(place.mount)?,
+            _ => self.has_sentinel_on(place.mount)?,
         };
         if is_shared {
             let _released = self.0.held.lock().replace((place, Arc::new(home)));
@@ -309,12 +309,12 @@ impl Anchor {
         Ok(is_shared.then_some(place.mount))
     }
 
-    fn has_witness_on(&self, mount: MountId) -> io::Result<bool> {
-        let Some(witness) = self.0.witness.get() else { return Ok(true) };
+    fn has_sentinel_on(&self, mount: MountId) -> io::Result<bool> {
+        let Some(sentinel) = self.0.sentinel.get() else { return Ok(true) };
         let look = || {
-            let found = fs::unless_absent(File::open(witness))?;
+            let found = fs::unless_absent(File::open(sentinel))?;
             if found.is_none() {
-                witness.ancestors().skip(1).take(2).for_each(refresh);
+                sentinel.ancestors().skip(1).take(2).for_each(refresh);
             }
             io::Result::Ok(found)
         };
@@ -365,12 +365,12 @@ mod tests {
     }
 
     #[test]
-    fn a_witness_that_is_hidden_is_named_and_not_the_first_file_that_is_opened() {
+    fn a_sentinel_that_is_hidden_is_named_and_not_the_first_file_that_is_opened() {
         let dir = tempfile::tempdir().unwrap();
-        let (anchor, witness) = (Anchor::new(dir.path()), dir.path().join("log/record"));
-        anchor.expect(witness.clone());
+        let (anchor, sentinel) = (Anchor::new(dir.path()), dir.path().join("log/record"));
+        anchor.expect(sentinel.clone());
         let refused = anchor.create_new(&dir.path().join("spill")).err().unwrap();
-        assert_eq!(WrongMount::of(&refused).unwrap().0, witness);
+        assert_eq!(WrongMount::of(&refused).unwrap().0, sentinel);
     }
 
     #[test]
@@ -390,19 +390,19 @@ mod tests {
     }
 
     #[test]
-    fn a_folder_with_the_witness_is_still_refused_if_the_host_knows_another() {
+    fn a_folder_with_the_sentinel_is_still_refused_if_the_host_knows_another() {
         let dir = tempfile::tempdir().unwrap();
-        let witness = dir.path().join("record");
-        std::fs::write(&witness, "").unwrap();
+        let sentinel = dir.path().join("record");
+        std::fs::write(&sentinel, "").unwrap();
         let Place { mount, inode } = File::open(dir.path()).unwrap().place().unwrap();
         let other = Place { mount: MountId(mount.0 + 1), inode: inode + 1 };
         for (hosts, is_shared) in
             [(Place { mount, ..other }, true), (Place { inode, ..other }, true), (other, false)]
         {
             let anchor = Anchor::new(dir.path());
-            anchor.expect(witness.clone());
+            anchor.expect(sentinel.clone());
             anchor.inherit(hosts);
-            assert_eq!(anchor.open(&witness).is_ok(), is_shared);
+            assert_eq!(anchor.open(&sentinel).is_ok(), is_shared);
         }
     }
 }

@@ -215,9 +215,9 @@ fn no_old_output_is_left_when_a_killed_run_is_itself_replaced() {
     assert_eq!(job.sh("find out.state -name 'part-*'"), "");
 }
 
-/// The old output's grave keeps its folder there for good, so a late node can still write in that.
+/// The old output's trash keeps its folder there for good, so a late node can still write in that.
 #[test]
-fn a_rerun_deletes_what_a_late_node_has_left_beside_a_grave() {
+fn a_rerun_deletes_what_a_late_node_has_left_beside_a_trash() {
     let mut job = job("old");
     job.finish([job.start(ONE)]);
     change(&mut job, "new");

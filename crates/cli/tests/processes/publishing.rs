@@ -264,7 +264,7 @@ fn a_serial_run_whose_renames_fail_keeps_an_output() {
 }
 
 #[test]
-fn a_grave_of_an_earlier_job_is_in_nobodys_way() {
+fn a_trash_of_an_earlier_job_is_in_nobodys_way() {
     let elsewhere = TempDir::new_in("/dev/shm").unwrap();
     let options = format!("{AGAIN} --state {}/state", elsewhere.path().display());
     let mut job = job("old");

@@ -230,7 +230,7 @@ fn a_folder_of_another_account_is_refused() {
     job.sh("chown 65534 out.state");
     job.run(ONE).assert_refused(&["out.state belongs to another account"]);
 
-    // The hidden folder beside the output stays once it has a grave in it.
+    // The hidden folder beside the output stays once it has a trash folder in it.
     job.reset();
     let elsewhere = TempDir::new_in("/dev/shm").unwrap();
     let options = format!("--overwrite --state {}", elsewhere.path().display());

@@ -100,11 +100,6 @@ impl Reader {
         self.decoder.text_offset - self.unread.len() as u64
     }
 
-    /// How far into the file the decoder has got.
-    pub fn file_offset(&self) -> u64 {
-        self.decoder.input.offset()
-    }
-
     /// How far into the file it has read, which is a little further.
     pub fn fetched_to(&self) -> u64 {
         self.decoder.input.filled_to()

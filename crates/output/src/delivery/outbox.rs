@@ -24,13 +24,13 @@ use logstep_store::{
     storage::{patiently, refresh},
 };
 
-use crate::{check_sizes, empty_grave};
+use crate::{check_sizes, empty_trash};
 
 const OPEN: &str = "outbox";
 const CLOSED: &str = "closed";
 
 /// The extension of a folder in an outbox that holds a replaced one, under its own name.
-pub const GRAVE: &str = "grave";
+pub const TRASH: &str = "grave";
 
 /// The name of an epoch's outbox in the depot.
 pub fn name(log: LogId, epoch: Epoch) -> String {
@@ -71,8 +71,8 @@ pub fn close_before(
     for outbox in earlier {
         let closed = close(&outbox)?;
         for entry in files::leftovers(&closed, |_| true) {
-            match entry.extension().is_some_and(|it| it == GRAVE) {
-                true => destination.into_iter().for_each(|it| settle_grave(&entry, it)),
+            match entry.extension().is_some_and(|it| it == TRASH) {
+                true => destination.into_iter().for_each(|it| settle_trash(&entry, it)),
                 false => files::delete_all(&[close(&entry)?]),
             }
         }
@@ -81,11 +81,12 @@ pub fn close_before(
     Ok(())
 }
 
-/// Settles the graves of all outboxes in a `depot`, open or closed. A node that is still at work then fails its step.
-pub fn settle_graves(depot: &Path, destination: &Path) {
+/// Settles the trash folders of all outboxes in a `depot`, open or closed. A node that is still at work then fails its step.
+pub fn settle_trash_folders(depot: &Path, destination: &Path) {
     let outboxes = files::leftovers(depot, |name| name.ends_with(OPEN) || name.ends_with(CLOSED));
-    let graves = outboxes.iter().flat_map(|it| files::leftovers(it, |name| name.ends_with(GRAVE)));
-    graves.for_each(|grave| settle_grave(&grave, destination));
+    let trash_folders =
+        outboxes.iter().flat_map(|it| files::leftovers(it, |name| name.ends_with(TRASH)));
+    trash_folders.for_each(|trash| settle_trash(&trash, destination));
 }
 
 /// Gives the folder's new name. Another leader may have been quicker.
@@ -99,17 +100,17 @@ fn close(folder: &Path) -> Result<PathBuf> {
     }
 }
 
-/// Deletes the folder in a `grave` if another has taken its place in the `destination`, and otherwise
+/// Deletes the folder in a `trash` folder if another has taken its place in the `destination`, and otherwise
 /// puts it back. If that fails it stays, for the next leader.
-pub fn settle_grave(grave: &Path, destination: &Path) {
-    for old in files::leftovers(grave, |_| true) {
+pub fn settle_trash(trash: &Path, destination: &Path) {
+    for old in files::leftovers(trash, |_| true) {
         let place = destination.join(old.file_name().unwrap_or_default());
         match files::describe(&place) {
-            Ok(Some(_)) => empty_grave(&old),
+            Ok(Some(_)) => empty_trash(&old),
             Ok(None) if check_sizes(&old).is_ok() => _ = fs::rename(&old, &place),
             _ => {}
         }
         let _ = fs::remove_dir(old);
     }
-    let _ = fs::remove_dir(grave);
+    let _ = fs::remove_dir(trash);
 }

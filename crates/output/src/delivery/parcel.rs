@@ -102,7 +102,7 @@ impl Courier<'_> {
 
     fn put_in_place(&self, parcel: &Parcel, new: &Path) -> Result<Arrival> {
         let destination = self.delivery.destination();
-        let (place, grave) = (destination.join(&parcel.name), new.with_extension(outbox::GRAVE));
+        let (place, trash) = (destination.join(&parcel.name), new.with_extension(outbox::TRASH));
         // The user may have moved it away. If a mount is missing instead, the rename fails.
         if !self.depot.takes_copies && !fs::is_dir(destination) {
             create_dir_durably(destination).with_context(|| cannot_create(destination))?;
@@ -118,11 +118,11 @@ impl Courier<'_> {
         match files::rename(new, &place) {
             Err(error) if is_taken(error.kind()) => match self.must_replace(parcel, &place, new) {
                 Ok(true) => {
-                    let replaced = fs::create_dir(&grave)
-                        .and_then(|()| files::rename(&place, &grave.join(&parcel.name)))
+                    let replaced = fs::create_dir(&trash)
+                        .and_then(|()| files::rename(&place, &trash.join(&parcel.name)))
                         .and_then(|()| files::rename(new, &place))
                         .and_then(|()| sync_rename(&place));
-                    outbox::settle_grave(&grave, destination);
+                    outbox::settle_trash(&trash, destination);
                     replaced.with_context(|| cannot_create(&place))?;
                 }
                 Ok(false) => {}

@@ -19,12 +19,12 @@ const OTHERS_READ: u32 = 0o004;
 /// Puts back any folder whose replacing was cut short, since the plan may need it.
 pub fn restore(spec: &JobSpec) -> Result<()> {
     let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(()) };
-    outbox::settle_graves(&spec.state.join("out"), &destination);
+    outbox::settle_trash_folders(&spec.state.join("out"), &destination);
     let beside =
         [&spec.output, &destination.join("deliver")].map(|it| files::out_beside(it, &spec.state));
     for depot in beside {
         ownership::check(&depot)?;
-        outbox::settle_graves(&depot, &destination);
+        outbox::settle_trash_folders(&depot, &destination);
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::rot;
 use crate::{
-    anchor::{Anchor, Sight, WrongMount},
+    anchor::{Anchor, Lookup, WrongMount},
     storage::{is_listed, is_local, patiently, refresh, sync},
     sum::{Sum, Summer},
 };
@@ -387,13 +387,13 @@ impl Folder {
             // Look twice, since a client may stop being blind between the file and the marker.
             for _ in 0..2 {
                 match self.anchor.look(&path)? {
-                    Sight::Absent => self.check_mount()?,
+                    Lookup::Absent => self.check_mount()?,
                     sight => return Ok(sight),
                 }
             }
             // A client may find only the files that it made itself, and the marker may be one of
             // them. So a file is not missing while its folder lists it.
-            Ok(if is_listed(&path)? { Sight::Hidden } else { Sight::Absent })
+            Ok(if is_listed(&path)? { Lookup::Hidden } else { Lookup::Absent })
         };
         match self.anchor.until_clear(&path, look).map_err(self.failed("read", name))? {
             Some(file) => Ok(Reader { folder: self.clone(), name: name.to_owned(), file }),

@@ -20,7 +20,7 @@ fn nothing_is_made_by_way_of_a_folder_that_has_taken_the_place_of_the_state_fold
 
 #[test]
 #[should_panic(expected = "the purge has failed the launch")]
-fn a_launch_outlives_a_purge_that_takes_its_witness_before_any_host_has_seen_it() {
+fn a_launch_outlives_a_purge_that_takes_its_sentinel_before_any_host_has_seen_it() {
     let (job, elsewhere) = (job("old"), tempfile::tempdir_in("/dev/shm").unwrap());
     let options = format!("--threads 1 --state {}", elsewhere.path().display());
     job.write("hold", "");

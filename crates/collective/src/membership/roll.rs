@@ -10,7 +10,7 @@ use super::{
     message::{Gossip, Notice, Statement, Suspicion},
     seats::Seats,
 };
-use crate::view::View;
+use crate::view::{Host, View};
 
 #[derive(Debug)]
 pub(super) struct RollCall {
@@ -48,6 +48,8 @@ pub(super) struct LastNews {
     pub of_members: Duration,
     /// A call, or an applicant's answer.
     pub of_applicants: Duration,
+    /// The same in the call before this one.
+    of_earlier_applicants: Duration,
     pub application: Duration,
     /// The epoch's first application of a host that is ready to join.
     pub first_ready: Option<Duration>,
@@ -76,6 +78,7 @@ impl RollCall {
             last: LastNews {
                 of_members: now,
                 of_applicants: now,
+                of_earlier_applicants: now,
                 application: now,
                 first_ready: None,
                 stall: now,
@@ -226,10 +229,22 @@ impl RollCall {
 
     /// The applicants that have answered this call and could do work, in the order of their seats.
     pub fn able_applicants(&self) -> impl Iterator<Item = (Seat, &Statement)> {
+        self.able_applicants_since(self.call)
+    }
+
+    /// The applicants that the next view can take. A loss starts a new call, and a view follows as soon as
+    /// the members have answered that. So a fresh answer to the call before counts too.
+    pub fn joiners(&self, now: Duration, timing: &Timing) -> impl Iterator<Item = &Host> {
+        let is_fresh = now < self.last.of_earlier_applicants + timing.stale;
+        let able = self.able_applicants_since(self.call.saturating_sub(is_fresh.into()));
+        able.filter(|(_, says)| says.ready).map(|(_, says)| &says.host)
+    }
+
+    fn able_applicants_since(&self, call: u32) -> impl Iterator<Item = (Seat, &Statement)> {
         (self.applications.iter().zip(0..))
             .filter_map(|(notice, seat)| Some((Seat(seat), notice.as_ref()?)))
-            .filter(|(seat, it)| {
-                self.applicants.contains(seat.index()) || it.call == Some(self.call)
+            .filter(move |(seat, it)| {
+                self.applicants.contains(seat.index()) || it.call >= Some(call)
             })
             .map(|(seat, notice)| (seat, &notice.says))
             .filter(|(_, says)| !says.stalled && !says.host.nodes.is_empty() && !says.yields_launch)
@@ -268,7 +283,7 @@ impl RollCall {
     }
 
     fn begin(&mut self, call: u32, now: Duration) {
-        self.call = call;
+        (self.call, self.last.of_earlier_applicants) = (call, self.last.of_applicants);
         self.members.clear();
         self.applicants.clear();
         (self.last.of_members, self.last.of_applicants, self.changed) = (now, now, true);
@@ -317,5 +332,39 @@ impl Notice {
     /// each other in one seat may have used the same version.
     fn order(&self) -> impl Ord + use<> {
         (self.version, self.says.host.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::tests::config, *};
+    use crate::view::{Epoch, Node};
+
+    #[test]
+    fn a_new_call_keeps_an_application_only_if_that_is_fresh() {
+        let [member, applicant] = [0, 1].map(|seat| config(Seat(seat)));
+        let timing = Timing::new(&member, None);
+        let view = View::new(Epoch(1), vec![member.host]);
+        let says = Statement {
+            host: Host { nodes: vec![Node { serial: 0, port: 1 }], ..applicant.host },
+            ready: true,
+            stalled: false,
+            has_errors: false,
+            is_overtaken: false,
+            accused: Vec::new(),
+            timeouts: 0,
+            excludes: Vec::new(),
+            yields_launch: false,
+            was_paused: false,
+            knows_another_version: false,
+        };
+        for (age, joiners) in [(timing.stale / 2, 1), (timing.stale, 0)] {
+            let mut roll = RollCall::new(Some(&view), &member.roster, Duration::ZERO);
+            roll.call_again(Duration::ZERO);
+            roll.answer(Author::Member(0), Duration::ZERO);
+            roll.post(Author::Applicant(applicant.seat), says.clone(), Duration::ZERO);
+            roll.call_again(age);
+            assert_eq!(roll.joiners(age, &timing).count(), joiners);
+        }
     }
 }

@@ -38,7 +38,7 @@ impl Ending for Failed {
 }
 
 /// One of two hosts.
-fn config(seat: Seat) -> Config {
+pub(super) fn config(seat: Seat) -> Config {
     config_among(2, seat)
 }
 

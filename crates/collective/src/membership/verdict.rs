@@ -129,9 +129,8 @@ impl<'a> ViewPlanner<'a> {
         let urgent = stay.len() < size || lost_nodes || roll.renew();
         let passed_over = stay.extract_if(..me, |_| urgent).collect();
 
-        let joiners = roll.able_applicants().filter(|(_, says)| says.ready);
         let hosts = stay.iter().map(|&index| self.entry(index));
-        let hosts: Vec<&Host> = hosts.chain(joiners.map(|(_, says)| &says.host)).collect();
+        let hosts: Vec<&Host> = hosts.chain(roll.joiners(*now, timing)).collect();
         let grows = || match admission {
             _ if me > 0 || !doubtful.is_empty() => false,
             Admission::Open => !hosts.iter().copied().eq(&self.view.hosts),

@@ -429,10 +429,14 @@ impl Witness {
     async fn serve(self: Arc<Self>, request: Request) -> Option<Vec<u8>> {
         let answer = match request {
             Request::Echo => return None,
-            Request::Try(chore) => postcard::to_stdvec(&self.try_chore(chore).await?.is_ok()),
+            Request::Try(chore) => {
+                let has_worked = self.try_chore(chore).await?.is_ok();
+                postcard::to_stdvec(&self.testify(has_worked).await?)
+            }
             Request::Read(files) => {
                 let read = move || files.iter().all(|file| insist(|| read_a_byte(file)).is_ok());
-                postcard::to_stdvec(&detached(read).await.ok()?)
+                let has_worked = detached(read).await.ok()?;
+                postcard::to_stdvec(&self.testify(has_worked).await?)
             }
             Request::Look(question) => {
                 let note = |is_whole| {
@@ -451,6 +455,14 @@ impl Witness {
             ),
         };
         answer.ok()
+    }
+
+    /// Whether a chore has worked here, unless it has failed on a wrong mount. That says nothing of the
+    /// shared storage, and must not pass for a second opinion.
+    async fn testify(&self, has_worked: bool) -> Option<bool> {
+        let state = self.state.clone();
+        let is_mounted = move || files::check_state_mounts(&state).is_ok();
+        (has_worked || detached(is_mounted).await.ok()?).then_some(has_worked)
     }
 
     fn look(&self, question: &Question) -> Option<Look> {

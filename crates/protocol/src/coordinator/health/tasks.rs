@@ -7,7 +7,7 @@ use std::{
 
 use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{RETRY, ROUND};
+use logstep_timing::{OUTAGE, RETRY, ROUND};
 
 use super::{Orphans, failing::FailingHosts};
 use crate::{
@@ -52,6 +52,10 @@ pub struct FailedTasks {
     bad: RangeSet,
     /// Those of them that have found damage in their input.
     damaged: RangeSet,
+    /// Those whose errors all came within one [`OUTAGE`], and when the last of them was given up.
+    hasty: (RangeSet, Duration),
+    /// Tasks that have been among those, and have been given new attempts.
+    reprieved: RangeSet,
     /// Tasks that were running when a node died.
     watched: RangeSet,
     done_count: Option<u64>,
@@ -119,6 +123,7 @@ impl FailedTasks {
     ) {
         if self.done_count.replace(done.len()).is_some_and(|before| before < done.len()) {
             self.last_success = Some(now);
+            self.reprieve(now);
         }
         orphans
             .minus(&self.bad)
@@ -152,6 +157,9 @@ impl FailedTasks {
             self.bad.add(&task.into());
             if case.failures.iter().any(|failure| failure.origin == Origin::Damage) {
                 self.damaged.add(&task.into());
+            } else if case.may_be_one_outage(now) && !self.reprieved.contains(task) {
+                self.hasty.0.add(&task.into());
+                self.hasty.1 = now;
             }
             self.verdicts.extend(case.verdict().map(|verdict| (task, verdict)));
             // Only the lowest are spelled out, and this one may have pushed another from among them.
@@ -161,6 +169,18 @@ impl FailedTasks {
                 false => self.verdicts.values_mut().nth(SPELLED_OUT),
             };
             unspelled.into_iter().for_each(|(_, error)| *error = String::new());
+        }
+    }
+
+    /// A job that keeps going may long outlast the cause of a task's errors. So the task starts afresh, once.
+    fn reprieve(&mut self, now: Duration) {
+        let (tasks, given_up) = &mut self.hasty;
+        if !tasks.is_empty() && now > *given_up + OUTAGE {
+            let tasks = std::mem::take(tasks);
+            self.bad.remove(&tasks);
+            self.verdicts.retain(|&task, _| !tasks.contains(task));
+            self.unsettled.extend(tasks.iter().map(|task| (task, Case::default())));
+            self.reprieved.add(&tasks);
         }
     }
 
@@ -282,6 +302,11 @@ impl Case {
         let lost_hosts = self.crashes().filter(|it| it.origin == Origin::LostHost).count();
         self.errors() >= error_limit
             || has_crashed_alone && (crashes >= CRASHES || lost_hosts >= LOST_HOSTS)
+    }
+
+    fn may_be_one_outage(&self, now: Duration) -> bool {
+        let is_recent_error = |it: &Failure| it.cause == Cause::Error && it.age < OUTAGE;
+        now < self.first_failure + OUTAGE && self.failures.iter().all(is_recent_error)
     }
 
     /// Whether the hosts that it failed on cannot be the cause. If everything fails on those, and

@@ -158,6 +158,19 @@ fn a_task_is_bad_once_it_has_failed_on_four_hosts() {
 }
 
 #[test]
+fn a_task_that_has_failed_within_moments_starts_afresh_once_if_the_job_goes_on_for_long() {
+    let mut bench = Bench::new();
+    for (other, retries) in [(8, 1), (9, 0)] {
+        while !bench.fail(bench.serial % HOSTS, shared(7)).is_empty() {}
+        assert_eq!(*bench.health.bad_tasks(), 7.into());
+        bench.now += OUTAGE;
+        let claims = Claims { finished: other.into(), ..Claims::default() };
+        assert_eq!(bench.tick(claims, HealthReport::default()).len(), retries);
+        assert_eq!(bench.health.bad_tasks().is_empty(), retries == 1);
+    }
+}
+
+#[test]
 fn silence_counts_only_from_when_storage_answers_again() {
     let mut bench = Bench::new();
     bench.health.host_status.is_storage_stalled = true;

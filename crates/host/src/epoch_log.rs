@@ -1,14 +1,17 @@
 //! A host's dealings with the commit log: finding its end, and opening epochs.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use logstep_collective::{
     membership::LogStatus,
     view::{Epoch, View},
 };
-use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record, Sealed};
-use logstep_protocol::stored;
+use logstep_protocol::{
+    losses::Losses,
+    message::record::{EpochRecord, Halt, Launch, Record, Sealed},
+    stored,
+};
 use logstep_state::heartbeat::Heartbeat;
 use logstep_store::log::{Appended, Log, LogId};
 use serde::{Deserialize, Serialize};
@@ -118,6 +121,20 @@ impl EpochLog {
             (None, Last::Open | Last::Halt(_)) if self.len == len_when_judged => Next::Launch,
             _ => Next::Yield,
         })
+    }
+
+    /// The losses so far, if `view` were opened at this time. A job that has failed, or that its user has
+    /// stopped, starts afresh.
+    pub fn losses_at(&self, view: &View, unix_ms: u64) -> Losses {
+        let goes_on = matches!(self.last, Last::Open | Last::Halt(Halt::Deserted));
+        let Some(LoggedEpoch { opening, .. }) = self.opened.as_ref().filter(|_| goes_on) else {
+            return Losses::default();
+        };
+        let lasted = Duration::from_millis(unix_ms.saturating_sub(opening.unix_ms));
+        let mut losses = opening.losses.carried_on(&opening.view, lasted, view);
+        // Hosts that were told to leave have saved their work.
+        losses.since_crash.take_if(|_| !matches!(self.last, Last::Open));
+        losses
     }
 
     /// Appends the record that opens an epoch, unless another record stands in its way.

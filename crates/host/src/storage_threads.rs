@@ -398,7 +398,9 @@ impl LogClient {
         };
         let excluded = view.excluded.iter().filter_map(named).collect();
         if let Some(launch) = launch {
-            let opening = EpochRecord { view, launch, missing, excluded, unix_ms: unix_ms() };
+            let unix_ms = unix_ms();
+            let losses = self.epoch_log.losses_at(&view, unix_ms);
+            let opening = EpochRecord { view, launch, missing, excluded, unix_ms, losses };
             self.epoch_log.open(opening, &next)?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))

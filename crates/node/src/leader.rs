@@ -34,6 +34,8 @@ pub struct Leader {
     node_state: Arc<NodeState>,
     runtime: RuntimeSlot,
     epoch: Epoch,
+    /// How long before this epoch all nodes were last lost.
+    since_crash: Option<Duration>,
     state: State,
     /// The resources used since the last record.
     usage: Usage,
@@ -79,13 +81,22 @@ impl Leader {
         opening: Arc<EpochRecord>,
         position: u64,
     ) -> Self {
-        let now = node_state.mapper.started.elapsed();
-        let vigil = Vigil::new(&opening.view, &mut node_state.memory.lock(), now);
-        let epoch = opening.view.epoch;
+        let vigil = Vigil::new(&opening.view, &mut node_state.memory.lock(), opening.losses.gaps());
+        let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
         let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
         let state = State::Loading(vigil, EpochWriter::new(uplink, anchor, opening, position + 1));
         let ((usage, presence, told_of_silence), started) = (Default::default(), Instant::now());
-        Self { node_state, runtime, epoch, state, usage, started, presence, told_of_silence }
+        Self {
+            node_state,
+            runtime,
+            epoch,
+            since_crash,
+            state,
+            usage,
+            started,
+            presence,
+            told_of_silence,
+        }
     }
 
     /// The earliest time in the epoch at which to answer reports. The leader is normally ready in a
@@ -193,8 +204,7 @@ impl Leader {
         let served = self.runtime.get().filter(|runtime| !runtime.is_storage_local);
         let task_bytes = served.map_or(0, |runtime| runtime.plan.task_bytes);
         let [groups, tasks] = spec.options.save_every.limits(ledger.shape().has_named_groups());
-        let follows_a_crash = self.node_state.memory.lock().follows_a_crash;
-        let since_crash = follows_a_crash.then(|| self.node_state.mapper.started.elapsed());
+        let since_crash = self.since_crash;
         let (save_every, keep_going) =
             (SaveLimits { groups, tasks, since_crash }, spec.options.keep_going);
         self.started = Instant::now();

@@ -156,7 +156,7 @@ struct NextOrders {
 impl Coordinator {
     /// Starts to lead, from what the log holds. Times are counted from now.
     pub fn new(vigil: Vigil, ledger: Ledger, settings: Settings) -> Self {
-        let Vigil { members, mut health, losses, timings, second_attempts, window, .. } = vigil;
+        let Vigil { members, mut health, gaps, timings, second_attempts, window, .. } = vigil;
         health.handle_start(settings.keep_going);
         let throttle = Throttle::new(settings.task_bytes, window);
         let mut coordinator = Self {
@@ -166,7 +166,7 @@ impl Coordinator {
             announced: Progress::default(),
             activity: Activity::Idle,
             group_overhead: settings.group_overhead,
-            pacing: Pacing::new(settings.save_every, losses, timings),
+            pacing: Pacing::new(settings.save_every, gaps, timings),
             saves: Saves::new(settings.save_every.groups),
             repairs: Repairs::default(),
             deliveries: Deliveries::default(),

@@ -18,6 +18,7 @@ pub mod budget;
 pub mod coordinator;
 pub mod file_names;
 pub mod judge;
+pub mod losses;
 pub mod members;
 pub mod message;
 pub mod probation;

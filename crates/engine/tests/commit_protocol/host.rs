@@ -238,6 +238,6 @@ fn view(epoch: Epoch, leader: u64) -> View {
 }
 
 fn opening(view: View, launch: &Launch) -> EpochRecord {
-    let (missing, excluded, unix_ms) = Default::default();
-    EpochRecord { view, launch: launch.clone(), missing, excluded, unix_ms }
+    let (missing, excluded, unix_ms, losses) = Default::default();
+    EpochRecord { view, launch: launch.clone(), missing, excluded, unix_ms, losses }
 }

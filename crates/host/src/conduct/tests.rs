@@ -4,7 +4,6 @@ use logstep_collective::{
     membership::{Roster, Seat},
     view::{HostId, Node, View},
 };
-use logstep_protocol::message::record::Launch;
 use logstep_timing::{PROBATION, ROUND};
 
 use super::*;
@@ -23,8 +22,8 @@ fn host(seat: u16) -> Host {
 
 fn log_of(view: Option<View>) -> LogStatus<LoggedEpoch, Ending> {
     let opening = view.map(|view| {
-        let (launch, missing, excluded) = (Launch::default(), String::new(), Vec::new());
-        let opening = Arc::new(EpochRecord { view, launch, missing, excluded, unix_ms: 0 });
+        let (launch, missing, excluded, unix_ms, losses) = Default::default();
+        let opening = Arc::new(EpochRecord { view, launch, missing, excluded, unix_ms, losses });
         LoggedEpoch { opening, position: 0 }
     });
     LogStatus { opening, ending: None, heartbeat: 0 }

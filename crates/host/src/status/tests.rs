@@ -50,6 +50,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
         missing: "h[2-3]".into(),
         excluded: Vec::new(),
         unix_ms: 0,
+        losses: Default::default(),
     })
 }
 

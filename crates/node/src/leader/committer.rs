@@ -416,14 +416,6 @@ fn read_ledger(
     let logged = log
         .ledger_while(writer.log_len(), is_wanted)?
         .unwrap_or_else(|| Ledger::new(launch, shape.clone()));
-    // The leader is the oldest member. If it is new, nothing has survived of any earlier epoch.
-    if runtime.node_state.memory.lock().is_in_first_epoch() {
-        let earlier = writer.log_len().checked_sub(2).map(|position| log.read(position));
-        runtime.node_state.memory.lock().follows_a_crash = match earlier {
-            Some(Ok(Record::Epoch(it))) => it.view.rank_of(runtime.node_state.uplink.id).is_none(),
-            other => matches!(other, Some(Ok(Record::Phase(_)))),
-        };
-    }
     let (mut ledger, mut stale_links) = (logged.clone(), Vec::new());
     if ledger.launch() != launch {
         stale_links = shared::left_by_other_launches(state, launch);

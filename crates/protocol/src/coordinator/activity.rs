@@ -268,7 +268,7 @@ impl Coordinator {
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, map_left, now);
-            let mut wave = wave.sized_by(self.pacing.limit(stage, now), each);
+            let mut wave = wave.sized_by(self.pacing.limit(stage, self.futile_epochs(), now), each);
             wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
@@ -277,6 +277,14 @@ impl Coordinator {
         {
             self.stop(failure, now);
         }
+    }
+
+    /// How many epochs before this one have saved nothing, if only waves are left to save anything.
+    fn futile_epochs(&self) -> u32 {
+        let last_saved = self.ledger.all_manifests().map(|it| it.id.epoch).max();
+        let last_saved = last_saved.filter(|_| self.map.scheduler.held().is_empty());
+        last_saved
+            .map_or(0, |epoch| self.members.epoch().0.saturating_sub(epoch.0).saturating_sub(1))
     }
 
     fn advance_wave(&mut self, mut wave: Box<Wave>, answer: Answer, now: Duration) {

@@ -7,10 +7,7 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 use logstep_collective::view::{HostId, View};
 
 use super::{
-    health::Orphans,
-    lost_reducers::LostReducers,
-    pacing::{Losses, Timings},
-    second_attempts::SecondAttempts,
+    health::Orphans, lost_reducers::LostReducers, pacing::Timings, second_attempts::SecondAttempts,
 };
 use crate::judge::Judge;
 
@@ -19,11 +16,6 @@ use crate::judge::Judge;
 pub struct Memory {
     /// The hosts of the latest epoch, by seniority.
     hosts: Vec<(HostId, SocketAddr)>,
-    epochs: u64,
-    /// Whether all nodes before this one were lost, with whatever they had not saved.
-    pub follows_a_crash: bool,
-
-    pub(super) losses: Losses,
     pub(super) timings: Timings,
     pub(super) judge: Judge,
     pub(super) orphans: Orphans,
@@ -34,25 +26,14 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// Whether the node has been in no other epoch.
-    pub fn is_in_first_epoch(&self) -> bool {
-        self.epochs == 1
-    }
-
     /// Takes each epoch that the node is in. `now` is by the node's own clock.
     pub fn handle_epoch(&mut self, view: &View, now: Duration) {
-        self.epochs += 1;
         let members: BTreeSet<_> = view.hosts.iter().map(|host| host.id).collect();
         let excluded: BTreeSet<_> = view.excluded.iter().map(|it| it.address).collect();
         let is_lost =
             |(id, address): &&(_, _)| !members.contains(id) && !excluded.contains(address);
-        let (lost, addresses): (BTreeSet<_>, _) =
-            self.hosts.iter().filter(is_lost).copied().unzip();
-        if !lost.is_empty() {
-            self.orphans.machines.extend(self.hosts.iter().filter(is_lost).copied());
-            self.losses.add(now, addresses);
-        }
-        self.losses.handle_exclusions(&excluded);
+        let lost: BTreeSet<_> = self.hosts.iter().filter(is_lost).map(|&(id, _)| id).collect();
+        self.orphans.machines.extend(self.hosts.iter().filter(is_lost).copied());
         let has_lost_leader = self.hosts.first().is_some_and(|(id, _)| lost.contains(id));
         self.lost_reducers.handle_epoch(&lost);
         self.orphans.handle_epoch(lost, has_lost_leader, now);

@@ -7,14 +7,12 @@
 //! While there is mapping to do, a small wave is left to as few nodes as can reduce it in good time. So
 //! the files grow with the work, and not with hosts times waves.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    net::SocketAddr,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use logstep_api::Stage;
-use logstep_timing::{EPOCH_COST, FALTERING, ROUND};
+use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, ROUND};
+
+use crate::losses::Gaps;
 
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
@@ -39,7 +37,10 @@ const FIRST_SLICE_BYTES: u64 = 4 << 20;
 /// are left.
 const FIRST_SHARE: u64 = 8;
 
-/// No wave is planned to take less than this many times its planning. That stands for its fixed costs,
+/// That guess is lowered each time that so many more epochs have saved nothing.
+const EPOCHS_A_GUESS: u32 = 4;
+
+/// A wave is planned to take at least this many times its planning. That stands for its fixed costs,
 /// which grow with the cluster and would otherwise have waves shrink without end.
 const PLANNINGS_A_WAVE: u32 = 4;
 
@@ -50,18 +51,9 @@ pub struct SaveLimits {
     pub groups: Duration,
     /// For all other tasks, whose pairs have to be written. Failures shorten it.
     pub tasks: Duration,
-    /// For how long the leader has been running as its epoch starts, if all nodes were lost before that.
+    /// How long before this epoch all nodes were lost, if they ever were.
     pub since_crash: Option<Duration>,
 }
-
-/// When the last few epochs that lost a host began, by a node's own clock, and which they lost.
-#[derive(Clone, Debug, Default)]
-pub struct Losses(VecDeque<(Duration, BTreeSet<SocketAddr>)>);
-
-/// The number of intervals between recent losses, and how long before this epoch the first of those
-/// losses was.
-#[derive(Clone, Copy, Debug)]
-pub struct RecentLosses(u32, Duration);
 
 /// How the waves and saves that this node has led have gone, in this epoch and earlier ones.
 #[derive(Debug, Default)]
@@ -85,7 +77,7 @@ struct Timing {
 /// Decides when waves are due, and how large they and saves may be, for one epoch.
 pub struct Pacing {
     save_every: SaveLimits,
-    losses: Option<RecentLosses>,
+    gaps: Option<Gaps>,
     /// When this epoch's last wave of the first stage started.
     last_wave: Option<Duration>,
     /// The same for any stage.
@@ -122,32 +114,11 @@ impl From<Duration> for SaveLimits {
     }
 }
 
-impl Losses {
-    /// Notes that an epoch has begun without hosts that the epoch before had.
-    pub fn add(&mut self, now: Duration, lost: BTreeSet<SocketAddr>) {
-        self.0.push_back((now, lost));
-        if self.0.len() > 4 {
-            self.0.pop_front();
-        }
-    }
-
-    /// Forgets the losses of hosts that are excluded now, since those will not recur.
-    pub fn handle_exclusions(&mut self, excluded: &BTreeSet<SocketAddr>) {
-        self.0.retain(|(_, lost)| !lost.is_subset(excluded));
-    }
-
-    /// How they look from an epoch that starts `now`, if there have been several.
-    pub fn recent(&self, now: Duration) -> Option<RecentLosses> {
-        let (first, _) = self.0.front().filter(|_| self.0.len() > 1)?;
-        Some(RecentLosses(self.0.len() as u32 - 1, now.saturating_sub(*first)))
-    }
-}
-
 impl Pacing {
-    pub fn new(save_every: SaveLimits, losses: Option<RecentLosses>, times: Timings) -> Self {
+    pub fn new(save_every: SaveLimits, gaps: Option<Gaps>, times: Timings) -> Self {
         Self {
             save_every,
-            losses,
+            gaps,
             last_wave: None,
             wave_start: Duration::ZERO,
             is_behind: false,
@@ -213,7 +184,7 @@ impl Pacing {
     pub fn is_save_due(&self, waited: Option<Duration>, hosts: usize, now: Duration) -> bool {
         let half_life = self.share_of_a_gap(2, now).map(|it| it.saturating_mul(hosts as u32));
         let SaveLimits { groups, tasks, since_crash } = self.save_every;
-        let after_a_crash = since_crash.map(|before| groups.max((before + now) / 2));
+        let after_a_crash = since_crash.map(|before| groups.max(before.saturating_add(now) / 2));
         let to_be_cut = self.share_of_a_gap(1, now).map(|gap| groups.max(GAPS_A_GROUP * gap));
         waited >= [Some(tasks), half_life, after_a_crash, to_be_cut].into_iter().flatten().min()
     }
@@ -241,10 +212,16 @@ impl Pacing {
         }
     }
 
-    pub fn limit(&self, stage: Stage, now: Duration) -> Option<Limit> {
-        let time = self.wave_time(now)?.max(PLANNINGS_A_WAVE * self.times.planning);
+    /// The limit of the next wave, if hosts keep being lost. A new leader does not know what waves
+    /// have been cut off, so it takes the less, the more `futile_epochs` have saved nothing.
+    pub fn limit(&self, stage: Stage, futile_epochs: u32, now: Duration) -> Option<Limit> {
+        let (planning, half_a_gap) = (self.times.planning, self.share_of_a_gap(2, now)?);
+        // However slow the planning, the rest must be short enough to end before the next loss.
+        let worthwhile = (PLANNINGS_A_WAVE * planning).min(planning + half_a_gap);
+        let time = self.wave_time(now)?.max(worthwhile);
         let bytes = self.times.waves.get(&stage).and_then(|it| it.bytes_in(time));
-        Some(bytes.map_or(Limit::OneIn(FIRST_SHARE), Limit::Bytes))
+        let shares = FIRST_SHARE * u64::from(1 + futile_epochs / EPOCHS_A_GUESS);
+        Some(bytes.map_or(Limit::OneIn(shares), Limit::Bytes))
     }
 
     /// How much one thread can reduce long before the next wave is due, and before the map ends. That
@@ -275,8 +252,8 @@ impl Pacing {
 
     /// One of so many `parts` of the mean time between losses.
     fn share_of_a_gap(&self, parts: u32, now: Duration) -> Option<Duration> {
-        let RecentLosses(gaps, before) = self.losses?;
-        Some(((before + now) / gaps / parts).max(ROUND))
+        let Gaps { count, since } = self.gaps?;
+        Some((since.saturating_add(now) / count / parts).clamp(ROUND, FOR_EVER))
     }
 }
 
@@ -317,7 +294,10 @@ impl Limit {
     /// Whether it is worth cutting a group of so many `bytes` that could be reduced whole. Its tasks
     /// then have to be saved, and its files joined from several waves' sections.
     pub fn cuts_a_group_of(self, bytes: u64) -> bool {
-        matches!(self, Self::Bytes(limit) if bytes / 3 > limit)
+        match self {
+            Self::Bytes(limit) => bytes / 3 > limit,
+            Self::OneIn(shares) => shares > FIRST_SHARE,
+        }
     }
 }
 
@@ -331,28 +311,42 @@ mod tests {
         Duration::from_secs(seconds)
     }
 
+    fn gap_of(gap: u64) -> Option<Gaps> {
+        Some(Gaps { count: 1, since: seconds(gap) })
+    }
+
     /// That of an epoch which follows a loss, half a minute after the one before.
     fn after_two_losses(times: Timings) -> Pacing {
-        Pacing::new(seconds(60).into(), Some(RecentLosses(1, seconds(30))), times)
+        Pacing::new(seconds(60).into(), gap_of(30), times)
     }
 
     #[test]
     fn waves_and_saves_are_short_only_while_hosts_are_lost_often() {
-        let host = SocketAddr::from(([10, 0, 0, 1], 1));
-        let mut losses = Losses::default();
-        for (at, limit, slice) in [(100, None, 15), (130, Some(Limit::OneIn(8)), 3)] {
-            losses.add(seconds(at), [host].into());
-            let pacing =
-                Pacing::new(seconds(60).into(), losses.recent(seconds(at)), Timings::default());
-            assert_eq!(pacing.limit(STAGE, Duration::ZERO), limit);
+        for (gaps, limit, slice) in [(None, None, 15), (gap_of(30), Some(Limit::OneIn(8)), 3)] {
+            let pacing = Pacing::new(seconds(60).into(), gaps, Timings::default());
+            assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), limit);
             assert_eq!(pacing.is_wave_due(Some(seconds(10)), 0, Duration::ZERO), limit.is_some());
             assert_eq!(pacing.slice_time(Duration::ZERO), seconds(slice));
         }
         let mut pacing = after_two_losses(Timings::default());
         pacing.handle_wave_start(STAGE, seconds(3600 - 14));
         assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
-        losses.handle_exclusions(&[host].into());
-        assert!(losses.recent(seconds(130)).is_none());
+    }
+
+    #[test]
+    fn a_new_leader_takes_ever_less_and_then_cuts_groups_while_no_wave_ends() {
+        let pacing = after_two_losses(Timings::default());
+        let limits = [3, 4, 8].map(|futile| pacing.limit(STAGE, futile, Duration::ZERO).unwrap());
+        assert_eq!(limits, [8, 16, 24].map(Limit::OneIn));
+        assert_eq!(limits.map(|it| it.cuts_a_group_of(1000)), [false, true, true]);
+    }
+
+    #[test]
+    fn slow_planning_does_not_make_a_wave_outlast_the_gap() {
+        let load = Load { stage: STAGE, bytes: 1000, is_limited: false, threads: 1 };
+        let mut pacing = after_two_losses(Timings::default());
+        pacing.handle_wave_end(load, seconds(10), seconds(50));
+        assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), Some(Limit::Bytes(500)));
     }
 
     #[test]
@@ -361,9 +355,9 @@ mod tests {
         let mut pacing = after_two_losses(Timings::default());
         pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
         let pacing = after_two_losses(pacing.retire(None, seconds(2)));
-        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(3750)));
+        assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), Some(Limit::Bytes(3750)));
         let pacing = after_two_losses(pacing.retire(Some(load), seconds(15)));
-        assert_eq!(pacing.limit(STAGE, Duration::ZERO), Some(Limit::Bytes(250)));
+        assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), Some(Limit::Bytes(250)));
     }
 
     #[test]
@@ -375,7 +369,7 @@ mod tests {
             (0..9999).find(|&waited| pacing.is_save_due(Some(seconds(waited)), 16, Duration::ZERO))
         };
         assert_eq!(first_save(None, None), Some(1800));
-        let with_gap = |gap| first_save(Some(RecentLosses(1, seconds(gap))), None);
+        let with_gap = |gap| first_save(gap_of(gap), None);
         assert_eq!([5, 20, 200, 3600].map(with_gap), [40, 60, 400, 1800].map(Some));
         assert_eq!([0, 600, 9000].map(|it| first_save(None, Some(it))), [60, 300, 1800].map(Some));
     }

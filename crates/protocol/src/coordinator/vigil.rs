@@ -10,13 +10,11 @@ use logstep_collective::view::View;
 use logstep_timing::LONGEST_TICK;
 
 use super::{
-    HostStatus, Memory, Renewal,
-    health::Health,
-    pacing::{RecentLosses, Timings},
-    second_attempts::SecondAttempts,
+    HostStatus, Memory, Renewal, health::Health, pacing::Timings, second_attempts::SecondAttempts,
 };
 use crate::{
     judge::Holdup,
+    losses::Gaps,
     members::Members,
     message::{
         health::Failure,
@@ -30,7 +28,7 @@ use crate::{
 pub struct Vigil {
     pub(super) members: Members,
     pub(super) health: Health,
-    pub(super) losses: Option<RecentLosses>,
+    pub(super) gaps: Option<Gaps>,
     pub(super) timings: Timings,
     pub(super) second_attempts: SecondAttempts,
     pub(super) window: Option<f64>,
@@ -47,8 +45,8 @@ enum Unsaved {
 }
 
 impl Vigil {
-    /// For an epoch that `memory` has been told of, at the same `now`.
-    pub fn new(view: &View, memory: &mut Memory, now: Duration) -> Self {
+    /// For an epoch that `memory` has been told of. Hosts have lately been lost with these `gaps`.
+    pub fn new(view: &View, memory: &mut Memory, gaps: Option<Gaps>) -> Self {
         let members = Members::of(view);
         let mut health =
             Health::new(mem::take(&mut memory.judge), mem::take(&mut memory.orphans), &members);
@@ -57,7 +55,7 @@ impl Vigil {
         Self {
             members,
             health,
-            losses: memory.losses.recent(now),
+            gaps,
             timings: mem::take(&mut memory.timings),
             second_attempts,
             window: memory.window,

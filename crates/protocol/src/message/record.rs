@@ -8,11 +8,14 @@ use logstep_store::{log::LogId, ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
-use crate::saved::{
-    entry::Entry,
-    intake::{Intake, Review},
-    ledger::Ledger,
-    progress::Progress,
+use crate::{
+    losses::Losses,
+    saved::{
+        entry::Entry,
+        intake::{Intake, Review},
+        ledger::Ledger,
+        progress::Progress,
+    },
 };
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
@@ -41,8 +44,11 @@ pub struct EpochRecord {
     pub missing: String,
     /// The view's exclusions, with the hosts named as the user knows them.
     pub excluded: Vec<ExcludedHost>,
-    /// When it was opened, in milliseconds since 1970. For people only.
+    /// When it was opened, in milliseconds since 1970. No answer depends on it.
     pub unix_ms: u64,
+    /// The latest losses of hosts, this epoch's included.
+    #[serde(default)]
+    pub losses: Losses,
 }
 
 /// A host that is left out because something is wrong with it.

@@ -95,7 +95,7 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
         task_bytes: 0,
         group_overhead: 0,
     };
-    let vigil = Vigil::new(&view, &mut Memory::default(), Duration::ZERO);
+    let vigil = Vigil::new(&view, &mut Memory::default(), None);
     let mut coordinator = Coordinator::new(vigil, ledger, settings);
     let children = Place::of(Rank::LEADER, options.hosts).children;
     let mut aggregator = Aggregator::new(Rank::LEADER, &children, SUSPECT_AFTER);
@@ -176,8 +176,8 @@ fn stage(ledger: &Ledger, folders: &Folders, nodes: usize) -> Result<Vec<Assembl
 
 fn opening(view: View) -> EpochRecord {
     let launch = Launch { id: LAUNCH, ..Launch::default() };
-    let (missing, excluded, unix_ms) = Default::default();
-    EpochRecord { view, launch, missing, excluded, unix_ms }
+    let (missing, excluded, unix_ms, losses) = Default::default();
+    EpochRecord { view, launch, missing, excluded, unix_ms, losses }
 }
 
 /// A source and a group for each sample.

@@ -82,7 +82,7 @@ impl Sample {
             task_bytes: 0,
             group_overhead: 0,
         };
-        let vigil = Vigil::new(&self.view, &mut Memory::default(), Duration::ZERO);
+        let vigil = Vigil::new(&self.view, &mut Memory::default(), None);
         let coordinator = Coordinator::new(vigil, ledger.clone(), settings);
         Leader { coordinator, phases: PhaseWriter::new(ledger), log: Vec::new() }
     }

@@ -23,6 +23,8 @@ Two builds write different headers, so their CRAM files cannot be compared. Such
 The independent check then found a like fault without a CRC. A lane's version is a hash of its name, size and date, so `run1/R1.fq` and `run2/R1.fq` from one archive may share it. Either's content passed for both, and swapping their `lane` cells changed no digest.
 Putting the path in the version would have left all old evidence as it was. So files that share a version are recognised only at their own paths and for the same rows. Otherwise their sample is aligned again.
 
+The digest of a sample's libraries had each row by its file's name, so it missed a library that had moved from `run1/*_R1.fq` to `run2/*_R1.fq`. Namesakes are now numbered.
+
 ## Every other checksum
 A CRC is blind only where the data has a CRC of *the same polynomial*, in binary, of bytes that it covers too.
 

@@ -18,7 +18,7 @@ use logstep_state::{
     commit_log::CommitLog,
     errors::{is_not_found, outlast_trouble, wrong_mount_in},
     files, makers, panics, plans,
-    refusal::{refusal, refuse},
+    refusal::{differences_in, refusal, refuse},
     relocation, resume, warn,
 };
 use logstep_store::{
@@ -321,7 +321,7 @@ fn check_is_unchanged(
     match plan(spec).inspect(|_| tick()) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
             refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
-            check_files(spec, commit_log, &planned, tick)
+            check_files(spec, launch.id, commit_log, &planned, tick)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
         Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
@@ -361,12 +361,13 @@ pub fn check_finished(
 ) -> Result<()> {
     resume::check_finished(&spec.state, launch, &planned.dependencies)?;
     refuse(&spec.state, used::changes_since_finished(spec, launch)?)?;
-    check_files(spec, commit_log, planned, &|| {})
+    check_files(spec, launch, commit_log, planned, &|| {})
 }
 
 /// Refuses any change to the files of a finished job's sources, and to what its tasks have read.
 fn check_files(
     spec: &JobSpec,
+    launch: u64,
     commit_log: &CommitLog,
     planned: &Planned,
     tick: Tick,
@@ -381,7 +382,13 @@ fn check_files(
     let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
     let ledger = &commit_log.ledger(records)?.ok_or_else(hidden)?;
     tick();
-    checks::all(&*spec.job, sources, Some(ledger), &spec.state)?;
+    let differences = differences_in(checks::all(&*spec.job, sources, Some(ledger), &spec.state))?;
+    // The output may not depend on them. `--overwrite` would then do nothing, and so cure nothing.
+    let is_harmless = || {
+        differences.iter().all(|it| checks::is_of_tasks_alone(it))
+            && check_by_output(spec, launch, commit_log).unwrap_or(false)
+    };
+    ensure!(differences.is_empty() || is_harmless(), refusal(&spec.state, differences));
     tick();
     let findings = review::of_finished(
         spec,

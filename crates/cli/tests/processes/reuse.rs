@@ -644,3 +644,51 @@ fn lanes_of_one_name_size_and_date_are_told_apart() {
     job.sh("cp -p A/R1.fq C");
     assert!(!is_reused());
 }
+
+/// Three runs, whose files have one name. The first two have some molecules in common.
+fn three_runs() -> Job {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.sh("set -e; logstep simulate --output . --patients 1 --genome-size 30k --depth 2; logstep index ref.fa
+        zcat reads/*/*0_R1.fq.gz >all; mkdir 0 1 2
+        head -40 all >0/R1.fq; head -80 all >1/R1.fq; tail -n 120 all >2/R1.fq");
+    job
+}
+
+fn name_libraries(job: &Job, libraries: [&str; 3]) {
+    let rows = [0, 1, 2].map(|run| format!("p,s,{run},{},{run}/R1.fq,\n", libraries[run]));
+    job.write(
+        "sheet.csv",
+        format!("patient,sample,lane,library,fastq_1,fastq_2\n{}", rows.concat()),
+    );
+}
+
+#[test]
+fn a_file_that_is_in_another_library_is_noticed_among_its_namesakes() {
+    let job = three_runs();
+    let qc = |options| {
+        job.reset();
+        job.run(options).assert_success();
+        job.sh("cat out/qc.tsv")
+    };
+    name_libraries(&job, ["a", "a", "b"]);
+    let old = qc("--serial");
+    job.sh("cp -r out old");
+    name_libraries(&job, ["a", "b", "a"]);
+    let new = qc("--serial");
+    assert_ne!(new, old);
+    assert_eq!(qc("--serial --reuse old"), new);
+    name_libraries(&job, ["a", "a", "b"]);
+    job.sh("mv 1 spare; mv 2 1; mv spare 2");
+    assert_eq!(qc("--serial --reuse old"), new);
+}
+
+#[test]
+fn a_finished_job_stays_finished_if_its_only_library_is_named() {
+    let job = three_runs();
+    for libraries in [[""; 3], ["a"; 3]] {
+        name_libraries(&job, libraries);
+        job.run("--nodes 1").assert_success();
+    }
+    name_libraries(&job, ["a", "b", "a"]);
+    job.run("--nodes 1").assert_refused(&["the job has changed"]);
+}

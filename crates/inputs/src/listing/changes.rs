@@ -171,6 +171,13 @@ fn has_changed(job: &dyn Job, was: FileStamp, is: FileStamp) -> bool {
     if job.takes_receipts() { was.bytes != is.bytes } else { !was.is_like(is) }
 }
 
+const OTHER_TASKS: &str = "is read by other tasks than it was";
+
+/// Whether a `difference` is only in what tasks do with the same files.
+pub fn is_of_tasks_alone(difference: &str) -> bool {
+    difference.ends_with(OTHER_TASKS)
+}
+
 fn difference(job: &dyn Job, old: Option<&Numbered>, new: Option<&Numbered>) -> Option<String> {
     let name = |(tasks, item): &Numbered| match item.files.first() {
         Some((path, _)) => path.display().to_string(),
@@ -194,6 +201,6 @@ fn difference(job: &dyn Job, old: Option<&Numbered>, new: Option<&Numbered>) -> 
             format!("{} is now in the place of {} among the inputs", is.display(), was.display())
         }
         None if old.0 == new.0 && old.1.is_like(&new.1) => return None,
-        None => format!("{} is read by other tasks than it was", name(new)),
+        None => format!("{} {OTHER_TASKS}", name(new)),
     })
 }

@@ -16,6 +16,7 @@ use logstep_protocol::{
 use logstep_state::refusal::differences_in;
 use logstep_store::ranges::RangeSet;
 
+pub use super::changes::is_of_tasks_alone;
 use super::changes::{self, list_checked};
 
 /// The most files that the planning host looks at before a launch.

@@ -54,6 +54,8 @@ pub struct Candidate {
     pub(super) is_spelt_alike: bool,
     /// Whether its sheet put the same rows in the same libraries.
     pub(super) has_same_libraries: bool,
+    /// Whether it matters which row has which file.
+    pub(super) has_libraries: bool,
 }
 
 /// What a sample has in common with one of an earlier sheet.
@@ -154,6 +156,7 @@ impl Catalogue {
                 likeness,
                 is_spelt_alike,
                 has_same_libraries: *libraries == sample.libraries,
+                has_libraries: libraries.is_some(),
             }
         };
         indexes.into_iter().map(candidate).collect()

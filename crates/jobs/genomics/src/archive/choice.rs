@@ -63,7 +63,7 @@ pub fn choose(
         choose_by_files(&of_same_rows, &sample)?
     };
     if let Some(chosen @ Compared { candidate, files, left, .. }) = evidence {
-        if !candidate.has_same_libraries {
+        if !chosen.has_same_libraries() {
             let why = format!("{} was made with other libraries for {sample}", candidate.output());
             ensure!(chosen.is_unchanged(), "{why}: restore its files, or its `library` cells");
             print_line(&format!("logstep: warning: {why}, so it is aligned again"));
@@ -176,6 +176,14 @@ impl<'c> Compared<'c> {
         let has_same_lanes = digest == Some(reads)
             && (recogniser.tells_files_apart() || candidate.has_same_lanes_in_its_rows());
         Ok(Self { candidate, files, left, digest, has_same_lanes })
+    }
+
+    /// Whether each file is in its old library. Files may have changed places under the same rows.
+    fn has_same_libraries(&self) -> bool {
+        let Self { candidate, has_same_lanes, .. } = *self;
+        let have_changed_places =
+            self.is_unchanged() && candidate.has_same_lanes_in_its_rows() && !has_same_lanes;
+        candidate.has_same_libraries && !(candidate.has_libraries && have_changed_places)
     }
 
     /// Whether the sample's lanes are those that it was made from.

@@ -1,6 +1,6 @@
 //! Where a lane's reads come from.
 
-use std::fmt;
+use std::{collections::HashMap, fmt};
 
 use anyhow::{Result, ensure};
 use logstep_cram::StoredGroup;
@@ -101,10 +101,14 @@ impl Sheet {
         if rows.iter().all(|row| row.format == Format::Fastq && library(row) == library(&rows[0])) {
             return None;
         }
-        let hash = |row: &Row| {
+        // The rows of two runs may differ only in their folders, which a move changes. Their order stays.
+        let mut namesakes = HashMap::<_, u64>::new();
+        let hashes = rows.iter().filter_map(|row| {
             let file = row.first_path().file_name().unwrap_or_default();
-            xxh3_64_with_seed(file.as_encoded_bytes(), library(row).0.into())
-        };
-        rows.iter().filter(|row| library(row).is_named()).map(hash).reduce(u64::wrapping_add)
+            let earlier = *namesakes.entry(file).and_modify(|count| *count += 1).or_default();
+            let seed = earlier << 32 | u64::from(library(row).0);
+            library(row).is_named().then(|| xxh3_64_with_seed(file.as_encoded_bytes(), seed))
+        });
+        hashes.reduce(u64::wrapping_add)
     }
 }

@@ -65,6 +65,17 @@ These are estimates for 1,000 samples, with storage at 100 GB/s and 1 GB/s for o
 Reading back is the one cost here that matters. We keep it, because a part lies on storage for hours before the seal, and the
 first promise covers that time. A new epoch [goes on from a bookmark](last-check.md#reading-back-across-epochs).
 
+### Round trips after the seal
+With 5,000 files on MooseFS, 2 ms away, the server idled for 35 s after the seal: 17 s to delete the parts' first names, 13 s for the last check, and 4 s to clear up. We had assumed that 16 threads made all that parallel.
+
+| Cause | Change |
+| --- | --- |
+| A client holds a folder's lock while it deletes a file there, and the threads took the names folder by folder. That is 3.4 ms a file. | The folders take turns. Bookmarks lie in 16 folders, for the same reason. |
+| The 256 folders of evidence were listed one after another. | Side by side. With each call delayed by 2 ms, `verify` of 1,200 samples fell from 4.35 to 2.1 s, in two runs each. |
+| Each file's date is looked at twice. | On 64 threads, in an output of over 1,000 files. |
+
+Only the second was timed alone, since this machine cannot delay packets. Leaving out the second look would save as much again, but it is what finds a file that changes while the others are read.
+
 ## A bug on the way
 Python's `index.json` listed the size of each part, but past 10,000 parts the engine joins them into fewer files, so the
 result could not be read. It now takes the sizes from `checksums.tsv`.

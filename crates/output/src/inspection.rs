@@ -242,7 +242,9 @@ pub fn dates(list: &List, folder: &Folder) -> Vec<Result<SystemTime, Error>> {
 /// To start a thread takes longer than to read a few small files, and a job may deliver a folder of those for
 /// each of 100,000 groups.
 fn threads_for(files: usize, bytes: u64) -> usize {
-    (files / 5 + (bytes >> 20) as usize).min(MOST_STRETCHES as usize)
+    // A look at a file holds no buffer, and only waits for round trips.
+    let most = if bytes == 0 && files > FEW_FILES { 64 } else { MOST_STRETCHES as usize };
+    (files / 5 + (bytes >> 20) as usize).min(most)
 }
 
 /// Reads files of the right size, and gives an error for each that does not have its sum.

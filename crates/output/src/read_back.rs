@@ -300,7 +300,7 @@ impl Bookmarks {
             let write = || fs::write(path, &bytes);
             // A reader that wakes after the job has ended must not make the folder again.
             if write().is_err() && fs::exists(file) {
-                let _ = fs::create_dir_all(&self.folder).and_then(|()| write());
+                let _ = fs::create_dir_all(path.with_file_name("")).and_then(|()| write());
             }
         }
     }
@@ -316,7 +316,9 @@ impl Bookmarks {
 
     fn path_of(&self, name: &str, sum: Sum) -> Option<PathBuf> {
         let name = self.aliases.get(name).map_or(name, String::as_str);
-        let key = || format!("{:016x}-{:016x}", xxh3_64(name.as_bytes()), sum.crc);
+        // They lie in 16 folders, since a client deletes only one file of a folder at a time.
+        let hash = xxh3_64(name.as_bytes());
+        let key = || format!("{:x}/{hash:016x}-{:016x}", hash >> 60, sum.crc);
         self.are_kept_for(sum).then(|| self.folder.join(key()))
     }
 }

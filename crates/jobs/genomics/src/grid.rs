@@ -19,10 +19,6 @@ pub enum ReadKey {
         sample: u32,
         region: u32,
     },
-    /// The earlier output that has the sample's CRAM file.
-    ArchivedCram {
-        sample: u32,
-    },
     Tally {
         sample: u32,
     },
@@ -102,10 +98,8 @@ impl Blocks {
 
 impl ReadKey {
     pub fn sample(self) -> u32 {
-        let (Self::Region { sample, .. }
-        | Self::Archived { sample, .. }
-        | Self::ArchivedCram { sample }
-        | Self::Tally { sample }) = self;
+        let (Self::Region { sample, .. } | Self::Archived { sample, .. } | Self::Tally { sample }) =
+            self;
         sample
     }
 
@@ -113,7 +107,6 @@ impl ReadKey {
         match self {
             Self::Region { sample, region } => join(sample, region),
             Self::Archived { sample, region } => join(sample, ARCHIVED + region),
-            Self::ArchivedCram { sample } => join(sample, ARCHIVED_CRAM),
             Self::Tally { sample } => join(sample, TALLY),
         }
     }
@@ -121,7 +114,6 @@ impl ReadKey {
     pub fn decode(key: &[u8]) -> Result<Self> {
         Ok(match split(key)? {
             (sample, TALLY) => Self::Tally { sample },
-            (sample, ARCHIVED_CRAM) => Self::ArchivedCram { sample },
             (sample, number @ ARCHIVED..) => Self::Archived { sample, region: number - ARCHIVED },
             (sample, region) => Self::Region { sample, region },
         })
@@ -187,7 +179,6 @@ const NO_WINDOW: u32 = u32::MAX;
 
 /// No genome has this many regions.
 const ARCHIVED: u32 = 1 << 31;
-const ARCHIVED_CRAM: u32 = TALLY - 1;
 const TALLY: u32 = u32::MAX;
 
 /// No cohort has this many samples.

@@ -1,13 +1,13 @@
 //! A variant-calling campaign as a logstep job: from FASTQ files to a cohort VCF.
 //!
-//! It uses only the engine's public job API, in two stages:
+//! It uses only the engine's public job API, in three stages:
 //!
 //! | Step | Takes | Gives | Modules |
 //! | --- | --- | --- | --- |
 //! | map | a lane, or a slice of one | reads, by sample and region | `fastq` or `bam`, `align`, `read` |
 //! | chain | a sample's region | evidence, by window | `sieve`, `pileup` or `bcftools`, `evidence` |
+//! | chain | all windows of a sample | its files and its figures | `archive`, `vcf`, `qc` |
 //! | reduce | a window of all samples | records of the VCF | `genotype`, `annotation`, `vcf` |
-//! | | all windows of a sample | its files and its figures | `archive`, `vcf`, `qc` |
 //!
 //! `read` is in [`logstep_reads`]. `pileup` and `evidence` are in [`logstep_caller`], the built-in caller.
 //! `baseline` tells the last stage how deep each sample usually is.

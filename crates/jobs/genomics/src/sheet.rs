@@ -33,7 +33,7 @@ pub use logstep_reads::Library;
 pub use self::{
     lane::{Format, Lane},
     origin::{Digest, Inventory, LaneFile, Paths, Version},
-    pattern::Folders,
+    pattern::{Folders, is_absence},
     phenotype::Sex,
     read_group::{ReadGroup, ReadOrigin},
     row_set::RowSet,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail};
-use logstep_api::{Context, FileStamp, Receipt, Settled, Sum, Trust, Verdict, parallel};
+use logstep_api::{Context, FileStamp, Receipt, Settled, Trust, Verdict, parallel};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -106,18 +106,10 @@ impl Contents {
         Ok(Self { records: files.into_iter().map(record).collect(), old_hashes })
     }
 
-    /// The checksums of the whole files, in the order of their paths, if all are known.
-    pub fn sums(&self) -> Option<Vec<Sum>> {
-        let of_one_file = |records: &[Record]| {
-            let receipts = records.iter().flat_map(|it| &it.receipts);
-            let stretches = BTreeMap::from_iter(receipts.map(|it| (it.offset, it.sum)));
-            stretches
-                .into_values()
-                .try_fold(Sum::default(), |head, sum| Some(head.followed_by(sum?)))
-        };
-        let files = self.records.chunk_by(|a, b| a.path == b.path);
-        let sums = files.map(of_one_file).collect::<Option<_>>()?;
-        self.old_hashes.is_empty().then_some(sums)
+    /// The size and the checksum of each file, in the order of their paths, if all are known.
+    pub fn sums(&self) -> Option<Vec<(u64, String)>> {
+        let sums = self.inputs().into_iter().map(|it| Some((it.bytes, it.crc64nvme?)));
+        sums.collect::<Option<_>>().filter(|_| self.old_hashes.is_empty())
     }
 
     /// As it is stored.

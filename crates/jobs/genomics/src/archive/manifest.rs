@@ -1,6 +1,6 @@
 //! `evidence/manifest.json`: whose evidence an output holds, and what it was made with.
 
-use std::{fs, io::ErrorKind, path::Path};
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::{
@@ -13,7 +13,7 @@ use super::{Extent, FOLDER, Maker, Receipt, format_1};
 use crate::{
     cram::{self, Checksums},
     digests::{self, CallerVersion},
-    sheet::Paths,
+    sheet::{Paths, is_absence},
     study::{NO_TARGETS, Provenance, Sample, Study, TARGETS},
 };
 
@@ -91,7 +91,7 @@ impl Manifest {
     pub fn is_in(folder: &Path) -> Result<bool> {
         let path = folder.join(FOLDER).join(NAME);
         match path.try_exists() {
-            Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
+            Err(error) if is_absence(&error) => Ok(false),
             found => found.with_context(|| format!("cannot read {}", path.display())),
         }
     }
@@ -138,7 +138,7 @@ impl Manifest {
     /// list is of another output.
     fn look_up_crams(&mut self, path: &Path, own: Sum) -> Result<()> {
         let list = match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) if is_absence(&error) => None,
             read => List::decode(&read.with_context(|| format!("cannot read {}", path.display()))?),
         };
         let is_its_own = |list: &List| list.0.get(&format!("{FOLDER}/{NAME}")) == Some(&own);

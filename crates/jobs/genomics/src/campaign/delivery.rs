@@ -21,7 +21,7 @@ use crate::{
     Options,
     archive::{self, Candidate, Catalogue, Chunk, Manifest},
     cram, digests, qc,
-    sheet::RowSet,
+    sheet::{RowSet, is_absence},
     study::{self, Provenance, Sample, Study},
 };
 
@@ -201,11 +201,7 @@ pub fn is_destination(folder: &Path, options: &Options) -> bool {
 /// Those of a folder's entries, ascending. It has none if it is not there.
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     let entries: Vec<_> = match fs::read_dir(folder) {
-        Err(error)
-            if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
-        {
-            Vec::new()
-        }
+        Err(error) if is_absence(&error) => Vec::new(),
         entries => entries?.collect::<io::Result<_>>()?,
     };
     let names = entries.into_iter().filter_map(|it| it.file_name().into_string().ok());

@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::{Context, Result};
 use logstep_align::{AltContigs, Genome};
 use logstep_api::{Input, Layout, Plan, Setting, Source};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Campaign, finished, reuse, work::Rows};
 use crate::{
@@ -13,7 +12,7 @@ use crate::{
     archive::Catalogue,
     bcftools, cram, digests, index,
     sheet::{Folders, Sheet},
-    study::{Provenance, Study, TARGETS},
+    study::{self, Provenance, Study, TARGETS},
 };
 
 /// The folders that the job delivers for the samples in `own` are not reused.
@@ -126,9 +125,7 @@ fn evidence_inputs(
 ) -> Result<Vec<Input>> {
     let alt_contigs = match alt_contigs.spans() {
         [] => "none".into(),
-        spans => {
-            format!("{} contigs ({:016x})", spans.len(), xxh3_64(&postcard::to_stdvec(spans)?))
-        }
+        spans => format!("{} contigs ({})", spans.len(), study::digest(&spans)?),
     };
     let mut inputs = vec![
         Input::of_all_tasks("the reference", format!("{} bases ({})", index.bases, index.digest)),
@@ -177,9 +174,8 @@ fn lane_names(study: &Study, sources: &[Source]) -> Result<Vec<Input>> {
     for (sample, own) in study.samples.iter().zip(sources.chunk_by(|a, b| a.group == b.group)) {
         let tasks = end..end + own.len() as u64 * Source::MAX_TASKS;
         end = tasks.end;
-        let digest = xxh3_64(&postcard::to_stdvec(&sample.lanes)?);
         let name = format!("the list of the lanes of {}", sample.name);
-        let version = format!("{} names ({digest:016x})", sample.lanes.len());
+        let version = format!("{} names ({})", sample.lanes.len(), study::digest(&sample.lanes)?);
         inputs.push(Input { name, version, bytes: 0, tasks });
     }
     Ok(inputs)

@@ -40,6 +40,9 @@ const CONTENTS: u64 = NOTE + 1;
 /// The order of a reused sample's [`Origin`] among its tallies.
 const ORIGIN: u64 = CONTENTS + 1;
 
+/// That of its [`ArchivedCram`].
+const CRAM: u64 = ORIGIN + 1;
+
 /// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths.
 pub fn note_reads(lane: &Lane, slice: Slice, hashes: Hashes, out: &mut dyn Emit) -> Result<()> {
     let note = Note {
@@ -102,11 +105,12 @@ pub fn reload(
     })?;
     let origin =
         Origin { maker: maker.clone(), original: is_unchanged.then(|| archived.receipt.clone()) };
-    out.emit_ordered(&ReadKey::Tally { sample }.encode(), ORIGIN, &postcard::to_stdvec(&origin)?)?;
+    let key = ReadKey::Tally { sample }.encode();
+    out.emit_ordered(&key, ORIGIN, &postcard::to_stdvec(&origin)?)?;
     emit_contents(sample, contents, out)?;
     if let Some(checksums) = archived.cram {
         let cram = ArchivedCram { output: archived.output.clone(), checksums };
-        out.emit(&ReadKey::ArchivedCram { sample }.encode(), &postcard::to_stdvec(&cram)?)?;
+        out.emit_ordered(&key, CRAM, &postcard::to_stdvec(&cram)?)?;
     }
     emit_tally(sample, &tally, &files, out)
 }
@@ -126,6 +130,7 @@ pub fn sum_tallies(
         match pair.order {
             INVENTORY => artefact.add(Piece::Inventory, pair.value, out)?,
             CONTENTS => artefact.add(Piece::Contents, pair.value, out)?,
+            CRAM => artefact.add(Piece::ArchivedCram, pair.value, out)?,
             ORIGIN => origin = postcard::from_bytes(pair.value)?,
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add(postcard::from_bytes(pair.value)?),

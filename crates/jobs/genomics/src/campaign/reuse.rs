@@ -15,7 +15,7 @@ use crate::{
     Options,
     archive::{self, Archived, Candidate, Catalogue, Choice, Maker, Receipt, Section},
     cram::{ArchivedCram, Checksums},
-    sheet::{Digest, Folders, RowSet},
+    sheet::{Digest, Folders, RowSet, is_absence},
     study::{Sample, Study},
 };
 
@@ -160,8 +160,7 @@ fn evidence_of(column: u32, cx: &Context) -> Result<impl Iterator<Item = Archive
 
 /// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.
 pub fn unless_trouble<T>(result: Result<T>) -> Result<Result<T>> {
-    use io::ErrorKind::{NotADirectory, NotFound};
-    let is_trouble = |cause: &io::Error| !matches!(cause.kind(), NotFound | NotADirectory);
+    let is_trouble = |cause: &io::Error| !is_absence(cause);
     match result {
         Err(error) if error.chain().any(|it| it.downcast_ref().is_some_and(is_trouble)) => {
             Err(error)

@@ -68,9 +68,6 @@ impl<'a> Weigher<'a> {
                 }
                 Ok(())
             }
-            ReadKey::ArchivedCram { .. } => {
-                values.next_value()?.map_or(Ok(()), |it| artefact.add(Piece::ArchivedCram, it, out))
-            }
             ReadKey::Tally { sample: slot } => {
                 let sample = &self.study.in_slot(slot, self.cx)?.name;
                 let Counts { tally, twins } =

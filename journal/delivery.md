@@ -55,6 +55,7 @@ A wrong guess: I gave each folder the output's last check as it was. That reads 
 - Equal checksums of the inputs passed for equal reads, though the sheet had paired the files otherwise. The windows of the two folders are now compared too.
 - A damaged folder went round the guard on a sample's only CRAM, a new job adopted an edited folder, and a setgid destination's group could not read links.
 - A launch that was to fail under `--keep-going` did so while deliveries waited for a host with other mounts to look at the inputs. It now waits with them, under the output's limit.
+- Once a delivered sample's reads were deleted, any row added or dropped above it stopped the job for good. Its listing was known by a digest that included its line numbers.
 - The CRC-32 of a CRAM file [told only its blocks' sizes](checksums.md).
 
 ## What it costs

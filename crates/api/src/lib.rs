@@ -135,6 +135,12 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
+    /// What a source's data stands for, without whatever only serves messages, such as a line number. While that
+    /// stays the same, the source's files may not vanish one by one, and its saved work outlives them all.
+    fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {
+        Ok(source.data.clone())
+    }
+
     /// Whether it cuts an item into however many tasks [`Item::tasks`] says. Where work has been saved, an item
     /// then keeps its earlier count, so another build of the job may choose another.
     fn takes_any_task_count(&self) -> bool {

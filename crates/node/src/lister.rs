@@ -126,7 +126,7 @@ fn list(
                 writer.add(tasks, item)?;
                 write(writer.take_bytes(WRITE_BYTES))
             })?;
-        let source_digest = changes::digest_of(source)?;
+        let source_digest = changes::digest_of(job, source)?;
         let (source, directory) = (*place, writer.end_listing()?);
         let sequences = Sequences::summary(&sequences, SEQUENCE_RANGES);
         listings.push(Listing {

@@ -161,6 +161,20 @@ fn edits_of_the_sheet_deliver_what_has_changed_and_leave_a_dropped_sample() {
 }
 
 #[test]
+fn a_row_may_be_dropped_above_a_delivered_sample_whose_reads_are_gone() {
+    let job = campaign();
+    job.sh(SPOIL);
+    job.run("--nodes 2 --keep-going").assert_refused(&["P0002"]);
+    job.sh("sed -i /P0002/d sheet.csv");
+    run_afresh(&job);
+    job.sh("rm -r reads/P0003");
+    for options in ["--nodes 2 --overwrite", "--nodes 2"] {
+        job.run(options).assert_success();
+    }
+    assert_as_fresh(&job);
+}
+
+#[test]
 fn a_folder_that_is_taken_away_or_edited_spoils_no_output_and_comes_back_only_on_request() {
     let job = campaign();
     run_afresh(&job);

@@ -72,7 +72,7 @@ pub fn list_checked(
         Err(error)
             if error.is::<NoFiles>()
                 && settled.covers(&listing.task_range().into())
-                && digest_of(source.1)? == listing.source_digest =>
+                && digest_of(job, source.1)? == listing.source_digest =>
         {
             // Saved work stands as it was read, so the new listing is the old one.
             for item in pages::items(listing, state) {
@@ -96,7 +96,7 @@ pub fn list_checked(
             )],
         )),
         // Files may have been taken off the source on purpose.
-        None if digest_of(source.1)? != listing.source_digest => Ok(()),
+        None if digest_of(job, source.1)? != listing.source_digest => Ok(()),
         None => refuse(state, vanished(listing, &files, state)?),
     }?;
     Ok(totals)
@@ -110,7 +110,7 @@ pub fn new_or_edited(
     (old, state): (&Listing, &Path),
     tick: &(dyn Fn() + Sync),
 ) -> Result<Vec<String>> {
-    if digest_of(source)? != old.source_digest {
+    if digest_of(job, source)? != old.source_digest {
         return Ok(Vec::new());
     }
     let mut stamps = HashMap::new();
@@ -138,8 +138,8 @@ pub fn new_or_edited(
 }
 
 /// See [`Listing::source_digest`].
-pub fn digest_of(source: &Source) -> Result<u64> {
-    Ok(xxh3_64(&postcard::to_stdvec(&(&source.name, &source.data))?))
+pub fn digest_of(job: &dyn Job, source: &Source) -> Result<u64> {
+    Ok(xxh3_64(&postcard::to_stdvec(&(&source.name, job.essence_of(source)?))?))
 }
 
 /// Names the first few files of the `old` listing that are not among `files`.

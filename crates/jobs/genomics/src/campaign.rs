@@ -269,6 +269,14 @@ impl Job for Campaign {
         Work::checksum_of(item)
     }
 
+    fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {
+        if source.is_vacant() {
+            return Ok(Vec::new());
+        }
+        let Rows { sets, candidates } = postcard::from_bytes(&source.data)?;
+        Ok(postcard::to_stdvec(&(Vec::from_iter(sets.iter().map(RowSet::essence)), candidates))?)
+    }
+
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         let rows: Rows = postcard::from_bytes(&source.data)?;
         let items = rows.list(source.group.try_into()?, &self.folders, &self.options);

@@ -70,6 +70,12 @@ impl RowSet {
         self.rows.first().map_or(Path::new(""), Row::first_path)
     }
 
+    /// What its rows say, wherever they are in the sheet, and whatever other samples that has.
+    pub fn essence(&self) -> impl Serialize {
+        let texts = |row: &Row| Vec::from_iter(row.files.iter().map(|cell| cell.text.clone()));
+        Vec::from_iter(self.rows.iter().map(|row| (&row.lane, row.format, texts(row), row.lanes)))
+    }
+
     /// Finds and stamps its files, in order.
     pub fn lanes(&self, folders: &Folders) -> Result<Vec<Lane>> {
         let mut matches = self.matches(folders, DeadLinks::Refuse)?.into_iter();

@@ -5,10 +5,11 @@
 
 use anyhow::{Result, ensure};
 use logstep_align::Simd;
+use smallvec::SmallVec;
 
 use super::{
     Breakpoint, Evidence, Phase, Site, Stray, StrayGap, Support, accumulate, genotypes,
-    thinning::Level,
+    site::Alleles, thinning::Level,
 };
 use crate::{
     allele::{self, Allele, BASES, Kind},
@@ -239,8 +240,7 @@ fn write_site(out: &mut Writer, site: &Site) {
 fn read_site(bits: &mut Reader, offset: u32, layout: Layout) -> Result<Site> {
     let kind = if bits.fixed(1)? == 0 { Kind::Snp } else { Kind::Indel };
     let is_lopsided = layout == Layout::Current && bits.flag()?;
-    let mut alleles = Vec::with_capacity(2);
-    alleles.push((Allele::Reference, Support::default()));
+    let mut alleles = Alleles::from_iter([(Allele::Reference, Support::default())]);
     for _ in 0..bits.number(1)? {
         alleles.push((read_allele(bits)?, Support::default()));
     }
@@ -252,7 +252,7 @@ fn read_site(bits: &mut Reader, offset: u32, layout: Layout) -> Result<Site> {
         support.mapq_squares =
             (support.known() * BEST_MAPQ_SQUARED).saturating_sub(bits.number(0)?);
     }
-    let mut site = Site { is_lopsided, ..Site::new(offset, kind, alleles, Vec::with_capacity(6)) };
+    let mut site = Site { is_lopsided, ..Site::new(offset, kind, alleles, SmallVec::new()) };
     site.depth = site.depth.saturating_add(count(bits, 0)?);
     for _ in genotypes(site.alleles.len() + 1) {
         site.likelihoods.push(count(bits, 8)? as u16);

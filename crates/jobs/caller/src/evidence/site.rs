@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 
+use smallvec::SmallVec;
+
 use super::{
     Weight, doubt,
     imbalance::{self, Minority},
@@ -9,19 +11,23 @@ use super::{
 };
 use crate::allele::{Allele, Kind};
 
+/// The lists of a site. With two alleles, neither needs an allocation.
+pub type Alleles = SmallVec<[(Allele, Support); 2]>;
+type Likelihoods = SmallVec<[u16; 6]>;
+
 /// One sample's alleles at one place, and the likelihood of each genotype.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Site {
     pub offset: u32,
     pub kind: Kind,
     /// The reference's allele, then each other that the reads show.
-    pub alleles: Vec<(Allele, Support)>,
+    pub alleles: Alleles,
     /// All reads, including those that show none of the alleles clearly.
     pub depth: u32,
     /// Phred-scaled, with the best at 0, for the diploid [`genotypes`] over `alleles` and one more
     /// allele, which stands for any that the reads don't show. A haploid genotype's likelihood is
     /// that of the homozygote.
-    pub likelihoods: Vec<u16>,
+    pub likelihoods: Likelihoods,
     /// Whether the reads would make a heterozygote, but for one allele's small share.
     pub is_lopsided: bool,
     /// That of its likeliest genotype, if reads link it to another heterozygote.
@@ -68,26 +74,21 @@ impl Site {
         kind: Kind,
         alleles: impl Iterator<Item = (Allele, Support, Weight)>,
     ) -> Self {
-        let (alleles, weights): (Vec<_>, Vec<_>) =
+        let (alleles, weights): (Alleles, SmallVec<[_; 4]>) =
             alleles.map(|(allele, support, weight)| ((allele, support), weight)).unzip();
         let likelihoods = weight::likelihoods(&weights).collect();
         Self::new(offset, kind, alleles, likelihoods)
     }
 
     /// An indel's site, each of whose reads is taken to be wrong once in a thousand times.
-    pub fn from_counts(offset: u32, alleles: Vec<(Allele, Support)>) -> Self {
+    pub fn from_counts(offset: u32, alleles: Alleles) -> Self {
         let weighed =
             alleles.into_iter().map(|(allele, it)| (allele, it, Weight::of(it.reads, 30)));
         Self::from_weights(offset, Kind::Indel, weighed)
     }
 
     /// A site without phase, all of whose reads show one of the `alleles`.
-    pub fn new(
-        offset: u32,
-        kind: Kind,
-        alleles: Vec<(Allele, Support)>,
-        likelihoods: Vec<u16>,
-    ) -> Self {
+    pub fn new(offset: u32, kind: Kind, alleles: Alleles, likelihoods: Likelihoods) -> Self {
         let (depth, is_lopsided, phase) = Default::default();
         let site = Self { offset, kind, alleles, depth, likelihoods, is_lopsided, phase };
         Self { depth: site.reads(), ..site }

@@ -53,7 +53,7 @@ impl Site {
             let least = &mut likelihoods[genotype_index(pair.map(moved))];
             *least = likelihood.min(*least);
         }
-        self.likelihoods = likelihoods;
+        self.likelihoods = likelihoods.into();
         let (_, support) = self.alleles.remove(gone);
         self.alleles[0].1.add(support);
         self.phase =

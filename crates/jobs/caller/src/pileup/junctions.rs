@@ -229,7 +229,7 @@ fn add_deletion(
     if sites.iter().any(is_alike) {
         return;
     }
-    let mut alleles = vec![(Allele::Reference, reference)];
+    let mut alleles = smallvec::smallvec![(Allele::Reference, reference)];
     for site in sites.extract_if(.., |site| (site.offset, site.kind) == (anchor, Kind::Indel)) {
         alleles = site.alleles;
     }

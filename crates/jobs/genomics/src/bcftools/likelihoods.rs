@@ -127,7 +127,10 @@ impl<'a> Record<'a> {
                     halved.min(WORST_LIKELIHOOD.into()) as u16;
             }
         }
-        Some(Site { depth: self.depth, ..Site::new(offset, kind, alleles, likelihoods) })
+        Some(Site {
+            depth: self.depth,
+            ..Site::new(offset, kind, alleles.into(), likelihoods.into())
+        })
     }
 
     /// One for each allele. INFO's I16 has the reads of the reference's allele and of all others, by

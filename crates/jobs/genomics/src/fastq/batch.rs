@@ -248,14 +248,10 @@ fn hash_of(read: Read) -> u64 {
     name.wrapping_mul(hash_of_bases(read.bases) | 1)
 }
 
-/// Vectors of them are added up first, each with its own weight. That takes a third of the time.
+/// They are added up first, as numbers of 16 letters that each have their own weight. That is far quicker.
 #[inline(always)]
 fn hash_of_bases(bases: &[u8]) -> u64 {
-    let Some(mut sums) = bases.last_chunk::<32>().copied() else { return xxh3_64(bases) };
-    for vector in bases.as_chunks::<32>().0 {
-        for (sum, base) in sums.iter_mut().zip(vector) {
-            *sum = sum.wrapping_mul(5).wrapping_add(*base);
-        }
-    }
-    xxh3_64(&sums)
+    let Some(&last) = bases.last_chunk() else { return xxh3_64(bases) };
+    let add = |sum: u128, &letters| sum.wrapping_mul(37).wrapping_add(u128::from_le_bytes(letters));
+    xxh3_64(&bases.as_chunks().0.iter().fold(u128::from_le_bytes(last), add).to_le_bytes())
 }

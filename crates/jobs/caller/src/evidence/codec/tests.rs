@@ -19,7 +19,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
         let (forward, reverse) = (rng.u32(..300), rng.u32(..300));
         let (reads, mapq_squares) = (forward + reverse + 2, rng.u32(..=3600 * forward));
         let support = Support { reads, forward, reverse, mapq_squares, is_imprecise: false };
-        let mut alleles: Vec<_> = alleles.map(|allele| (allele, support)).into();
+        let mut alleles = Alleles::from_iter(alleles.map(|allele| (allele, support)));
         alleles[3].1.is_imprecise = rng.u8(..9) == 0;
         let phase = Phase { set: rng.i32(-70_000..70_000), alleles: [rng.u32(..2), rng.u32(2..4)] };
         let phase = (rng.u8(..9) == 0).then_some(phase);

@@ -18,8 +18,8 @@ use super::blocks::{self, BLOCK_BYTES, Place};
 /// So many runs of one size are merged into one, which bounds the buffers of the last merge.
 const FAN_IN: usize = 16;
 
-/// An entry's bytes are asked for this many entries before they are needed.
-const AHEAD: usize = 16;
+/// So many entries are prefetched at once. One at a time, each would wait for its page to be found.
+const AHEAD: usize = 64;
 const CACHE_LINE_BYTES: usize = 64;
 
 pub struct Sorter {
@@ -145,8 +145,10 @@ impl<'a> Merge<'a> {
     fn take_ties(&mut self) {
         while let Some((prefix, range)) = self.index.next() {
             self.ties.push(&self.bytes[range.start as usize..range.end as usize]);
-            if let Some((_, later)) = self.index.as_slice().get(AHEAD) {
-                let lines = later.clone().step_by(CACHE_LINE_BYTES).chain([later.end]);
+            if self.index.len().is_multiple_of(AHEAD) {
+                let later = self.index.clone().take(AHEAD).map(|(_, range)| range.clone());
+                later.clone().for_each(|range| prefetch(self.bytes, range.end as usize));
+                let lines = later.flat_map(|range| range.step_by(CACHE_LINE_BYTES));
                 lines.for_each(|at| prefetch(self.bytes, at as usize));
             }
             if self.index.as_slice().first().is_none_or(|(next, _)| next != prefix) {

@@ -75,3 +75,31 @@ The last two became one limit of 100, in the round of transitions alone. In the 
 ## The price
 
 Aligning takes 3% longer at 1,000 Mb and 5% at 3.1 Gb, 4% for NA12878's reads and 11% for HG002's. Pairs that are 10% from the reference take a third longer.
+
+## Winning back the time
+
+Shares of `perf`'s samples in single runs, for 100 Mb at 8x. The VCF stayed the same.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The hash of a read's bases adds up numbers of 16 letters. Its vector loop had been compiled to 4 and 8 bytes at a time | 1.4% | 0.6% |
+| A site's two lists lie within it: allocating, in the reducers | 4.2% | 3.1% |
+| A sorted BAM's reads are prefetched 64 at once, not one by one: their merge, for 10 Mb at 30x | 5.6% | 2.9% |
+
+At 3.1 Gb, about three tenths of the aligner's time are waits for pages, and the rest is flat. None of these gained over 1% there: prefetching a read's letters, its list of seeds, the stretch
+in which its mate is sought, or lists of up to 8 places. Nor did a loop of its own for the packer's prefetches, at 1,000 Mb. Prefetching only a bucket's own lines was 16% slower, since a vector reads past its end.
+
+**Why 8x gains less than 30x.** Reducing goes by the genome and its variants, and has gained little since 0.1.0. It is a third of the CPU time at 8x, and nearly half at 3x. No function has a tenth of it.
+
+**Inputs that were not tuned.** These are 0.1.0's CPU time over ours, for a million pairs or fewer on 10 Mb of chromosome 20, in one run side by side on a crowded machine. Our build had no LTO,
+which costs it a seventh or more. So small a reference has few repeats, where we gained most.
+
+| | Default options | `--cram --gvcf` |
+| --- | --- | --- |
+| 30x | 1.27, or 1.48 for 5d5d6d5f with LTO | |
+| 300x | 2.16 | 4.14 |
+| Forty qualities | 1.13, or 1.62 likewise | 3.17 |
+| 30x, with 6,660 targets | 1.19 | |
+| A sorted CRAM, a sorted BAM, and an unaligned BAM | 2.40, 1.76 and 3.26 | |
+
+Forty qualities gain least. A quarter of their time is inflating, which [we could not make quicker](inflater.md#what-did-not-pay).

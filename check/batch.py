@@ -60,6 +60,7 @@ KINDS = {
     **{case.__name__: Kind(2, f"cases.py --case {case.__name__}") for case in cases.UPGRADES},
     "upgraded_for_real": Kind(5, "cases.py --case upgraded_for_real"),
     "python_under_slurm": Kind(5, "cases.py --case python_under_slurm"),
+    "campaign_under_slurm": Kind(5, "cases.py --case campaign_under_slurm"),
 }
 
 

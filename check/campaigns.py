@@ -22,6 +22,7 @@ import record
 from history import History
 from history_promises import PROMISES, judge, unnoticed_forgeries
 from project import run
+from venues import VENUES
 
 ALONE = ["unshare", "--pid", "--net", "--mount-proc", "--fork", "--kill-child"]
 NAMES = [promise.__name__ for promise in PROMISES]
@@ -70,6 +71,7 @@ def main() -> bool:
     parser.add_argument("--count", type=int, default=10, help="0 judges the records in WORK")
     parser.add_argument("--minutes", type=float, default=math.inf, help="start none after that")
     parser.add_argument("--jobs", type=int, default=8, help="how many run at once")
+    parser.add_argument("--venue", choices=VENUES, default="loopback", help="nfs is for nfs.sh")
     parser.add_argument("--without", nargs="+", default=[], help="edits, chores or faults")
     parser.add_argument("--promises", nargs="+", choices=NAMES, default=NAMES, help="default: all")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
@@ -80,7 +82,8 @@ def main() -> bool:
         folder = options.work / str(options.inside)
         folder.mkdir(parents=True)
         release = options.release and options.release.resolve()
-        History(options.inside, options.binary.resolve(), release, folder, options.without).run()
+        program, venue = options.binary.resolve(), VENUES[options.venue](folder)
+        History(options.inside, program, release, folder, options.without, venue).run()
         return True
 
     last_start = time.monotonic() + 60 * options.minutes

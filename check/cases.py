@@ -21,6 +21,7 @@ from pathlib import Path
 
 import earlier
 import processes
+from sbatch import campaign_under_slurm
 from slurm import python_under_slurm
 from workloads import Call, Python, Workload, run
 
@@ -498,7 +499,7 @@ def state_elsewhere(trial):
 CASES = [sick_host, bad_tasks, bad_reducer, edited_script, damaged_gzip, resumed_gzip, many_files]
 UPGRADES = [upgraded_stream, upgraded_campaign, upgraded_python, upgraded_reuse]
 UPGRADES += [upgraded_for_real]
-CASES += [edited_inputs, state_elsewhere, *UPGRADES, python_under_slurm]
+CASES += [edited_inputs, state_elsewhere, *UPGRADES, python_under_slurm, campaign_under_slurm]
 
 
 def main():

@@ -13,12 +13,20 @@ from deliveries import Watcher
 from launch import ENDINGS, FAULTS, Launch, wait_until
 from project import CHORES, EDITS, JOINT_OPTIONS, Answer, Edit, Project, digests, run
 from record import Record
+from venues import Loopback
 
 
 class History:
     def __init__(
-        self, seed: int, program: Path, release: Path | None, folder: Path, without: list[str]
+        self,
+        seed: int,
+        program: Path,
+        release: Path | None,
+        folder: Path,
+        without: list[str],
+        venue: Loopback,
     ) -> None:
+        self.venue = venue
         self.rng, self.program, self.without = random.Random(seed), program, without
         # A generator of its own leaves the histories that do not deliver as they were.
         self.delivery_rng = random.Random(f"delivery {seed}")
@@ -31,7 +39,7 @@ class History:
         self.record.add("history", seed=seed, program=program.resolve().name)
         self.shim = folder / "lane_reads.so"
         run("cc", "-shared", "-fPIC", "-o", self.shim, Path(__file__).with_name("lane_reads.c"))
-        self.project = Project(self.rng, self.release or program, folder)
+        self.project = Project(self.rng, self.release or program, venue.shared)
         self.launches = 0
         self.is_finished = False
         self.is_overwriting = False
@@ -59,7 +67,7 @@ class History:
     def torment(self, launch: Launch, to_the_end: bool) -> None:
         """A stream of faults, until the launch has got far enough or has had its share."""
         rng, share = self.rng, self.rng.choice([0.1, 0.4, 0.7, 1, 1])
-        gap = rng.choice([0.3, 1, 3])
+        gap = rng.choice([0.3, 1, 3]) * self.venue.slowness
 
         def is_over() -> bool:
             return not launch.running() or (not to_the_end and launch.share_saved() >= share)
@@ -72,7 +80,7 @@ class History:
             launch.note("fault", name=fault.__name__)
             fault(launch)
         if not to_the_end:
-            wait_until(is_over, 20)
+            wait_until(is_over, 20 * self.venue.slowness)
             time.sleep(rng.choice([0, 0, rng.uniform(0, 1.5)]))
             ending = rng.choice(ENDINGS)
             launch.note("fault", name=ending.__name__)
@@ -91,7 +99,8 @@ class History:
         line = [str(self.program), *project.arguments(), *["--overwrite"] * overwrite]
         line += ["--mix-callers"] * bool(self.release)
         line += ["--keep-going"] * bool(self.spoilt)
-        launch = Launch(self.launches, project, self.record, line, self.shim)
+        self.venue.await_caches()
+        launch = Launch(self.launches, project, self.record, line, self.shim, self.venue)
         launch.note("launch", overwrite=overwrite, is_calm=is_calm, hosts=launch.host_count)
         if self.spoilt:
             launch.note("fault", name="bad_sample", sample=self.spoilt[0], file=self.spoilt[1].name)
@@ -129,7 +138,7 @@ class History:
         assert self.release
         self.launches += 1
         line = [str(self.release), *self.project.arguments()]
-        launch = Launch(self.launches, self.project, self.record, line, self.shim, save_every="1h")
+        launch = Launch(self.launches, self.project, self.record, line, self.shim, self.venue, "1h")
         launch.note("launch", overwrite=False, is_calm=True, hosts=launch.host_count)
         launch.note("fault", name="upgrade")
         for host in range(launch.host_count):
@@ -160,10 +169,7 @@ class History:
         """Chooses a destination in the project, or on another file system."""
         self.project.destination = name
         if self.delivery_rng.random() < 0.3:
-            mount = self.project.folder / f"mount-{name}"
-            mount.mkdir()
-            run("mount", "-t", "tmpfs", "none", mount)
-            self.project.destination = str(mount / "project-delivered")
+            self.project.destination = str(self.venue.other_file_system(name) / "project-delivered")
         self.record.add("deliver", name="beside" if self.project.destination == name else "apart")
 
     def answers(self, launch: Launch) -> Iterator[Answer]:

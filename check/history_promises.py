@@ -116,6 +116,13 @@ def names_the_bad_file(own: Events, end: Event) -> bool:
     return any(it["file"] in error for it in select(own, "fault", name="bad_sample"))
 
 
+def says_finished(status: Event | None) -> bool:
+    """So is a job that was killed between its seal and the output's rename."""
+    if not status:
+        return False
+    return status["state"] == "complete" or "is finished" in (status.get("waiting_for") or "")
+
+
 def may_be_refused(events: Events, launch: Event, end: Event) -> bool:
     """Whether an edit that takes `--overwrite` has come since the job last accepted its inputs."""
     settled, delivered, is_finished = 0.0, 0.0, False
@@ -125,9 +132,7 @@ def may_be_refused(events: Events, launch: Event, end: Event) -> bool:
                 settled, delivered, is_finished = earlier["t"], earlier["t"], True
             elif earlier["overwrite"] and any("saved phase" in it.get("text", "") for it in own):
                 settled = earlier["t"]
-            is_finished |= any(
-                it["reply"] and it["reply"]["state"] == "complete" for it in select(own, "status")
-            )
+            is_finished |= any(says_finished(it["reply"]) for it in select(own, "status"))
     # A delivered folder is as final as an output, for another job too.
     if select(events, "folder", launch=launch["launch"], when="before"):
         lines = select(events, "stderr", launch=launch["launch"], command=end["command"])

@@ -13,9 +13,10 @@ from pathlib import Path
 from typing import Callable
 
 import processes
-from project import RUNNING_CHORES, Project, delivered, digests, run
+from project import RUNNING_CHORES, Project, delivered, digests
 from record import Record
 from storage_errors import StorageErrors
+from venues import Loopback
 
 PATIENCE_SECONDS = 150
 SAVE_INTERVALS = ["100ms", "500ms", "2s", "60s", "auto", "auto", "auto"]
@@ -76,6 +77,7 @@ class Launch:
         record: Record,
         line: list[str],
         shim: Path,
+        venue: Loopback,
         save_every: str = "",
     ) -> None:
         self.number, self.project, self._record, self._line = number, project, record, line
@@ -86,27 +88,30 @@ class Launch:
         self.said: list[str] = []
         self.statuses: list[int] = []
         self.hidden: dict[int, Path] = {}  # A folder that a host sees as a bare mount point.
-        self.reads = project.folder / f"reads-{number}"
+        self.reads = shim.with_name(f"reads-{number}")
         self.reads.touch()
-        self.host_count = rng.choice([1, 2, 3, 3, 4, 5])
-        self.shim, self.errors = shim, StorageErrors(project.folder)
+        self.venue, self.host_count = venue, rng.choice(venue.host_counts)
+        self.shim, self.errors = shim, StorageErrors(shim.parent)
         self.environment = {**os.environ, "CHECK_READS": str(self.reads)}
         self.environment["CHECK_READ_MS"] = str(rng.choice([30, 100, 250]))
         self.environment["CHECK_SYNC_MS"] = str(rng.choice([0, 20, 100]))
-        self._common = ["--memory", rng.choice(["32MiB", "64MiB"]), "--start-wait", "4s"]
-        self._common += ["--suspect-after", "2s", "--radix", rng.choice(["auto", "2", "direct"])]
+        self._common = ["--memory", rng.choice(["32MiB", "64MiB"])]
+        self._common += ["--start-wait", f"{4 * venue.slowness}s"]
+        self._common += ["--suspect-after", f"{2 * venue.slowness}s"]
+        self._common += ["--radix", rng.choice(["auto", "2", "direct"])]
         self._common += ["--save-every", save_every or rng.choice(SAVE_INTERVALS)]
 
     def note(self, kind: str, **facts: object) -> None:
         self._record.add(kind, launch=self.number, **facts)
 
     def start(self, host: int, network: int = 0) -> None:
-        hosts = ",".join(f"127.0.{network}.{index + 1}" for index in range(self.host_count))
+        hosts = ",".join(self.venue.address(network, index) for index in range(self.host_count))
         line = [*self._line, *self._common, "--hosts", hosts, "--host-index", str(host)]
         line += ["--nodes", str(self.rng.randint(1, 2)), "--threads", self.rng.choice("1123")]
         if host in self.hidden:
             script = 'mount -t tmpfs none "$0" && exec "$@"'
             line = ["unshare", "--mount", "sh", "-c", script, str(self.hidden[host]), *line]
+        line = self.venue.prefix(host, self.project.root) + line
         self.commands.append(Command(self, host + 100 * network, line))
 
     def running(self) -> list[Command]:
@@ -129,7 +134,7 @@ class Launch:
         return self.rng.choice([min(running, key=lambda it: it.host), self.rng.choice(running)])
 
     def await_end(self) -> None:
-        if not wait_until(lambda: not self.running(), PATIENCE_SECONDS):
+        if not wait_until(lambda: not self.running(), PATIENCE_SECONDS * self.venue.slowness):
             self.note("hang", commands=[command.number for command in self.running()])
         self.kill_all()
 
@@ -159,19 +164,12 @@ class Launch:
         command = self.victim()
         family = processes.family(command.pid)
         self.send(command, "STOP", family)
-        time.sleep(self.rng.choice([0.5, 2.5, 4]))
+        time.sleep(self.rng.choice([0.5, 2.5, 4]) * self.venue.slowness)
         self.send(command, "CONT", family)
 
     def cut_host(self) -> None:
-        """Packets to and from its address are lost, which spares the links that it has opened."""
         network, index = divmod(self.victim().host, 100)
-        rules = "".join(f"ip {end} 127.0.{network}.{index + 1} drop;" for end in ("saddr", "daddr"))
-        run(
-            "nft",
-            f"table ip cut {{ chain lost {{ type filter hook input priority 0; {rules} }}; }}",
-        )
-        time.sleep(self.rng.choice([0.5, 2.5, 4]))
-        run("nft", "delete table ip cut")
+        self.venue.cut(network, index, self.rng.choice([0.5, 2.5, 4]) * self.venue.slowness)
 
     def _fail_calls(self, hosts: set[int], number: int, calls: str) -> None:
         place = self.rng.choice(["/project", "/project", ".state"])
@@ -197,7 +195,7 @@ class Launch:
         absent = [host for host in range(self.host_count) if host not in present]
         if absent:
             self.start(absent[0])
-        elif not any(command.host >= 100 for command in self.commands):
+        elif self.venue.networks > 1 and all(command.host < 100 for command in self.commands):
             for host in range(self.host_count):
                 self.start(host, network=1)
 

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs one schedule of check.py on Linux's NFS, in a QEMU guest. Each host there is a client with caches of its own.
 #   nfs.sh --seed N --binary LOGSTEP --work FOLDER [--workload NAME]      it ignores check.py's other options
+# The workload History is one of campaigns.py's instead.
 set -eu
 here=$(dirname "$(realpath "$0")")
 
@@ -11,9 +12,11 @@ if [[ ${WORK:-} ]]; then
   seed=$(<"$WORK/seed") versions=(4.2 3)
   git config --system safe.directory '*'
   while sleep 20; do cp "/run/work/$seed"/*.jsonl /out 2>/dev/null || true; done &
-  NFS_VERSION=${versions[seed % 2]} /usr/bin/python3 -B "$here/check.py" --nfs --seed "$seed" --count 1 \
-    --workload "$(<"$WORK/workload")" --binary "$WORK/logstep" --work /run/work >/out/verdict 2>&1 || true
-  cp "/run/work/$seed"/*.jsonl /out
+  driver=("$here/check.py" --nfs --workload "$(<"$WORK/workload")" --work)
+  [[ $(<"$WORK/workload") != History ]] || driver=("$here/campaigns.py" --venue nfs)
+  NFS_VERSION=${versions[seed % 2]} PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 "${driver[@]}" /run/work \
+    --seed "$seed" --count 1 --binary "$WORK/logstep" >/out/verdict 2>&1 || true
+  find /run/work -maxdepth 2 -name '*.jsonl' -exec cp {} /out \;
   # The usual way down would wait for the mounts, whose server may have gone.
   echo o >/proc/sysrq-trigger; sleep 60
 fi

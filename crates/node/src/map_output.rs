@@ -2,10 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use logstep_api::{Counters, Stage};
 use logstep_host::allocator;
 use logstep_io::{
     sync::{Condvar, Mutex, MutexGuard},
+    thread,
     time::Instant,
 };
 use logstep_protocol::{
@@ -15,7 +17,7 @@ use logstep_store::{
     ranges::RangeSet,
     run::{Error, OwnedFile, Piece, Reservation, Run, StoredRun},
 };
-use logstep_timing::STUCK_WRITE;
+use logstep_timing::{LOCK_HANDOVER, STUCK_WRITE};
 
 use super::{
     blocking::blocking,
@@ -31,6 +33,10 @@ const SPILL_WAIT: Duration = STUCK_WRITE.first;
 /// After a wave of this size, the buffers of its calls go back to the kernel too. Otherwise the job's end
 /// would wait for that.
 const TRIM_BYTES: usize = 128 << 20;
+
+/// Such a wave's runs are freed with a pause after so many bytes. Unmapping takes the lock of the address space,
+/// and one who takes it again at once keeps the next wave from starting its threads.
+const PAUSE_BYTES: usize = 1 << 20;
 
 /// A node's sorted pairs. No lock is ever held across a call to storage.
 pub struct MapOutputStore {
@@ -276,13 +282,23 @@ impl MapOutputStore {
 /// Gives the pieces' memory back to the pool at once, and to the kernel on another thread. That takes a
 /// tenth of a second a gigabyte, for which the event loop must not stop.
 fn free(pieces: impl Iterator<Item = Piece>) {
-    let blocks: Vec<_> = pieces.filter_map(|piece| piece.run.into_blocks()).collect();
-    if !blocks.is_empty() {
-        drop(blocking(|| {
-            let bytes: usize = blocks.into_iter().flatten().map(|block| block.len()).sum();
-            if bytes > TRIM_BYTES {
-                allocator::trim();
-            }
-        }));
+    let runs: Vec<_> = pieces.filter_map(|piece| piece.run.into_blocks()).collect();
+    if !runs.is_empty() {
+        drop(blocking(|| give_back(runs)));
     }
+}
+
+fn give_back(runs: Vec<Vec<Bytes>>) {
+    if runs.iter().flatten().map(Bytes::len).sum::<usize>() <= TRIM_BYTES {
+        return;
+    }
+    let mut since_pause = 0;
+    for blocks in runs {
+        since_pause += blocks.into_iter().map(|block| block.len()).sum::<usize>();
+        if since_pause >= PAUSE_BYTES {
+            thread::sleep(LOCK_HANDOVER);
+            since_pause = 0;
+        }
+    }
+    allocator::trim();
 }

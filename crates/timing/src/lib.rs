@@ -87,6 +87,9 @@ pub const STRAGGLING: Duration = milliseconds(500);
 /// How long a call into the job may take to return, once it has been cancelled.
 pub const CANCELLATION: Duration = seconds(3);
 
+/// In this time a thread that waits for a lock of the kernel's wakes, and takes it.
+pub const LOCK_HANDOVER: Duration = Duration::from_micros(100);
+
 // ---- Storage ----
 
 /// An empty request that takes longer shows that the file server is congested.

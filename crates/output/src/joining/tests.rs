@@ -343,3 +343,27 @@ fn damaged_sections_of_one_nodes_stretch_are_reported_together() {
     let errors = ops.into_iter().filter_map(|op| assembly::run(op, &epoch.site, &|| Ok(())).err());
     assert_eq!(errors.flatten().count(), 2, "they are met one by one");
 }
+
+#[test]
+fn a_shared_reading_goes_on_from_where_an_early_one_has_ended() {
+    for damaged_at in [None, Some(9), Some(7 * MIB)] {
+        let (bench, text) = (Bench::new(0, [0; 2]), vec![7; 8 * MIB as usize]);
+        let (folder, file, sum) = (&bench.folders.out, "1-0-0.part", Sum::of(&text));
+        folder.write_from(file.into(), 0).unwrap().append(&text).unwrap();
+        if let Some(at) = damaged_at {
+            folder.write_from(file.into(), at).unwrap().append(&[8]).unwrap();
+        }
+        let reading = Reading { folder, file, name: "0", sum, date: UNIX_EPOCH, launch: 1 };
+        let (mut epoch, reads) = (bench.epoch(1, 2), Cell::new(0));
+        let stop_after_three = || match reads.replace(reads.get() + 1) {
+            ..3 => Ok(()),
+            _ => Err(Error::Cancelled),
+        };
+        epoch.site.bookmarks.read_back(&reading, &stop_after_three).unwrap_err();
+        assert_eq!(bench.traffic()[0], 4);
+
+        epoch.joins.share_reading(&reading).unwrap();
+        let is_vouched_for = epoch.finish().site.bookmarks.vouch_for("0", sum, UNIX_EPOCH);
+        assert_eq!((is_vouched_for, bench.traffic()[0]), (damaged_at.is_none(), 5));
+    }
+}

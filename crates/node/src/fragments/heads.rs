@@ -28,7 +28,7 @@ use crate::runtime::JobRuntime;
 
 /// Writers mostly wait for a sync, so there are several for each thread, up to a limit.
 const WRITERS_A_THREAD: usize = 4;
-const MOST_WRITERS: usize = 128;
+const MOST_WRITERS: usize = 32;
 
 /// The files that one writer keeps open.
 const MOST_UNSYNCED: usize = 16;

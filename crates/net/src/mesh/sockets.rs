@@ -60,8 +60,7 @@ impl Sockets {
             is_sending: false,
         };
         self.sockets.insert(peer, socket);
-        // One read takes all that a link can have under way. A frame that it tore would have to be copied.
-        self.scratch.resize(2 * (HEADER_BYTES + MAX_FRAME_BYTES), 0);
+        self.scratch.resize(HEADER_BYTES + MAX_FRAME_BYTES, 0);
     }
 
     /// Marks every socket as ready, since a new exchange needs some that the last left unread.

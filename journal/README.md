@@ -40,6 +40,7 @@ a MooseFS file server on one machine.
 - [One checksum for a file](checksums.md): a CRC-32 that was blind to a CRAM file, and what each other checksum can miss.
 - [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
+- [Keeping the file server busy](busy-server.md): reading back beside the last waves, and the time over the floor on the rig.
 - [Idle cores](idle-cores.md): a timeline of each gap, what closed it, and what is left.
 - [Merging by codes](merge-codes.md): a tournament whose matches compare one word.
 - [One pool of memory, and saves only when they pay](memory-and-saves.md): reducing in place, fewer packs, and a shuffle on many threads.

@@ -57,6 +57,24 @@ With both options that fell from 17.3 to 12.8, but the one round showed no gain 
 A fifth of `logstep bench shuffle` was the waking of threads, so the router now hands over several blocks at a time. No gain could be told from noise.
 Two hosts of four of these cores exchange 1.45 to 1.8 GB/s each way, against a goal of 3.
 
+## Profiles of each stretch
+
+`perf record -k CLOCK_REALTIME` can be cut at the engine's marks. Figures are from three alternating rounds with both options, on a host that took our cores away in some.
+
+| Change | Lost before | After |
+| --- | --- | --- |
+| **A wave's runs are freed with pauses.** The second stage ran on two threads for its first 100 ms. We believe that the thread which unmaps kept taking the lock that a new thread needs. | Its planning 20 to 40, its call 290, 311 and 452 | Under 15, and 194, 242 and 424 |
+| **A writer that is not behind syncs at once,** and there were up to 128. With 1,000 small patients: | The first save 71 to 82 | 37 to 51. The second save gained nothing, and the exit lost 20, so there are 32 again |
+| **A node with many files fills eight folders,** which are emptied in turns. | The seal 112 to 125 | 101 to 132. It is meant for file servers, where a folder's lock is held for a round trip |
+
+Together that is about 1% of a job, and the whole could not be told from noise.
+
+**The map's tail** is 250 ms. Helpers share a task's aligning, but one thread at a time parses, routes and sorts. Smaller last slices would mend it, but tasks' borders are part of the answer.
+
+**The shuffle** between two hosts of four cores took 2.9 ns of a host's CPU a byte, or 1.4 GB/s. Copies in the program were 27% of the samples, the cipher 13%, waking threads 11%, the kernel's copies 10%,
+checksums 8% and the benchmark's comparison 5%. The benchmark also sends as much to its own node, which jobs do not, and that is not counted. 3 GB/s would leave 1.3 ns, of which the cipher and the kernel take about one.
+Reading a link's whole window at once, so that fewer frames are torn and copied, changed nothing. A job merges under 0.5 GB/s a core, so we stopped there.
+
 ## What is left
 
 One patient still loses 13% by default and 12% with both options, against a goal of 5%. The loss has fallen from 2.6 and 3.0 s to 1.5 and 1.7, but the job has shrunk as much.

@@ -47,7 +47,7 @@ A pair takes 4.7 µs by default and 6.8 with both options. The map is four fifth
 - **At 8x** the default gains less than at 30x. More of its time goes by the genome's length there, and a larger index misses more pages. We have not told those two apart.
   A whole genome at 30x has not been timed.
 - **Where storage is the limit,** 091957ff took 1.09 times the floor for 150 small patients, and 1.31 for eight gzip pairs. That is one run each, on six hosts of the rig at 400 Mbit/s, with both options.
-  After the map of the gzip pairs came 18 s of small waves and saves, with the server half idle, and 10 s of reading back.
+  [Later runs](busy-server.md) of the gzip pairs took 1.01.
 
 ## Rivals
 

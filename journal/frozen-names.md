@@ -67,3 +67,10 @@ tasks, and those would be the hosts that are excluded.
 - A lone host of several cannot finish a job that has a barren folder.
 - A host that is asked before the launch and hangs delays it by 5 s, where a majority used to go ahead at once.
 - A job whose `list` searches folders without `find_inputs` is protected only by two listers, not by three or five.
+
+## NFS's cache of names
+
+The independent check renamed, replaced and added lanes on an NFS server, and launched at once on a client. The job exited 0 with the old answer, on NFS 3 and 4.2.
+We had believed that `AT_STATX_FORCE_SYNC` gets past every cache. It asks the server about the file, but which file a name leads to still comes from the client's cache of its folder, for 30 to 60 s.
+
+So each process now asks once about every folder on the way to an input, through links too (`io/src/linux/nfs_names.rs`). That is a request for each folder, and not for each lane. Machines without an NFS client do none of it.

@@ -16,10 +16,26 @@ serve() {
   touch "$signals/serving"; await done.0; await done.1
 }
 
+# HOST: host 1 replaces one input and adds another, while host 0's cache still holds the old names.
+edits_are_seen() {
+  local folder=$shared/edited
+  if (($1 == 1)); then
+    await cached
+    mv "$folder/a" "$shared/old-a" && echo new >"$folder/a" && echo more >"$folder/b"
+    touch "$signals/edited"
+    return
+  fi
+  local run=("$logstep" stream --input "$folder" --output "$shared/sorted" --threads 1 --overwrite)
+  mkdir "$folder" && echo old >"$folder/a" && "${run[@]}"
+  touch "$signals/cached"; await edited
+  "${run[@]}" && [[ $(cat "$shared"/sorted/part-*) == $'more\nnew' ]] && say "the edited job is right"
+}
+
 be_host() {
   modprobe -a nfsv4 nfsv3; cp "$WORK/logstep" $logstep; mkdir -p $shared /run/rpcbind; rpcbind; rpc.statd
   await serving
-  mount -t nfs -o "vers=$version" "$server:$folder" $shared && scenario "$1" "v$version" && touch "$signals/passed.$1"
+  mount -t nfs -o "vers=$version" "$server:$folder" $shared && scenario "$1" "v$version" && edits_are_seen "$1" &&
+    touch "$signals/passed.$1"
   touch "$signals/done.$1"
 }
 

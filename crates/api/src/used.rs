@@ -240,6 +240,7 @@ impl Use {
 impl Version {
     /// What a path leads to. A file is not read, and gets no checksum.
     pub fn of(path: &Path) -> Result<Self> {
+        logstep_io::fs::revalidate(path);
         Self::found(path, fs::metadata(path), |found| match found.file_type() {
             kind if kind.is_dir() => Self::Folder,
             kind if kind.is_file() => {
@@ -264,6 +265,7 @@ impl Version {
         // Where listings have no types, an entry may go before it is looked at.
         let is_there =
             |it: &io::Result<_>| !it.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        logstep_io::fs::revalidate(path);
         let names = fs::read_dir(path).and_then(|it| it.map(describe).filter(is_there).collect());
         Self::found(path, names, Self::Listing)
     }

@@ -65,6 +65,11 @@ pub fn metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
     machine::current().files.metadata(path.as_ref(), true)
 }
 
+/// See [`FileSystem::revalidate`](crate::traits::FileSystem::revalidate).
+pub fn revalidate(path: &Path) {
+    machine::current().files.revalidate(path);
+}
+
 /// See [`FileSystem::fresh_metadata`](crate::traits::FileSystem::fresh_metadata).
 pub fn fresh_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
     machine::current().files.fresh_metadata(path.as_ref())

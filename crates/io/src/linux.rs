@@ -7,6 +7,7 @@ mod folders;
 mod huge_pages;
 mod local_dir;
 mod lustre;
+mod nfs_names;
 mod orphans;
 pub mod processes;
 pub mod procfs;

@@ -25,7 +25,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Linux, folders, huge_pages};
+use super::{Linux, folders, huge_pages, nfs_names};
 use crate::mounts::{self, Mount};
 use crate::traits::{
     Advice, FileKind, FileSystem, Filler, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags,
@@ -62,11 +62,18 @@ impl FileSystem for Linux {
 
     fn fresh_metadata(&self, path: &Path) -> io::Result<Metadata> {
         count_request();
+        nfs_names::revalidate(path);
         match statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS) {
             Ok(found) => Ok(metadata_of(&found)),
             // An old kernel cannot be told to ask the server, and a container may forbid the call.
             Err(Errno::NOSYS | Errno::PERM) => metadata_after_opening(self, path),
             Err(error) => Err(error.into()),
+        }
+    }
+
+    fn revalidate(&self, path: &Path) {
+        if *nfs_names::HAS_NFS {
+            let _ = self.fresh_metadata(path);
         }
     }
 

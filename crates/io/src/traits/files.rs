@@ -37,6 +37,10 @@ pub trait FileSystem: Sync {
         metadata_after_opening(self, path)
     }
 
+    /// Has the client drop what it has cached of a path that another machine has changed. Call it before an
+    /// input is first opened or listed, which will meet any error again.
+    fn revalidate(&self, _path: &Path) {}
+
     /// Opens a folder, and lists it.
     fn list(&self, path: &Path) -> io::Result<Names>;
 

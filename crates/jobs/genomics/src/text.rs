@@ -13,6 +13,7 @@ use logstep_compressed::{Format, Reader, binary_format};
 /// The text of a file that may be compressed, in UTF-8 and without a byte order mark. One that does
 /// not start as text does is refused unread.
 pub fn open(path: &Path) -> Result<impl BufRead> {
+    logstep_io::fs::revalidate(path);
     let mut file = BufReader::new(File::open(path)?);
     let mut bytes: Box<dyn BufRead> = match Format::of(file.fill_buf()?) {
         Format::Plain => Box::new(file),

@@ -86,6 +86,7 @@ fn named(inputs: &[PathBuf]) -> Result<Vec<PathBuf>> {
 }
 
 fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
+    logstep_io::fs::revalidate(list);
     // Every host may plan, and more than once, so a pipe would be found empty.
     ensure!(
         fs::metadata(list).with_context(|| unreadable(list))?.is_file(),
@@ -126,6 +127,7 @@ impl Walk {
         if self.since_loop.as_mut().is_some_and(|entered| !entered.insert(real.clone())) {
             return Ok(());
         }
+        logstep_io::fs::revalidate(folder);
         let entries = fs::read_dir(folder).with_context(|| unreadable(folder))?;
         self.above.push(real);
         self.entered.push(folder.to_owned());

@@ -106,6 +106,7 @@ impl Manifest {
             format: u32,
         }
         let path = output.join(FOLDER).join(NAME);
+        logstep_io::fs::revalidate(&path);
         let text = fs::read(&path).with_context(|| {
             format!(
                 "it is no output of `logstep call` with evidence: cannot read {}",

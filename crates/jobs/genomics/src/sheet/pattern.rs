@@ -205,6 +205,7 @@ fn is_dead_link(path: &Path) -> io::Result<bool> {
 }
 
 fn list(folder: &Path) -> io::Result<Option<Vec<String>>> {
+    logstep_io::fs::revalidate(folder);
     let entries = match fs::read_dir(folder) {
         Err(error) if is_absence(&error) => return Ok(None),
         entries => entries?,

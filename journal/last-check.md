@@ -126,3 +126,11 @@ A sealed folder that is deleted loses the job. In 0fd6824 we took it for withdra
 still there. The next check then had the output committed twice, in 11 of 69 tries: a user may take it
 before that work is deleted, and a client's cache shows the work for longer still. It is refused by name
 again. A lost job is the smaller harm, and it takes someone deleting inside the state folder.
+
+## One pass over the dates
+
+On 100 machines, the last check of 5,000 files took 18 s. A client looks up the names of one folder one at a time, at 2 ms each, however many threads ask.
+And there were two passes, since the job's few small files were read after the first. But a file can change during a pass as well as during a reading.
+So the pass is now repeated only if the reading took longer than it did. Otherwise only the files that were read are looked at again.
+
+One pass remains, on one host. With the CRAMs and gVCFs of 100,000 samples it would take 13 minutes at that latency. The nodes could share it, but a lone host must also be able to publish.

@@ -65,6 +65,32 @@ pub struct Verification {
     pub problems: Vec<String>,
 }
 
+/// A file's name and sum in the list.
+type Listed<'l> = (&'l String, &'l Sum);
+
+/// The date that each file of a folder had when it was last looked at.
+struct SeenDates<'l> {
+    folder: &'l Folder,
+    dates: BTreeMap<&'l str, SystemTime>,
+}
+
+impl<'l> SeenDates<'l> {
+    /// Looks at some `files`, and gives those whose date is new, each with that date.
+    fn changes_among(
+        &mut self,
+        files: &[Listed<'l>],
+    ) -> Result<Vec<(Listed<'l>, SystemTime)>, Error> {
+        let mut changes = Vec::new();
+        for (&file, date) in files.iter().zip(dates_of(files, self.folder)) {
+            let date = date?;
+            if self.dates.insert(file.0, date) != Some(date) {
+                changes.push((file, date));
+            }
+        }
+        Ok(changes)
+    }
+}
+
 impl Dates {
     /// Whole seconds before a new folder was made, by the clock of its own file system.
     pub fn before(folder: &Path) -> io::Result<Self> {
@@ -166,10 +192,11 @@ pub fn inspect_at_once(
     trusted: &[SystemTime],
     bookmarks: &Bookmarks,
 ) -> Result<()> {
-    let look = || dates(list, folder).into_iter().collect::<Result<Vec<_>, _>>();
-    let mut seen = look()?;
-    let untrusted = list.0.iter().zip(&seen).filter(|(_, date)| !trusted.contains(date));
-    let mut unread: Vec<_> = untrusted.map(|(file, date)| (file, *date)).collect();
+    let (all, began) = (Vec::from_iter(&list.0), Instant::now());
+    let mut seen = SeenDates { folder, dates: BTreeMap::new() };
+    let mut unread = seen.changes_among(&all)?;
+    unread.retain(|(_, date)| !trusted.contains(date));
+    let (pass_time, mut last_pass) = (began.elapsed(), Instant::now());
     for _ in 1..LOOKS {
         if unread.is_empty() {
             break;
@@ -181,12 +208,10 @@ pub fn inspect_at_once(
         });
         let files = unread.iter().zip(vouched).filter(|(_, is_vouched_for)| !is_vouched_for);
         let files: Vec<_> = files.map(|(&(file, _), _)| file).collect();
-        let dates: BTreeMap<_, _> =
-            unread.iter().map(|&((name, _), date)| (&**name, date)).collect();
         let errors = read_past_outage(&files, folder, |file, stretch| {
             // No other seal has this path, and a seal outlives its launch.
             let path = folder.path_of(file.name());
-            match is_set(dates[file.name()]) {
+            match is_set(seen.dates[file.name()]) {
                 true => {
                     bookmarks
                         .read_stretch(&path.to_string_lossy(), (&path, file), stretch, &|| Ok(()))
@@ -198,9 +223,13 @@ pub fn inspect_at_once(
         // Or the next assembly would link the same bytes unread.
         errors.iter().for_each(|(name, _)| bookmarks.remove(name, list.0[*name]));
         errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
-        let before = std::mem::replace(&mut seen, look()?);
-        let changed = list.0.iter().zip(before.iter().zip(&seen)).filter(|(_, (a, b))| a != b);
-        unread = changed.map(|(file, (_, date))| (file, *date)).collect();
+        // A file may change during a pass too. So one that takes longer than the reading did is not repeated.
+        if last_pass.elapsed() < pass_time {
+            unread = seen.changes_among(&Vec::from_iter(unread.iter().map(|&(file, _)| file)))?;
+        } else {
+            unread = seen.changes_among(&all)?;
+            last_pass = Instant::now();
+        }
     }
     if let Some(((name, _), _)) = unread.first() {
         return Err(folder.damaged(name, Flaw::Changing).into());
@@ -212,8 +241,9 @@ pub fn inspect_at_once(
         let whole =
             || anyhow::Ok(Some(compare_names(list, folder.path())?).filter(|it| it.0.is_empty()));
         (missing, extra) = until_seen(whole)?.unwrap_or((missing, extra));
-        let changed = list.0.keys().zip(seen.iter().zip(look()?)).find(|(_, (a, b))| *a != b);
-        changed.map_or(Ok(()), |(name, _)| Err(folder.damaged(name, Flaw::Changing)))?;
+        if let Some(((name, _), _)) = seen.changes_among(&all)?.first() {
+            return Err(folder.damaged(name, Flaw::Changing).into());
+        }
     }
     if let Some(path) = extra.first() {
         bail!("{} is no part of the output: remove it", path.display());
@@ -232,11 +262,15 @@ pub fn is_small(files: usize, bytes: u64) -> bool {
 /// The date of each file, if it is there and has the right size. A file is opened, since that gets
 /// past a client's cache of attributes.
 pub fn dates(list: &List, folder: &Folder) -> Vec<Result<SystemTime, Error>> {
+    dates_of(&Vec::from_iter(&list.0), folder)
+}
+
+fn dates_of(files: &[Listed], folder: &Folder) -> Vec<Result<SystemTime, Error>> {
     let look = |&(name, sum): &(&String, &Sum)| match folder.open(name)?.size_and_date()? {
         (size, date) if size == sum.bytes => Ok(date),
         _ => Err(folder.damaged(name, Flaw::SizeIsNot(sum.bytes))),
     };
-    parallel::map_on(threads_for(list.0.len(), 0), &Vec::from_iter(&list.0), look)
+    parallel::map_on(threads_for(files.len(), 0), files, look)
 }
 
 /// To start a thread takes longer than to read a few small files, and a job may deliver a folder of those for

@@ -25,7 +25,7 @@ edits_are_seen() {
     touch "$signals/edited"
     return
   fi
-  local run=("$logstep" stream --input "$folder" --output "$shared/sorted" --threads 1 --overwrite)
+  local run=("$logstep" stream --input "$folder" --output "$shared/sorted" --threads 1 --overwrite --quiet)
   mkdir "$folder" && echo old >"$folder/a" && "${run[@]}"
   touch "$signals/cached"; await edited
   "${run[@]}" && [[ $(cat "$shared"/sorted/part-*) == $'more\nnew' ]] && say "the edited job is right"

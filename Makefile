@@ -22,7 +22,7 @@ INTEGRATION_TESTS := $(sort $(basename $(notdir $(TEST_ROOTS:/main.rs=))))
 # So that a commit passes or fails every time. A plain `cargo test` tries new cases in each run.
 export PROPTEST_RNG_SEED ?= 1
 
-.PHONY: build wheel demo test test-processes test-crates test-file-systems test-gluster test-nfs test-promises simulate lint
+.PHONY: build wheel demo test test-processes test-longest test-crates test-file-systems test-gluster test-nfs test-promises simulate lint
 
 build:
 	@scripts/need-packages.sh $(BUILD_PACKAGES)
@@ -41,11 +41,17 @@ test:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES) $(if $(IS_ROOT),$(FILE_SYSTEM_PACKAGES))
 	$(CARGO_TEST) --no-run
 	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync \
-		test-processes test-crates lint test-promises
+		test-processes test-longest test-crates lint test-promises
 	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync test-file-systems
 
+# Tests start in the order of their names. These wait for minutes, and would end long after the rest.
+LONGEST_TESTS := overwrite::a_run_that_is_paused_at_any_step sick_hosts::leaders_whose_commits_hang
+
 test-processes:
-	$(CARGO_TEST) --test processes
+	$(CARGO_TEST) --test processes -- $(addprefix --skip ,$(LONGEST_TESTS))
+
+test-longest:
+	$(CARGO_TEST) --test processes -- $(LONGEST_TESTS)
 
 test-crates:
 	$(CARGO_TEST) --lib --bins $(addprefix --test ,$(filter-out processes,$(INTEGRATION_TESTS)))

@@ -24,6 +24,7 @@ These failed with 5 to 16 runnable threads for each core.
 | `strays` | It gave its strays two seconds for 16 tasks | It waits until they rest |
 | `watching`: `false \| cat &` | Both close their output before they exit, so the task can end first | It waits for them. See [the limits](../docs/limits.md#your-own-commands) |
 | Python: the order of a set | It compared progress lines too | It compares the result |
+| Python: a script's own classes | It expected no progress lines, which come after 2 s. With those forced on, no other test failed | It allows them |
 | `bad_tasks` twice, `sick_hosts` | Starved tasks outlasted a `--task-timeout` of 1.5 or 2 s | Each host has a session |
 | `bad_tasks`: a count of attempts | Probably a starved attempt was overdue, and got a second. We could not repeat it | The same |
 | Python: a reducer that computes for long | Probably it got under a tenth of a core, which counts as a stall | The script has a session |
@@ -41,3 +42,29 @@ Heavy jobs get no sessions, since the harness and the file servers would then sh
 ## Chance
 
 Ten files of property tests drew new cases in each run. `make test` now fixes their seed.
+
+## Margins
+
+We rewrote each comparison in the process tests' assertions to log both sides. Then we ran them on a crowded machine with a disk, and with a high CPU weight, tmpfs and AVX2.
+These measured figures came nearest to their limits. None varied much.
+
+| Test | Figure | Limit |
+| --- | --- | --- |
+| `call`: bytes moved at 6x, over the need | 1.18 | 1.25 |
+| `loading`: bytes served, over one read | 0.96 | 1.05 |
+| `cram`: foretold over real traffic | 0.83 | At least 0.75 |
+| `file_sweep`: file calls of a delivery | 37 | Over 30 |
+| `memory`: the largest process | 64 MiB | 80 MiB |
+
+On tmpfs the test with a cgroup for each node fails, probably because the output then counts as its writer's memory.
+
+## Time
+
+The process tests use about 70 minutes of CPU time, which is a third of what 32 cores have while they run. So CI mostly waits for a few long tests.
+
+| Change | Saves, by estimate |
+| --- | --- |
+| GlusterFS and both versions of NFS run side by side | 75 s of 153 |
+| Two tests that wait for 200 s start first, and `file_sweep` has eight threads instead of four | 70 s or more |
+
+We did not install the tests' packages during the build. That might replace a library under the compiler, and only a fresh machine would show it.

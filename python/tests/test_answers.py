@@ -8,6 +8,7 @@ from pathlib import Path
 import logstep
 import numpy as np
 import pytest
+from conftest import warnings_in
 
 CLUSTERS = [dict(serial=True), dict(nodes=1, threads=1), dict(nodes=5, threads=2, memory="32MiB")]
 dice = random.Random(1)
@@ -88,7 +89,10 @@ def test_the_scripts_own_classes_travel(run):
             stars = job.run([Star(1), Star(2)], map=lambda star: [("all", star)])
             print(list(job.run(stars, reduce=lambda _, stars: Star(sum(s.mass for s in stars)))))
     """
-    assert run(script) == "[('all', Star(mass=3))]\n"
+    said = run(script)
+    assert said.startswith("[('all', Star(mass=3))]\n") and not warnings_in(said)
+    # A step that is slow shows its progress.
+    assert all(line.startswith("logstep: ") for line in said.splitlines()[1:])
     assert run(script).startswith("[('all', Star(mass=3))]\nlogstep: step 1 is reused")
 
 

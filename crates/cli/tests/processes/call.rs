@@ -224,6 +224,8 @@ fn storage_moves_little_more_than_the_input_even_at_6x() {
     let needed: f64 = job.sh(&format!("cat {files} | wc -c")).trim().parse().unwrap();
     let moved = read + job.reported("storage_written_bytes");
     assert!(moved <= 1.25 * needed, "{moved} bytes moved for {needed}");
+    let read_again = job.reported("storage_read_bytes") - read;
+    assert!(read_again < job.reported("input_bytes") / 2.0, "{read_again} bytes were read again");
 }
 
 #[test]

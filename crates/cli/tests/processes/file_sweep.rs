@@ -28,7 +28,8 @@ const FAULTS: [(Fault, usize); 5] = [
     (Fault::Error(Errno::ACCESS), 1 << 20),
 ];
 
-const THREADS: usize = 4;
+/// They wait for most of their time, so two share a core.
+const THREADS: usize = 8;
 
 /// `LOGSTEP_SWEEP=1`, and so on to 4, gives each call another of the faults.
 fn fault_for(call: usize) -> (Fault, usize) {
@@ -97,7 +98,7 @@ fn spoil_a_delivery(job: &mut Job, call: usize) -> bool {
 
 /// Gives the number of calls that it has spoilt.
 fn sweep(make: impl Fn() -> Job + Sync, spoil: impl Fn(&mut Job, usize) -> bool + Sync) -> usize {
-    let _turn = machine::take_turn(THREADS);
+    let _turn = machine::take_turn(THREADS / 2);
     let (next, name) = (AtomicUsize::new(1), thread::current().name().unwrap().to_owned());
     thread::scope(|scope| {
         for _ in 0..THREADS {

@@ -26,9 +26,7 @@ use logstep_launcher::{
     resources::{PROGRAM_BYTES, Resources},
 };
 use logstep_planning::{
-    self as planning, Planned,
-    overwrite::{self, Discard, History},
-    safeguards,
+    self as planning, Discard, Planned, history::History, overwrite, safeguards,
 };
 use logstep_protocol::{
     budget::Budget,
@@ -52,7 +50,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     if secret::find(state)?.is_none() {
         ownership::check_is_free(state)?;
     }
-    planning::deliveries::note_own(spec)?;
+    planning::note_own_deliveries(spec)?;
     let plan = panics::catch("plan", || spec.job.plan())?;
     let (frozen, looked) = Frozen::look(&*spec.job);
     looked?;

@@ -22,8 +22,8 @@ pub mod internals {
     };
     pub use logstep_node::lone_leader::LoneLeader;
     pub use logstep_output::{
-        assembly, checksums, notes::merge_all as merge_all_notes, packs::append as append_to_pack,
-        read_back::Bookmarks,
+        assembly, checksums, layout, notes::merge_all as merge_all_notes,
+        packs::append as append_to_pack, read_back::Bookmarks,
     };
     pub use logstep_planning::{finish, prepare_alone, prepare_to_overwrite};
     pub use logstep_state::{

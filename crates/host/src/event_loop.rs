@@ -47,10 +47,11 @@ use super::{
     nodes::Nodes,
     peers::Peers,
     progress_reporter::ProgressReporter,
+    reap_lock::ReapLock,
     recorder::Recorder,
     signals::{Stop, StopSignals},
     storage_threads::{LogClient, LogRequest, Sign, StorageThreads},
-    supervisor::{ProcessCommand, ReapLock, Supervisor},
+    supervisor::{ProcessCommand, Supervisor},
     watchdog::alive_period,
     witness::{Diagnosis, Witness},
 };

@@ -30,6 +30,7 @@ mod peers;
 mod pipe;
 mod progress_reporter;
 mod rate;
+mod reap_lock;
 mod recorder;
 pub mod secret;
 mod signals;

@@ -1,6 +1,6 @@
 //! Membership's links to other hosts. They carry nothing else, so they never queue behind data.
 
-use std::{collections::HashMap, io::ErrorKind, net::SocketAddr, time::Duration};
+use std::{collections::HashMap, net::SocketAddr, time::Duration};
 
 use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
@@ -72,7 +72,7 @@ impl Peers {
                     let _ = events.send(Event::Namesake(seat));
                     LinkEvent::Refused
                 }
-                Err(error) if is_refusal(&error) => LinkEvent::Refused,
+                Err(error) if error.is_refusal() => LinkEvent::Refused,
                 Err(_) => LinkEvent::Down,
             };
             let _ = events.send(Event::Link(id, end));
@@ -111,7 +111,7 @@ impl Peers {
             let dialer = self.dialer.clone();
             async move {
                 let answer = timeout(GRACE, dialer.dial(host.address, Some(host.id))).await;
-                matches!(answer, Ok(Err(error)) if is_refusal(&error) || matches!(error, LinkError::Replaced))
+                matches!(answer, Ok(Err(error)) if error.is_refusal() || matches!(error, LinkError::Replaced))
             }
         };
         let knocks: JoinSet<bool> = hosts.into_iter().map(knock).collect();
@@ -137,14 +137,6 @@ impl Dialer {
         // If the network is cut in mid-handshake, neither end may have unacknowledged bytes, and
         // TCP would never time out.
         timeout(2 * self.patience, dial).await.map_err(std::io::Error::from)?
-    }
-}
-
-/// Whether no host of this job listens there.
-pub(super) fn is_refusal(error: &LinkError) -> bool {
-    match error {
-        LinkError::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
-        error => matches!(error, LinkError::Stranger | LinkError::Namesake),
     }
 }
 

@@ -51,7 +51,7 @@ use super::{
     event::{Event, Events},
     failure,
     messages::Ending,
-    supervisor::ReapLock,
+    reap_lock::ReapLock,
     witness::{Planner, Witness},
 };
 

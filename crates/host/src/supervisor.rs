@@ -3,12 +3,12 @@
 //! It is a thread because starting a process can block on storage. And since it alone holds the
 //! process ids, none is ever signalled after it has been reaped.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io};
 
 use anyhow::Context;
 use logstep_io::{
     process::{self, Children},
-    sync::{Mutex, mpsc},
+    sync::mpsc,
     thread, time,
 };
 use logstep_timing::SILENCE;
@@ -16,22 +16,9 @@ use tokio::sync::oneshot;
 
 use super::{
     event::{Event, Events, NodeEvent},
+    reap_lock::ReapLock,
     recorder::Recorder,
 };
-
-/// Counts the calls of the job's own code in the host, since those may start and await commands.
-#[derive(Clone, Default)]
-pub(super) struct ReapLock(Arc<Mutex<usize>>);
-
-impl ReapLock {
-    /// Meanwhile, no child is reaped but the nodes.
-    pub fn hold<T>(&self, call: impl FnOnce() -> T) -> T {
-        *self.0.lock() += 1;
-        let result = call();
-        *self.0.lock() -= 1;
-        result
-    }
-}
 
 #[derive(Clone)]
 pub(super) struct Supervisor(mpsc::Sender<ProcessCommand>);

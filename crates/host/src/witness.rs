@@ -41,7 +41,7 @@ use logstep_timing::{OUTAGE, OVERDUE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
-use super::{Workload, detached::detached, peers::is_refusal, supervisor::ReapLock};
+use super::{Workload, detached::detached, reap_lock::ReapLock};
 
 /// A trial sends blocks of this size there and back. Many round trips show loss as well as a low rate.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -394,7 +394,7 @@ impl Witness {
         } else {
             match self.call(host, &request).await {
                 Ok((_sender, mut receiver)) => receiver.recv().await.ok().map(|it| it.to_vec()),
-                Err(error) if is_refusal(&error) => return Err(Unanswered::Gone),
+                Err(error) if error.is_refusal() => return Err(Unanswered::Gone),
                 Err(_) => None,
             }
         };

@@ -169,6 +169,14 @@ impl Receiver {
 }
 
 impl LinkError {
+    /// Whether no host of this job listens there.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
+            error => matches!(error, Self::Stranger | Self::Namesake),
+        }
+    }
+
     /// Whether the peer was silent or out of reach, and so may well be alive. Otherwise its
     /// machine answered, to say that the process is gone or will not talk.
     pub fn timed_out(&self) -> bool {

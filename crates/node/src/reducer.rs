@@ -18,7 +18,7 @@ use logstep_io::{
     time::Instant,
 };
 use logstep_output::{
-    assembly::MOST_PART_FILES,
+    layout::MOST_PART_FILES,
     linked::Linked,
     named, notes, packs,
     read_back::{Bookmarks, Reading},

@@ -9,9 +9,8 @@ use logstep_api::parallel;
 use logstep_io::fs;
 use logstep_protocol::{
     appended::STRIPE_BYTES,
-    file_names::is_part,
     message::orders::AssemblyOp,
-    saved::files::{AppendedFile, Body, Content, InPack},
+    saved::files::{Body, Content, InPack},
 };
 use logstep_state::files::{self, Folders};
 use logstep_store::{
@@ -23,9 +22,8 @@ use rustix::io::Errno;
 
 use super::{
     begun,
-    joining::Recipe,
     packs::{self, PackReader},
-    read_back::{Bookmarks, Reading},
+    read_back::{Bookmarks, Progress, Reading},
     writer::Writer,
 };
 
@@ -41,38 +39,10 @@ pub struct Site<'a> {
     pub launch: u64,
 }
 
-/// Is called as a large file is read, and fails if the reading is no longer wanted.
-pub type Progress<'a> = &'a dyn Fn() -> Result<(), Error>;
-
 /// Takes the bytes of a copy.
 type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Error>;
 
 const BATCH_BYTES: u64 = 4 << 20;
-
-/// The most part files in an output. File systems and `cat part-*` both cope badly with more.
-pub const MOST_PART_FILES: usize = 10_000;
-
-/// How a file of the output comes to be.
-pub enum Making {
-    /// A saved file is given this name.
-    Link(String, Content),
-    /// It is joined from parts.
-    Join(Recipe),
-}
-
-/// A file in the output for each part. If that would be over `most` files, some are joined from
-/// consecutive parts instead.
-pub fn part_files(parts: &[Body], most: usize) -> Vec<Making> {
-    let count = parts.len().min(most);
-    let file = |at: usize| {
-        let name = format!("part-{at:05}");
-        match &parts[at * parts.len() / count..(at + 1) * parts.len() / count] {
-            [Body::File(part)] => Making::Link(name, part.clone()),
-            several => Making::Join(Recipe::new(name, several.to_vec())),
-        }
-    };
-    (0..count).map(file).collect()
-}
 
 /// These `stretches` of the `parts` of a joined file, which all lie in packs.
 pub fn stretches_of(parts: &[Body], stretches: Vec<Range<u64>>) -> Vec<Body> {
@@ -88,21 +58,6 @@ pub fn stretches_of(parts: &[Body], stretches: Vec<Range<u64>>) -> Vec<Body> {
         start += part.bytes();
     }
     bodies
-}
-
-/// Links each file that one wave has written, and joins each that several have.
-pub fn appended_files(mut files: Vec<AppendedFile>) -> Vec<Making> {
-    files.sort_by_key(|file| (file.group, file.name.clone()));
-    let assemble = |sections: &[AppendedFile]| match sections {
-        [AppendedFile { name, content, .. }] if is_part(&content.file) => {
-            Making::Link(name.clone(), content.clone())
-        }
-        _ => {
-            let bodies = sections.iter().map(|it| Body::File(it.content.clone())).collect();
-            Making::Join(Recipe::new(sections[0].name.clone(), bodies))
-        }
-    };
-    files.chunk_by(|a, b| (a.group, &a.name) == (b.group, &b.name)).map(assemble).collect()
 }
 
 /// The reading of the `rest` of a file, in at most one stretch for each node. A few nodes more or less

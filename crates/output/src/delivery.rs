@@ -21,8 +21,8 @@ use logstep_store::run::Folder;
 
 use super::{
     Round, Staged,
-    assembly::{self, Making},
     joining::{Recipe, Workshop},
+    layout::{self, Making},
     make_folder,
     read_back::Bookmarks,
 };
@@ -79,7 +79,7 @@ impl Depot {
             }
             making => making,
         };
-        let makings = assembly::appended_files(files).into_iter().map(copy_if_need_be).collect();
+        let makings = layout::appended_files(files).into_iter().map(copy_if_need_be).collect();
         let (bookmarks, date) = (self.bookmarks.clone(), dates.joined);
         let shop = Workshop {
             staging,

@@ -17,6 +17,7 @@ mod begun;
 pub mod delivery;
 mod inspection;
 mod joining;
+pub mod layout;
 pub mod linked;
 pub mod named;
 pub mod notes;
@@ -34,10 +35,10 @@ use std::mem;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use assembly::Making;
 use checksums::{LIST, List};
 pub use inspection::{Dates, Verification, check_sizes, outputs_in, verify};
 use joining::{Joins, Recipe, Workshop};
+use layout::Making;
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -201,7 +202,7 @@ pub fn stage(
     let files: Vec<_> = files.into_iter().collect::<Result<_>>()?;
 
     let mut makings = match layout {
-        Layout::Parts => assembly::part_files(&bodies, assembly::MOST_PART_FILES),
+        Layout::Parts => layout::part_files(&bodies, layout::MOST_PART_FILES),
         Layout::Joined(name) => {
             let pack = pack();
             let write = |bytes: &[u8]| {
@@ -224,7 +225,7 @@ pub fn stage(
         }
     };
     makings.extend(named.into_iter().map(|(name, part)| Making::Link(name, part)));
-    makings.extend(assembly::appended_files(appended));
+    makings.extend(layout::appended_files(appended));
     let sizes = makings.iter().map(|making| match making {
         Making::Link(name, part) => (name.as_str(), part.sum.bytes),
         Making::Join(recipe) => (recipe.name.as_str(), recipe.bytes()),

@@ -35,7 +35,8 @@ use logstep_timing::ROUND;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::assembly::Progress;
+/// Is called as a large file is read, and fails if the reading is no longer wanted.
+pub type Progress<'a> = &'a dyn Fn() -> Result<(), Error>;
 
 /// The most bytes between two bookmarks. With storage at 100 GB/s, that makes 400 small writes a second.
 const STEP_BYTES: u64 = 256 << 20;

@@ -9,7 +9,6 @@ use logstep_api::Source;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{
     JobSpec,
-    commit_log::CommitLog,
     plans::{self, Deliveries},
     refusal::refuse,
     slots::Slots,
@@ -18,22 +17,7 @@ use logstep_store::ranges::RangeSet;
 
 pub use self::destination::{make_destination, restore};
 use self::{destination::absolute, inventory::Inventory};
-use super::planned::{Planned, saved_by};
-
-/// See [`logstep_api::Delivery::note_own`].
-pub fn note_own(spec: &JobSpec) -> Result<()> {
-    let Some(delivery) = spec.job.delivery() else { return Ok(()) };
-    let is_sealed = || CommitLog::open(&spec.state, "planner").last_seal().map(|it| it.is_some());
-    let starts_afresh = spec.options.overwrite && is_sealed()?;
-    let earlier = if starts_afresh { None } else { saved_by(&spec.state)? };
-    let names = earlier.iter().flat_map(|earlier| {
-        let is_own =
-            |(slot, _): &(u64, _)| earlier.deliveries.iter().any(|it| it.own.contains(*slot));
-        earlier.slots.names().into_iter().filter(is_own).map(|(_, name)| name.to_owned())
-    });
-    delivery.note_own(names.collect());
-    Ok(())
-}
+use super::{history::saved_by, planned::Planned};
 
 /// Refuses a plan whose groups cannot all be delivered, and otherwise notes in it which of those that the
 /// `saved` work has delivered stand. Gives warnings for the user.

@@ -30,7 +30,6 @@ use logstep_timing::OUTAGE;
 
 use super::{
     command::check_is_same_job,
-    look::is_seen,
     planned::{Planned, complete, plan},
     rerun::{self, Look, Purpose, Tick},
 };
@@ -87,15 +86,6 @@ fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
 fn check_of_inputs(spec: &JobSpec, launch: &Launch) -> Purpose {
     Purpose::CheckInputs { launch: launch.id, run: logstep_launcher::unique_launch(&spec.options) }
 }
-
-/// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
-/// no reason to overwrite.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the hosts see different files, and the output stays as it is. Check their mounts, then run the \
-     same command again. Another host has found this job unchanged, but here"
-)]
-pub struct Disputed;
 
 /// Has one host make a `check` of a finished `launch` for all. If it passes the inputs, others look for
 /// what it may have missed for want of a mount.
@@ -228,7 +218,8 @@ fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result
 fn check_output_shows(spec: &JobSpec, anchor: &Anchor, launch: &Launch) -> Result<()> {
     // Without the launch's plan, an output here would be an earlier one.
     let (plan, list) = (plans::basis_path(&spec.state, launch.id), output::checksums::LIST);
-    let is_there = || anyhow::Ok(is_seen(&plan)? && is_seen(&spec.output.join(list))?);
+    let is_there =
+        || anyhow::Ok(files::is_seen(&plan)? && files::is_seen(&spec.output.join(list))?);
     ensure!(
         is_there().unwrap_or(true) || files::check_state_mounts(anchor).is_err(),
         "other hosts have finished the job, but host {} finds no new output at {}. They or it lack a \

@@ -14,6 +14,7 @@ pub mod deliveries;
 mod edits;
 mod finished;
 mod freeze;
+pub mod history;
 pub mod look;
 pub mod out_folder;
 pub mod overwrite;
@@ -50,16 +51,15 @@ use self::{
 };
 pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
-    finished::{Disputed, Doubts, Unpublished, check_completion, finish},
-    planned::name_shared_files,
-    rerun::Unchecked,
+    finished::{Doubts, Unpublished, check_by_output, check_completion, check_finished, finish},
+    planned::{Discard, Planned, complete, name_shared_files, note_own_deliveries, plan},
+    rerun::{Disputed, Unchecked},
     safeguards::is_still_running,
     survey::is_needless,
 };
-pub use self::{
-    finished::{check_by_output, check_finished},
-    planned::{Planned, complete, plan},
-};
+
+/// So many tables of mounts, the commonest, are heard before a launch. Any others are heard as it runs.
+const TABLES: usize = 8;
 
 /// Where the log stands, for a host that is about to launch.
 #[derive(Clone, Copy)]

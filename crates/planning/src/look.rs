@@ -1,13 +1,8 @@
 //! What one host answers when another asks it to look at a launch.
 
-use std::{
-    ffi::OsString,
-    fmt,
-    io::ErrorKind,
-    path::{Path, PathBuf},
-};
+use std::{ffi::OsString, fmt, io::ErrorKind, path::PathBuf};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Error, Result};
 use logstep_api::Setting;
 use logstep_inputs::names::{self, Comparison, file::Reader, roots};
 use logstep_io::fs;
@@ -15,13 +10,10 @@ use logstep_protocol::message::record::{Launch, Sight};
 use logstep_state::{
     JobSpec,
     errors::{is_not_found, system_errors, wrong_mount_in},
+    files::is_seen,
     plans,
 };
-use logstep_store::{
-    anchor::Anchor,
-    retry::Outlast,
-    storage::{refresh, until_seen},
-};
+use logstep_store::{anchor::Anchor, retry::Outlast};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -182,15 +174,6 @@ fn plan_again(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<Outcome> {
         return Ok(Outcome::Elsewhere(sentinel.parent().unwrap_or(&sentinel).to_owned()));
     }
     plan(spec)?.sight(&out, None).map(Outcome::Plan)
-}
-
-/// Whether a file that another host has just made shows here.
-pub(super) fn is_seen(path: &Path) -> Result<bool> {
-    let look = || {
-        path.ancestors().skip(1).take(3).for_each(refresh);
-        fs::try_exists(path).map(|is_there| is_there.then_some(()))
-    };
-    Ok(until_seen(look).with_context(|| format!("cannot read {}", path.display()))?.is_some())
 }
 
 impl Look {

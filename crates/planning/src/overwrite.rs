@@ -4,19 +4,15 @@
 //! launch is fenced like any other, and a kill leaves the work either kept or discarded. Its files stay
 //! until the new output is in place, so the user can [`undo`](super::undo) a mistake.
 
-use std::path::Path;
-
 use anyhow::{Result, ensure};
 use logstep_inputs::{listing::checks, receipts::Work, used::Review};
 use logstep_output as output;
 use logstep_protocol::{
-    message::record::{EpochRecord, FolderMark, OldOutput, Record, Sealed},
+    message::record::OldOutput,
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_state::{
-    JobSpec,
-    commit_log::CommitLog,
-    makers,
+    JobSpec, makers,
     refusal::{differences_in, listed},
     relocation, resume,
 };
@@ -27,15 +23,8 @@ use super::{
     command::check_build,
     edits,
     finished::{check_by_output, check_finished},
+    {history::History, planned::Discard},
 };
-
-/// What a launch has to give up.
-pub struct Discard {
-    /// Numbered as the saved work is.
-    pub tasks: RangeSet,
-    /// What they are and why they go, for the user.
-    pub account: String,
-}
 
 /// No other host has found that the same work must be discarded.
 #[derive(Debug, thiserror::Error)]
@@ -44,61 +33,6 @@ pub struct Discard {
      them find the same: check every host's command and mounts, and run it again"
 )]
 pub struct Unconfirmed(pub String);
-
-/// A job's log, as it was at one moment.
-pub struct History<'a> {
-    pub commit_log: &'a CommitLog,
-    /// How many records it had.
-    pub records: u64,
-    /// The id of the launch that has finished the job, and its seal, unless that has been withdrawn.
-    pub finished: Option<(u64, Sealed)>,
-    /// The output that the job has made before, if it has made one.
-    pub old_output: Option<OldOutput>,
-    /// Whether the last launch was to replace an output.
-    pub has_replaced: bool,
-    /// See [`Launch::superseded`](logstep_protocol::message::record::Launch::superseded).
-    pub superseded: Vec<u64>,
-    /// The state folder that the last launch ran in.
-    pub state_mark: Option<FolderMark>,
-}
-
-impl<'a> History<'a> {
-    /// As of the first `records`, for a command with this `output`.
-    pub fn read(commit_log: &'a CommitLog, records: u64, output: &Path) -> Result<Self> {
-        let mut history = Self {
-            commit_log,
-            records,
-            finished: None,
-            old_output: None,
-            has_replaced: false,
-            superseded: Vec::new(),
-            state_mark: None,
-        };
-        let mut sealed = None;
-        for (later, record) in commit_log.backwards(records).enumerate() {
-            match record? {
-                Record::Sealed(last) if later == 0 => {
-                    let last = relocation::seal_of(&last, commit_log.anchor().home(), Some(output));
-                    sealed = (!output::is_withdrawn(commit_log.anchor(), &last)?).then_some(last);
-                }
-                Record::Epoch(EpochRecord { view, launch, .. }) => {
-                    let (log, epoch) = (launch.log, view.epoch);
-                    let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
-                    history.old_output = own.or(launch.replaces);
-                    history.has_replaced = launch.replaces.is_some();
-                    history.state_mark = launch.state_mark;
-                    if sealed.is_none() {
-                        history.superseded = launch.superseded;
-                    }
-                    history.finished = sealed.map(|it| (launch.id, it));
-                    break;
-                }
-                _ => {}
-            }
-        }
-        Ok(history)
-    }
-}
 
 /// The least that must be discarded for `planned` to go on from `history`, if anything.
 pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Option<Discard>> {

@@ -16,10 +16,10 @@ use logstep_io::{
 };
 use logstep_timing::{OVERDUE, ROUND};
 
-use super::look::{Look, Question};
-
-/// So many tables of mounts, the commonest, are heard before a launch. Any others are heard as it runs.
-pub(super) const TABLES: usize = 8;
+use super::{
+    TABLES,
+    look::{Look, Question},
+};
 
 /// Where a host's answer goes. It has none if it cannot be reached, or runs another command.
 pub type Answers = mpsc::Sender<(SocketAddr, Option<Look>)>;

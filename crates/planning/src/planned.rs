@@ -32,8 +32,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     command::settings,
-    deliveries, edits,
-    overwrite::{Discard, History},
+    edits,
+    history::{History, saved_by},
 };
 
 /// A job as one host has planned it.
@@ -50,6 +50,14 @@ pub struct Planned {
     pub(super) drops_parts: bool,
     /// For a job that is watching.
     pub(super) review: Option<Review>,
+}
+
+/// What a launch has to give up.
+pub struct Discard {
+    /// Numbered as the saved work is.
+    pub tasks: RangeSet,
+    /// What they are and why they go, for the user.
+    pub account: String,
 }
 
 impl Planned {
@@ -137,22 +145,30 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 
 /// The job's plan, with what saved work would depend on, and its shared files.
 pub fn plan(spec: &JobSpec) -> Result<Planned> {
-    deliveries::note_own(spec)?;
+    note_own_deliveries(spec)?;
     complete(spec, panics::catch("plan", || spec.job.plan())?)
 }
 
-/// The launch that numbers the saved work. Every host that plans the next finds the same slots by it,
-/// before that launch has saved anything and after.
-pub(super) fn saved_by(state: &Path) -> Result<Option<Dependencies>> {
-    let log = CommitLog::open(state, "planner");
-    log.ledger(log.count()?)?.map(|it| plans::read_dependencies(state, it.launch())).transpose()
+/// See [`logstep_api::Delivery::note_own`].
+pub fn note_own_deliveries(spec: &JobSpec) -> Result<()> {
+    let Some(delivery) = spec.job.delivery() else { return Ok(()) };
+    let is_sealed = || CommitLog::open(&spec.state, "planner").last_seal().map(|it| it.is_some());
+    let starts_afresh = spec.options.overwrite && is_sealed()?;
+    let earlier = if starts_afresh { None } else { saved_by(&spec.state)? };
+    let names = earlier.iter().flat_map(|earlier| {
+        let is_own =
+            |(slot, _): &(u64, _)| earlier.deliveries.iter().any(|it| it.own.contains(*slot));
+        earlier.slots.names().into_iter().filter(is_own).map(|(_, name)| name.to_owned())
+    });
+    delivery.note_own(names.collect());
+    Ok(())
 }
 
 /// Numbers a plan's sources, and stamps its shared files.
 pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     let earlier = if plan.group_names.is_empty() { None } else { saved_by(&spec.state)? };
-    let slots = earlier.as_ref().map(|it| Slots::of(it, &plan)).unwrap_or_default();
-    let slots = Slots::assign(&mut plan, &slots)?;
+    let slots = earlier.as_ref().map(|it| it.slots.completed(&it.shape, &it.inputs, &plan));
+    let slots = Slots::assign(&mut plan, &slots.unwrap_or_default())?;
     listing::set_numbers_aside(&mut plan)?;
     let mut inputs = mem::take(&mut plan.inputs);
     let mut stamps = mem::take(&mut plan.stamps);

@@ -42,7 +42,7 @@ use logstep_timing::{Backoff, FOR_EVER, OUTAGE, OVERDUE, POLL, ROUND, SILENCE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Disputed, peers::TABLES};
+use super::TABLES;
 
 /// Refusals count once they weigh so much, since a host may merely have a bad mount.
 const CONCLUSIVE: u8 = 8;
@@ -133,6 +133,15 @@ pub enum Look {
      other mounts, and cannot tell whether they hold new inputs. Check them, then run the same command again"
 )]
 pub struct Unchecked;
+
+/// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
+/// no reason to overwrite.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the hosts see different files, and the output stays as it is. Check their mounts, then run the \
+     same command again. Another host has found this job unchanged, but here"
+)]
+pub struct Disputed;
 
 /// Gives the result of `check`, as made by host number `host`, or else the pass of another.
 pub fn check_once(

@@ -23,7 +23,7 @@ use logstep_store::{
 };
 use logstep_timing::{FALTERING, LOOK_OFTEN};
 
-use super::{Planned, overwrite::History, settings};
+use super::{Planned, history::History, settings};
 
 /// Sources that are listed at once. Each may take some megabytes.
 const THREADS: usize = 8;

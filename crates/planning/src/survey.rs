@@ -15,10 +15,10 @@ use logstep_state::{
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
 use super::{
-    deliveries,
+    Discard, deliveries,
+    history::History,
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
-    overwrite::{Discard, History},
     planned::{Planned, plan},
     safeguards, vanished,
 };

@@ -16,7 +16,7 @@ use logstep_protocol::{
 };
 use logstep_state::{JobSpec, errors::system_errors, relocation};
 
-use super::{Planned, overwrite::History};
+use super::{Planned, history::History};
 
 /// Names each such file, if the command still names its inputs as that of the last launch did.
 pub fn find(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Vec<String>> {

@@ -33,7 +33,7 @@ use logstep_store::{
     anchor::{Anchor, WrongMount},
     retry::Outlast,
     run::{Folder, MARKER, Traffic},
-    storage::patiently,
+    storage::{patiently, refresh, until_seen},
 };
 
 use super::ownership;
@@ -303,6 +303,15 @@ pub fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<Path
 /// be read, or is a symbolic link.
 pub fn leftovers(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
     fs::read_dir_unless_link(folder).and_then(|it| select(it, wanted)).unwrap_or_default()
+}
+
+/// Whether a file that another host has just made shows here.
+pub fn is_seen(path: &Path) -> Result<bool> {
+    let look = || {
+        path.ancestors().skip(1).take(3).for_each(refresh);
+        fs::try_exists(path).map(|is_there| is_there.then_some(()))
+    };
+    Ok(until_seen(look).with_context(|| format!("cannot read {}", path.display()))?.is_some())
 }
 
 fn select(entries: fs::ReadDir, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {

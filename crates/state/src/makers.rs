@@ -8,23 +8,9 @@ use std::mem;
 use anyhow::Result;
 use logstep_api::{Job, Setting, Stage};
 use logstep_protocol::saved::ledger::Ledger;
-use logstep_store::ranges::RangeSet;
 
-use super::resume::changed_settings_or_makers;
-use crate::plans::Dependencies;
-
-/// The [makers](Setting::maker) of earlier launches that differ from a launch's own, each with the
-/// groups that it has taken through the first stage.
-pub type EarlierMakers = Vec<(Vec<Setting>, RangeSet)>;
-
-/// If the build is another, drops the work of groups that are not through the first stage, and all that
-/// has been made from the others.
-pub fn drop_unfinished_groups(ledger: &mut Ledger, old: &Dependencies, new: &Dependencies) {
-    if new.shape.has_named_groups() && of_first_stage(old) != of_first_stage(new) {
-        ledger.restart_from_kept_pairs();
-        ledger.redo(&ledger.settled_tasks().minus(&ledger.consumed(Stage::FIRST)));
-    }
-}
+use super::resume::{changed_settings_or_makers, first_stage_makers};
+use crate::plans::{Dependencies, EarlierMakers};
 
 /// Those that the `kept` work of an `old` launch still has. Fails if the job does not accept one.
 pub fn check(
@@ -33,9 +19,9 @@ pub fn check(
     mut old: Dependencies,
     new: &Dependencies,
 ) -> Result<EarlierMakers> {
-    let (mut left, ours) = (kept.reduced(Stage::FIRST), of_first_stage(new));
+    let (mut left, ours) = (kept.reduced(Stage::FIRST), first_stage_makers(new));
     let mut makers = mem::take(&mut old.earlier_makers);
-    makers.push((of_first_stage(&old), left.clone()));
+    makers.push((first_stage_makers(&old), left.clone()));
     // A vacant slot counts as reduced, and is nobody's work.
     left = left.within(&new.slots.taken());
     for (_, groups) in &mut makers {
@@ -54,8 +40,4 @@ pub fn reasons_to_reduce_again(job: &dyn Job, old: &[Setting]) -> Vec<String> {
     let is_of_last_stage = |it: &Setting| it.is_maker && it.last_reduce_only;
     let reasons = changed_settings_or_makers(old, &job.settings(), is_of_last_stage);
     if job.check_maker(old).is_ok() { reasons } else { Vec::new() }
-}
-
-fn of_first_stage(launch: &Dependencies) -> Vec<Setting> {
-    launch.settings.iter().filter(|it| it.is_maker && !it.last_reduce_only).cloned().collect()
 }

@@ -24,7 +24,7 @@ use logstep_timing::CACHE_LIFE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{makers::EarlierMakers, slots::Slots};
+use crate::slots::Slots;
 
 /// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
@@ -80,6 +80,10 @@ pub struct Dependencies {
     #[serde(default)]
     pub deliveries: Option<Deliveries>,
 }
+
+/// The [makers](Setting::maker) of earlier launches that differ from a launch's own, each with the
+/// groups that it has taken through the first stage.
+pub type EarlierMakers = Vec<(Vec<Setting>, RangeSet)>;
 
 /// What a launch has made of its destination.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

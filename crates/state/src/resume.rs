@@ -13,7 +13,6 @@ use logstep_api::{Input, Setting, Stage};
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
-use super::makers;
 use crate::{
     plans::Dependencies,
     refusal::{refusal, refuse},
@@ -146,7 +145,7 @@ fn compare(
         })
     };
     ledger.upgrade_to(&old.shape);
-    makers::drop_unfinished_groups(&mut ledger, old, new);
+    drop_unfinished_groups(&mut ledger, old, new);
     if !changed(true).is_empty() || old.slots != new.slots {
         ledger.restart_from_kept_pairs();
     }
@@ -159,6 +158,19 @@ fn compare(
         differences.push(RENUMBERED.to_owned());
     }
     if differences.is_empty() { Ok(ledger) } else { Err(differences) }
+}
+
+/// If the build is another, drops the work of groups that are not through the first stage, and all that
+/// has been made from the others.
+fn drop_unfinished_groups(ledger: &mut Ledger, old: &Dependencies, new: &Dependencies) {
+    if new.shape.has_named_groups() && first_stage_makers(old) != first_stage_makers(new) {
+        ledger.restart_from_kept_pairs();
+        ledger.redo(&ledger.settled_tasks().minus(&ledger.consumed(Stage::FIRST)));
+    }
+}
+
+pub(crate) fn first_stage_makers(launch: &Dependencies) -> Vec<Setting> {
+    launch.settings.iter().filter(|it| it.is_maker && !it.last_reduce_only).cloned().collect()
 }
 
 /// Describes each difference between two lists of inputs that concerns the `saved` tasks.

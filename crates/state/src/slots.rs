@@ -8,12 +8,10 @@
 use std::{collections::HashMap, iter, mem, ops::Range};
 
 use anyhow::{Result, ensure};
-use logstep_api::{Plan, Source, Stage};
-use logstep_protocol::shape::reserved_for;
+use logstep_api::{Input, Plan, Source, Stage};
+use logstep_protocol::shape::{Shape, reserved_for};
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
-
-use crate::plans::Dependencies;
 
 /// The slots of a launch, in the order of their task numbers. A plan without names has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,26 +28,26 @@ pub struct Slot {
 }
 
 impl Slots {
-    /// Those of the launch that a `plan` follows. State format 9 had no slots, so there each group is
-    /// known by the name of its first source.
-    pub fn of(earlier: &Dependencies, plan: &Plan) -> Self {
-        if !earlier.slots.0.is_empty() || !earlier.shape.has_named_groups() {
-            return earlier.slots.clone();
+    /// These slots of the launch that a `plan` follows, which had this `shape` and these `inputs`. State
+    /// format 9 had no slots, so there each group is known by the name of its first source.
+    pub fn completed(&self, shape: &Shape, inputs: &[Input], plan: &Plan) -> Self {
+        if !self.0.is_empty() || !shape.has_named_groups() {
+            return self.clone();
         }
         let groups = plan.sources.chunk_by(|a, b| a.group == b.group).zip(&plan.group_names);
         let owners = groups.flat_map(|(own, name)| own.iter().map(move |it| (&it.name, name)));
         let owners: HashMap<_, _> = owners.collect();
-        let sources = earlier.inputs.iter().filter(|it| owners.contains_key(&it.name));
+        let sources = inputs.iter().filter(|it| owners.contains_key(&it.name));
         let names: HashMap<_, _> = sources.map(|it| (it.tasks.start, owners[&it.name])).collect();
         let slot = |group: u64| {
-            let tasks = earlier.shape.tasks_of(group..group + 1);
+            let tasks = shape.tasks_of(group..group + 1);
             let sources = ((tasks.end - tasks.start) / Source::MAX_TASKS) as u32;
             Slot {
                 sources,
                 group: names.get(&tasks.start).map(|&name| (name.clone(), group as u32)),
             }
         };
-        Self(earlier.shape.groups(Stage::FIRST).iter().map(slot).collect())
+        Self(shape.groups(Stage::FIRST).iter().map(slot).collect())
     }
 
     /// Gives each of a plan's groups its `earlier` slot or a new one, and rearranges the plan to suit.

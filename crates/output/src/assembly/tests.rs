@@ -3,7 +3,7 @@ use std::{sync::Arc, time::UNIX_EPOCH};
 use logstep_store::{anchor::Anchor, sum::Sum};
 
 use super::*;
-use crate::named::list_of;
+use crate::{joining::Recipe, layout::*, named::list_of};
 
 struct Bench {
     folders: Folders,

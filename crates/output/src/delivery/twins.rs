@@ -15,7 +15,7 @@ use logstep_protocol::{
 use logstep_state::slots::Slots;
 
 use super::Depot;
-use crate::{assembly::Progress, read_back::Reading};
+use crate::read_back::{Progress, Reading};
 
 /// The `files` of each group and subfolder, unless one of them is to be joined.
 pub fn among(files: &[AppendedFile], slots: &Slots) -> Vec<Twins> {

@@ -12,7 +12,9 @@ use logstep_collective::{
     tree::Place,
     view::{Epoch, Rank, View},
 };
-use logstep_engine::internals::{CommitLog, Folders, assembly, cleanup, manifests, tune_allocator};
+use logstep_engine::internals::{
+    CommitLog, Folders, assembly, cleanup, layout, manifests, tune_allocator,
+};
 use logstep_io::time::thread_time;
 use logstep_protocol::{
     aggregator::Aggregator,
@@ -167,9 +169,9 @@ fn stage(ledger: &Ledger, folders: &Folders, nodes: usize) -> Result<Vec<Assembl
         links.extend(part.named.into_iter().map(link));
     }
     links.extend(assembly::copies("cohort.vcf.gz", &bodies, nodes, STRIPE_BYTES, true));
-    links.extend(assembly::appended_files(output.appended).into_iter().flat_map(|it| match it {
-        assembly::Making::Link(name, part) => vec![link((name, part))],
-        assembly::Making::Join(recipe) => recipe.copies(nodes),
+    links.extend(layout::appended_files(output.appended).into_iter().flat_map(|it| match it {
+        layout::Making::Link(name, part) => vec![link((name, part))],
+        layout::Making::Join(recipe) => recipe.copies(nodes),
     }));
     Ok(links)
 }

@@ -1,0 +1,74 @@
+//! What the log says of earlier launches.
+
+use std::path::Path;
+
+use anyhow::Result;
+use logstep_output as output;
+use logstep_protocol::message::record::{EpochRecord, FolderMark, OldOutput, Record, Sealed};
+use logstep_state::{
+    commit_log::CommitLog,
+    plans::{self, Dependencies},
+    relocation,
+};
+
+/// A job's log, as it was at one moment.
+pub struct History<'a> {
+    pub commit_log: &'a CommitLog,
+    /// How many records it had.
+    pub records: u64,
+    /// The id of the launch that has finished the job, and its seal, unless that has been withdrawn.
+    pub finished: Option<(u64, Sealed)>,
+    /// The output that the job has made before, if it has made one.
+    pub old_output: Option<OldOutput>,
+    /// Whether the last launch was to replace an output.
+    pub has_replaced: bool,
+    /// See [`Launch::superseded`](logstep_protocol::message::record::Launch::superseded).
+    pub superseded: Vec<u64>,
+    /// The state folder that the last launch ran in.
+    pub state_mark: Option<FolderMark>,
+}
+
+impl<'a> History<'a> {
+    /// As of the first `records`, for a command with this `output`.
+    pub fn read(commit_log: &'a CommitLog, records: u64, output: &Path) -> Result<Self> {
+        let mut history = Self {
+            commit_log,
+            records,
+            finished: None,
+            old_output: None,
+            has_replaced: false,
+            superseded: Vec::new(),
+            state_mark: None,
+        };
+        let mut sealed = None;
+        for (later, record) in commit_log.backwards(records).enumerate() {
+            match record? {
+                Record::Sealed(last) if later == 0 => {
+                    let last = relocation::seal_of(&last, commit_log.anchor().home(), Some(output));
+                    sealed = (!output::is_withdrawn(commit_log.anchor(), &last)?).then_some(last);
+                }
+                Record::Epoch(EpochRecord { view, launch, .. }) => {
+                    let (log, epoch) = (launch.log, view.epoch);
+                    let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
+                    history.old_output = own.or(launch.replaces);
+                    history.has_replaced = launch.replaces.is_some();
+                    history.state_mark = launch.state_mark;
+                    if sealed.is_none() {
+                        history.superseded = launch.superseded;
+                    }
+                    history.finished = sealed.map(|it| (launch.id, it));
+                    break;
+                }
+                _ => {}
+            }
+        }
+        Ok(history)
+    }
+}
+
+/// The launch that numbers the saved work. Every host that plans the next finds the same slots by it,
+/// before that launch has saved anything and after.
+pub(super) fn saved_by(state: &Path) -> Result<Option<Dependencies>> {
+    let log = CommitLog::open(state, "planner");
+    log.ledger(log.count()?)?.map(|it| plans::read_dependencies(state, it.launch())).transpose()
+}

@@ -14,7 +14,7 @@ use logstep_collective::{membership::Admission, view::Epoch};
 use logstep_host::messages::ToHost;
 use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
-    coordinator::{Coordinator, Outcome, Renewal, SaveLimits, Settings, Vigil},
+    coordinator::{Coordinator, Outcome, Renewal, SaveLimits, Settings, Startup},
     message::{
         health::{Delays, Running, Work},
         orders::Orders,
@@ -49,9 +49,9 @@ pub struct Leader {
 
 enum State {
     /// Its host is loading the shared files, and with them the plan.
-    Loading(Vigil, EpochWriter),
+    Loading(Startup, EpochWriter),
     /// Another thread reads the log. If that fails, or the launch is halted, nothing comes back.
-    Recovering(Vigil, mpsc::Receiver<(Committer, Ledger)>),
+    Recovering(Startup, mpsc::Receiver<(Committer, Ledger)>),
     Leading(Box<Leading>),
     /// Stands in while one state turns into the next.
     Changing,
@@ -81,10 +81,12 @@ impl Leader {
         opening: Arc<EpochRecord>,
         position: u64,
     ) -> Self {
-        let vigil = Vigil::new(&opening.view, &mut node_state.memory.lock(), opening.losses.gaps());
+        let startup =
+            Startup::new(&opening.view, &mut node_state.memory.lock(), opening.losses.gaps());
         let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
         let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
-        let state = State::Loading(vigil, EpochWriter::new(uplink, anchor, opening, position + 1));
+        let state =
+            State::Loading(startup, EpochWriter::new(uplink, anchor, opening, position + 1));
         let ((usage, presence, told_of_silence), started) = (Default::default(), Instant::now());
         Self {
             node_state,
@@ -119,10 +121,10 @@ impl Leader {
         let now = self.started.elapsed();
         let host_status = self.node_state.uplink.host_status();
         let (orders, renewal) = match &mut self.state {
-            State::Loading(vigil, _) | State::Recovering(vigil, _) => {
-                vigil.handle_host_status(host_status);
-                let decided = vigil.handle_report(report, now);
-                for failure in vigil.poll_findings() {
+            State::Loading(startup, _) | State::Recovering(startup, _) => {
+                startup.handle_host_status(host_status);
+                let decided = startup.handle_report(report, now);
+                for failure in startup.poll_findings() {
                     self.node_state.uplink.tell_host(ToHost::Failed(failure));
                 }
                 decided
@@ -151,10 +153,10 @@ impl Leader {
 
     fn advance(&mut self) {
         self.state = match mem::replace(&mut self.state, State::Changing) {
-            State::Loading(vigil, writer) => self.recover(vigil, writer),
-            State::Recovering(vigil, result) => match result.try_recv() {
-                Ok((committer, ledger)) => self.lead(vigil, committer, ledger),
-                Err(_) => State::Recovering(vigil, result),
+            State::Loading(startup, writer) => self.recover(startup, writer),
+            State::Recovering(startup, result) => match result.try_recv() {
+                Ok((committer, ledger)) => self.lead(startup, committer, ledger),
+                Err(_) => State::Recovering(startup, result),
             },
             State::Leading(mut leading) => {
                 leading.take_outcome(&self.node_state, self.started.elapsed());
@@ -165,9 +167,9 @@ impl Leader {
     }
 
     /// Starts to read the log once the plan is here, or halts the launch if that will never be.
-    fn recover(&self, vigil: Vigil, writer: EpochWriter) -> State {
+    fn recover(&self, startup: Startup, writer: EpochWriter) -> State {
         let (node_state, (done, result)) = (self.node_state.clone(), mpsc::channel());
-        let stopped = vigil.halt_with_nothing_to_save();
+        let stopped = startup.halt_with_nothing_to_save();
         match (
             self.runtime.get().cloned(),
             node_state.uplink.failure().map(Halt::Failed).or(stopped),
@@ -192,12 +194,12 @@ impl Leader {
                     drop(watched);
                 }));
             }
-            (None, None) => return State::Loading(vigil, writer),
+            (None, None) => return State::Loading(startup, writer),
         }
-        State::Recovering(vigil, result)
+        State::Recovering(startup, result)
     }
 
-    fn lead(&mut self, vigil: Vigil, committer: Committer, ledger: Ledger) -> State {
+    fn lead(&mut self, startup: Startup, committer: Committer, ledger: Ledger) -> State {
         let spec = &self.node_state.spec;
         let reads_storage = self.runtime.get().is_some_and(|runtime| runtime.plan.task_bytes > 0);
         // A local disk has no server that the first tasks could swamp.
@@ -210,7 +212,7 @@ impl Leader {
         self.started = Instant::now();
         let group_overhead = self.runtime.get().map_or(0, |runtime| runtime.group_overhead);
         let settings = Settings { save_every, keep_going, task_bytes, group_overhead };
-        let mut coordinator = Coordinator::new(vigil, ledger, settings);
+        let mut coordinator = Coordinator::new(startup, ledger, settings);
         coordinator.deliver(committer.groups_to_deliver(), keep_going);
         State::Leading(Box::new(Leading {
             coordinator,
@@ -302,7 +304,7 @@ impl Drop for Leader {
         self.node_state.uplink.usage().add(mem::take(&mut self.usage));
         let memory = &mut *self.node_state.memory.lock();
         match mem::replace(&mut self.state, State::Changing) {
-            State::Loading(vigil, _) | State::Recovering(vigil, _) => vigil.retire(memory),
+            State::Loading(startup, _) | State::Recovering(startup, _) => startup.retire(memory),
             State::Leading(leading) => leading.coordinator.retire(memory, self.started.elapsed()),
             State::Changing => {}
         }

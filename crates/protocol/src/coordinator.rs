@@ -31,11 +31,11 @@ mod saves;
 mod scheduler;
 mod second_attempts;
 mod splitters;
+mod startup;
 #[cfg(test)]
 mod tests;
 mod throttle;
 mod unread;
-mod vigil;
 mod wave;
 
 use std::{mem, time::Duration};
@@ -57,8 +57,8 @@ pub use memory::Memory;
 use pacing::Pacing;
 pub use pacing::SaveLimits;
 use saves::{Saved, Saves};
+pub use startup::Startup;
 use throttle::Throttle;
-pub use vigil::Vigil;
 
 use crate::{
     judge::Holdup,
@@ -155,8 +155,8 @@ struct NextOrders {
 
 impl Coordinator {
     /// Starts to lead, from what the log holds. Times are counted from now.
-    pub fn new(vigil: Vigil, ledger: Ledger, settings: Settings) -> Self {
-        let Vigil { members, mut health, gaps, timings, second_attempts, window, .. } = vigil;
+    pub fn new(startup: Startup, ledger: Ledger, settings: Settings) -> Self {
+        let Startup { members, mut health, gaps, timings, second_attempts, window, .. } = startup;
         health.handle_start(settings.keep_going);
         let throttle = Throttle::new(settings.task_bytes, window);
         let mut coordinator = Self {

@@ -4,7 +4,7 @@
 //! A listing is committed once two hosts have found the same, unless only one is there. A source's tasks
 //! are dealt from then on, whatever the others do.
 
-mod errand;
+mod request;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +15,7 @@ use logstep_collective::view::{HostId, Rank, Trial};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{Backoff, FOR_EVER, LOOK_OFTEN, OVERDUE};
 
-use self::errand::Errand;
+use self::request::ListingRequest;
 use crate::{
     judge::Fault,
     members::{MemberHost, Members},
@@ -48,12 +48,12 @@ pub struct Planner {
     /// Committed listings that one host has made alone, and that no other has been asked about.
     unseconded: Vec<(SocketAddr, Listing)>,
     /// By their first source.
-    errands: BTreeMap<u64, Errand>,
+    requests: BTreeMap<u64, ListingRequest>,
     attempts: BTreeMap<u32, Attempt>,
     /// The one of only two hosts that was last overdue while the other had listed. Its writes may
     /// hang, so it is asked second, and then needs to make none.
     laggard: Option<SocketAddr>,
-    /// Whether an errand has failed, so that the listing will never be complete.
+    /// Whether a request has failed, so that the listing will never be complete.
     has_failed: bool,
     found: Vec<Listing>,
     last_commit: Option<Duration>,
@@ -76,13 +76,13 @@ struct Experience {
     longest: Option<Duration>,
 }
 
-/// One node's listing of an errand's sources.
+/// One node's listing of a request's sources.
 struct Attempt {
-    errand: u64,
+    request: u64,
     host: SocketAddr,
     rank: Rank,
     since: Duration,
-    /// How many attempts of the errand had been overdue before it.
+    /// How many attempts of the request had been overdue before it.
     stalls: u8,
     is_overdue: bool,
 }
@@ -104,7 +104,7 @@ impl Planner {
             unlisted: numbers_of(&sources),
             uncommitted: sources,
             attempts: BTreeMap::new(),
-            errands: BTreeMap::new(),
+            requests: BTreeMap::new(),
             laggard: None,
             has_failed: false,
             found: Vec::new(),
@@ -128,7 +128,7 @@ impl Planner {
 
     /// How many sources this launch has yet to list, or to have a second host list.
     pub fn sources_left(&self) -> u64 {
-        let reviews = self.errands.values().filter(|it| it.is_review()).count();
+        let reviews = self.requests.values().filter(|it| it.is_review()).count();
         let left = self.uncommitted.len() + (self.unseconded.len() + reviews) as u64;
         left.max(self.has_failed.into())
     }
@@ -165,21 +165,22 @@ impl Planner {
     ) -> Result<Vec<(HostId, Fault)>, String> {
         results.into_iter().for_each(|result| self.handle_result(result, now));
         self.note_the_overdue(members, now);
-        for (&key, errand) in &mut self.errands {
-            if errand.outlast_failures(members, now) {
+        for (&key, request) in &mut self.requests {
+            if request.outlast_failures(members, now) {
                 // One that gives only totals must not become the listing that is committed.
-                self.attempts.retain(|_, attempt| attempt.errand != key);
+                self.attempts.retain(|_, attempt| attempt.request != key);
             }
         }
         let mut faults = Vec::new();
-        let is_over =
-            |_: &_, errand: &mut Errand| errand.wanted(members) == 0 && !errand.is_paused(now);
-        for (key, errand) in Vec::from_iter(self.errands.extract_if(.., is_over)) {
+        let is_over = |_: &_, request: &mut ListingRequest| {
+            request.wanted(members) == 0 && !request.is_paused(now)
+        };
+        for (key, request) in Vec::from_iter(self.requests.extract_if(.., is_over)) {
             // Stop waiting for its other attempts, which may have hung.
-            self.attempts.retain(|_, attempt| attempt.errand != key);
+            self.attempts.retain(|_, attempt| attempt.request != key);
             let silence = || Fault { reason: SILENT.to_owned(), trial: Trial::Plan };
-            let silent = errand.silent_host(members).map(|host| (host.id, silence()));
-            let listings = errand.conclude().inspect_err(|_| self.has_failed = true)?;
+            let silent = request.silent_host(members).map(|host| (host.id, silence()));
+            let listings = request.conclude().inspect_err(|_| self.has_failed = true)?;
             self.unfound.remove(&sources_of(&listings));
             let Experience { sources, tasks, .. } = &mut self.experience;
             *sources += listings.len() as u64;
@@ -192,11 +193,11 @@ impl Planner {
 
     fn handle_result(&mut self, result: BatchResult, now: Duration) {
         let Some(attempt) = self.attempts.remove(&result.id.serial) else { return };
-        let Some(errand) = self.errands.get_mut(&attempt.errand) else { return };
+        let Some(request) = self.requests.get_mut(&attempt.request) else { return };
         if result.listings.is_ok() {
             self.experience.longest = self.experience.longest.max(Some(now - attempt.since));
         }
-        errand.handle_answer(attempt.host, result.listings);
+        request.handle_answer(attempt.host, result.listings);
     }
 
     /// Gives listings to commit, if it is time.
@@ -222,23 +223,23 @@ impl Planner {
         let a_node = (members.threads() / u64::from(members.nodes().max(1))).clamp(2, 4) as usize;
         let room = MOST_BATCHES.min(a_node * members.nodes() as usize);
         let (settled, mut batches) = (ledger.settled_tasks(), Vec::new());
-        let older = self.errands.iter().filter(|(_, errand)| !errand.is_paused(now));
+        let older = self.requests.iter().filter(|(_, request)| !request.is_paused(now));
         let mut older = Vec::from_iter(older.map(|(&key, _)| key)).into_iter();
         while self.live().count() < room
-            && let Some(key) = older.next().or_else(|| self.open_errand(&settled, members, room))
+            && let Some(key) = older.next().or_else(|| self.open_request(&settled, members, room))
         {
             while let Some((host, rank)) = self.next_lister(key, members, a_node)
-                && let Some(errand) = self.errands.get_mut(&key)
+                && let Some(request) = self.requests.get_mut(&key)
             {
                 let id = BatchId { epoch: members.epoch(), serial: self.next_serial };
-                errand.asked.push(host.address);
+                request.asked.push(host.address);
                 let expected = |it| ledger.expected_of(it, &settled);
-                let sources = errand.sources.iter().map(|it| (it as u32, expected(it as u32)));
-                let is_review = errand.is_review() || errand.awaits_the_other(members);
+                let sources = request.sources.iter().map(|it| (it as u32, expected(it as u32)));
+                let is_review = request.is_review() || request.awaits_the_other(members);
                 batches.push((rank, Batch { id, sources: sources.collect(), is_review }));
-                let (host, stalls) = (host.address, errand.stalls);
+                let (host, stalls) = (host.address, request.stalls);
                 let attempt =
-                    Attempt { errand: key, host, rank, since: now, stalls, is_overdue: false };
+                    Attempt { request: key, host, rank, since: now, stalls, is_overdue: false };
                 self.attempts.insert(self.next_serial, attempt);
                 self.next_serial += 1;
             }
@@ -253,10 +254,10 @@ impl Planner {
         for attempt in self.attempts.values_mut().filter(|it| !it.is_overdue) {
             attempt.is_overdue = now - attempt.since > patience.after(attempt.stalls.into());
             if attempt.is_overdue
-                && let Some(errand) = self.errands.get_mut(&attempt.errand)
+                && let Some(request) = self.requests.get_mut(&attempt.request)
             {
-                errand.stalls = errand.stalls.max(attempt.stalls + 1);
-                if errand.awaits_the_other(members) {
+                request.stalls = request.stalls.max(attempt.stalls + 1);
+                if request.awaits_the_other(members) {
                     self.laggard = Some(attempt.host);
                 }
             }
@@ -268,34 +269,37 @@ impl Planner {
     }
 
     /// Opens another, unless there are as many as there is `room` for batches.
-    fn open_errand(&mut self, settled: &RangeSet, members: &Members, room: usize) -> Option<u64> {
-        if self.errands.len() >= room {
+    fn open_request(&mut self, settled: &RangeSet, members: &Members, room: usize) -> Option<u64> {
+        if self.requests.len() >= room {
             return None;
         }
-        let errand = match self.take_sources(settled, room as u64) {
-            Some(sources) => Errand::new(sources, self.next_host % members.hosts().len()),
-            None => self.unseconded.pop().map(|(host, listing)| Errand::review(host, listing))?,
+        let request = match self.take_sources(settled, room as u64) {
+            Some(sources) => ListingRequest::new(sources, self.next_host % members.hosts().len()),
+            None => self
+                .unseconded
+                .pop()
+                .map(|(host, listing)| ListingRequest::review(host, listing))?,
         };
         self.next_host += 1;
-        let key = errand.sources.first()?;
-        self.errands.insert(key, errand);
+        let key = request.sources.first()?;
+        self.requests.insert(key, request);
         Some(key)
     }
 
-    /// The node that is to list an errand's sources next, if another is wanted and has room.
+    /// The node that is to list a request's sources next, if another is wanted and has room.
     fn next_lister<'m>(
         &self,
         key: u64,
         members: &'m Members,
         a_node: usize,
     ) -> Option<(&'m MemberHost, Rank)> {
-        let errand = self.errands.get(&key)?;
-        let mut busy = Vec::from_iter(self.live().filter(|it| it.errand == key).map(|it| it.host));
-        if busy.len() >= errand.wanted(members) {
+        let request = self.requests.get(&key)?;
+        let mut busy = Vec::from_iter(self.live().filter(|it| it.request == key).map(|it| it.host));
+        if busy.len() >= request.wanted(members) {
             return None;
         }
-        busy.extend(self.laggard.filter(|_| errand.is_fresh()));
-        let host = errand.next_host(members, &busy)?;
+        busy.extend(self.laggard.filter(|_| request.is_fresh()));
+        let host = request.next_host(members, &busy)?;
         let load = |rank: &Rank| self.live().filter(|it| it.rank == *rank).count();
         let rank = host.ranks.clone().map(Rank).min_by_key(load)?;
         (load(&rank) < a_node).then_some((host, rank))

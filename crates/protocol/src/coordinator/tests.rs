@@ -64,8 +64,8 @@ impl Bench {
             task_bytes: 0,
             group_overhead: 0,
         };
-        let vigil = Vigil::new(&view, &mut Memory::default(), None);
-        let coordinator = Coordinator::new(vigil, Ledger::new(1, shape), settings);
+        let startup = Startup::new(&view, &mut Memory::default(), None);
+        let coordinator = Coordinator::new(startup, Ledger::new(1, shape), settings);
         Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
     }
 

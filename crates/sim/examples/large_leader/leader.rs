@@ -19,7 +19,7 @@ use logstep_io::time::thread_time;
 use logstep_protocol::{
     aggregator::Aggregator,
     appended::STRIPE_BYTES,
-    coordinator::{Coordinator, Effect, Memory, Outcome, OutputOutcome, Settings, Vigil},
+    coordinator::{Coordinator, Effect, Memory, Outcome, OutputOutcome, Settings, Startup},
     message::{
         orders::{AssemblyOp, ToChild},
         record::{EpochRecord, Launch, Record},
@@ -97,8 +97,8 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
         task_bytes: 0,
         group_overhead: 0,
     };
-    let vigil = Vigil::new(&view, &mut Memory::default(), None);
-    let mut coordinator = Coordinator::new(vigil, ledger, settings);
+    let startup = Startup::new(&view, &mut Memory::default(), None);
+    let mut coordinator = Coordinator::new(startup, ledger, settings);
     let children = Place::of(Rank::LEADER, options.hosts).children;
     let mut aggregator = Aggregator::new(Rank::LEADER, &children, SUSPECT_AFTER);
     let mut cost = Cost { takeover: began.elapsed(), ..Cost::default() };

@@ -7,7 +7,7 @@ use logstep_api::Plan;
 use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
 use logstep_protocol::{
     aggregator::Aggregator,
-    coordinator::{Coordinator, Effect, Memory, Outcome, OutputOutcome, Settings, Vigil},
+    coordinator::{Coordinator, Effect, Memory, Outcome, OutputOutcome, Settings, Startup},
     members::Members,
     message::{
         answer::{Answer, Answers, SaveAnswers, Shuffled, Survey},
@@ -82,8 +82,8 @@ impl Sample {
             task_bytes: 0,
             group_overhead: 0,
         };
-        let vigil = Vigil::new(&self.view, &mut Memory::default(), None);
-        let coordinator = Coordinator::new(vigil, ledger.clone(), settings);
+        let startup = Startup::new(&self.view, &mut Memory::default(), None);
+        let coordinator = Coordinator::new(startup, ledger.clone(), settings);
         Leader { coordinator, phases: PhaseWriter::new(ledger), log: Vec::new() }
     }
 

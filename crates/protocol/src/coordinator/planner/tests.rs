@@ -378,7 +378,7 @@ fn a_host_that_fails_at_once_does_not_end_the_job_before_another_has_answered() 
 #[test]
 fn every_host_is_asked_once() {
     for hosts in 0..100 {
-        let mut asked = Vec::from_iter(errand::far_apart(7, hosts));
+        let mut asked = Vec::from_iter(request::far_apart(7, hosts));
         asked.sort_unstable();
         assert_eq!(asked, Vec::from_iter(0..hosts));
     }

@@ -21,7 +21,7 @@ const TRIES: usize = 3;
 /// The hosts that are considered for one batch.
 const CANDIDATES: usize = 16;
 
-pub struct Errand {
+pub struct ListingRequest {
     pub sources: RangeSet,
     /// The listing that it is to review, if any. One host has made that alone, and its tasks are being dealt already.
     committed: Option<Listing>,
@@ -37,7 +37,7 @@ pub struct Errand {
     pause: Option<(Duration, Duration)>,
 }
 
-impl Errand {
+impl ListingRequest {
     pub fn new(sources: RangeSet, first: usize) -> Self {
         let (asked, found, failures) = Default::default();
         Self { sources, committed: None, asked, stalls: 0, first, found, failures, pause: None }

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Answers reports until a [`Coordinator`](super::Coordinator) takes over.
-pub struct Vigil {
+pub struct Startup {
     pub(super) members: Members,
     pub(super) health: Health,
     pub(super) gaps: Option<Gaps>,
@@ -44,7 +44,7 @@ enum Unsaved {
     Something,
 }
 
-impl Vigil {
+impl Startup {
     /// For an epoch that `memory` has been told of. Hosts have lately been lost with these `gaps`.
     pub fn new(view: &View, memory: &mut Memory, gaps: Option<Gaps>) -> Self {
         let members = Members::of(view);

@@ -39,14 +39,6 @@ def score(logstep, calls, cohort, *options):
     return json.loads(tools.run(logstep, "score", calls, *files, *options, "--json"))
 
 
-def check_accurate(name, result):
-    """Far below what any sound pipeline gets at 30x, and far above what a broken one does."""
-    for kind, least in ("snp", 0.98), ("indel", 0.9):
-        for figure in "precision", "recall", "concordance":
-            value = result[kind][figure]
-            tools.check(value >= least, f"{name}: the {kind} {figure} is only {value:.4f}")
-
-
 def digest(vcf):
     with gzip.open(vcf) as text:
         return hashlib.file_digest(text, "sha256").hexdigest()

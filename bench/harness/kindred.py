@@ -71,7 +71,9 @@ class Kindred:
         listed = {tuple(sorted((people[row[0]], people[row[1]]))) for row in rows}
         present = set(people.values())
         pairs = ((self.eldest_twin(person), person) for person in present)
-        twins = {(elder, younger) for elder, younger in pairs if elder in present and elder < younger}
+        twins = {
+            (elder, younger) for elder, younger in pairs if elder in present and elder < younger
+        }
         strangers = [(a, b) for a, b in listed if self.eldest_twin(a) != self.eldest_twin(b)]
 
         tools.need_packages("bcftools")

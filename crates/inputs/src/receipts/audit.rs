@@ -33,7 +33,8 @@ const MOST_READINGS: usize = 1 << 17;
 
 /// One epoch's audit.
 pub struct Audit {
-    trail: Trail,
+    /// There is none if nothing is in doubt, which spares reading all receipts a second time.
+    trail: Option<Trail>,
     /// Hashes of the names of the files whose receipts differ.
     mixed: HashSet<u64>,
     /// Hashes of the readings that have been queued. Many tasks may have one alike.
@@ -59,7 +60,9 @@ impl Audit {
     ) -> Result<Self> {
         let trail = Trail::of_tasks(log, records, tasks, inputs)?;
         let (mut stamps, mut all, mut digest) = (Vec::new(), trail.clone(), launch.id);
+        let mut are_all_current = true;
         while let Some(batch) = all.next_batch()? {
+            are_all_current &= batch.is_current;
             let of = |it: &Reading| (hash_of(&it.file), hash_of(&it.receipt.stamp));
             let mut more = Vec::from_iter(batch.readings.iter().map(of));
             more.dedup();
@@ -77,6 +80,7 @@ impl Audit {
         let mixed = HashSet::from_iter(mixed);
         let digest = mixed.iter().fold(digest, |sum: u64, file| sum.wrapping_add(*file));
         let bookmark = spec.state.join(SCRATCH).join(format!("audit-{digest:016x}"));
+        let trail = (!are_all_current || !mixed.is_empty()).then_some(trail);
         let (seen, queue, gone) = Default::default();
         Ok(Self { trail, mixed, seen, queue, given: 0, passed: 0, bookmark, gone })
     }
@@ -129,7 +133,8 @@ impl Audit {
 
     fn next_in_doubt(&mut self) -> Result<Option<Reading>> {
         while self.queue.is_empty()
-            && let Some(batch) = self.trail.next_batch()?
+            && let Some(trail) = &mut self.trail
+            && let Some(batch) = trail.next_batch()?
         {
             self.queue.extend(batch.readings.into_iter().filter(|it| {
                 (!batch.is_current || self.mixed.contains(&hash_of(&it.file)))

@@ -27,6 +27,8 @@ use super::store;
 /// How many records are read at once, and how many files of receipts, which may be megabytes each.
 const RECORDS_AT_ONCE: u64 = 32;
 const FILES_AT_ONCE: usize = 8;
+/// No more records are added once they have so many tasks, since a task's receipts take half a kilobyte.
+const TASKS_AT_ONCE: u64 = 1 << 15;
 
 /// The receipts of some saved tasks. It gives those of one record at a time, the latest first.
 #[derive(Clone)]
@@ -133,7 +135,14 @@ impl Trail {
 
     pub fn next_batch(&mut self) -> Result<Option<Batch>> {
         if self.loaded.is_empty() {
-            let next = Vec::from_iter(self.unread.drain(..self.unread.len().min(FILES_AT_ONCE)));
+            let (mut next, mut tasks) = (Vec::new(), 0);
+            while next.len() < FILES_AT_ONCE
+                && tasks < TASKS_AT_ONCE
+                && let Some(source) = self.unread.pop_front()
+            {
+                tasks += source.intake.tasks.len();
+                next.push(source);
+            }
             let load = |source: &Source| store::load(&source.intake, &self.state);
             let loaded: Vec<_> = match next.iter().any(|source| !source.intake.files.is_empty()) {
                 true => parallel::map(&next, load).into_iter().collect::<Result<_>>()?,

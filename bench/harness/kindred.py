@@ -53,10 +53,13 @@ class Kindred:
     def append_reads(self, person: int, lane: list[Path]) -> None:
         """Adds a gzip member to each file of the lane."""
         dice, step = self._dice("reads", person), round(4 * READ / self.depth)
+        # If they were equal, one haplotype's reads would be duplicates of the other's.
+        offsets = dice.sample(range(step), 2)
+        haplotypes = map(self._sequence, self.haplotypes(person))
         fragments = sorted(
             (start, bases[start : start + FRAGMENT - start % 41])
-            for bases in map(self._sequence, self.haplotypes(person))
-            for start in range(dice.randrange(step), len(bases) - FRAGMENT, step)
+            for bases, offset in zip(haplotypes, offsets, strict=True)
+            for start in range(offset, len(bases) - FRAGMENT, step)
         )
         ends = [(it[:READ], it[-READ:].translate(_COMPLEMENTS)[::-1]) for _, it in fragments]
         record = b"@k%d\n%s\n+\n" + b"F" * READ + b"\n"

@@ -97,7 +97,7 @@ pub async fn take_part(
     let stepping = async {
         let Some(communicator) = &mut communicator else { return Ok(()) };
         communicator.connect().await?;
-        let steps = Steps::new(runtime.wait().await.clone(), &opening.launch, view.epoch);
+        let steps = Steps::new(runtime.wait().await.clone(), &opening);
         steps.serve(communicator, ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };

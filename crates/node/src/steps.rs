@@ -16,7 +16,7 @@ use logstep_protocol::{
         answer::{Answer, Damage, Opinions, Shuffled, Survey},
         health::Work,
         orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
-        record::Launch,
+        record::EpochRecord,
         splitters::Splitters,
     },
     saved::manifest::{Manifest, Scan},
@@ -62,6 +62,7 @@ pub struct Steps {
     launch: u64,
     log: LogId,
     epoch: Epoch,
+    keeps_losing_hosts: bool,
     /// The context of all calls into the job. It is cancelled when the epoch ends.
     cx: Context,
     wave: WaveState,
@@ -88,13 +89,14 @@ enum Trouble {
 }
 
 impl Steps {
-    pub fn new(runtime: Arc<JobRuntime>, launch: &Launch, epoch: Epoch) -> Self {
+    pub fn new(runtime: Arc<JobRuntime>, opening: &EpochRecord) -> Self {
         Self {
             cx: runtime.context(),
             runtime,
-            launch: launch.id,
-            log: launch.log,
-            epoch,
+            launch: opening.launch.id,
+            log: opening.launch.log,
+            epoch: opening.view.epoch,
+            keeps_losing_hosts: opening.losses.gaps().is_some(),
             wave: WaveState::Idle,
             parked: Vec::new(),
         }
@@ -204,11 +206,15 @@ impl Steps {
             (Step::Assemble { write_id, assembly, is_for_delivery, .. }, _) => {
                 let (launch, name) =
                     (self.launch, files::staging_name(epoch, write_id, self.launch));
-                let depot = if is_for_delivery {
+                let mut depot = if is_for_delivery {
                     runtime.depot()
                 } else {
                     Depot::new(&runtime.folders, None)
                 };
+                let only_links = assembly.iter().all(|it| matches!(it.1, AssemblyOp::Link { .. }));
+                if only_links && self.keeps_losing_hosts {
+                    depot.bookmarks = depot.bookmarks.with_small_files();
+                }
                 let assemble = move || assemble(launch, (depot, &name), &assembly, &cx, &runtime);
                 (blocking(assemble).await?, WaveState::Idle)
             }

@@ -41,7 +41,8 @@ pub type Progress<'a> = &'a dyn Fn() -> Result<(), Error>;
 /// The most bytes between two bookmarks. With storage at 100 GB/s, that makes 400 small writes a second.
 const STEP_BYTES: u64 = 256 << 20;
 
-/// The fewest. A file of no more is about as quick to read as a bookmark is to write, and has none.
+/// The fewest. A file of no more is about as quick to read as a bookmark is to write, and has none
+/// unless hosts keep being lost.
 const LEAST_BYTES: u64 = 1 << 20;
 
 /// What each of the threads that share a reading takes at a time.
@@ -57,6 +58,8 @@ pub struct Bookmarks {
     step: u64,
     /// How many threads may read one file.
     threads: u64,
+    /// See [`Self::with_small_files`].
+    covers_small_files: bool,
     /// See [`Self::with_aliases`].
     aliases: BTreeMap<String, String>,
 }
@@ -99,6 +102,7 @@ impl Bookmarks {
             folder: state.join(SCRATCH).join("bookmarks"),
             step: STEP_BYTES,
             threads: 1,
+            covers_small_files: false,
             aliases: BTreeMap::new(),
         }
     }
@@ -111,6 +115,11 @@ impl Bookmarks {
     /// The same for files that have been renamed. `aliases` has the old name for each new one.
     pub fn with_aliases(self, aliases: BTreeMap<String, String>) -> Self {
         Self { aliases, ..self }
+    }
+
+    /// The same, but files of any size get one. Together, small files may take longer than an epoch lasts.
+    pub fn with_small_files(self) -> Self {
+        Self { covers_small_files: true, ..self }
     }
 
     /// The same for so many `readings` that share a node's threads and memory.
@@ -155,7 +164,9 @@ impl Bookmarks {
             },
             None => Duration::ZERO,
         };
-        self.remove(name, sum);
+        if self.covers(sum) {
+            self.remove(name, sum);
+        }
         // Date it first, so that any write after the reading shows. A file that is also another output's, or
         // has been delivered, must not change. It has an old date already.
         let own = file.size_and_date().map_or(date, |(_, own)| own);
@@ -185,7 +196,7 @@ impl Bookmarks {
         self.finish(reading, Bookmark { launch, date, life: Duration::ZERO, read: sum });
     }
 
-    /// Whether a file of this size gets a bookmark.
+    /// Whether a file of this size always gets a bookmark.
     pub fn are_kept_for(&self, sum: Sum) -> bool {
         sum.bytes > self.least()
     }
@@ -257,13 +268,18 @@ impl Bookmarks {
         sums.into_iter().try_fold(Sum::default(), |all, next| Ok(all.followed_by(next?)))
     }
 
+    fn covers(&self, sum: Sum) -> bool {
+        self.covers_small_files || self.are_kept_for(sum)
+    }
+
     fn least(&self) -> u64 {
         self.step.min(LEAST_BYTES)
     }
 
     /// Whether the file `name` was read to its end, and had this sum, since it was given this date.
     pub fn vouch_for(&self, name: &str, sum: Sum, date: SystemTime) -> bool {
-        self.find(name, sum).is_some_and(|mark| (mark.read, mark.date) == (sum, date))
+        let mark = self.load::<Bookmark>(&self.path_of(name, sum));
+        mark.is_some_and(|mark| (mark.read, mark.date) == (sum, date))
     }
 
     /// What [`Self::put_note`] has stored.
@@ -282,11 +298,13 @@ impl Bookmarks {
     }
 
     fn find(&self, name: &str, sum: Sum) -> Option<Bookmark> {
-        self.load(&self.path_of(name, sum)?)
+        self.covers(sum).then(|| self.load(&self.path_of(name, sum)))?
     }
 
     fn put(&self, name: &str, sum: Sum, mark: Bookmark, file: &Path) {
-        self.path_of(name, sum).inspect(|path| self.store(path, &mark, file));
+        if self.covers(sum) {
+            self.store(&self.path_of(name, sum), &mark, file);
+        }
     }
 
     fn load<T: DeserializeOwned>(&self, path: &Path) -> Option<T> {
@@ -312,15 +330,14 @@ impl Bookmarks {
 
     /// Has the file `name` read from its first byte before it is next linked.
     pub fn remove(&self, name: &str, sum: Sum) {
-        let _ = self.path_of(name, sum).map(fs::remove_file);
+        let _ = fs::remove_file(self.path_of(name, sum));
     }
 
-    fn path_of(&self, name: &str, sum: Sum) -> Option<PathBuf> {
+    fn path_of(&self, name: &str, sum: Sum) -> PathBuf {
         let name = self.aliases.get(name).map_or(name, String::as_str);
         // They lie in 16 folders, since a client deletes only one file of a folder at a time.
         let hash = xxh3_64(name.as_bytes());
-        let key = || format!("{:x}/{hash:016x}-{:016x}", hash >> 60, sum.crc);
-        self.are_kept_for(sum).then(|| self.folder.join(key()))
+        self.folder.join(format!("{:x}/{hash:016x}-{:016x}", hash >> 60, sum.crc))
     }
 }
 
@@ -412,6 +429,22 @@ mod tests {
     }
 
     #[test]
+    fn a_small_file_gets_a_bookmark_only_on_request_and_the_last_check_heeds_it() {
+        let mut bench = Bench::new();
+        let last_check = Bookmarks::new(bench.dir.path());
+        let two_epochs = |bench: &Bench| [(); 2].map(|()| bench.read(1, u32::MAX).1);
+        bench.bookmarks = last_check.clone();
+        assert_eq!(two_epochs(&bench), [10, 10]);
+        bench.bookmarks = last_check.clone().with_small_files();
+        assert_eq!(two_epochs(&bench), [10, 0]);
+        assert!(last_check.vouch_for("name", Sum::of(TEXT), UNIX_EPOCH + Duration::from_secs(3)));
+        last_check.remove("name", Sum::of(TEXT));
+        assert_eq!(two_epochs(&bench), [10, 0]);
+        fs::write(bench.dir.path().join("part"), b"x123456789").unwrap();
+        assert!(matches!(bench.read(1, u32::MAX).0, Err(Error::Damaged { .. })));
+    }
+
+    #[test]
     fn threads_that_share_a_large_file_read_each_byte_once_and_find_damage() {
         let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
         let (folder, mut text) = (&Folder::new(dir.path(), traffic.clone()), vec![0; 93_000_000]);
@@ -448,7 +481,7 @@ mod tests {
     fn a_damaged_bookmark_is_ignored() {
         let bench = Bench::new();
         let _ = bench.read(1, 3);
-        let path = bench.bookmarks.path_of("name", Sum::of(TEXT)).unwrap();
+        let path = bench.bookmarks.path_of("name", Sum::of(TEXT));
         let mut bytes = fs::read(&path).unwrap();
         bytes[6] ^= 1;
         fs::write(path, bytes).unwrap();

@@ -2,6 +2,9 @@
 //
 // It adds up their requests and bytes in the file $SERVER_COUNTS, and makes them share one rate. As
 // on a real client, writes wait only when their file is synced or closed. Nothing is cached.
+//
+// It misses the calls that bypass libc. By strace, those are two `stat`s of each input file, and a
+// quarter of all other requests.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>

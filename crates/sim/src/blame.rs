@@ -35,7 +35,8 @@ struct Record {
     was_refused: bool,
     /// The machines whose commands are about to fail since too few hosts have agreed to `--overwrite`.
     unconfirmed: BTreeSet<MachineId>,
-    /// The exclusion that stands against each machine. A command that is started there tells of it again.
+    /// The exclusion that stands against each machine. It is judged when it is first told of, since a
+    /// command that is started or woken there may repeat it at any later time.
     exclusions: BTreeMap<MachineId, String>,
 }
 
@@ -68,8 +69,8 @@ impl Record {
         }
         self.was_refused |= line.contains("is too large");
         self.unconfirmed.extend(line.contains("would discard").then_some(machine));
-        if line.contains("this host is excluded")
-            && self.exclusions.insert(machine, line.to_owned()).as_deref() != Some(line)
+        if let Some((machine, reason)) = exclusion_in(line, machine)
+            && self.exclusions.insert(machine, reason.to_owned()).as_deref() != Some(reason)
             && !excuses::allow_exclusion(machine, line)
         {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
@@ -97,4 +98,13 @@ impl Record {
             _ => {}
         }
     }
+}
+
+/// The machine that a `speaker` says is excluded, and the reason.
+fn exclusion_in(line: &str, speaker: MachineId) -> Option<(MachineId, &str)> {
+    if let Some((_, reason)) = line.split_once("this host is excluded until it is mended: ") {
+        return Some((speaker, reason));
+    }
+    let (host, reason) = line.strip_prefix("logstep: warning: host ")?.split_once(" is excluded: ")?;
+    Some((machines::at(host.parse().ok()?)?, reason))
 }

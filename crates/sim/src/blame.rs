@@ -105,6 +105,7 @@ fn exclusion_in(line: &str, speaker: MachineId) -> Option<(MachineId, &str)> {
     if let Some((_, reason)) = line.split_once("this host is excluded until it is mended: ") {
         return Some((speaker, reason));
     }
-    let (host, reason) = line.strip_prefix("logstep: warning: host ")?.split_once(" is excluded: ")?;
+    let (host, reason) =
+        line.strip_prefix("logstep: warning: host ")?.split_once(" is excluded: ")?;
     Some((machines::at(host.parse().ok()?)?, reason))
 }

@@ -92,7 +92,7 @@ pub fn entry_for(
 ) -> Result<Entry> {
     let (entry, bytes) = Entry::of(change, epoch);
     if let Entry::Discarded(Loss { files, .. }) = entry {
-        return Ok(Entry::Discarded(locate(files, ledger, folders)));
+        return Ok(Entry::Discarded(locate(files, ledger, folders)?));
     }
     if let Some(name) = entry.manifest().map(Manifest::file) {
         let file = folders.manifests.write_from(name.clone(), 0)?;
@@ -152,36 +152,40 @@ pub fn damage_behind(entry: &Entry, ledger: &Ledger, folders: &Folders) -> Vec<E
 
 /// Finds the saved work in some damaged files. A pack's name tells its manifest. For any other
 /// file, every manifest with loose files is read: damage is rare, and the ledger stays small.
-fn locate(files: Vec<String>, ledger: &Ledger, folders: &Folders) -> Loss {
+fn locate(files: Vec<String>, ledger: &Ledger, folders: &Folders) -> Result<Loss, Error> {
     let is_loose = |file: &String| !ledger.all_manifests().any(|manifest| manifest.owns(file));
     let any_is_loose = files.iter().any(is_loose);
     // Gives nothing if the manifest names none of the files.
     let units_lost = |manifest: &Manifest| {
         let owns_one = files.iter().any(|file| manifest.owns(file));
         if files.contains(&manifest.file()) {
-            return Some(manifest.units.clone());
+            return Ok(Some(manifest.units.clone()));
         }
         if !(owns_one || any_is_loose && manifest.loose_files > 0) {
-            return None;
+            return Ok(None);
         }
         match ManifestReader::open(manifest, folders).and_then(|reader| reader.files()) {
             Ok(mut named) => {
                 named.retain(|(file, _)| files.contains(file));
                 let units: RangeSet = named.iter().map(|(_, units)| units).collect();
-                (!named.is_empty()).then(|| units.within(&manifest.units))
+                Ok((!named.is_empty()).then(|| units.within(&manifest.units)))
             }
             // Work is given up only for a file that is known to be damaged, never because this one
             // host cannot read a manifest.
-            Err(_) => owns_one.then(|| manifest.units.clone()),
+            Err(_) if !owns_one => Ok(None),
+            Err(Error::Damaged { .. }) => Ok(Some(manifest.units.clone())),
+            Err(error) => Err(error),
         }
     };
-    let lost_in = |manifests| parallel::map(manifests, units_lost).into_iter().flatten();
-    let of_stage = |stage| lost_in(ledger.manifests(stage)).collect::<Vec<_>>().iter().collect();
-    Loss {
-        units: ledger.shape().stages().map(of_stage).collect(),
-        parts: lost_in(ledger.parts()).next().is_some(),
+    let lost_in = |manifests| -> Result<Vec<RangeSet>, Error> {
+        parallel::map(manifests, units_lost).into_iter().filter_map(Result::transpose).collect()
+    };
+    let of_stage = |stage| Ok(lost_in(ledger.manifests(stage))?.iter().collect());
+    Ok(Loss {
+        units: ledger.shape().stages().map(of_stage).collect::<Result<_, Error>>()?,
+        parts: !lost_in(ledger.parts())?.is_empty(),
         files: files.clone(),
-    }
+    })
 }
 
 fn decode<T: Stored>(folder: &Folder, file: &Reader, extent: Extent) -> Result<T, Error> {

@@ -10,7 +10,7 @@ At 74314151 one failure cost a second or two, but a steady stream of them stoppe
 - A verdict waited until no member was in doubt. While one host after another fell silent, none was dropped and no wave ended.
 - SIGTERM to one host, as from a reboot, stopped them all.
 
-The rule now is that **whatever a loss destroys is kept much shorter than the time between losses.** The leader knows that time from its last four epochs.
+The rule now is that **whatever a loss destroys is kept much shorter than the time between losses.** The leader knows that time from the last four losses.
 
 ## Leaving
 
@@ -35,6 +35,27 @@ So maps are held while the waves are behind.
 
 The other way is a reduce that outlives its epoch, so that a loss costs only the lost host's range. **It is neither built nor measured.** It should win where waves cannot be short:
 on thousands of hosts, whose waves have large fixed costs, and in a job with a few huge keys.
+
+## Losses in the log
+
+Each node used to remember the losses that it had seen. So a job that kept losing *all* its hosts knew of none, and began the same long wave in every launch.
+Now each epoch's record carries the last four on (`protocol/src/losses.rs`). That also replaced a look back into the log, by which a leader learnt of a crash.
+A new leader still lacks the timings of waves, so it takes the less, the more epochs have saved nothing.
+
+| A lone host, and a `stream` job whose reduce takes 42 s | Before | Now |
+| --- | --- | --- |
+| Killed every 5 s | no output after 24 launches | 49 s in 10 launches, with the right answer |
+
+Each is one run, side by side on crowded cores, which slowed the calm run too. The loss of a single node does not count, since a reducer that crashes would then have its waves cut.
+
+Seed 400000000441 showed two more faults. We had put it down to its many packs, which only made planning slow:
+
+- A wave was given four times its planning, even if that outlasted the gap between losses. It now gets its planning and half a gap at most.
+- **The cluster shrank with each loss, down to one host.** Hosts join between waves, or with the epoch of a loss. But a loss starts a new roll call,
+  and the view followed before the waiting hosts had answered that. Their answer to the call before now counts, if it is fresh.
+
+That seed passes now, but so may any seed after any change. The 199 around it took 29,800 simulated seconds before, and all 200 take 30,615 now, so the usual case has gained nothing.
+One large patient and MooseFS were not timed again.
 
 ## Verdicts with a deadline
 

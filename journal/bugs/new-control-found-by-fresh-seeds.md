@@ -68,16 +68,23 @@ From 091957ff on, 21 of about 290,000 runs of `make simulate`'s seeds failed, on
 - A host that lacked the shared files became the last member while it asked a witness, and then waited for ever to be excluded. It now fails, and another host takes over.
 - The simulator judged a repeated exclusion twice, and ran out of time in looking for hard links.
 
+After 5d5d6d5f these were mended. Each change gives every seed another course, so only the first two, which have tests, were seen to work:
+
+- Under `--keep-going`, four errors within two seconds failed the job a minute later (500000011033). Such a task now starts afresh, once, if others still succeed 30 s later.
+- [Waves outlasted the gap between losses, and waiting hosts were left out](../streams-of-failures.md#losses-in-the-log) (400000000441).
+- A witness with a wrong mount of the state folder confirmed that a shared file was gone (93364). It now gives no answer.
+- **Sound saved work was done again.** A pack was damaged, and its manifest was behind a wrong mount just then, so the other packs of that phase were given up too. That commit now fails, and is made again.
+- The simulator judged an exclusion only when its victim spoke, which a new command did 78 s after the leader. It now judges the first mention, by either.
+
 What is left:
 
 - A client that keeps its cached listing does not find a folder that an earlier epoch has withdrawn, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for four times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
-- A lone host's task fails four times in a fault of two seconds. The job reports that a minute later, after another task's hang, and does not try it again first. That was seed 500000011033.
-- Under a kill every 8 s, nodes of 256 KB that save every 100 ms leave so many packs that no wave ends for minutes. That is seed 400000000441.
 - A long task may be blamed for taking down hosts, if by chance it was on four machines as they were lost, soon after a leader was.
+- An outsider whose reads hang exits with the failure of the only member. That is by design, but the simulator allows it only of a host that is wholly cut off from storage.
 
-**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last three have none. Seeds 93364 and 93496 showed the third case and the last.
+**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last two have none. At 5d5d6d5f, seed 93496 shows the long task.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

@@ -35,6 +35,7 @@ a MooseFS file server on one machine.
 - [One deadline, one table](one-deadline.md): which mechanisms of the control plane could be merged, and which could not.
 - [Probes](probes.md): how hosts used to judge themselves.
 - [The shape of the control plane](control-plane.md): states as types, one table of timings, and what was deleted.
+- [Where the lines are](size-of-the-source.md): the source by mechanism, why little could be deleted, and the split of the engine.
 - [Wrong mounts](mounts.md): no file counts, and none is missed, unless its handle lies on the shared mount.
 - [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
 - [One checksum for a file](checksums.md): a CRC-32 that was blind to a CRAM file, and what each other checksum can miss.
@@ -142,3 +143,11 @@ Commits up to 1202b75, and their messages, use these names.
 | clerk, registrar, scribe | committer, epoch log, write coalescer |
 | herald, pulse, vigil | progress reporter, heartbeat, watchdog |
 | parcel, holdings, chore | run set, map output, assembly operation |
+
+These were used until late in 0.2.0.
+
+| Then | Now |
+| --- | --- |
+| `engine::launch` | the crate `planning` |
+| grave, seconder, a witness that is a file | trash, confirmer, sentinel |
+| the leader's vigil, errand | startup, listing request |

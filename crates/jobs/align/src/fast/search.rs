@@ -331,10 +331,11 @@ impl Search {
     }
 }
 
-/// The number of places of the rarest seed that was too common to check. One that was only passed
-/// over, for overlapping another, counts if there is no such seed.
+/// The number of places of the rarest seed that has not been checked. One with few was only passed
+/// over for overlapping another, so it counts only if there is no other.
 #[inline(always)]
 fn copies(reads: &[Seeds]) -> Option<usize> {
+    const FEW: usize = 64;
     let unchecked = reads.iter().flat_map(|read| &read.seeds).filter(|seed| !seed.checked);
-    unchecked.map(|seed| seed.list.len()).min_by_key(|&places| (places <= COMMON, places))
+    unchecked.map(|seed| seed.list.len()).min_by_key(|&places| (places <= FEW, places))
 }

@@ -54,7 +54,7 @@ These measured figures came nearest to their limits. None varied much.
 | `loading`: bytes served, over one read | 0.96 | 1.05 |
 | `cram`: foretold over real traffic | 0.83 | At least 0.75 |
 | `file_sweep`: file calls of a delivery | 37 | Over 30 |
-| `memory`: the largest process | 64 MiB | 80 MiB |
+| `memory`: a CRAM of one deep region, in 45 runs | 60 to 70 MiB | 80 MiB |
 
 On tmpfs the test with a cgroup for each node fails, probably because the output then counts as its writer's memory.
 

@@ -1,5 +1,6 @@
 """The examples, against NumPy on one core."""
 
+import gzip
 import subprocess
 import sys
 from pathlib import Path
@@ -49,11 +50,12 @@ def test_pagerank():
 def test_the_readmes_example():
     reads = ["".join(dice.choice(list("AACCGGTTN" if n % 9 else "AC"), 60)) for n in range(900)]
     for name in "ab":
-        Path(name).write_text("".join(f"@r\n{read}\n+\n{'A' * 60}\n" for read in reads))
+        text = "".join(f"@r\n{read}\n+\n{'A' * 60}\n" for read in reads)
+        Path(name).write_bytes(gzip.compress(text.encode()))
     readme = (EXAMPLES.parents[1] / "README.md").read_text()
     Path("job.py").write_text(readme.split("```python")[1].split("```")[0])
     Path("empty").touch()
-    Path("short").write_text("@r\nACGT\n+\nAAAA\n")
+    Path("short").write_bytes(gzip.compress(b"@r\nACGT\n+\nAAAA\n"))
     said = subprocess.check_output(
         [sys.executable, "job.py", "a", "empty", "short", "b"], text=True
     )

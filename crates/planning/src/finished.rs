@@ -3,7 +3,7 @@
 use std::{io::ErrorKind, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Changed, Plan, Source};
+use logstep_api::{Changed, NoFiles, Plan, Source};
 use logstep_inputs::{
     listing::checks,
     names::{self, Comparison, file::Reader},
@@ -373,12 +373,14 @@ fn check_files(
     let hidden = || commit_log.anchor().refuse(&spec.state.join("log"));
     let ledger = &commit_log.ledger(records)?.ok_or_else(hidden)?;
     tick();
-    let differences = differences_in(checks::all(&*spec.job, sources, Some(ledger), &spec.state))?;
-    // The output may not depend on them. `--overwrite` would then do nothing, and so cure nothing.
-    let is_harmless = || {
-        differences.iter().all(|it| checks::is_of_tasks_alone(it))
-            && check_by_output(spec, launch, commit_log).unwrap_or(false)
+    // The output may not depend on what has changed. `--overwrite` would then do nothing, and so cure nothing.
+    let output_stands = || check_by_output(spec, launch, commit_log).unwrap_or(false);
+    let differences = match checks::all(&*spec.job, sources, Some(ledger), &spec.state) {
+        Err(error) if error.is::<NoFiles>() && output_stands() => return Ok(()),
+        checked => differences_in(checked)?,
     };
+    let is_harmless =
+        || differences.iter().all(|it| checks::is_of_tasks_alone(it)) && output_stands();
     ensure!(differences.is_empty() || is_harmless(), refusal(&spec.state, differences));
     tick();
     let findings = review::of_finished(

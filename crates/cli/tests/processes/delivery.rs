@@ -175,6 +175,21 @@ fn a_row_may_be_dropped_above_a_delivered_sample_whose_reads_are_gone() {
 }
 
 #[test]
+fn overwrite_may_be_added_once_a_delivered_samples_input_cram_is_gone() {
+    let job = campaign();
+    job.sh(&format!(
+        "set -e; {CALL} --serial --output old; cp old/samples/P000[12].cram .; truncate -s -99 P0002.cram
+         printf 'patient,sample,lane,cram\\na,a,1,P0001.cram\\nb,b,1,P0002.cram\\n' >sheet.csv"
+    ));
+    job.run("--nodes 2 --keep-going").assert_refused(&["P0002"]);
+    job.sh("test -d dir/a && rm P0001.cram && cp old/samples/P0002.cram .");
+    for options in ["--nodes 2 --overwrite", "--nodes 2"] {
+        job.run(options).assert_success();
+    }
+    job.sh("test dir/a/a.cram -ef out/samples/a.cram && logstep verify out");
+}
+
+#[test]
 fn a_folder_that_is_taken_away_or_edited_spoils_no_output_and_comes_back_only_on_request() {
     let job = campaign();
     run_afresh(&job);

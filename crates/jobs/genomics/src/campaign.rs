@@ -274,6 +274,8 @@ impl Job for Campaign {
             return Ok(Vec::new());
         }
         let Rows { sets, candidates } = postcard::from_bytes(&source.data)?;
+        // Even an empty set says why the output that `--overwrite` would replace does not fit.
+        let candidates = Some(candidates).filter(|it| !it.is_empty());
         Ok(postcard::to_stdvec(&(Vec::from_iter(sets.iter().map(RowSet::essence)), candidates))?)
     }
 

@@ -24,6 +24,11 @@ def is_logstep(pid):
     return read(f"/proc/{pid}/comm") == b"logstep\n"
 
 
+def is_node(pid):
+    """A Python script's engine is a child of logstep too, since the watcher starts it."""
+    return is_logstep(pid) and b"LOGSTEP_NODE=" in read(f"/proc/{pid}/environ")
+
+
 def nodes(host):
     """A host's nodes. Until it has started, its children are those of the rig's script."""
     if read(f"/proc/{host}/comm") == b"python3\n":

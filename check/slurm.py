@@ -63,8 +63,7 @@ class Launch:
             print(f"({fault}, {host})", file=log)
         pids = self.processes(host)
         if fault == "kill a node":
-            engines = filter(processes.is_logstep, pids)
-            nodes = [node for engine in engines for node in processes.nodes(engine)]
+            nodes = list(filter(processes.is_node, pids))
             processes.send(rng.sample(nodes, min(1, len(nodes))), signal.SIGKILL)
         elif fault == "pause":
             processes.send(pids, signal.SIGSTOP)

@@ -35,8 +35,7 @@ The job takes 1.01 times as long as it did. The very first job of the benchmark 
 
 ### Against the rivals again
 
-`bench/grouping` at 49ce48e, on the rebuilt control plane, with every output checked ([raw results](../bench/results/grouping.json),
-which replace those of 12fcd8c).
+`bench/grouping` at 49ce48e, on the rebuilt control plane, with every output checked. [The raw results](../bench/results/grouping.json) are now those of 0.2.0.
 
 | | Seconds | logstep is faster by | Worst round | Goal |
 | --- | --- | --- | --- | --- |

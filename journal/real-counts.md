@@ -97,7 +97,7 @@ failures anew. We found both by reading, and have not timed the leader in a stor
 
 ## Measured
 The machine was shared, with 5 to 15 runnable threads for each core. Ticks are in processor time, which crowding inflates.
-The raw results are `bench/results/rehearsal-*.json`.
+The raw results are `bench/results/rehearsal-*.json` at 5d5d6d5f. [0.2.0 has a page of its own](scale-on-one-machine.md).
 
 `bench/rehearsal --only runs` has 8 nodes of 2 threads, 3.1 Gb in 3,000 contigs, `--cram --gvcf`, and the leader killed once. Every
 read was counted once, and at a hundredth the files equalled the serial run's. Memory is the most that any node held, pairs included.

@@ -17,7 +17,7 @@ and real ones have about one in six. `--rare-variants` now comes near that.
 | Entries in the fullest folder, at any time | 2,048 | |
 
 `strace` counts more than the report, which leaves out the job's own looks at files: 14 opens, 32 `stat`s and 11 `readlink`s a sample. Planning, sealing and the report took 27 of the 58 s, on a thread or two.
-So short a genome has too few SNPs for kinship and no copy numbers, so neither was rehearsed at this count.
+So short a genome has too few SNPs for kinship and no copy numbers, so [a later rehearsal](scale-on-one-machine.md#100000-samples) has a longer one.
 
 ## What was found
 

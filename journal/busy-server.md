@@ -15,6 +15,8 @@ The floor is the index (88 MB), the input (1,950) and twice the output (514), at
 | 5d5d6d5f, which already read large files back early | 63.5, 64.3, 63.7 | 1.04, 1.05, 1.04 |
 | With the changes below | 61.6, 61.8, 61.2 | 1.01, 1.01, 1.00 |
 
+The second build also had a shorter preview of the inputs, and a changed aligner.
+
 **An earlier figure of 1.31 overstated the loss.** On five crowded cores, 5d5d6d5f took 1.21 and these changes 1.17, or 1.42 beside other tests. Reducers have priority over mappers, so reads stop whenever cores run out.
 Those runs also began as soon as the inputs were copied, and a launch then waits up to 3 s for their dates to settle. The rounds above began 3 s later.
 

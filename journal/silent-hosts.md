@@ -73,3 +73,8 @@ In a short job the reserves at first covered nearly all pending tasks. On a load
 silent one ran 34 tasks of its reserve, and the leader dealt the same ones to the others. The answer was right, but the work was wasted.
 Reserves now come from the last half of what is pending. That only puts the collision off: a silence that lasts for half of the rest
 of the map still causes it. The figures above were taken before this change.
+
+## With 0.2.0
+
+`bench/recovery silence --repeats 1` failed at first. Its mappers look for a file that appears as they run, which [a watched job](watching-jobs.md) rightly takes for a changed input.
+With `--host-path` for that file, the other hosts' rate was 1.08 to 1.15 times the usual during each silence, and 0.88 while four joined. The machine was crowded.

@@ -18,7 +18,6 @@ use logstep_store::ranges::RangeSet;
 use super::{
     Coordinator, Effect, OutputOutcome, audit_failed,
     damage::{self, Findings},
-    pacing::Mapping,
     wave::{Next, Wave},
 };
 use crate::{
@@ -266,14 +265,12 @@ impl Coordinator {
             || self.map.is_listed() && self.pacing.is_tapering(map_left, now)
             || self.pacing.is_wave_due(waited, self.levels.fullest, now);
         if let Some((stage, groups)) = self.ripe_groups(is_due) {
-            let is_alone = is_map_over || self.are_waves_behind(now);
-            let mapping = if is_alone { Mapping::Rests } else { Mapping::Runs };
-            self.pacing.handle_wave_start(stage, mapping, now);
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, map_left, now);
             let mut wave = wave.sized_by(self.pacing.limit(stage, self.futile_epochs(), now), each);
             wave.group_overhead = self.group_overhead;
+            self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if is_map_over
             && let Some(failure) = self.deliveries.failure(self.health.fatal(&self.members, true))

@@ -58,23 +58,13 @@ pub struct SaveLimits {
 /// How the waves and saves that this node has led have gone, in this epoch and earlier ones.
 #[derive(Debug, Default)]
 pub struct Timings {
-    waves: BTreeMap<(Stage, Mapping), Timing>,
-    /// Whether the last wave of the first stage left complete groups behind, or was cut off.
-    has_backlog: bool,
+    waves: BTreeMap<Stage, Timing>,
     /// Of the last wave that ended.
     planning: Duration,
     /// The bytes that a thread reduced in a second, in the last wave of each stage.
     rates: BTreeMap<Stage, f64>,
     /// By the bytes of the node that wrote most.
     slices: Timing,
-}
-
-/// What the map does during a wave. Beside a map that saturates storage, even a tiny wave takes seconds. That
-/// says nothing of how much one can take while the map is held.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Mapping {
-    Runs,
-    Rests,
 }
 
 /// The most telling of the recent pieces of some kind of work.
@@ -92,7 +82,6 @@ pub struct Pacing {
     last_wave: Option<Duration>,
     /// The same for any stage.
     wave_start: Duration,
-    mapping: Mapping,
     /// Whether it has left work for the next.
     is_behind: bool,
     /// When the slice that is under way began, and what each node may write in it.
@@ -132,7 +121,6 @@ impl Pacing {
             gaps,
             last_wave: None,
             wave_start: Duration::ZERO,
-            mapping: Mapping::Runs,
             is_behind: false,
             slice: None,
             times,
@@ -144,8 +132,7 @@ impl Pacing {
         let lasted = now.saturating_sub(self.wave_start);
         let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
         if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
-            self.timing_of(stage).add_unfinished(bytes, lasted);
-            self.times.has_backlog |= stage == Stage::FIRST;
+            self.times.waves.entry(stage).or_default().add_unfinished(bytes, lasted);
         }
         if let Some((start, bytes)) = self.slice.filter(|it| now - it.0 > self.slice_time(now)) {
             self.times.slices.add_unfinished(bytes, now - start);
@@ -153,8 +140,8 @@ impl Pacing {
         self.times
     }
 
-    pub fn handle_wave_start(&mut self, stage: Stage, mapping: Mapping, now: Duration) {
-        (self.wave_start, self.mapping) = (now, mapping);
+    pub fn handle_wave_start(&mut self, stage: Stage, now: Duration) {
+        self.wave_start = now;
         if stage == Stage::FIRST {
             self.last_wave = Some(now);
         }
@@ -167,10 +154,7 @@ impl Pacing {
     /// Takes a wave that has ended, and how long its planning took.
     pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
         let took = now - self.wave_start;
-        self.timing_of(load.stage).add(load.bytes, took, load.is_limited);
-        if load.stage == Stage::FIRST {
-            self.times.has_backlog = load.is_limited;
-        }
+        self.times.waves.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
         let thread_seconds = took.saturating_sub(planning).as_secs_f64() * load.threads as f64;
         if load.bytes > 0 && thread_seconds > 0.0 {
             self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
@@ -205,10 +189,9 @@ impl Pacing {
         waited >= [Some(tasks), half_life, after_a_crash, to_be_cut].into_iter().flatten().min()
     }
 
-    /// Whether waves are too short to keep up, and tasks have `waited` for one much longer than they otherwise would.
+    /// Whether waves are kept short, and tasks have `waited` for one much longer than they otherwise would.
     pub fn is_overdue(&self, waited: Option<Duration>, now: Duration) -> bool {
-        self.times.has_backlog
-            && self.wave_time(now).is_some_and(|time| time < self.save_every.groups / 4)
+        self.wave_time(now).is_some_and(|time| time < self.save_every.groups / 4)
             && waited > Some(self.save_every.groups / 3)
     }
 
@@ -229,15 +212,14 @@ impl Pacing {
         }
     }
 
-    /// The limit of the wave that has just started, if hosts keep being lost. A new leader does not know what waves
+    /// The limit of the next wave, if hosts keep being lost. A new leader does not know what waves
     /// have been cut off, so it takes the less, the more `futile_epochs` have saved nothing.
     pub fn limit(&self, stage: Stage, futile_epochs: u32, now: Duration) -> Option<Limit> {
         let (planning, half_a_gap) = (self.times.planning, self.share_of_a_gap(2, now)?);
         // However slow the planning, the rest must be short enough to end before the next loss.
         let worthwhile = (PLANNINGS_A_WAVE * planning).min(planning + half_a_gap);
         let time = self.wave_time(now)?.max(worthwhile);
-        let most = |mapping| self.times.waves.get(&(stage, mapping))?.bytes_in(time);
-        let bytes = [self.mapping, Mapping::Runs, Mapping::Rests].into_iter().find_map(most);
+        let bytes = self.times.waves.get(&stage).and_then(|it| it.bytes_in(time));
         let shares = FIRST_SHARE * u64::from(1 + futile_epochs / EPOCHS_A_GUESS);
         Some(bytes.map_or(Limit::OneIn(shares), Limit::Bytes))
     }
@@ -248,10 +230,6 @@ impl Pacing {
         let is_calm = self.wave_time(now).is_none_or(|time| time > self.period(now));
         let rate = self.times.rates.get(&stage).filter(|_| is_calm)?;
         Some((rate * self.period(now).min(map_left).as_secs_f64() / 2.0) as u64)
-    }
-
-    fn timing_of(&mut self, stage: Stage) -> &mut Timing {
-        self.times.waves.entry((stage, self.mapping)).or_default()
     }
 
     fn period(&self, now: Duration) -> Duration {
@@ -351,7 +329,7 @@ mod tests {
             assert_eq!(pacing.slice_time(Duration::ZERO), seconds(slice));
         }
         let mut pacing = after_two_losses(Timings::default());
-        pacing.handle_wave_start(STAGE, Mapping::Runs, seconds(3600 - 14));
+        pacing.handle_wave_start(STAGE, seconds(3600 - 14));
         assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
     }
 
@@ -383,22 +361,6 @@ mod tests {
     }
 
     #[test]
-    fn slow_waves_beside_the_map_hold_it_but_do_not_shrink_those_that_then_run_alone() {
-        let mut pacing = after_two_losses(Timings::default());
-        let (start, long) = (Duration::ZERO, Some(seconds(30)));
-        for (mapping, took, is_limited) in [(Mapping::Rests, 5, false), (Mapping::Runs, 15, true)] {
-            pacing.handle_wave_start(STAGE, mapping, start);
-            let load = Load { stage: STAGE, bytes: 1000, is_limited, threads: 1 };
-            pacing.handle_wave_end(load, Duration::ZERO, seconds(took));
-            assert_eq!(pacing.is_overdue(long, start), is_limited);
-        }
-        for (mapping, bytes) in [(Mapping::Runs, 500), (Mapping::Rests, 2000)] {
-            pacing.handle_wave_start(STAGE, mapping, start);
-            assert_eq!(pacing.limit(STAGE, 0, start), Some(Limit::Bytes(bytes)));
-        }
-    }
-
-    #[test]
     fn pairs_are_saved_sooner_the_shorter_the_life_of_a_host() {
         let first_save = |losses, since_crash: Option<u64>| {
             let since_crash = since_crash.map(seconds);
@@ -427,7 +389,7 @@ mod tests {
     fn waves_come_sooner_as_a_long_map_ends() {
         let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
         for (last_wave, is_due) in [(2, false), (30, true)] {
-            pacing.handle_wave_start(STAGE, Mapping::Runs, seconds(last_wave));
+            pacing.handle_wave_start(STAGE, seconds(last_wave));
             let with_left = |left| pacing.is_tapering(seconds(left), seconds(last_wave + 5));
             assert_eq!([6, 4].map(with_left), [false, is_due]);
         }

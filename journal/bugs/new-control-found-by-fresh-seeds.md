@@ -76,6 +76,8 @@ After 5d5d6d5f these were mended. Each change gives every seed another course, s
 - **Sound saved work was done again.** A pack was damaged, and its manifest was behind a wrong mount just then, so the other packs of that phase were given up too. That commit now fails, and is made again.
 - The simulator judged an exclusion only when its victim spoke, which a new command did 78 s after the leader. It now judges the first mention, by either.
 
+About 108,000 seeds were run meanwhile, on five builds, and six failed, none with a wrong answer. Two showed the last two causes above. The others are among those below, and one of them, a hang, only begins as the second case does.
+
 What is left:
 
 - A client that keeps its cached listing does not find a folder that an earlier epoch has withdrawn, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
@@ -84,7 +86,9 @@ What is left:
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 - A long task may be blamed for taking down hosts, if by chance it was on four machines as they were lost, soon after a leader was.
 - An outsider whose reads hang exits with the failure of the only member. That is by design, but the simulator allows it only of a host that is wholly cut off from storage.
+- Under a pause every 8 s, four hosts with nodes of 256 KB ended no wave for two minutes: its planning and shuffle alone filled the gap.
+- The simulator forgets which exclusions it has judged whenever any host joins. So it still fails a restarted command that repeats an old one.
 
-**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last two have none. At 5d5d6d5f, seed 93496 shows the long task.
+**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last four have none. At 5d5d6d5f, seed 93496 shows the long task.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

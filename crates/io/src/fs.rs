@@ -82,7 +82,26 @@ pub fn symlink_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
 
 /// Whether a path leads anywhere. The answer may come from the client's cache.
 pub fn try_exists(path: impl AsRef<Path>) -> io::Result<bool> {
-    Ok(unless_absent(metadata(path))?.is_some())
+    Ok(if_present(metadata(path))?.is_some())
+}
+
+/// Whether a path leads to a folder.
+pub fn try_is_dir(path: impl AsRef<Path>) -> io::Result<bool> {
+    Ok(if_present(metadata(path))?.is_some_and(|found| found.is_dir()))
+}
+
+/// Whether a path leads to a regular file.
+pub fn try_is_file(path: impl AsRef<Path>) -> io::Result<bool> {
+    Ok(if_present(metadata(path))?.is_some_and(|found| found.is_file()))
+}
+
+/// What a look at a path has found. It is nothing only if storage says that there is no such name,
+/// or that a file is in the place of one of its folders. What cannot be read is not absent.
+pub fn if_present<T>(looked: io::Result<T>) -> io::Result<Option<T>> {
+    match looked {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(None),
+        looked => unless_absent(looked),
+    }
 }
 
 /// Turns a call's "not found" into nothing.

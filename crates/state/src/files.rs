@@ -275,11 +275,7 @@ pub fn check_state_mounts(state: &Anchor) -> Result<(), WrongMount> {
 
 /// What has this name, if anything does. It follows no link there.
 pub fn describe(path: &Path) -> io::Result<Option<Metadata>> {
-    use io::ErrorKind::{NotADirectory, NotFound};
-    match patiently(|| fs::symlink_metadata(path)) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
-        found => found.map(Some),
-    }
+    fs::if_present(patiently(|| fs::symlink_metadata(path)))
 }
 
 /// NFS may fail a rename that it has carried out.

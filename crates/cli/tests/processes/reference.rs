@@ -39,14 +39,20 @@ fn alt_contigs_are_known_by_name_or_by_a_list_and_a_finished_job_notices_a_new_o
 }
 
 #[test]
-fn sexes_with_no_x_and_single_reads_with_no_end_block_get_one_warning_each() {
+fn single_reads_with_no_end_block_need_the_users_word_and_warnings_come_once() {
     let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
     job.sh("logstep simulate --output . --patients 1 --genome-size 40k && logstep index ref.fa &&
         zcat reads/*/*_R1.fq.gz | bgzip | head -c -28 >cut.fq.gz &&
-        printf 'patient,sex,sample,fastq_1,fastq_2\\np,XX,s,cut.fq.gz,\\n' >sheet.csv");
-    let run = job.run("--serial");
+        printf 'patient,sex,sample,fastq_1,fastq_2\\np,XX,s,cut.fq.gz,\\np,XX,s,none.fq,\\n' >sheet.csv &&
+        touch none.fq");
+    for mode in ["--serial", "--nodes 2"] {
+        job.run(mode).assert_refused(&["cut.fq.gz may be truncated", "--allow-missing-eof"]);
+    }
+    job.run("--nodes 2 --allow-missing-eof").assert_success();
+    job.reset();
+    let run = job.run("--serial --allow-missing-eof");
     run.assert_success();
-    for warning in ["no X chromosome is found", "cut.fq.gz has no BGZF end-of-file block"] {
+    for warning in ["no X chromosome is found", "none.fq has no reads"] {
         assert_eq!(run.stderr.matches(warning).count(), 1, "{}", run.stderr);
     }
 }

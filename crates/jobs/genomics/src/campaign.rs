@@ -160,6 +160,7 @@ impl Campaign {
             relay::name_files(lane, out)?;
         }
         let (index, folder) = (self.index(cx)?, self.folders.root());
+        let mut has_reads = false;
         let mut align = |reads: &mut dyn Reads, paired| {
             let circle = self.study(cx)?.karyotype.mitochondrion();
             let router =
@@ -169,6 +170,7 @@ impl Campaign {
             router.has_typical_reads = reads.are_typical();
             let reads = &mut LaneReads::new(reads, lane, slice);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
+            has_reads |= hashes.is_some();
             hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
         };
         let receipts = match (lane.format, &lane.files[..]) {
@@ -185,12 +187,17 @@ impl Campaign {
                 Vec::from_iter(share.receipt)
             }
             (_, files) => {
-                let mut reader = Reader::open_slice(folder, files, slice, cx)?;
+                let mut reader = Reader::open_slice(folder, files, slice, cx)?
+                    .allow_missing_end(self.options.allow_missing_eof);
                 align(&mut reader, files.len() == 2)?;
                 relay::note_seams(lane.sample, reader.seams(), out)?;
                 reader.finish()?
             }
         };
+        if !has_reads && slice.count == 1 && slice.index == 0 {
+            let path = folder.join(&lane.files[0].0);
+            print_line(&format!("logstep: warning: {} has no reads", path.display()));
+        }
         let mut contents = lane.files.iter().zip(receipts).map(|(file, it)| Contents::of(file, it));
         contents.try_for_each(|contents| relay::emit_contents(lane.sample, &contents, out))
     }

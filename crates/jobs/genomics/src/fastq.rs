@@ -10,7 +10,6 @@ pub(crate) mod source;
 mod tests;
 
 use std::{
-    mem,
     num::Wrapping,
     ops::Range,
     path::{Path, PathBuf},
@@ -18,7 +17,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_align::Simd;
-use logstep_api::{Context, Damage, FileStamp, Receipt, print_line};
+use logstep_api::{Context, Damage, FileStamp, Receipt};
 pub use logstep_reads::Read;
 
 pub use self::batch::Batch;
@@ -43,7 +42,8 @@ pub(crate) trait Reads: Send {
 /// Reads one file of single reads, or two of mates.
 pub struct Reader {
     files: Vec<File>,
-    has_ended: bool,
+    /// See [`allow_missing_end`](Self::allow_missing_end).
+    allows_missing_end: bool,
 }
 
 impl Reader {
@@ -59,6 +59,10 @@ impl Reader {
         slice: Slice,
         cx: &Context,
     ) -> Result<Self> {
+        files
+            .iter()
+            .try_for_each(|it| source::check_size(folder, it))
+            .map_err(Damage::unless_io)?;
         let whole = |file| Source::whole(folder, file, cx);
         let sources = match slice.count {
             1 => files.iter().map(whole).collect::<Result<_>>()?,
@@ -71,7 +75,13 @@ impl Reader {
             unread: 0..0,
             left_over: Vec::new(),
         };
-        Ok(Self { files: sources.into_iter().map(file).collect(), has_ended: false })
+        Ok(Self { files: sources.into_iter().map(file).collect(), allows_missing_end: false })
+    }
+
+    /// Whether to take the user's word that single reads in BGZF with no end-of-file block are whole.
+    /// Mates need none: each file's count of reads vouches for the other's.
+    pub fn allow_missing_end(self, allows_missing_end: bool) -> Self {
+        Self { allows_missing_end, ..self }
     }
 
     /// A hash of where the slice ends and of the text up to there, less the same for its start. Over a
@@ -116,16 +126,14 @@ impl Reader {
                 }
             }
             if !more {
-                if !mem::replace(&mut self.has_ended, true)
-                    && others.is_empty()
-                    && first.source.lacks_end()
-                {
-                    print_line(&format!(
-                        "logstep: warning: {} has no BGZF end-of-file block, as is usual from \
-                         bcl2fastq. Its last read is whole, but no mates show that none is missing",
-                        first.path.display()
-                    ));
-                }
+                ensure!(
+                    !first.source.lacks_end() || !others.is_empty() || self.allows_missing_end,
+                    "{} may be truncated after read {}: it has no BGZF end-of-file block, and no \
+                     mates to count. Copy it again. If it is whole, as bcl2fastq writes no such \
+                     block, give --allow-missing-eof",
+                    first.path.display(),
+                    first.records
+                );
                 break;
             }
         }

@@ -54,6 +54,13 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub input_reference: Option<PathBuf>,
 
+    // Gains bcl2fastq's single reads as they are. Off, because a file that was cut between two blocks
+    // looks the same. Give it once the files' checksums are verified. See
+    // journal/bugs/call-cut-lane-taken-for-whole.md.
+    /// Take BGZF files of single reads for whole though they have no end-of-file block, as from bcl2fastq
+    #[arg(long)]
+    pub allow_missing_eof: bool,
+
     // 3.1 gains files that are a sixth smaller, for binned qualities. Off, because GATK 4.6 cannot read
     // them. Choose it if all your tools use htslib 1.12 or later. See journal/cram-columns.md.
     /// The version of the CRAM files: 3.0, or 3.1, which is smaller but unknown to GATK

@@ -13,8 +13,9 @@ pub fn check(batch: &Batch, file: usize, files: usize) -> Result<()> {
     let reads = || (file..batch.len()).step_by(files);
     ensure!(
         !is_interleaved(reads().take(64).map(|read| batch.name(read))),
-        "its reads come in pairs with one name, so it is interleaved: put first and second mates \
-         in two files (as `seqtk seq -1` and `-2` do), and name both in the sheet"
+        "its reads are named in pairs, so it is interleaved: put first and second mates in two \
+         files (as `seqtk seq -1` and `-2` do), and name both in the sheet. If they are no mates, \
+         number them afresh"
     );
     ensure!(
         !is_phred_64(reads().map(|read| batch.get(read).qualities)),
@@ -51,16 +52,33 @@ pub fn mates_are_copies(batch: &Batch) -> bool {
     pairs.clone().all(|[one, two]| one == two) && pairs.any(|[one, _]| is_varied(one))
 }
 
-/// Whether most names come exactly twice in a row. Some simulators give all reads one name.
+/// Whether most names come exactly twice in a row, but for the marks of first and second mates. Some
+/// simulators give all reads one name.
 fn is_interleaved<'a>(names: impl Iterator<Item = &'a [u8]>) -> bool {
     let names: Vec<_> = names.collect();
-    // Single reads may be numbered as `SRR7.1` and `SRR7.2`, or `read_1` and `read_2`.
-    let are_mates = |one: &&[u8], two: &&[u8]| {
-        let is_numbered = |name: &[u8]| name.iter().any(|letter| b".:".contains(letter));
-        one == two || template_name(one, two).is_some_and(is_numbered)
+    let count_pairs = |are_mates: &dyn Fn(&[u8], &[u8]) -> bool| {
+        names.chunk_by(|one, two| are_mates(one, two)).filter(|run| run.len() == 2).count()
     };
-    let runs = names.chunk_by(are_mates);
-    4 * runs.filter(|run| run.len() == 2).count() > names.len()
+    // The first two single reads may be numbered as `SRR7.1` and `SRR7.2`, or `read_1` and `read_2`.
+    let is_proof = |name: &[u8]| names.len() > 3 || name.iter().any(|it| b".:".contains(it));
+    let usual =
+        count_pairs(&|one, two| one == two || template_name(one, two).is_some_and(is_proof));
+    // Any other marks must alternate nearly throughout. So do the digits of numbers that go up by five.
+    let is_mark = |mark: &&[u8]| !mark.iter().any(|letter| (b'5'..=b'9').contains(letter));
+    let alternate = |marks: [&[u8]; 2]| {
+        let pairs = count_pairs(&|one, two| difference(one, two) == marks);
+        pairs >= 4 && 5 * pairs > 2 * names.len()
+    };
+    let marks = names.windows(2).take(2).map(|pair| difference(pair[0], pair[1]));
+    4 * usual > names.len() || marks.filter(|it| it.iter().all(is_mark)).any(alternate)
+}
+
+/// What is left of two names without the start and the end that they share.
+fn difference<'a>(one: &'a [u8], two: &'a [u8]) -> [&'a [u8]; 2] {
+    let start = one.iter().zip(two).take_while(|(a, b)| a == b).count();
+    let [one, two] = [&one[start..], &two[start..]];
+    let end = one.iter().rev().zip(two.iter().rev()).take_while(|(a, b)| a == b).count();
+    [&one[..one.len() - end], &two[..two.len() - end]]
 }
 
 /// Whether the scores fit Phred+64 or Solexa+64 better than Phred+33.

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, FileStamp, InputFile, Receipt};
 use logstep_compressed::Reader;
 
@@ -62,6 +62,18 @@ impl Source {
         let receipt = self.file.receipt_of(self.share.clone())?;
         self.file.close().map(|()| receipt)
     }
+}
+
+/// Refuses a file of no bytes, unless its name says that it was never compressed.
+pub fn check_size(folder: &Path, (name, listed): &(PathBuf, FileStamp)) -> Result<()> {
+    let ending = name.extension().unwrap_or_default();
+    ensure!(
+        listed.bytes > 0 || ["fq", "fastq", "txt"].iter().any(|it| ending.eq_ignore_ascii_case(it)),
+        "{} is truncated: it has 0 bytes, and even a compressed file without reads has some. Copy it \
+         again, or take it out of the sheet",
+        folder.join(name).display()
+    );
+    Ok(())
 }
 
 /// How much of a slice of so many `bytes` a task keeps in memory, so as to fetch each byte once. That is

@@ -108,7 +108,6 @@ fn every_packaging_gives_the_same_reads() {
         bgzip(&text),
         [gzip(head), gzip(b""), gzip(tail)].concat(),
         [bgzip(head), gzip(tail)].concat(),
-        bgzip_without_end(&text),
         [gzip(head), vec![0; 300], gzip(tail), vec![0; 400_000]].concat(),
         String::from_utf8_lossy(&text).replace('\n', "\r\n").into(),
         text[..text.len() - 1].to_vec(),
@@ -120,10 +119,13 @@ fn every_packaging_gives_the_same_reads() {
 }
 
 #[test]
-fn a_file_may_be_empty() {
-    for empty in [Vec::new(), gzip(b""), bgzip(b"")] {
+fn a_file_may_have_no_reads_but_one_of_no_bytes_is_refused() {
+    for empty in [gzip(b""), bgzip(b"")] {
         assert!(read(&[&empty, &empty]).unwrap().is_empty());
+        assert_refused(&[&empty, b""], &["file1 is truncated", "0 bytes"]);
     }
+    assert_refused(&[b"", b""], &["file0 is truncated"]);
+    assert_refused(&[b""], &["file0 is truncated"]);
 }
 
 #[test]
@@ -150,16 +152,22 @@ fn another_format_is_refused_by_its_name() {
 
 #[test]
 fn a_compressed_file_cut_anywhere_is_refused() {
-    let without_end = bgzip_without_end(&records(3));
     for whole in [gzip(&records(3)), bgzip(&records(3))] {
-        for length in (1..whole.len()).filter(|&length| whole[..length] != without_end) {
+        for length in 1..whole.len() {
             assert_refused(&[&whole[..length]], &["file0"]);
         }
     }
 }
 
 #[test]
-fn a_file_cut_at_the_end_of_a_block_is_refused_wherever_that_can_be_told() {
+fn mates_without_end_blocks_vouch_for_each_other() {
+    let [first, second] = [1, 2].map(|seed| bgzip_without_end(&records_from_seed(2000, seed)));
+    assert_eq!(read(&[&first, &second]).unwrap().len(), 4000);
+    assert_refused(&[&first], &["file0 may be truncated after read 2000", "--allow-missing-eof"]);
+}
+
+#[test]
+fn a_file_cut_at_the_end_of_a_block_is_refused() {
     let (text, mates) = (records(100), bgzip_without_end(&records_from_seed(101, 2)));
     for length in records(99).len() + 1..text.len() - 1 {
         assert_refused(&[&bgzip_without_end(&text[..length])], &["file0", "truncated"]);
@@ -227,6 +235,17 @@ fn an_interleaved_file_is_refused_however_its_mates_are_named() {
             assert_refused(&[&text], &["file0", "interleaved"]);
             assert_refused(&[&text, &text], &["file0"]);
         }
+    }
+    let marks = [["_R1", "_R2"], ["_fwd", "_rev"], ["a", "b"], ["/0", "/1"], ["_1_x", "_2_x"]];
+    for marks in marks.into_iter().chain([["_R2", "_R1"], ["", "_mate"]]) {
+        for first in [0, 1] {
+            let names = (first..200).map(|read| format!("read{}{}", read / 2, marks[read % 2]));
+            assert_refused(&[&named(names, "5I")], &["file0", "interleaved"]);
+        }
+    }
+    for (step, reads) in (1..=50).flat_map(|step| [2, 3, 9, 70].map(|reads| (step, reads))) {
+        let names = (1..=reads).map(|read| format!("read_{}", step * read));
+        assert!(read(&[&named(names, "5I")]).is_ok(), "{reads} reads, {step} apart");
     }
     assert!(read(&[&named((1..999).map(|read| format!("SRR7.{read}")), "5I")]).is_ok());
     assert!(read(&[&named((0..514).map(|_| "read".into()), "5I")]).is_ok());

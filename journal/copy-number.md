@@ -7,14 +7,15 @@ The evidence has each position's depth already, so a call should cost no second 
 
 1. The first stage adds *breakpoints* to the evidence: places where three or more fragments, and one for each 8x of depth, are clipped or lose their mates in the same direction.
 2. The second stage bins a sample's depth by 128 bases, divides by its own median for that GC content, and runs Viterbi over nine states. Its events and its bins go to *tracts* of 256 kb.
-3. The last stage keeps each event that no better one resembles, and genotypes everybody there. It learns the frequencies and the place's bias together.
+3. The last stage gives events with the same ends one record, and measures everybody else there.
+   In 0.2.0 it merged events that overlap by half, and learnt each locus's frequencies and bias from the cohort. [That gave patients each other's events.](bugs/call-cnv-of-another-patient.md) The figures below are from before the change.
 
 ## Choices
 
 - **Breakpoints are unpaired, and have only a direction.** Naming each discordant mate's place would have lengthened the value that every read carries through the shuffle.
   It is not needed: copies can only fall where reads leave to the right, and only rise where they arrive from the left. That holds for deletions and tandem duplications alike.
   So a breakpoint just makes that change of state cheap (1 in natural logarithms, against 9.5), and depth must still agree.
-- **No division by the cohort's median,** which common events shift. A sample's calibration is its own, and the shared bias is estimated only at loci, given the copy numbers.
+- **No division by the cohort's median,** which common events shift. A sample's calibration is its own.
 - **One level of keys.** A second, coarser level for long loci was considered. Instead a locus over 32 kb is genotyped from each sample's own segments, which cannot miss it, and an event is sent to every tract within its own length.
   The choice of loci looks only at neighbours, so tracts agree without talking.
 - **Paths are lists of runs,** where a table of back pointers would take 18 MB for chromosome 1. The bins wait in a spool that spills.

@@ -2,19 +2,21 @@
 //!
 //! Each sample is first judged alone ([`Track`]). Its depth is binned, turned into copies by its own
 //! [`calibration`], and cut into [`segments`]. Those that differ from its ploidy are its [`Event`]s.
-//! The last stage takes a *tract* of the genome at a time, gathers all samples' events into [`loci`], and
-//! genotypes every sample at each. See `journal/copy-number.md`.
+//! The last stage takes a *tract* of the genome at a time, and gives events with the same ends one record
+//! (see [`loci`]). No sample has a say in another's copies. See `journal/copy-number.md`.
 
 mod calibration;
+mod count;
+mod events;
 mod loci;
-mod mixture;
 mod segments;
 mod track;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use self::count::Count;
 pub use self::{
     loci::{Locus, call_tract},
     track::{Track, Window},
@@ -41,12 +43,42 @@ const NO_COPY: f64 = 0.06;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Event {
     span: Range<u64>,
-    is_gain: bool,
-    copies: u8,
+    /// Where its start and its end may really be.
+    ends: [RangeInclusive<u64>; 2],
+    /// Its copies, apart from any events within it.
+    count: Count,
+    /// The copies around it: those of the event that it lies in, or else the ploidy.
+    background: u8,
     /// How many of its two ends are at breakpoints.
     sharp_ends: u8,
     /// The logarithm of its likelihood ratio.
     score: f64,
+}
+
+impl Event {
+    fn is_gain(&self) -> bool {
+        self.count.copies > self.background
+    }
+
+    fn length(&self) -> u64 {
+        self.span.end - self.span.start
+    }
+
+    fn overlap(&self, other: &Self) -> u64 {
+        self.span.end.min(other.span.end).saturating_sub(self.span.start.max(other.span.start))
+    }
+
+    /// Whether the two may have the same ends.
+    fn coincides_with(&self, other: &Self) -> bool {
+        let mut ends = self.ends.iter().zip(&other.ends);
+        ends.all(|(own, other)| own.start() <= other.end() && other.start() <= own.end())
+            && 2 * self.overlap(other) >= self.length().max(other.length())
+    }
+
+    /// Puts first the one whose ends are better known.
+    fn by_merit(&self, other: &Self) -> std::cmp::Ordering {
+        other.sharp_ends.cmp(&self.sharp_ends).then(other.score.total_cmp(&self.score))
+    }
 }
 
 /// Where reads leave the reference. See [`crate::evidence::Breakpoint`].

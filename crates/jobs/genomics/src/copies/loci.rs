@@ -1,171 +1,193 @@
-//! Gathers all samples' events into loci, and measures every sample at each.
+//! Gathers all samples' events into loci, and says what every sample has at each.
 //!
-//! From the best event down, each is a locus unless one is much like it already. A tract sees the events
-//! around it too, and calls those loci that start in it.
+//! From the best event down, each joins the first locus that may have the same ends, or else becomes one.
+//! So a sample carries one locus for each of its own events, with that event's copies, and no other.
+//! A tract sees the events around it too, and calls those loci that start in it.
 
-use std::ops::Range;
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
 use anyhow::Result;
 use logstep_api::Values;
 
-use super::{
-    BIN, Depths, Event, MARGIN, Message, TRACT,
-    mixture::{self, Call, Measure},
-    ploidy,
-};
+use super::{BIN, Count, Depths, Event, MARGIN, Message, TRACT, count::FOR_A_BORDER, ploidy};
 use crate::study::Study;
 
-/// A sample's breakpoint is taken for that of a locus if it is this near.
-const NEAR: u64 = 250;
-
-/// An event covers a locus if it has this share of it. The rest would be too little to measure.
-const COVERING: f64 = 0.75;
+/// The log odds against a change in a sample that has no event of its own there.
+const AGAINST_A_MISSED_EVENT: f64 = 3.0;
 
 /// One record of the output.
 pub struct Locus {
     pub span: Range<u64>,
     pub is_gain: bool,
-    /// Whether both its ends are at breakpoints.
-    pub is_precise: bool,
+    /// Where its start and its end may really be, unless both are at breakpoints.
+    pub imprecise_ends: Option<[RangeInclusive<u64>; 2]>,
     /// Whether it rests on depth alone, among many unusable bins. Its reads may have gone to a repeat.
     pub is_unreliable: bool,
     /// Each sample's, if it has one.
     pub calls: Vec<Option<Call>>,
 }
 
-/// A locus, while the samples are measured.
-struct Candidate {
+/// What one sample has at a locus.
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub ploidy: u8,
+    /// How many of its chromosomes have the locus's allele, if none has it twice while another lacks it.
+    /// That is unknown if its depth hints at an event that is too faint to be found.
+    pub alleles: Option<u8>,
+    /// There is none if its copies change along the locus.
+    pub count: Option<Count>,
+}
+
+/// An event of the sample in a `column`.
+struct Finding {
+    column: usize,
     event: Event,
+}
+
+/// A locus, while the samples are called.
+struct Candidate {
+    /// The best of its carriers'.
+    event: Event,
+    /// By column, each one's copies, and by how many its event changes them.
+    carriers: BTreeMap<usize, (Count, u8)>,
     /// By column.
-    measures: Vec<Option<Measure>>,
-    /// The bins of all samples that lie in it or beside it, and how many of them are unusable.
-    bins: usize,
-    unusable: usize,
+    calls: Vec<Option<Call>>,
+    /// Whether some carrier has few unusable bins in it and beside it.
+    is_reliable: bool,
 }
 
 /// Calls the loci that start in a `tract`, in order.
 pub fn call_tract(tract: u32, values: &mut Values, study: &Study) -> Result<Vec<Locus>> {
     let (origin, samples) = (u64::from(tract) * TRACT, study.samples.len());
-    let (mut events, mut candidates) = (Vec::new(), None);
+    let (mut findings, mut candidates) = (Vec::new(), None);
     while let Some(pair) = values.next_pair()? {
         let column = pair.order as usize % samples;
         match postcard::from_bytes(pair.value)? {
-            Message::Event(event) => events.push((column, event)),
+            Message::Event(event) => findings.push(Finding { column, event }),
             Message::Depths(depths) => {
-                let candidates = candidates.get_or_insert_with(|| choose(&events, origin));
-                let own = &events[events.partition_point(|it| it.0 < column)..];
-                let own = &own[..own.partition_point(|it| it.0 == column)];
-                for candidate in candidates {
-                    candidate.add(column, own, (origin, &depths), study);
+                let own = &findings[findings.partition_point(|it| it.column < column)..];
+                let own = &own[..own.partition_point(|it| it.column == column)];
+                let sample = Sample { own, origin, depths };
+                for candidate in candidates.get_or_insert_with(|| choose(&findings, origin)) {
+                    let start = candidate.event.span.start;
+                    if let Some(ploidy) = ploidy(study, study.samples[column].sex, start) {
+                        candidate.add(column, ploidy, &sample);
+                    }
                 }
             }
         }
     }
-    Ok(candidates.into_iter().flatten().filter_map(|it| it.call(samples)).collect())
+    Ok(candidates.into_iter().flatten().map(|it| it.finish(samples)).collect())
 }
 
-/// The events that start in the tract at `origin`, and are the best of their kind.
-fn choose(events: &[(usize, Event)], origin: u64) -> Vec<Candidate> {
-    let mut ranked = Vec::from_iter(events.iter().map(|(_, event)| event));
-    ranked.sort_by(|a, b| b.sharp_ends.cmp(&a.sharp_ends).then(b.score.total_cmp(&a.score)));
+/// The loci that start in the tract at `origin`.
+fn choose(findings: &[Finding], origin: u64) -> Vec<Candidate> {
+    let mut ranked = Vec::from_iter(findings);
+    ranked.sort_by(|a, b| a.event.by_merit(&b.event));
     let mut chosen = Vec::<Candidate>::new();
-    for event in ranked {
-        if !chosen.iter().any(|it| it.event.is_like(event)) {
-            let (event, measures) = (event.clone(), Vec::new());
-            chosen.push(Candidate { event, measures, bins: 0, unusable: 0 });
-        }
+    for Finding { column, event } in ranked {
+        let takes_it = |it: &Candidate| {
+            it.event.is_gain() == event.is_gain()
+                && it.event.coincides_with(event)
+                && !it.carriers.contains_key(column)
+        };
+        let place = chosen.iter().position(takes_it).unwrap_or_else(|| {
+            let (carriers, calls, is_reliable) = Default::default();
+            chosen.push(Candidate { event: event.clone(), carriers, calls, is_reliable });
+            chosen.len() - 1
+        });
+        let change = event.count.copies.abs_diff(event.background);
+        chosen[place].carriers.insert(*column, (event.count, change));
     }
     chosen.retain(|it| it.event.span.start / TRACT == origin / TRACT);
     chosen.sort_by_key(|it| (it.event.span.start, it.event.span.end));
     chosen
 }
 
-impl Event {
-    /// The share of `span` that it covers.
-    fn share_of(&self, span: &Range<u64>) -> f64 {
-        let shared = self.span.end.min(span.end).saturating_sub(self.span.start.max(span.start));
-        shared as f64 / (span.end - span.start) as f64
+impl Candidate {
+    fn add(&mut self, column: usize, ploidy: u8, sample: &Sample) {
+        self.calls.resize(column, None);
+        self.calls.push(match self.carriers.get(&column) {
+            Some(&(count, change)) => {
+                self.is_reliable |= sample.is_usable_around(&self.event);
+                Some(Call { ploidy, alleles: Some(change.min(ploidy)), count: Some(count) })
+            }
+            None => sample.call_at_others(&self.event, ploidy),
+        });
     }
 
-    fn is_like(&self, other: &Self) -> bool {
-        self.is_gain == other.is_gain
-            && self.share_of(&other.span).min(other.share_of(&self.span)) >= 0.5
+    fn finish(mut self, samples: usize) -> Locus {
+        self.calls.resize(samples, None);
+        let is_gain = self.event.is_gain();
+        let Event { span, ends, sharp_ends, .. } = self.event;
+        let imprecise_ends = (sharp_ends < 2).then_some(ends);
+        let is_unreliable = imprecise_ends.is_some() && !self.is_reliable;
+        Locus { span, is_gain, imprecise_ends, is_unreliable, calls: self.calls }
     }
 }
 
-impl Candidate {
-    /// Measures the sample in a `column`, which has its `own` events, and these depths from `origin` on.
-    fn add(
-        &mut self,
-        column: usize,
-        own: &[(usize, Event)],
-        (origin, depths): (u64, &Depths),
-        study: &Study,
-    ) {
-        let Event { ref span, is_gain, sharp_ends, .. } = self.event;
-        let Some(ploidy) = ploidy(study, study.samples[column].sex, span.start) else { return };
-        // Each with its middle.
-        let bins_of = |span: Range<u64>| {
-            let bin = |it: u64| (it.saturating_sub(origin) + BIN / 2) / BIN;
-            let with_middle =
-                |bin| Some((origin + bin * BIN + BIN / 2, *depths.bins.get(bin as usize)?));
-            (bin(span.start)..bin(span.end)).map_while(with_middle)
-        };
-        let flank = (span.end - span.start) / 2;
-        for (_, depth) in bins_of(span.start.saturating_sub(flank)..span.end + flank) {
-            self.bins += 1;
-            self.unusable += usize::from(depth == Depths::UNUSABLE);
-        }
+/// One sample's `own` events, and its depths from `origin` on.
+struct Sample<'a> {
+    own: &'a [Finding],
+    origin: u64,
+    depths: Depths,
+}
 
-        // An event that is unlike the locus is another allele, unless it may be a part of it whose ends were
-        // missed. If it covers the locus, changes count from its copies. Otherwise its bins are left out.
-        let own = own.iter().map(|(_, event)| event);
-        let is_part = |it: &Event| it.sharp_ends < 2 && self.event.share_of(&it.span) >= 0.5;
-        let others = own
-            .clone()
-            .filter(|it| it.share_of(span) > 0.0 && !it.is_like(&self.event) && !is_part(it));
-        let (around, beside): (Vec<_>, Vec<_>) =
-            others.partition(|it| it.share_of(span) >= COVERING);
-        let length = |it: &&Event| it.span.end - it.span.start;
-        let background = around.into_iter().min_by_key(length).map_or(ploidy, |it| it.copies);
-
-        let (copies, bins) = if span.end - span.start > MARGIN {
-            // The tract lacks most of its depths. But no sample misses an event of this length by itself.
-            let event = own.filter(|it| it.is_like(&self.event));
-            (
-                event.max_by_key(length).map_or(background, |it| it.copies).into(),
-                (MARGIN / BIN) as f32,
-            )
-        } else {
-            let usable = bins_of(span.clone()).filter(|(middle, depth)| {
-                *depth != Depths::UNUSABLE && !beside.iter().any(|it| it.span.contains(middle))
-            });
-            let bins = usable.clone().count() as f32;
-            (usable.map(|(_, it)| f32::from(it)).sum::<f32>() / Depths::UNITS as f32 / bins, bins)
-        };
-        let has_border = |position: u64, rises: bool| {
-            depths
-                .borders
-                .iter()
-                .any(|it| it.rises == rises && it.position.abs_diff(position) < NEAR)
-        };
-        let borders =
-            u8::from(has_border(span.start, is_gain)) + u8::from(has_border(span.end, !is_gain));
-        let (weight, missing_borders) =
-            (depths.weight as f32 * bins, sharp_ends.saturating_sub(borders));
-        let measure = Measure { ploidy, background, copies, weight, borders, missing_borders };
-        self.measures.resize(column, None);
-        self.measures.push((bins > 0.0).then_some(measure));
+impl Sample<'_> {
+    /// The middle and the depth of each bin of `span` that the tract has.
+    fn bins(&self, span: Range<u64>) -> impl Iterator<Item = (u64, u8)> + Clone {
+        let bin = |it: u64| (it.saturating_sub(self.origin) + BIN / 2) / BIN;
+        (bin(span.start)..bin(span.end)).map_while(|bin| {
+            Some((self.origin + bin * BIN + BIN / 2, *self.depths.bins.get(bin as usize)?))
+        })
     }
 
-    /// It is no locus if nobody turns out to carry it.
-    fn call(mut self, samples: usize) -> Option<Locus> {
-        let Event { span, is_gain, sharp_ends, .. } = self.event;
-        self.measures.resize(samples, None);
-        let calls = mixture::genotype(&self.measures, is_gain);
-        calls.iter().flatten().find(|call| call.alleles > 0)?;
-        let is_precise = sharp_ends == 2;
-        let is_unreliable = !is_precise && 4 * self.unusable > self.bins;
-        Some(Locus { span, is_gain, is_precise, is_unreliable, calls })
+    fn is_usable_around(&self, locus: &Event) -> bool {
+        let flank = locus.length() / 2;
+        let bins = self.bins(locus.span.start.saturating_sub(flank)..locus.span.end + flank);
+        4 * bins.clone().filter(|&(_, depth)| depth == Depths::UNUSABLE).count() <= bins.count()
+    }
+
+    /// Its call at a `locus` that only others carry, unless it has no usable bin there.
+    fn call_at_others(&self, locus: &Event, ploidy: u8) -> Option<Call> {
+        let covers = |it: &&Event| {
+            *it.ends[0].start() <= *locus.ends[0].end()
+                && *locus.ends[1].start() <= *it.ends[1].end()
+                && 4 * it.overlap(locus) >= 3 * locus.length()
+        };
+        let own = self.own.iter().map(|it| &it.event).filter(|it| it.overlap(locus) > 0);
+        let (around, beside): (Vec<_>, Vec<_>) = own.partition(covers);
+        if 4 * beside.iter().map(|it| it.overlap(locus)).sum::<u64>() > locus.length() {
+            return Some(Call { ploidy, alleles: Some(0), count: None });
+        }
+        let nearest = around.into_iter().min_by_key(|it| it.length());
+        let expected = nearest.map_or(ploidy, |it| it.count.copies);
+
+        let (mean, bins) = if locus.length() > MARGIN {
+            // The tract lacks most of its depths. But no sample misses an event of this length by itself.
+            (expected.into(), (MARGIN / BIN) as f64)
+        } else {
+            let usable = self.bins(locus.span.clone()).filter(|(middle, depth)| {
+                *depth != Depths::UNUSABLE && !beside.iter().any(|it| it.span.contains(middle))
+            });
+            let bins = usable.clone().count() as f64;
+            (usable.map(|(_, it)| f64::from(it)).sum::<f64>() / Depths::UNITS / bins, bins)
+        };
+        let has_border = |end: usize, rises: bool| {
+            let mut borders = self.depths.borders.iter();
+            borders.any(|it| it.rises == rises && locus.ends[end].contains(&it.position))
+        };
+        let borders =
+            u8::from(has_border(0, locus.is_gain())) + u8::from(has_border(1, !locus.is_gain()));
+        let for_change = FOR_A_BORDER * f64::from(borders) - AGAINST_A_MISSED_EVENT;
+        (bins > 0.0).then(|| {
+            let count = Count::of(mean, self.depths.weight * bins, expected, for_change);
+            let may_carry =
+                count.copies != expected && (count.copies > expected) == locus.is_gain();
+            Call { ploidy, alleles: (!may_carry).then_some(0), count: Some(count) }
+        })
     }
 }

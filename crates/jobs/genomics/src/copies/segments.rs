@@ -1,14 +1,14 @@
 //! Cuts a chromosome's bins into runs of one copy number, by Viterbi's algorithm.
 //!
 //! Each state keeps its best path as a list of runs, and paths share what they have in common. So memory
-//! grows with the events, and not with the bins.
+//! grows with the events and the gaps between usable bins, and not with the bins.
 
 use std::{ops::Range, rc::Rc};
 
-use super::{Border, Event, NO_COPY, log_likelihood};
+use super::{Border, NO_COPY};
 
 /// From no copies up. The last stands for any more.
-const STATES: usize = 9;
+pub const STATES: usize = 9;
 
 /// What a change of state costs, as a logarithm. Two of them keep chance from making an event anywhere
 /// in a genome.
@@ -16,12 +16,6 @@ const CHANGE: f64 = 9.5;
 
 /// What it costs at a breakpoint that faces the right way.
 const CHANGE_AT_A_BORDER: f64 = 1.0;
-
-/// Shorter events are left out. This leaves room for the error in the length of one of a kilobase.
-const SHORTEST: u64 = 750;
-
-/// Two runs may be one event if the gap between them has at most so many fragments for each copy.
-const WIDEST_GAP: f64 = 100.0;
 
 /// Follows one stretch of one ploidy.
 pub struct Segmenter {
@@ -31,6 +25,17 @@ pub struct Segmenter {
     /// The slope and the intercept of each state's log-likelihood for a bin.
     lines: [(f64, f64); STATES],
     passed: Totals,
+    resumptions: Vec<(u32, u64)>,
+}
+
+/// The best path through a stretch.
+pub struct Segmentation {
+    pub ploidy: u8,
+    /// The independent fragments that a bin has for each copy.
+    pub weight: f64,
+    pub segments: Vec<Segment>,
+    /// The number and the start of the first usable bin, and of each that follows an unusable one.
+    pub resumptions: Vec<(u32, u64)>,
 }
 
 #[derive(Clone)]
@@ -49,34 +54,37 @@ struct Run {
 
 /// A run of the best path, or several in a row.
 #[derive(Clone, Copy)]
-struct Segment {
-    state: u8,
-    ends: [Cut; 2],
+pub struct Segment {
+    pub state: u8,
+    pub ends: [Cut; 2],
 }
 
 /// Where the state changes.
 #[derive(Clone, Copy)]
-struct Cut {
-    position: u64,
+pub struct Cut {
+    pub position: u64,
     /// Whether that is a breakpoint.
-    is_sharp: bool,
-    before: Totals,
+    pub is_sharp: bool,
+    /// Those before it and after it.
+    pub states: [u8; 2],
+    pub before: Totals,
 }
 
 /// The bins up to some point.
 #[derive(Clone, Copy, Default)]
-struct Totals {
-    end: u64,
-    bins: u32,
-    copies: f64,
+pub struct Totals {
+    pub end: u64,
+    pub bins: u32,
+    pub copies: f64,
 }
 
 impl Segmenter {
     pub fn new(start: u64, ploidy: u8, weight: f64) -> Self {
         let passed = Totals::default();
-        let start = Cut { position: start, is_sharp: false, before: passed };
+        let start = Cut { position: start, is_sharp: false, states: [ploidy; 2], before: passed };
         let paths = std::array::from_fn(|state| {
             let state = state as u8;
+            let start = Cut { states: [ploidy, state], ..start };
             let last = Run { state, start, previous: None };
             Path { score: if state == ploidy { 0.0 } else { -CHANGE }, last }
         });
@@ -84,7 +92,7 @@ impl Segmenter {
             let mean = NO_COPY.max(state as f64);
             (weight * libm::log(mean), -weight * mean)
         });
-        Self { ploidy, weight, paths, lines, passed }
+        Self { ploidy, weight, paths, lines, passed, resumptions: Vec::new() }
     }
 
     /// Takes the next usable bin, and the `borders` between it and the last.
@@ -101,7 +109,10 @@ impl Segmenter {
         for (path, (slope, intercept)) in self.paths.iter_mut().zip(self.lines) {
             path.score += slope * copies + intercept;
         }
-        let Totals { bins, copies: sum, .. } = self.passed;
+        let Totals { bins, copies: sum, end } = self.passed;
+        if bins == 0 || end != span.start {
+            self.resumptions.push((bins, span.start));
+        }
         self.passed = Totals { end: span.end, bins: bins + 1, copies: sum + copies };
     }
 
@@ -110,127 +121,26 @@ impl Segmenter {
         let score = self.paths[from].score - if is_sharp { CHANGE_AT_A_BORDER } else { CHANGE };
         let previous = Rc::new(self.paths[from].last.clone());
         let before = if is_sharp { Totals { end: start, ..self.passed } } else { self.passed };
-        let start = Cut { position: start, is_sharp, before };
         for path in self.paths[to].iter_mut().filter(|path| path.score < score) {
             let (state, previous) = (path.last.state, Some(previous.clone()));
+            let start = Cut { position: start, is_sharp, states: [from as u8, state], before };
             *path = Path { score, last: Run { state, start, previous } };
         }
     }
 
-    /// The events of the best path.
-    ///
-    /// A loss is a stretch with at most some number of copies, and a gain one with at least some. So an
-    /// event within another is found too, and does not cut that in two.
-    pub fn finish(self) -> Vec<Event> {
-        let (segments, mut events) = (self.best_path(), Vec::<Event>::new());
-        for level in (0..self.ploidy).rev().chain(self.ploidy + 1..STATES as u8) {
-            let is_gain = level > self.ploidy;
-            let reaches = |it: &&Segment| it.state == level || (it.state > level) == is_gain;
-            let mut runs = Vec::<Segment>::new();
-            for mut run in segments.iter().filter(reaches).copied() {
-                while let Some(last) = runs.pop_if(|last| last.is_continued_by(&run, self.weight)) {
-                    run.ends[0] = last.ends[0];
-                }
-                runs.push(run);
-            }
-            events.extend(runs.iter().filter_map(|run| self.event(run, is_gain)));
-        }
-        events.sort_by_key(|it| (it.span.start, it.span.end));
-        events.dedup();
-        events
-    }
-
-    fn best_path(&self) -> Vec<Segment> {
+    pub fn finish(self) -> Segmentation {
         let score = |it: &Path| it.score - if it.last.state == self.ploidy { 0.0 } else { CHANGE };
         let best = self.paths.iter().max_by(|a, b| score(a).total_cmp(&score(b)));
-        let mut end = Cut { position: self.passed.end, is_sharp: false, before: self.passed };
+        let states = [best.map_or(self.ploidy, |it| it.last.state), self.ploidy];
+        let mut end =
+            Cut { position: self.passed.end, is_sharp: false, states, before: self.passed };
         let runs = std::iter::successors(best.map(|it| &it.last), |run| run.previous.as_deref());
         let mut segments = Vec::from_iter(runs.map(|&Run { state, start, .. }| Segment {
             state,
             ends: [start, std::mem::replace(&mut end, start)],
         }));
         segments.reverse();
-        segments
-    }
-
-    fn event(
-        &self,
-        run @ Segment { ends: [start, end], .. }: &Segment,
-        is_gain: bool,
-    ) -> Option<Event> {
-        let (span, bins) = (run.span(), f64::from(run.bins()));
-        let mean = (end.before.copies - start.before.copies) / bins;
-        let gain = log_likelihood(mean, mean) - log_likelihood(mean, self.ploidy.into());
-        (bins > 0.0 && span.start + SHORTEST <= span.end).then(|| Event {
-            span,
-            is_gain,
-            copies: mean.round() as u8,
-            sharp_ends: u8::from(start.is_sharp) + u8::from(end.is_sharp),
-            score: self.weight * bins * gain,
-        })
-    }
-}
-
-impl Segment {
-    fn span(&self) -> Range<u64> {
-        self.ends[0].position..self.ends[1].before.end
-    }
-
-    fn bins(&self) -> u32 {
-        self.ends[1].before.bins - self.ends[0].before.bins
-    }
-
-    /// Whether what lies between it and the `next` is more likely a few misplaced reads than the end of an event.
-    fn is_continued_by(&self, next: &Self, weight: f64) -> bool {
-        let gap = Self { state: 0, ends: [self.ends[1], next.ends[0]] };
-        let is_clear =
-            gap.ends.iter().all(|end| end.is_sharp) && gap.span().count() >= SHORTEST as usize;
-        let is_faint = f64::from(gap.bins()) * weight <= WIDEST_GAP;
-        !is_clear && is_faint && 2 * gap.bins() <= self.bins().min(next.bins())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The events of 1,000 bins of 100 positions, of which those from 400 to 412 have these `copies`.
-    fn events(copies: f64, borders: &[Border]) -> Vec<(Range<u64>, u8, u8)> {
-        let mut segmenter = Segmenter::new(0, 2, 3.0);
-        for bin in 0..1000 {
-            let here =
-                Vec::from_iter(borders.iter().copied().filter(|it| it.position / 100 == bin));
-            let copies = if (400..412).contains(&bin) { copies } else { 2.0 };
-            segmenter.add(bin * 100..bin * 100 + 100, copies, &here);
-        }
-        segmenter.finish().into_iter().map(|it| (it.span, it.copies, it.sharp_ends)).collect()
-    }
-
-    #[test]
-    fn neither_a_few_stray_reads_nor_a_deeper_loss_cut_an_event_in_two() {
-        let mut segmenter = Segmenter::new(0, 2, 9.0);
-        for bin in 0..1000 {
-            let copies = match bin {
-                300..304 => 4.0,
-                500..520 => 0.0,
-                100..900 => 1.0,
-                _ => 2.0,
-            };
-            segmenter.add(bin * 100..bin * 100 + 100, copies, &[]);
-        }
-        let events = Vec::from_iter(segmenter.finish().into_iter().map(|it| (it.span, it.copies)));
-        assert_eq!(events, [(10_000..90_000, 1), (50_000..52_000, 0)]);
-    }
-
-    #[test]
-    fn a_faint_event_is_found_only_between_breakpoints_that_face_its_way() {
-        let borders = |rises: bool| {
-            [Border { position: 40_010, rises }, Border { position: 41_220, rises: !rises }]
-        };
-        assert_eq!(events(0.0, &[]), [(40_000..41_200, 0, 0)]);
-        assert_eq!(events(3.0, &[]), []);
-        assert_eq!(events(3.0, &borders(true)), [(40_010..41_220, 3, 2)]);
-        assert_eq!(events(3.0, &borders(false)), []);
-        assert_eq!(events(2.0, &borders(true)), []);
+        let Self { ploidy, weight, resumptions, .. } = self;
+        Segmentation { ploidy, weight, segments, resumptions }
     }
 }

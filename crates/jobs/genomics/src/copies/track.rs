@@ -221,15 +221,19 @@ impl Sender<'_> {
     }
 
     fn end_stretch(&mut self) -> Result<()> {
-        let events = self.stretch.take().map_or(Vec::new(), |(_, segmenter)| segmenter.finish());
+        let events =
+            self.stretch.take().map_or(Vec::new(), |(_, segmenter)| segmenter.finish().events());
         events.into_iter().try_for_each(|event| self.send_event(event))
     }
 
-    /// An event goes to each tract in which a locus may start that it covers half of.
+    /// An event goes to each tract in which a locus may start that it covers a quarter of. With the
+    /// margin, neighbouring tracts see the same events at their border, and so choose the same loci.
     fn send_event(&mut self, event: Event) -> Result<()> {
         let Range { start, end } = event.span;
         let bytes = postcard::to_stdvec(&Message::Event(event))?;
-        for tract in start.saturating_sub(end - start) / TRACT..=(end - 1) / TRACT {
+        let first = start.saturating_sub(3 * (end - start) + MARGIN);
+        let last = (end + MARGIN).min(self.genome.size()) - 1;
+        for tract in first / TRACT..=last / TRACT {
             let key = EvidenceKey::Tract(tract as u32).encode();
             self.out.emit_ordered(&key, self.column.into(), &bytes)?;
         }

@@ -7,12 +7,17 @@ use crate::{
     cohort::{Cohort, value},
 };
 
+/// A record's two ends.
+fn kilobases(record: &[String]) -> [u32; 2] {
+    let end = record[7].strip_prefix("END=").unwrap().split(';').next().unwrap();
+    [&record[1], end].map(|it| (it.parse::<u32>().unwrap() + 500) / 1000)
+}
+
 /// Each record as `CHROM START END ALT FILTER CN...`, with the ends in kilobases.
 fn loci(cohort: &Cohort) -> Vec<String> {
     cohort.call(Builtin, "--cnv");
     let describe = |record: Vec<String>| {
-        let end = record[7].strip_prefix("END=").unwrap().split(';').next().unwrap();
-        let [start, end] = [&record[1], end].map(|it| (it.parse::<u32>().unwrap() + 500) / 1000);
+        let [start, end] = kilobases(&record);
         let copies = Vec::from_iter((0..record.len() - 9).map(|it| value(&record, it, "CN")));
         format!("{} {start} {end} {} {} {}", record[0], record[4], record[6], copies.join(" "))
     };
@@ -54,13 +59,77 @@ fn nobody_is_a_carrier_of_another_persons_event_that_overlaps_their_own() {
         cohort.shear(sample, &cohort.chromosome(0..120_000, &[]), 15);
     }
     let expected =
-        ["c0 20 40 <DEL> PASS 1 2 2", "c0 25 28 <DEL> PASS 1 1 2", "c0 37 42 <DEL> PASS 2 2 1"];
+        ["c0 20 40 <DEL> PASS 1 2 2", "c0 25 28 <DEL> PASS 1 1 2", "c0 37 42 <DEL> PASS . 2 1"];
     assert_eq!(loci(&cohort), expected);
     for (carrier, record) in cohort.records("out/cnv.vcf.gz").iter().enumerate() {
         assert!(
             (0..3).all(|it| (value(record, it, "GT") == "0/1") == (it == carrier)),
             "{record:?}"
         );
+    }
+}
+
+/// The records that the sample in a `column` carries, as `START END ALT GT CN`, in kilobases.
+fn carried(cohort: &Cohort, column: usize) -> Vec<String> {
+    let records = cohort.records("out/cnv.vcf.gz").into_iter();
+    let describe = |record: Vec<String>| {
+        let ([start, end], [genotype, copies]) =
+            (kilobases(&record), ["GT", "CN"].map(|key| value(&record, column, key)));
+        format!("{start} {end} {} {genotype} {copies}", record[4])
+    };
+    records.filter(|it| value(it, column, "GT").contains('1')).map(describe).collect()
+}
+
+#[test]
+fn overlapping_and_nested_events_are_called_as_in_each_patient_alone() {
+    const SIZE: usize = 400_000;
+    // Each chromosome goes on from the first kilobase at the second, so it is a duplication if they descend.
+    let patients: [(&[_], &[&str]); 9] = [
+        (&[(230, 280)], &["230 280 <DEL> 0/1 1"]),
+        (&[(250, 300)], &["250 300 <DEL> 0/1 1"]),
+        (&[(230, 278)], &["230 278 <DEL> 0/1 1"]),
+        (&[(230, 280), (240, 275)], &["230 280 <DEL> 0/1 1", "240 275 <DEL> 0/1 0"]),
+        (&[(258, 268)], &["258 268 <DEL> 0/1 1"]),
+        (&[(263, 271), (263, 271)], &["263 271 <DEL> 1/1 0"]),
+        (&[(280, 230)], &["230 280 <DUP> 0/1 3"]),
+        (&[(290, 240)], &["240 290 <DUP> 0/1 3"]),
+        (&[(280, 230), (275, 240)], &["230 280 <DUP> 0/1 3", "240 275 <DUP> 0/1 4"]),
+    ];
+    let mut together = Cohort::new(&[SIZE], &[]);
+    for (number, (jumps, expected)) in patients.iter().enumerate() {
+        let mut alone = Cohort::new(&[SIZE], &[]);
+        for (from, to) in [0, 1].map(|it| jumps.get(it).copied().unwrap_or((0, 0))) {
+            let bases = [&alone.genome[..1000 * from], &alone.genome[1000 * to..]].concat();
+            for cohort in [&mut alone, &mut together] {
+                cohort.shear(&format!("p{number}"), &bases, 12);
+            }
+        }
+        alone.call(Builtin, "--cnv");
+        assert_eq!(carried(&alone, 0), *expected);
+    }
+    together.call(Builtin, "--cnv");
+    for (column, (_, expected)) in patients.iter().enumerate() {
+        assert_eq!(carried(&together, column), *expected);
+    }
+    assert_eq!(together.records("out/cnv.vcf.gz").len(), 9, "equal events share a record");
+}
+
+#[test]
+fn ends_that_are_known_from_depth_alone_lie_within_their_stated_intervals() {
+    let mut cohort = Cohort::with_names(&["1", "X", "Y"], &[200_000, 220_000, 320_000], &[]);
+    let [autosome, x] = [0..200_000, 200_000..220_000].map(|it| cohort.chromosome(it, &[]));
+    for (sample, kept) in [("man1", 30_000), ("man2", 10_000)] {
+        let y = cohort.chromosome(220_000..220_000 + kept, &[]);
+        for chromosome in [&autosome, &autosome, &x, &y] {
+            cohort.shear(sample, chromosome, 12);
+        }
+    }
+    assert_eq!(loci(&cohort), ["Y 10 100 <DEL> PASS . 0", "Y 30 100 <DEL> PASS 0 0"]);
+    for (record, truth) in cohort.records("out/cnv.vcf.gz").iter().zip([10_000, 30_000]) {
+        let interval = record[7].split(';').find_map(|it| it.strip_prefix("CIPOS=")).unwrap();
+        let (low, high) = interval.split_once(',').unwrap();
+        let [stated, low, high] = [&record[1], low, high].map(|it| it.parse::<i64>().unwrap());
+        assert!((low..=high).contains(&(truth - stated)) && high - low < 3000, "{record:?}");
     }
 }
 

@@ -1,0 +1,207 @@
+//! Turns one sample's segments into its events.
+//!
+//! A loss is a stretch with at most some number of copies, and a gain one with at least some. So an
+//! event within another is found too, and does not cut that in two.
+
+use std::{
+    cmp::Reverse,
+    ops::{Range, RangeInclusive},
+};
+
+use super::{
+    BIN, Count, Event, NO_COPY,
+    count::FOR_A_BORDER,
+    log_likelihood,
+    segments::{Cut, STATES, Segment, Segmentation},
+};
+
+/// Shorter events are left out. This leaves room for the error in the length of one of a kilobase.
+const SHORTEST: u64 = 750;
+
+/// Two runs may be one event if the gap between them has at most so many fragments for each copy.
+const WIDEST_GAP: f64 = 100.0;
+
+/// A breakpoint lies within so many positions of the junction.
+const NEAR: u64 = 125;
+
+/// The log odds against an end that is known from depth alone lying further off than is stated.
+const CONFIDENCE: f64 = 5.0;
+
+impl Segmentation {
+    /// In order, with each before those within it.
+    pub fn events(&self) -> Vec<Event> {
+        // Nobody lacks both copies of a chromosome. This is a decoy, or a virus.
+        if self.ploidy == 2 && self.segments.iter().all(|it| it.state == 0 || it.bins() == 0) {
+            return Vec::new();
+        }
+        let (stretches, mut events) = (self.stretches(), Vec::new());
+        let mut around = Vec::<Event>::new();
+        for (index, (run, event)) in stretches.iter().enumerate() {
+            let (mut bins, mut copies, mut passed) = (run.bins(), run.copies(), 0);
+            let later = stretches[index + 1..].iter().map(|(run, _)| run);
+            for inner in later.take_while(|it| it.span().start < event.span.end) {
+                if passed <= inner.span().start && inner.span().end <= event.span.end {
+                    (bins, copies) = (bins - inner.bins(), copies - inner.copies());
+                    passed = inner.span().end;
+                }
+            }
+            around.retain(|it| it.span.end >= event.span.end);
+            let background = around.last().map_or(self.ploidy, |it| it.count.copies);
+            let (mean, weight) = (copies / f64::from(bins), self.weight * f64::from(bins));
+            let for_change = FOR_A_BORDER * f64::from(event.sharp_ends);
+            let count = Count::of(mean, weight, background, for_change);
+            if bins > 0 && count.copies != background {
+                around.push(Event { count, background, ..event.clone() });
+                events.extend(around.last().cloned());
+            }
+        }
+        events
+    }
+
+    /// The runs of all levels in that order, each with its event, whose copies are yet to be counted.
+    /// A change by several copies is a run at each level between, and only the best of those is given.
+    fn stretches(&self) -> Vec<(Segment, Event)> {
+        let levels = (0..STATES as u8).filter(|&level| level != self.ploidy);
+        let mut runs = Vec::from_iter(levels.flat_map(|level| self.runs(level)));
+        runs.retain(|it| it.bins() > 0 && it.span().start + SHORTEST <= it.span().end);
+        runs.sort_by_key(|it| (it.span().start, Reverse(it.span().end)));
+        let mut stretches = Vec::<(Segment, Event)>::new();
+        for (run, event) in runs.into_iter().map(|run| (run, self.outline(&run))) {
+            match stretches.last_mut().filter(|(_, last)| last.coincides_with(&event)) {
+                Some(last) if event.by_merit(&last.1).is_lt() => *last = (run, event),
+                Some(_) => {}
+                None => stretches.push((run, event)),
+            }
+        }
+        stretches
+    }
+
+    /// The stretches that are at least as far from the ploidy as this `level`, on its side.
+    fn runs(&self, level: u8) -> Vec<Segment> {
+        let is_gain = level > self.ploidy;
+        let reaches = |it: &&Segment| it.state == level || (it.state > level) == is_gain;
+        let mut runs = Vec::<Segment>::new();
+        for mut run in self.segments.iter().filter(reaches).copied() {
+            while let Some(last) = runs.pop_if(|last| last.is_continued_by(&run, self.weight)) {
+                run.ends[0] = last.ends[0];
+            }
+            runs.push(run);
+        }
+        runs
+    }
+
+    fn outline(&self, run: &Segment) -> Event {
+        let bins = f64::from(run.bins());
+        let mean = run.copies() / bins;
+        let gain = log_likelihood(mean, mean) - log_likelihood(mean, self.ploidy.into());
+        Event {
+            span: run.span(),
+            ends: run.ends.map(|cut| self.whereabouts(cut)),
+            count: Count::default(),
+            background: self.ploidy,
+            sharp_ends: run.ends.iter().map(|it| u8::from(it.is_sharp)).sum(),
+            score: self.weight * bins * gain,
+        }
+    }
+
+    /// Where the copies may really change. Unusable bins say nothing, so they widen that.
+    fn whereabouts(&self, cut: Cut) -> RangeInclusive<u64> {
+        if cut.is_sharp {
+            return cut.position.saturating_sub(NEAR)..=cut.position + NEAR;
+        }
+        // Chernoff's bound on the chance that so many bins of one Poisson mean look like the other's.
+        let [before, after] = cut.states.map(|state| NO_COPY.max(state.into()).sqrt());
+        let bins = (2.0 * CONFIDENCE / (self.weight * (before - after).powi(2))).ceil() as u32 + 1;
+        self.bin(cut.before.bins.saturating_sub(bins)).start
+            ..=self.bin(cut.before.bins + bins - 1).end
+    }
+
+    /// The positions of the usable bin of this `number`, or else of the last.
+    fn bin(&self, number: u32) -> Range<u64> {
+        let bins = self.segments.last().map_or(0, |it| it.ends[1].before.bins);
+        let number = number.min(bins.saturating_sub(1));
+        let (first, start) =
+            self.resumptions[self.resumptions.partition_point(|it| it.0 <= number) - 1];
+        let start = start + u64::from(number - first) * BIN;
+        start..start + BIN
+    }
+}
+
+impl Segment {
+    fn span(&self) -> Range<u64> {
+        self.ends[0].position..self.ends[1].before.end
+    }
+
+    fn bins(&self) -> u32 {
+        self.ends[1].before.bins - self.ends[0].before.bins
+    }
+
+    /// The sum over its bins.
+    fn copies(&self) -> f64 {
+        self.ends[1].before.copies - self.ends[0].before.copies
+    }
+
+    /// Whether what lies between it and the `next` is more likely a few misplaced reads than the end of an event.
+    fn is_continued_by(&self, next: &Self, weight: f64) -> bool {
+        let gap = Self { state: 0, ends: [self.ends[1], next.ends[0]] };
+        let is_clear =
+            gap.ends.iter().all(|end| end.is_sharp) && gap.span().count() >= SHORTEST as usize;
+        let is_faint = f64::from(gap.bins()) * weight <= WIDEST_GAP;
+        !is_clear && is_faint && 2 * gap.bins() <= self.bins().min(next.bins())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copies::{Border, segments::Segmenter};
+
+    /// The events of 1,000 bins, each with its span, its copies and its sharp ends.
+    fn events(
+        weight: f64,
+        copies: impl Fn(u64) -> f64,
+        borders: &[Border],
+    ) -> Vec<(Range<u64>, u8, u8)> {
+        let mut segmenter = Segmenter::new(0, 2, weight);
+        for bin in 0..1000 {
+            let here =
+                Vec::from_iter(borders.iter().copied().filter(|it| it.position / BIN == bin));
+            segmenter.add(bin * BIN..(bin + 1) * BIN, copies(bin), &here);
+        }
+        let events = segmenter.finish().events().into_iter();
+        events.map(|it| (it.span, it.count.copies, it.sharp_ends)).collect()
+    }
+
+    #[test]
+    fn neither_a_few_stray_reads_nor_a_deeper_loss_cut_an_event_in_two() {
+        let copies = |bin| match bin {
+            300..304 => 4.0,
+            500..520 => 0.0,
+            100..900 => 1.0,
+            _ => 2.0,
+        };
+        let expected = [(100 * BIN..900 * BIN, 1, 0), (500 * BIN..520 * BIN, 0, 0)];
+        assert_eq!(events(9.0, copies, &[]), expected);
+    }
+
+    #[test]
+    fn a_faint_event_is_found_only_between_breakpoints_that_face_its_way() {
+        let (start, end) = (400 * BIN + 10, 412 * BIN + 20);
+        let borders = |rises: bool| {
+            [Border { position: start, rises }, Border { position: end, rises: !rises }]
+        };
+        let events = |copies, borders: &[Border]| {
+            events(3.0, |bin| if (400..412).contains(&bin) { copies } else { 2.0 }, borders)
+        };
+        assert_eq!(events(0.0, &[]), [(400 * BIN..412 * BIN, 0, 0)]);
+        assert_eq!(events(3.0, &[]), []);
+        assert_eq!(events(3.0, &borders(true)), [(start..end, 3, 2)]);
+        assert_eq!(events(3.0, &borders(false)), []);
+        assert_eq!(events(2.0, &borders(true)), []);
+    }
+
+    #[test]
+    fn a_contig_without_reads_is_no_deletion() {
+        assert_eq!(events(6.0, |_| 0.0, &[]), []);
+    }
+}

@@ -41,8 +41,11 @@ call=(logstep call --reference ref.fa --samples samples.csv --cram --gvcf "${few
 bad=reads/P0003/00001_R2.fq.gz
 mv $bad sound && head -c -100 sound >$bad
 fails "${call[@]}" --output half --keep-going
+# `delivering.state` has delivered the first two patients to `some`. The job `delivered` has put all in `all`.
+fails "${call[@]}" --output delivering --deliver some --keep-going
 mv sound $bad
 run "${call[@]}" --output done
+run "${call[@]}" --output delivered --deliver all
 # `reusing.state` has reloaded the patients of `done`, and failed on a fourth.
 head -c -100 reads/P0001/00000_R2.fq.gz >fourth_R2.fq.gz
 cp reads/P0001/00000_R1.fq.gz fourth_R1.fq.gz

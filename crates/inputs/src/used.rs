@@ -90,7 +90,13 @@ struct Head {
     variables: Vec<(String, u64)>,
 }
 
-logstep_protocol::stored!(Entry, Head);
+logstep_protocol::stored!("used::": Entry, Head);
+
+#[test]
+fn what_releases_have_stored_is_read() {
+    logstep_protocol::stored::examples::read::<Entry>();
+    logstep_protocol::stored::examples::read::<Head>();
+}
 
 /// Tells the versions of a path apart, as far as the job's answer can depend on them.
 struct Comparer {

@@ -10,6 +10,8 @@
 //!
 //! Nothing is rewritten on storage, so an upgrade has no step at which a kill could harm it.
 
+#[cfg(feature = "fixtures")]
+pub mod examples;
 mod schema;
 mod upgrade;
 
@@ -20,7 +22,7 @@ use logstep_api::Item;
 use logstep_store::{log::FORMAT, ranges::RangeSet};
 use serde::{Serialize, de::DeserializeOwned};
 
-use self::schema::FORMAT_9;
+use self::schema::{FORMAT_9, FORMAT_10};
 use crate::{
     message::record::Record,
     saved::{
@@ -46,12 +48,13 @@ impl<T: Stored> Stored for Vec<T> {
     const IS_LIST: bool = true;
 }
 
-/// Declares types to be [`Stored`] under their own names.
+/// Declares types to be [`Stored`] under their own names, after a prefix if one is given.
 #[macro_export]
 macro_rules! stored {
-    ($($type:ident),*) => {
+    ($($type:ident),*) => { $crate::stored!("": $($type),*); };
+    ($prefix:literal: $($type:ident),*) => {
         $(impl $crate::stored::Stored for $type {
-            const NAME: &'static str = stringify!($type);
+            const NAME: &'static str = concat!($prefix, stringify!($type));
         })*
     };
 }
@@ -84,6 +87,10 @@ pub fn take<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8])> {
     };
     match postcard::take_from_bytes(marked)? {
         (FORMAT, value) => Ok(postcard::take_from_bytes(value)?),
+        (10, value) => {
+            let taken = FORMAT_10.with(|schema| schema.take(value));
+            taken.with_context(|| format!("it is no {} of format 10", T::NAME))
+        }
         (other, _) => bail!("it has format {other}, and this build reads those up to {FORMAT}"),
     }
 }

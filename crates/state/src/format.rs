@@ -7,18 +7,16 @@ use logstep_protocol::{
     message::record::Record,
     saved::{
         files::{AppendedFile, SavedPart, SavedPiece},
+        intake::Intake,
         manifest::Directory,
     },
-    stored::{self, Stored},
+    stored::examples,
 };
 use logstep_store::{
     ranges::RangeSet,
     run::{self, BLOCK_BYTES, BlockPacker, Folder, Index, KeyWriter, LargeWriter},
 };
-use serde::Serialize;
-use serde_reflection::{
-    ContainerFormat, Format, Named, Registry, Tracer, TracerConfig, VariantFormat,
-};
+use serde_reflection::{Registry, Tracer, TracerConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::plans::{Dependencies, NodePlan};
@@ -29,15 +27,16 @@ fn format_9() -> Registry {
 
 #[test]
 fn every_shape_of_a_released_type_is_read() {
-    read_examples::<Record>();
-    read_examples::<Directory>();
-    read_examples::<SavedPiece>();
-    read_examples::<AppendedFile>();
-    read_examples::<SavedPart>();
-    read_examples::<(String, RangeSet)>();
-    read_examples::<(Range<u64>, Item)>();
-    read_examples::<NodePlan>();
-    read_examples::<Dependencies>();
+    examples::read::<Record>();
+    examples::read::<Directory>();
+    examples::read::<SavedPiece>();
+    examples::read::<AppendedFile>();
+    examples::read::<SavedPart>();
+    examples::read::<(String, RangeSet)>();
+    examples::read::<(Range<u64>, Item)>();
+    examples::read::<Intake>();
+    examples::read::<NodePlan>();
+    examples::read::<Dependencies>();
 }
 
 /// Runs have no mark of their format, so every release must write them alike.
@@ -50,76 +49,6 @@ fn runs_are_stored_as_they_were_released() {
     let released = format_9();
     for (name, shape) in tracer.registry().unwrap() {
         assert_eq!(shape, released[&name], "{name}");
-    }
-}
-
-fn read_examples<T: Stored>() {
-    let types = format_9();
-    for seed in 0..500 {
-        let mut example =
-            Example { types: &types, rng: fastrand::Rng::with_seed(seed), bytes: vec![] };
-        example.value(&Format::TypeName(T::NAME.into()));
-        match stored::take::<T>(&example.bytes) {
-            Ok((_, rest)) => assert!(rest.is_empty()),
-            Err(error) => panic!("{error:#}. See crates/protocol/src/stored.rs for what to do"),
-        }
-    }
-}
-
-/// A value as a release would have written it, with variants and options chosen at random.
-struct Example<'a> {
-    types: &'a Registry,
-    rng: fastrand::Rng,
-    bytes: Vec<u8>,
-}
-
-impl Example<'_> {
-    fn value(&mut self, format: &Format) {
-        match format {
-            Format::TypeName(name) => self.container(&self.types[name]),
-            Format::Option(inner) | Format::Seq(inner) => self.none_or_one(&[inner]),
-            Format::Map { key, value } => self.none_or_one(&[key, value]),
-            Format::Tuple(items) => items.iter().for_each(|it| self.value(it)),
-            Format::TupleArray { content, size } => (0..*size).for_each(|_| self.value(content)),
-            Format::Unit => {}
-            Format::F32 => self.push(1f32),
-            Format::F64 => self.push(1f64),
-            Format::Str | Format::Bytes => self.push("text"),
-            _ => self.push(1u8),
-        }
-    }
-
-    fn container(&mut self, container: &ContainerFormat) {
-        match container {
-            ContainerFormat::UnitStruct => {}
-            ContainerFormat::NewTypeStruct(inner) => self.value(inner),
-            ContainerFormat::TupleStruct(items) => items.iter().for_each(|it| self.value(it)),
-            ContainerFormat::Struct(fields) => self.fields(fields),
-            ContainerFormat::Enum(variants) => {
-                let (number, variant) = self.rng.choice(variants).unwrap();
-                self.push(number);
-                match &variant.value {
-                    VariantFormat::Unit | VariantFormat::Variable(_) => {}
-                    VariantFormat::NewType(inner) => self.value(inner),
-                    VariantFormat::Tuple(items) => items.iter().for_each(|it| self.value(it)),
-                    VariantFormat::Struct(fields) => self.fields(fields),
-                }
-            }
-        }
-    }
-
-    fn fields(&mut self, fields: &[Named<Format>]) {
-        fields.iter().for_each(|field| self.value(&field.value));
-    }
-
-    fn none_or_one(&mut self, entry: &[&Format]) {
-        let has_one = self.rng.u8(..4) > 0;
-        self.push(has_one);
-        entry.iter().filter(|_| has_one).for_each(|it| self.value(it));
-    }
-
-    fn push(&mut self, value: impl Serialize) {
-        self.bytes.extend(postcard::to_stdvec(&value).unwrap());
     }
 }
 

@@ -1,5 +1,7 @@
 //! What earlier releases have stored opens in this one. `scripts/record-release.sh` made the archives.
 
+mod from_0_2_0;
+
 use std::{env, fs};
 
 use crate::{
@@ -18,13 +20,18 @@ struct Project {
 }
 
 impl Project {
+    /// That of version 0.1.0.
     fn restore(folder: &'static str) -> Option<Self> {
+        Self::unpack("0.1.0 0.1.0-python-files 0.1.0-reusing bc4a6a6", folder)
+    }
+
+    fn unpack(archives: &str, folder: &'static str) -> Option<Self> {
         machine::have_root().then(|| {
             let (job, releases) =
                 (Job::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases"));
             fs::create_dir(job.path("project")).unwrap();
             job.sh(&format!(
-                "for it in 0.1.0 0.1.0-python-files 0.1.0-reusing bc4a6a6; do
+                "for it in {archives}; do
                      tar --extract --file {releases}/$it.tar.zst --directory project || exit
                  done && mount --bind . /mnt"
             ));

@@ -32,7 +32,12 @@ use super::{
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Sizes(BTreeMap<String, u64>);
 
-logstep_protocol::stored!(Sizes);
+logstep_protocol::stored!("used::": Sizes);
+
+#[test]
+fn what_releases_have_stored_is_read() {
+    logstep_protocol::stored::examples::read::<Sizes>();
+}
 
 /// The lists that a leader knows of.
 #[derive(Default)]

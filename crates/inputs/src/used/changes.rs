@@ -57,7 +57,12 @@ enum Event {
     SetAttributes,
 }
 
-logstep_protocol::stored!(Mark);
+logstep_protocol::stored!("used::": Mark);
+
+#[test]
+fn what_releases_have_stored_is_read() {
+    logstep_protocol::stored::examples::read::<Mark>();
+}
 
 /// What the known marks of one path come to.
 #[derive(Clone, Copy, Default)]

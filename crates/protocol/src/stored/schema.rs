@@ -9,7 +9,7 @@ use super::{Stored, upgrade};
 
 /// The types of a released format, as `serde-reflection` has traced them.
 pub(super) struct Schema {
-    types: Registry,
+    pub types: Registry,
     /// Is given each value of a named type, after those within it.
     upgrade: fn(&str, &mut Value),
 }
@@ -19,6 +19,11 @@ thread_local! {
     pub(super) static FORMAT_9: Schema = Schema {
         types: serde_json::from_str(include_str!("format-9.json")).expect("a test reads it"),
         upgrade: upgrade::from_format_9,
+    };
+    /// That of version 0.2.0. The types of the table of used paths have `used::` before their names.
+    pub(super) static FORMAT_10: Schema = Schema {
+        types: serde_json::from_str(include_str!("format-10.json")).expect("a test reads it"),
+        upgrade: |_, _| {},
     };
 }
 

@@ -64,7 +64,8 @@ pub enum Settled {
     Stands(Vec<Receipt>),
     /// It does not. The words that say how can follow its name.
     Changed(String),
-    /// It is not there. Or it is in doubt, and would have to be recalled from tape.
+    /// It is not there. Or it seems to be on tape, and nothing but its change time is new. Some mounts give no
+    /// file any blocks, so any other doubt has it read.
     Gone,
 }
 
@@ -97,6 +98,13 @@ impl Receipt {
     /// One for no bytes. It only says that a task has met the file with this stamp.
     pub fn of_stamp(stamp: FileStamp) -> Self {
         Self { stamp, offset: 0, sum: Some(Sum::default()) }
+    }
+
+    /// The same, but its file is read again though it may be on tape.
+    #[must_use]
+    pub fn with_recall(self) -> Self {
+        // No file has this inode, so it is judged as a copy would be.
+        Self { stamp: FileStamp { inode: u64::MAX, ..self.stamp }, ..self }
     }
 
     /// The bytes that it is for.
@@ -178,7 +186,11 @@ impl Trust {
             match (self.verdict(path, was, now), receipt.sum) {
                 (Verdict::Stands, None) => receipt.stamp = was.completed_from(now),
                 (Verdict::Stands, _) => {}
-                (Verdict::InDoubt, _) if found.is_offline => return Ok(Settled::Gone),
+                (Verdict::InDoubt, _)
+                    if found.is_offline && was.is_same_but_for_change_time(now) =>
+                {
+                    return Ok(Settled::Gone);
+                }
                 (Verdict::InDoubt, Some(sum)) => {
                     let mut read = || match &file {
                         Some(file) => sum_of(file, receipt.range(), progress),

@@ -56,6 +56,11 @@ impl FileStamp {
         (self.bytes, self.modified_ns) == (other.bytes, other.modified_ns)
     }
 
+    /// Whether a `chmod`, or a move to tape, could have turned it into the stamp that the file has `now`.
+    pub(crate) fn is_same_but_for_change_time(self, now: Self) -> bool {
+        Self { changed_ns: now.changed_ns, ..self }.completed_from(now) == now
+    }
+
     /// This stamp, with `other`'s change time and inode if it lacks them, as one that 0.1.0 stored may.
     pub(crate) fn completed_from(self, other: Self) -> Self {
         let changed_ns = if self.changed_ns == 0 { other.changed_ns } else { self.changed_ns };

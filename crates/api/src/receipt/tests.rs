@@ -85,3 +85,18 @@ fn neighbours_of_one_stamp_are_joined() {
     let joined = Receipt::joined([of(later, 5..6), of(stamp, 2..5), of(stamp, 0..2)].repeat(2));
     assert_eq!(joined, [of(stamp, 0..5), of(later, 5..6)]);
 }
+
+/// A file that is all one hole has no blocks, as on tape, or on a mount that reports none.
+#[test]
+fn a_file_without_blocks_is_left_unread_only_if_nothing_but_its_change_time_is_new() {
+    let ((input, old), trust) = (Input::new(&"A".repeat(1 << 20)), Trust::default());
+    File::create(&input.path).unwrap().set_len(1 << 20).unwrap();
+    let now = FileStamp::of(&input.path).unwrap();
+    let settle = |receipt| trust.settle(&input.path, &[receipt]).unwrap();
+    let touched = Receipt { stamp: FileStamp { changed_ns: 1, ..now }, ..old };
+    assert_eq!(settle(touched), Settled::Gone);
+    assert!(matches!(settle(touched.with_recall()), Settled::Changed(_)));
+    for stamp in [FileStamp { modified_ns: 1, ..now }, FileStamp { inode: now.inode + 1, ..now }] {
+        assert!(matches!(settle(Receipt { stamp, ..old }), Settled::Changed(_)));
+    }
+}

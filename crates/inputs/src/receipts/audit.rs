@@ -10,6 +10,7 @@ use std::{
     hash::{Hash, Hasher},
     ops::Range,
     path::PathBuf,
+    sync::Arc,
 };
 
 use anyhow::{Result, ensure};
@@ -33,6 +34,7 @@ const MOST_READINGS: usize = 1 << 17;
 
 /// One epoch's audit.
 pub struct Audit {
+    job: Arc<dyn Job>,
     /// There is none if nothing is in doubt, which spares reading all receipts a second time.
     trail: Option<Trail>,
     /// Hashes of the names of the files whose receipts differ.
@@ -82,7 +84,17 @@ impl Audit {
         let bookmark = spec.state.join(SCRATCH).join(format!("audit-{digest:016x}"));
         let trail = (!are_all_current || !mixed.is_empty()).then_some(trail);
         let (seen, queue, gone) = Default::default();
-        Ok(Self { trail, mixed, seen, queue, given: 0, passed: 0, bookmark, gone })
+        Ok(Self {
+            job: Arc::clone(&spec.job),
+            trail,
+            mixed,
+            seen,
+            queue,
+            given: 0,
+            passed: 0,
+            bookmark,
+            gone,
+        })
     }
 
     /// The next readings for so many nodes to settle. There are none once all have passed.
@@ -141,7 +153,18 @@ impl Audit {
                     && self.seen.insert(hash_of(&(&it.file, it.receipt)))
             }));
         }
-        Ok(self.queue.pop_front())
+        Ok(self.queue.pop_front().map(|it| match self.mixed.contains(&hash_of(&it.file)) {
+            true => with_recall(&*self.job, it),
+            false => it,
+        }))
+    }
+}
+
+/// Tasks may have read two versions of a file, so it is no excuse that it seems to be on tape.
+fn with_recall(job: &dyn Job, reading: Reading) -> Reading {
+    match fs::metadata(job.path_of(&reading.file)) {
+        Ok(found) if !found.is_offline => reading,
+        _ => Reading { receipt: reading.receipt.with_recall(), ..reading },
     }
 }
 
@@ -157,6 +180,7 @@ pub fn at_once(job: &dyn Job, trust: &Trust, readings: Vec<Reading>) -> Result<(
     let is_mixed = |all: &&[Reading]| all.iter().any(|it| it.receipt.stamp != all[0].receipt.stamp);
     let mixed =
         Vec::from_iter(readings.chunk_by(|a, b| a.file == b.file).filter(is_mixed)).concat();
+    let mixed = Vec::from_iter(mixed.into_iter().map(|it| with_recall(job, it)));
     let (findings, _) = settle(job, &trust.for_later_changes(), &mixed, &|_| Ok(()))?;
     let changes = listed(differences(&findings)).join("\n  ");
     ensure!(changes.is_empty(), "an input has changed while the job ran:\n  {changes}");

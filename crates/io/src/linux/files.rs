@@ -363,7 +363,7 @@ fn metadata_of(found: &Statx) -> Metadata {
     }
 }
 
-/// A small file may have no blocks because its bytes lie in its inode.
+/// A small file may have no blocks because its bytes lie in its inode. Lustre gives a released file one.
 fn is_offline(bytes: u64, blocks: u64) -> bool {
-    blocks == 0 && bytes > 64 << 10
+    blocks <= 1 && bytes > 64 << 10
 }

@@ -106,6 +106,24 @@ pub fn host_number(options: &ClusterOptions) -> Option<u64> {
     }
 }
 
+/// How many of the processes that were given the command are on this host, and how many there are.
+pub struct Share {
+    /// On this host.
+    pub own: u64,
+    /// On all hosts.
+    pub all: u64,
+}
+
+/// This host's. It touches no storage.
+pub fn share(options: &ClusterOptions) -> Share {
+    let listed = |hosts| roster::from_list(hosts, options.host_index, options.port).ok();
+    match (options.hosts.as_ref().and_then(|hosts| listed(hosts)), launched(options)) {
+        (Some(entry), _) => Share { own: 1, all: entry.roster.len() as u64 },
+        (None, Some(task)) => Share { own: task.local_tasks.into(), all: task.tasks.into() },
+        (None, None) => Share { own: 1, all: 1 },
+    }
+}
+
 /// Whether this process is the first of all that run the command: host 0, or the launcher's task 0.
 pub fn is_first(options: &ClusterOptions) -> Result<bool> {
     Ok(match &options.hosts {

@@ -2,15 +2,16 @@
 
 use std::{io::ErrorKind, path::Path, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use logstep_api::{Changed, NoFiles, Plan, Source};
+use logstep_collective::view::Mounts;
 use logstep_inputs::{
     listing::checks,
     names::{self, Comparison, file::Reader},
     receipts::{self, Work, review},
     shared, used,
 };
-use logstep_io::fs;
+use logstep_io::{fs, time::Instant};
 use logstep_output::{self as output, Fate, Whereabouts};
 use logstep_protocol::message::record::{Launch, Sealed};
 use logstep_state::{
@@ -31,7 +32,8 @@ use logstep_timing::OUTAGE;
 use super::{
     command::check_is_same_job,
     planned::{Planned, complete, plan},
-    rerun::{self, Look, Purpose, Tick},
+    rerun::{self, Look, Pass, Purpose, Tick, is_storage_failure},
+    roll_call::RollCall,
 };
 
 /// What a host has yet to make sure of, before it says that a job is complete.
@@ -65,10 +67,24 @@ pub fn check_completion(
             checked => return checked,
         }
     }
+    // Only another mount where inputs are searched for can show it what the launch has missed.
+    let is_alike = launch.roots.is_empty()
+        || launch.signature == Some(names::roots::signature(&launch.roots))
+        || has_mounts_of(launch);
     let (spec, launch) = (spec.clone(), launch.clone());
     let check = move |tick: Tick| check_visible_inputs(&spec, &launch, tick);
-    // A host whose storage hangs ends as the others do.
-    rerun::while_it_advances(OUTAGE, check)?.unwrap_or(Ok(()))
+    match rerun::while_it_advances(OUTAGE, check)? {
+        // It lacks the job's own folder, which is why it was excluded.
+        Some(Err(error)) if wrong_mount_in(&error).is_some() || is_not_found(&error) => Ok(()),
+        Some(Err(error)) if is_storage_failure(&error) => rerun::after_failed_look(error, is_alike),
+        Some(checked) => checked,
+        None => rerun::after_failed_look(anyhow!("its look does not get on"), is_alike),
+    }
+}
+
+/// Whether a host with just this one's mounts has planned the `launch`.
+fn has_mounts_of(launch: &Launch) -> bool {
+    launch.mounts.contains(&Mounts(names::roots::table() as u32))
 }
 
 /// Refuses to call a finished `launch` this command's, if the inputs have changed since it was planned.
@@ -96,21 +112,47 @@ fn share_check(
     check: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
-    match (rerun::check_once(&spec.state, purpose, host, check)?, purpose) {
-        (Some(pass), Purpose::CheckInputs { .. }) => {
-            let (spec, launch) = (spec.clone(), launch.clone());
-            pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
-                Look::Full => outlast_trouble(|| {
-                    let commit_log = CommitLog::open(&spec.state, "checker");
-                    check_is_unchanged(&spec, &launch, &commit_log, tick)
-                }),
-                Look::Visible => check_has_nothing_new(&spec, &launch, tick)
-                    .and_then(|()| check_visible_receipts(&spec, tick)),
-                Look::Names => check_has_no_new_name(&spec, &launch),
-            })
-        }
-        _ => Ok(()),
+    let began = Instant::now();
+    let pass = rerun::check_once(&spec.state, purpose, host, check);
+    if let Purpose::Publish(_) = purpose {
+        return pass.map(drop);
     }
+    let checked = pass.and_then(|pass| pass.map_or(Ok(()), |pass| look_again(spec, launch, pass)));
+    let folder = purpose.folder_of_words(&spec.state);
+    let roll_call = RollCall { options: &spec.options, folder, host };
+    // A host whose word is missing counts as one that has not agreed.
+    let _ = roll_call.say(checked.as_ref().err());
+    checked?;
+    match has_mounts_of(launch) || check_finds_all(spec, launch, host).is_ok() {
+        true => Ok(()),
+        false => roll_call.await_all(began.elapsed()),
+    }
+}
+
+fn look_again(spec: &JobSpec, launch: &Launch, pass: Pass) -> Result<()> {
+    let (spec, launch) = (spec.clone(), launch.clone());
+    pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
+        Look::Full => outlast_trouble(|| {
+            let commit_log = CommitLog::open(&spec.state, "checker");
+            check_is_unchanged(&spec, &launch, &commit_log, tick)
+        }),
+        Look::Visible => check_has_nothing_new(&spec, &launch, tick)
+            .and_then(|()| check_visible_receipts(&spec, &launch, tick)),
+        Look::Names => check_has_no_new_name(&spec, &launch),
+    })
+}
+
+/// Fails unless the hosts with this one's mounts find every file that a finished `launch` rests on.
+fn check_finds_all(spec: &JobSpec, launch: &Launch, host: u64) -> Result<()> {
+    let (spec, launch) = (spec.clone(), launch.clone());
+    let share = move |tick: Tick| {
+        rerun::check_once_for_mounts(&spec.state, "absence", host, tick, |tick| {
+            let finds_all = |work: Work| review::finds_all(&spec, work, tick);
+            ensure!(with_saved_work(&spec, &launch, finds_all)? != Some(false), "inputs are gone");
+            Ok(())
+        })
+    };
+    rerun::while_it_advances(OUTAGE, share)?.context("the look does not get on")?
 }
 
 /// As [`check_inputs`], for a host that has been excluded. What it cannot find or read says nothing,
@@ -118,11 +160,16 @@ fn share_check(
 ///
 /// `tick` is called as it gets on.
 fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
-    let sources = check_visible_plan(spec, launch)?.unwrap_or_default();
-    let check = |tick: Tick| check_visible_items(spec, &sources, tick).map(drop);
+    let Some(sources) = check_visible_plan(spec, launch)? else {
+        return check_has_no_new_name(spec, launch);
+    };
+    let check = |tick: Tick| match check_visible_items(spec, &sources, tick)? {
+        true => Ok(()),
+        false => check_has_no_new_name(spec, launch),
+    };
     match logstep_launcher::host_number(&spec.options) {
         Some(host) if !sources.is_empty() => {
-            rerun::check_once_for_excluded(&spec.state, host, tick, check)
+            rerun::check_once_for_mounts(&spec.state, "excluded", host, tick, check)
         }
         _ => check(tick),
     }
@@ -166,8 +213,8 @@ fn check_can_pass_alone(spec: &JobSpec, launch: &Launch) -> Result<()> {
 
 /// A host that cannot see the job's own files has nothing to compare.
 fn compare_names(spec: &JobSpec, launch: &Launch) -> Result<Comparison> {
-    let open = || Reader::open(&Anchor::new(&spec.state), launch.id).ok().flatten();
-    let Some(frozen) = (!launch.roots.is_empty()).then(open).flatten() else {
+    let open = || Reader::open(&Anchor::new(&spec.state), launch.id);
+    let Some(frozen) = (!launch.roots.is_empty()).then(open).transpose()?.flatten() else {
         return Ok(Comparison::default());
     };
     outlast_trouble(|| match names::compare(&*spec.job, launch.names, Some(&frozen)) {
@@ -182,22 +229,42 @@ fn compare_names(spec: &JobSpec, launch: &Launch) -> Result<Comparison> {
 
 /// Refuses an edit of any file that this host sees. The host that has passed the job may have taken it for
 /// one that has been archived.
-fn check_visible_receipts(spec: &JobSpec, tick: Tick) -> Result<()> {
+fn check_visible_receipts(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
+    let findings = with_saved_work(spec, launch, |work| review::of_finished(spec, work, tick))?;
+    refuse(&spec.state, findings.as_ref().map(receipts::differences).unwrap_or_default())
+}
+
+/// Has `look` go through the work that a finished `launch` rests on, if there is any. A host that cannot plan
+/// goes by the plan of that launch.
+fn with_saved_work<T>(
+    spec: &JobSpec,
+    launch: &Launch,
+    look: impl FnOnce(Work) -> Result<T>,
+) -> Result<Option<T>> {
     let commit_log = &CommitLog::open(&spec.state, "checker");
-    let saved =
-        commit_log.count().and_then(|it| Ok(commit_log.ledger(it)?.map(|saved| (it, saved))));
-    let (Ok(planned), Ok(Some((records, ledger)))) = (plan(spec), &saved) else { return Ok(()) };
-    let work = Work { commit_log, records: *records, ledger, planned: &planned.dependencies };
-    refuse(&spec.state, receipts::differences(&review::of_finished(spec, work, tick)?))
+    let records = commit_log.count()?;
+    let Some(ledger) = &commit_log.ledger(records)? else { return Ok(None) };
+    let planned = &match visible_plan(spec)? {
+        Some(planned) => planned.dependencies,
+        None => plans::read_dependencies(&spec.state, launch.id)?,
+    };
+    look(Work { commit_log, records, ledger, planned }).map(Some)
+}
+
+/// This host's plan, unless it lacks or refuses some input.
+fn visible_plan(spec: &JobSpec) -> Result<Option<Planned>> {
+    match plan(spec) {
+        Err(error) if is_storage_failure(&error) => Err(error),
+        planned => Ok(planned.ok()),
+    }
 }
 
 /// Refuses any input of this host's plan that is new or edited since `launch`. Gives the plan's sources,
 /// unless it cannot plan.
 fn check_visible_plan(spec: &JobSpec, launch: &Launch) -> Result<Option<Vec<Source>>> {
-    let (state, Ok(new)) = (&spec.state, plan(spec)) else { return Ok(None) };
-    if let Ok(old) = relocation::dependencies_of(launch.id, state, &new.dependencies) {
-        refuse(state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
-    }
+    let Some(new) = visible_plan(spec)? else { return Ok(None) };
+    let old = relocation::dependencies_of(launch.id, &spec.state, &new.dependencies)?;
+    refuse(&spec.state, resume::new_or_edited(&old.inputs, &new.dependencies.inputs))?;
     Ok(Some(new.plan.sources))
 }
 
@@ -207,7 +274,7 @@ fn check_visible_items(spec: &JobSpec, sources: &[Source], tick: Tick) -> Result
         return Ok(true);
     }
     let (state, commit_log) = (&spec.state, CommitLog::open(&spec.state, "checker"));
-    let Ok(Some(saved)) = (|| commit_log.ledger(commit_log.count()?))() else { return Ok(false) };
+    let Some(saved) = commit_log.ledger(commit_log.count()?)? else { return Ok(false) };
     let found = checks::new_or_edited(&*spec.job, sources, (&saved, state), tick);
     let is_whole = found.iter().all(Option::is_some);
     refuse(state, found.into_iter().flatten().flatten().collect()).map(|()| is_whole)
@@ -330,8 +397,12 @@ pub fn check_by_output(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> R
     let plan_by = |folder: &Path| panics::catch("plan", || job.plan_by_output(folder));
     // Until it is published, the output's name is that of the one which it replaces.
     let staging = commit_log.last_seal()?.map(|sealed| sealed.staging);
-    let plan = match staging.map(|it| (plan_by(&it), fs::exists(&it))) {
-        Some((plan, true)) => plan,
+    let plan = match staging.map(|it| (plan_by(&it), it)) {
+        Some((plan, staging))
+            if fs::try_exists(&staging).with_context(|| fs::unreadable(&staging))? =>
+        {
+            plan
+        }
         _ => plan_by(output),
     };
     let plan = plan.map_err(|error| match error.downcast() {

@@ -79,6 +79,20 @@ pub enum Purpose {
     Publish(u64),
 }
 
+impl Purpose {
+    fn digest(self) -> u64 {
+        match self {
+            Self::CheckInputs { launch, run } => command_digest() ^ launch ^ run.unwrap_or(0),
+            Self::Publish(launch) => launch,
+        }
+    }
+
+    /// The folder for the hosts' words on it.
+    pub fn folder_of_words(self, state: &Path) -> PathBuf {
+        folder_of(state, self.digest()).join("words")
+    }
+}
+
 /// The rounds of one command line, as one host sees them.
 struct Rounds<'a> {
     /// Gives something that changes while a long check advances.
@@ -125,14 +139,24 @@ pub enum Look {
     Names,
 }
 
-/// A host that has other mounts than the one that has passed a job, or has come after it, may be alone in
-/// seeing a change.
+/// Why a host cannot say that a finished job is unchanged. That is no reason to overwrite.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "the job is finished, and another host has found it unchanged. But this host has come later or has \
-     other mounts, and cannot tell whether they hold new inputs. Check them, then run the same command again"
-)]
-pub struct Unchecked;
+pub enum Unchecked {
+    /// It has other mounts than the host that has passed the job, or has come after it, so it may be alone
+    /// in seeing a change.
+    #[error(
+        "the job is finished, and another host has found it unchanged. But this host has come later or has \
+         other mounts, and cannot tell whether they hold new inputs. Check them, then run the same command again"
+    )]
+    LookHasFailed,
+    /// It may lack the mount of inputs that seem to be archived.
+    #[error(
+        "the job is finished, but this host does not find all that its output was made from, and has other \
+         mounts than the job had. Check them, or run the command on one host that has them all. The other \
+         hosts do not confirm that the job is unchanged"
+    )]
+    InputsAreGone,
+}
 
 /// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
 /// no reason to overwrite.
@@ -150,23 +174,21 @@ pub fn check_once(
     host: u64,
     check: impl FnOnce() -> Result<()>,
 ) -> Result<Option<Pass>> {
-    let name = match purpose {
-        Purpose::CheckInputs { launch, run } => command_digest() ^ launch ^ run.unwrap_or(0),
-        Purpose::Publish(launch) => launch,
-    };
-    let (folder, progress) = (folder_of(state, name), &|| last_check::progress(state));
+    let (folder, progress) = (folder_of(state, purpose.digest()), &|| last_check::progress(state));
     take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)
 }
 
-/// As [`check_once`], for the excluded hosts that have this one's mounts. `check` calls its argument as
+/// As [`check_once`], for the hosts that have this one's mounts and `question`. `check` calls its argument as
 /// it gets on, and `tick` is then called on each of those hosts.
-pub fn check_once_for_excluded(
+pub fn check_once_for_mounts(
     state: &Path,
+    question: &str,
     host: u64,
     tick: Tick,
     check: impl FnOnce(Tick) -> Result<()>,
 ) -> Result<()> {
-    let folder = folder_of(state, with_own_mounts(command_digest()));
+    let folder =
+        folder_of(state, with_own_mounts(xxh3_64_with_seed(question.as_bytes(), command_digest())));
     take_ticking_turn(folder, host, tick, check)
 }
 
@@ -196,11 +218,7 @@ impl Pass {
             None if own_pass.try_recv().is_ok() => return Ok(()),
             None => anyhow!("its look does not get on"),
         };
-        if !may_stand {
-            return Err(trouble.context(Unchecked));
-        }
-        warn(&[format!("{UNCHECKED}: {trouble:#}")]);
-        Ok(())
+        after_failed_look(trouble, may_stand)
     }
 
     fn look_again_for(
@@ -227,6 +245,16 @@ impl Pass {
             look(if self.is_earlier { Look::Full } else { Look::Visible }, tick)
         })
     }
+}
+
+/// What comes of a look that `trouble` has ended. What could not be checked is not unchanged, unless another
+/// host's check `may_stand` for this one's.
+pub fn after_failed_look(trouble: anyhow::Error, may_stand: bool) -> Result<()> {
+    if !may_stand {
+        return Err(trouble.context(Unchecked::LookHasFailed));
+    }
+    warn(&[format!("{UNCHECKED}: {trouble:#}")]);
+    Ok(())
 }
 
 /// Runs `work` on another thread, and abandons it once it has not ticked for as long as `patience`.
@@ -431,7 +459,7 @@ impl Rounds<'_> {
     }
 }
 
-fn is_storage_failure(error: &anyhow::Error) -> bool {
+pub fn is_storage_failure(error: &anyhow::Error) -> bool {
     system_errors(error).last().is_some_and(|cause| cause.kind() != io::ErrorKind::NotFound)
 }
 
@@ -563,7 +591,7 @@ mod tests {
         let (ticks, checks) = ([0, 0].map(AtomicU32::new), AtomicU32::new(0));
         let results = parallel::each(0..2, |host: usize| {
             let tick = || _ = ticks[host].fetch_add(1, Relaxed);
-            check_once_for_excluded(state.path(), host as u64, &tick, |advance| {
+            check_once_for_mounts(state.path(), "", host as u64, &tick, |advance| {
                 checks.fetch_add(1, Relaxed);
                 while ticks[1 - host].load(Relaxed) < 2 {
                     assert!(began.elapsed() < 60 * ROUND, "the other host hears nothing");

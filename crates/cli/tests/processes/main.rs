@@ -48,6 +48,7 @@ mod publishing;
 mod python;
 mod reference;
 mod rehearsal;
+mod reruns;
 mod resume;
 mod reuse;
 mod saved_work;

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::Result;
 use logstep_api::{FileStamp, Receipt, Trust, Verdict, parallel, size::format_size};
+use logstep_io::fs;
 use logstep_protocol::saved::intake::{Findings, Intake, Reading, Review};
 use logstep_state::{JobSpec, relocation, warn};
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
@@ -124,6 +125,29 @@ pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Resu
         findings = findings.plus(settle(&*spec.job, &trust, &readings, &progress)?.0);
     }
     Ok(findings)
+}
+
+/// Whether this host finds all that a finished job's work was made from. It cannot tell that of a source
+/// whose tasks have read no file, and have taken in earlier work instead. `tick` is called as it gets on.
+pub fn finds_all(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result<bool> {
+    let Some(mut trail) = trail_of(spec, work)? else { return Ok(true) };
+    let (mut readers, mut is_over) = (RangeSet::default(), false);
+    while !is_over {
+        let batch = trail.next_batch()?.map(|batch| batch.readings);
+        is_over = batch.is_none();
+        let mut readings =
+            batch.map_or_else(|| by_stamps_alone(spec, work, &trail.unexplained), Ok)?;
+        readers.add(&readings.iter().map(|it| &it.tasks).collect());
+        readings.dedup_by(|a, b| a.file == b.file);
+        let look = |it: &Reading| fs::try_exists(spec.job.path_of(&it.file)).inspect(|_| tick());
+        for is_there in parallel::map_on(4 * THREADS, &readings, look) {
+            if !is_there? {
+                return Ok(false);
+            }
+        }
+    }
+    let mut sources = work.ledger.listings().map(|it| it.task_range());
+    Ok(sources.all(|tasks| tasks.is_empty() || readers.meets(&tasks.into())))
 }
 
 const SPARING: &str = ", to see if they have changed. --trust-dates spares that";

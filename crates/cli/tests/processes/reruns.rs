@@ -1,0 +1,48 @@
+//! A finished job's command, run again on hosts that cannot all check its inputs.
+
+use crate::harness::{Exit, Job, machine};
+
+/// A finished campaign of two patients. A third's reads lie beside theirs.
+fn finished_campaign() -> Option<Job> {
+    machine::have_root().then(|| {
+        let call = ["logstep", "call", "--reference", "ref.fa", "--samples", "samples.csv"];
+        let job = Job::new().args(call).args(["--threads", "1"]);
+        job.sh("logstep simulate --output . --patients 3 --genome-size 20k --depth 5 &&
+                logstep index ref.fa && sed -i /P0003/d samples.csv && mkdir other");
+        job.run("").assert_success();
+        job
+    })
+}
+
+/// Runs a host for each of some folders, which an empty mount hides from it.
+fn run_without<const N: usize>(job: &Job, hidden: [&str; N], options: &str) -> [Exit; N] {
+    let hosts = Job::loopback_hosts(N.max(2));
+    let start = |index: usize| {
+        let hide = format!(r#"mount -t tmpfs none {} && exec "$@""#, hidden[index]);
+        let options = format!("{hosts} --host-index {index} {options}");
+        job.start_under(&["unshare", "--mount", "sh", "-c", &hide, "sh"], &options)
+    };
+    std::array::from_fn(start).map(|host| host.wait())
+}
+
+#[test]
+fn a_host_without_the_reads_mount_does_not_call_a_stale_output_complete() {
+    let Some(job) = finished_campaign() else { return };
+    job.sh("cp reads/P0003/* reads/P0001");
+    let [alone] = run_without(&job, ["reads"], "--start-wait 1s");
+    alone.assert_refused(&["does not find all", "have been heard"]);
+    for options in ["--start-wait 2s", "--start-wait 2s --overwrite"] {
+        run_without(&job, ["other", "reads"], options).iter().for_each(|it| it.assert_code(1));
+    }
+}
+
+#[test]
+fn hosts_that_all_find_the_reads_archived_or_unchanged_call_it_complete() {
+    let Some(job) = finished_campaign() else { return };
+    for hidden in [["reads", "reads", "reads"], ["reads", "other", "reads"]] {
+        for options in ["--start-wait 10m", "--start-wait 10m --overwrite"] {
+            run_without(&job, hidden, options).iter().for_each(Exit::assert_success);
+        }
+    }
+    assert_eq!(job.count("epoch"), 1);
+}

@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use logstep_api::{Proportions, Stage, size::format_size};
 use logstep_collective::{topology::Topology, tree::FAN_OUT};
-use logstep_host::secret;
 use logstep_inputs::{
     listing::checks::{self, Size},
     names::Frozen,
@@ -32,7 +31,7 @@ use logstep_protocol::{
     budget::Budget,
     saved::{ledger::Ledger, progress::Progress},
 };
-use logstep_state::{JobSpec, commit_log::CommitLog, ownership, panics, warn};
+use logstep_state::{JobSpec, commit_log::CommitLog, ownership, panics, secret, warn};
 use logstep_store::{ranges::RangeSet, storage::sync_dir};
 
 use self::forecast::{Cluster, Workload};

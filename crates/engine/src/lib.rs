@@ -42,5 +42,5 @@ pub use logstep_output::{Verification, check_sizes, outputs_in, verify};
 pub use logstep_planning::undo::undo;
 pub use logstep_state::JobSpec;
 #[doc(hidden)]
-pub use logstep_state::ownership;
+pub use logstep_state::{life, ownership};
 pub use run::run;

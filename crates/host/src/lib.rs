@@ -32,7 +32,6 @@ mod progress_reporter;
 mod rate;
 mod reap_lock;
 mod recorder;
-pub mod secret;
 mod signals;
 mod start;
 pub mod status;

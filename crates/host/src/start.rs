@@ -19,7 +19,7 @@ use logstep_planning::again;
 use logstep_protocol::message::record::Halt;
 use logstep_state::{
     errors::{is_trouble, system_errors, wrong_mount_in},
-    last_check, ownership,
+    last_check, ownership, secret,
 };
 use logstep_store::{
     anchor::{Anchor, WrongMount},
@@ -36,7 +36,6 @@ use super::{
     epoch_log::LoggedEpoch,
     event_loop::EventLoop,
     messages::{Ending, NodeConfig},
-    secret,
     signals::StopSignals,
     storage_threads::{LogClient, is_log_unusable, may_pass},
 };

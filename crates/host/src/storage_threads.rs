@@ -460,6 +460,7 @@ impl LogClient {
                         || began.elapsed() > OVERDUE
                             && log.has_epoch_after(outset.records).unwrap_or(false)
                 });
+                peers.roster = roster.to_vec();
                 peers.planning_since = Arc::clone(&self.planning_since);
                 (workload.prepare(state, outset, peers), std::mem::take(&mut peers.unfit))
             });

@@ -11,6 +11,7 @@ pub mod agreement;
 mod command;
 mod copies;
 pub mod deliveries;
+mod earlier_run;
 mod edits;
 mod finished;
 mod freeze;
@@ -21,6 +22,7 @@ pub mod overwrite;
 pub mod peers;
 mod planned;
 mod rerun;
+mod roll_call;
 pub mod safeguards;
 mod shared_folders;
 mod survey;
@@ -51,10 +53,10 @@ use self::{
 };
 pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
+    earlier_run::is_still_running,
     finished::{Doubts, Unpublished, check_by_output, check_completion, check_finished, finish},
     planned::{Discard, Planned, complete, name_shared_files, note_own_deliveries, plan},
     rerun::{Disputed, Unchecked},
-    safeguards::is_still_running,
     survey::is_needless,
 };
 
@@ -83,6 +85,10 @@ pub fn prepare(
     let ((started, named), unix_ms) = (outset.hosts, unix_ms());
     let Settled { id, frozen, survey, witnesses, heard, stranger } =
         freeze::settle(spec, anchor, outset, peers)?;
+    if let Some(opening) = &survey.undoes {
+        let is_own = |address| peers.includes(address);
+        earlier_run::check_has_ended(spec, anchor, (opening, outset.records), is_own)?;
+    }
     warn(&survey.warnings);
     let Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, .. } =
         survey;

@@ -30,6 +30,8 @@ pub struct Peers<'a> {
     pub me: Peer,
     /// The others, in the roster's order.
     pub others: Vec<Peer>,
+    /// All that the user has named, whether or not they have started.
+    pub roster: Vec<SocketAddr>,
     /// Sends a question, and returns at once.
     pub ask: &'a dyn Fn(SocketAddr, Question, Answers),
     /// How much longer another host may take than it should, if nothing can go on without its answer.
@@ -66,12 +68,19 @@ impl Peers<'_> {
         Self {
             me: Peer { address, mounts: Mounts::default(), is_excluded: false },
             others: Vec::new(),
+            roster: Vec::new(),
             ask: &|_, _, _| {},
             patience: Duration::ZERO,
             planning_since: Arc::default(),
             is_overtaken: Box::new(|| false),
             unfit: Vec::new(),
         }
+    }
+
+    /// Whether one of this command's hosts has an `address`.
+    pub(super) fn includes(&self, address: SocketAddr) -> bool {
+        self.roster.contains(&address)
+            || self.others.iter().chain([&self.me]).any(|it| it.address == address)
     }
 
     /// Runs some of this host's own planning.

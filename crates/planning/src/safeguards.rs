@@ -1,4 +1,4 @@
-//! What a launch must never destroy: the job's own inputs, and the work of a job that is running.
+//! What a launch must never destroy: the job's own inputs.
 
 use std::{
     collections::HashSet,
@@ -7,23 +7,18 @@ use std::{
         ErrorKind::{InvalidFilename, NotADirectory},
     },
     path::{Path, PathBuf},
-    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use logstep_api::{Input, Item, Job, NoFiles, Plan, Source, parallel};
 use logstep_inputs::listing;
-use logstep_io::{fs, thread, time::Instant};
+use logstep_io::fs;
 use logstep_output as output;
-use logstep_protocol::message::record::{Launch, OldOutput, Record, SharedFile};
-use logstep_state::{JobSpec, files, heartbeat::Heartbeat, plans, resume::changed_settings, warn};
-use logstep_store::{
-    ranges::RangeSet,
-    storage::{patiently, refresh},
-};
-use logstep_timing::{FALTERING, LOOK_OFTEN};
+use logstep_protocol::message::record::OldOutput;
+use logstep_state::{JobSpec, files};
+use logstep_store::{ranges::RangeSet, storage::patiently};
 
-use super::{Planned, history::History, settings};
+use super::Planned;
 
 /// Sources that are listed at once. Each may take some megabytes.
 const THREADS: usize = 8;
@@ -146,94 +141,4 @@ impl Doomed {
                 .is_some_and(|folder| self.identities.contains(&folder.identity));
         Ok(is_within && fs::try_exists(file)?)
     }
-}
-
-const STILL_RUNNING: &str =
-    "is still running, so this changed command leaves it alone: stop it first";
-
-/// Whether a refusal says only that the launch which this one would undo is alive.
-pub fn is_still_running(refusal: &anyhow::Error) -> bool {
-    format!("{refusal:#}").contains(STILL_RUNNING)
-}
-
-/// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it
-/// takes to replace a leader. This command undoes it if it `discards` work, or is another command.
-/// A job that is only paused is fenced then, and its work can be [taken back](super::undo).
-///
-/// That its hosts refuse connections is enough for the same command, but proves nothing: a firewall may reject
-/// this machine, and a job of one host listens only on its own.
-pub fn await_stillness(
-    spec: &JobSpec,
-    history: &History,
-    planned: &Planned,
-    discards: bool,
-) -> Result<()> {
-    let History { commit_log, records, finished, .. } = history;
-    let mut opening = None;
-    for record in commit_log.backwards(*records).take_while(|_| finished.is_none()) {
-        match record? {
-            Record::Halt(_) => break,
-            Record::Epoch(found) => {
-                opening = Some(found);
-                break;
-            }
-            Record::Phase(_) | Record::Sealed(_) => {}
-        }
-    }
-    let Some(opening) = opening else { return Ok(()) };
-    if !discards && !is_another_command(spec, planned, &opening.launch)? {
-        return Ok(());
-    }
-
-    let (state, anchor) = (&spec.state, commit_log.anchor());
-    let look = || {
-        refresh(state);
-        // Under a wrong mount it would seem to have gone.
-        let found =
-            patiently(|| Heartbeat::read(state).and_then(|it| anchor.find(state).and(Ok(it))));
-        let found = found.with_context(|| format!("cannot read {}", state.display()))?;
-        anyhow::Ok(found.filter(|heartbeat| heartbeat.launch == opening.launch.id))
-    };
-    let first = look()?;
-    // Only a launch of several hosts can replace its leader, and it does so in its own time.
-    let theirs = first.as_ref().filter(|_| opening.view.hosts.len() > 1).map(|it| it.suspect_after);
-    let patience = FALTERING.max(2 * spec.options.suspect_after.max(theirs.unwrap_or_default()));
-    if patience > FALTERING {
-        warn(&[format!(
-            "the last run in {} did not end, so this changed command first watches it for {patience:.0?}",
-            state.display()
-        )]);
-    }
-    let mut still_for = Duration::ZERO;
-    while still_for < patience {
-        let began = Instant::now();
-        thread::sleep(LOOK_OFTEN);
-        if look()? != first || commit_log.count()? > *records {
-            bail!("the job in {} {STILL_RUNNING}", state.display());
-        }
-        // While storage does not answer, the heartbeat cannot move.
-        still_for += began.elapsed().min(2 * LOOK_OFTEN);
-    }
-    Ok(())
-}
-
-/// Whether its settings or shared files differ from those of a `launch`. Files that have come into
-/// an input folder do not count.
-fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Result<bool> {
-    let was_shared = |new: &SharedFile| {
-        let mut namesakes = launch.shared.iter().filter(|old| old.name == new.name);
-        namesakes.any(|old| {
-            old.checksum == new.checksum && (new.checksum.is_some() || old.stamp.is_like(new.stamp))
-        })
-    };
-    // A plan that cannot be read may have had any.
-    let has_other_planned_settings = || {
-        plans::read_dependencies(&spec.state, launch.id).ok().is_none_or(|old| {
-            !changed_settings(&old.settings, &planned.dependencies.settings, |_| true).is_empty()
-        })
-    };
-    Ok(!changed_settings(&launch.settings, &settings(spec), |_| true).is_empty()
-        || launch.input_options != spec.job.input_options()
-        || !planned.shared.iter().all(was_shared)
-        || (planned.dependencies.digest()? != launch.basis && has_other_planned_settings()))
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use logstep_collective::view::Epoch;
 use logstep_inputs::listing::checks::{self, Preview, Size};
 use logstep_output::{self as output, Whereabouts};
-use logstep_protocol::message::record::{FolderMark, OldOutput, Sight};
+use logstep_protocol::message::record::{EpochRecord, FolderMark, OldOutput, Sight};
 use logstep_state::{
     JobSpec, cleanup,
     commit_log::CommitLog,
@@ -15,7 +15,7 @@ use logstep_state::{
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
 use super::{
-    Discard, deliveries,
+    Discard, deliveries, earlier_run,
     history::History,
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
@@ -30,6 +30,8 @@ const NOTHING_TO_OVERWRITE: &str = "the job is finished, and nothing has changed
 pub(super) struct Survey {
     pub planned: Planned,
     pub discard: Option<Discard>,
+    /// The last epoch of the launch that it would undo, if that has not ended.
+    pub undoes: Option<EpochRecord>,
     pub replaces: Option<OldOutput>,
     /// See [`History::superseded`]. It has this launch too, if that discards unfinished work.
     pub superseded: Vec<u64>,
@@ -93,7 +95,7 @@ pub(super) fn survey(
     let out = out_folder(output, anchor)?;
     let saved = planned.resume(spec, &history, &discards)?;
     let drops_work = discard.is_some() || planned.drops_parts;
-    safeguards::await_stillness(spec, &history, &planned, drops_work)?;
+    let undoes = earlier_run::at_stake(spec, &history, &planned, drops_work)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     match vanished::find(spec, &history, &planned)? {
         gone if may_overwrite && !gone.is_empty() => {
@@ -116,6 +118,7 @@ pub(super) fn survey(
     Ok(Survey {
         planned,
         discard,
+        undoes,
         replaces,
         superseded,
         last_mark,

@@ -9,6 +9,7 @@ use crate::harness::{
     file_faults::{Calls, Fault},
     machine, procfs, wait_until,
 };
+use crate::publishing::ON_ANOTHER_MACHINE;
 
 const ONE: &str = "--threads 1";
 const AGAIN: &str = "--threads 1 --overwrite";
@@ -230,6 +231,9 @@ fn a_rerun_deletes_what_a_late_node_has_left_beside_a_trash() {
 /// The paused run is itself replacing an output, so it has every means to do harm.
 #[test]
 fn a_run_that_is_paused_at_any_step_harms_no_later_one() {
+    if !machine::have_root() {
+        return;
+    }
     at_every_step(|job, step| {
         job.finish([job.start(ONE)]);
         change(job, "paused");
@@ -237,7 +241,7 @@ fn a_run_that_is_paused_at_any_step_harms_no_later_one() {
         change(job, "new");
         job.write("fail-5", "");
         let options = "--threads 1 --overwrite --keep-going --suspect-after 200ms";
-        job.run(options).assert_refused(&["task 5"]);
+        job.start_under(&ON_ANOTHER_MACHINE, options).wait().assert_refused(&["task 5"]);
         let is_woken_early = step % 2 == 0;
         let mut paused = Some(paused);
         let mut wake = || {
@@ -318,6 +322,9 @@ fn two_hosts_overwrite_though_the_first_cannot_plan() {
 
 #[test]
 fn paused_hosts_of_an_unfinished_run_are_fenced() {
+    if !machine::have_root() {
+        return;
+    }
     let mut job =
         Job::numbered(12, "[ $LOGSTEP_TASK -lt 6 ] || until [ -e go ]; do sleep 0.1; done", "");
     let options = "--threads 1 --overwrite --save-every 100ms --suspect-after 500ms";
@@ -326,6 +333,7 @@ fn paused_hosts_of_an_unfinished_run_are_fenced() {
     old.iter().for_each(|host| host.signal_all(Signal::STOP));
     job.set("--map", "touch new; until [ -e end ]; do sleep 0.1; done; sed s/^0/1/");
     job.sh("sed s/^0/1/ in0 >expected");
+    machine::move_out_of_reach();
     let new = job.start_numbered(2, options);
     wait_until("the new run maps", || job.path("new").exists());
     job.write("go", "");

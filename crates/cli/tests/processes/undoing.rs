@@ -43,6 +43,20 @@ fn assert_resumes(job: &Job, saved: usize) {
 }
 
 #[test]
+fn a_paused_job_is_left_alone_by_any_other_command() {
+    for hosts in [1, 2] {
+        let (mut job, paused) = half_done(hosts);
+        paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+        job.set("--map", "cat");
+        job.run(&format!("{SMALL} --overwrite")).assert_refused(&["is paused at", "stop it first"]);
+        assert_eq!(job.status()["state"], "running");
+        paused.iter().for_each(|host| host.signal_all(Signal::CONT));
+        job.allow_all();
+        job.finish(paused);
+    }
+}
+
+#[test]
 fn a_job_that_was_only_paused_on_other_machines_gets_its_work_back() {
     if !machine::have_root() {
         return;

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use logstep_store::{log::Log, sum::Sum};
 
 use super::*;
-use crate::secret;
+use logstep_state::secret;
 
 /// A state folder with a secret and these records.
 fn state(records: &[Record]) -> TempDir {

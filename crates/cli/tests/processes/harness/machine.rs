@@ -34,6 +34,14 @@ pub fn set_apart() {
     }
 }
 
+/// Has this thread start its processes on another machine from now on, which cannot reach the earlier ones.
+pub fn move_out_of_reach() {
+    #[expect(unsafe_code)]
+    // SAFETY: The threads go on sharing their file descriptors.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
+    assert!(Command::new("/bin/sh").args(["-c", "ip link set lo up"]).status().unwrap().success());
+}
+
 /// The right to load the machine, until dropped.
 pub struct Turn(usize);
 

@@ -13,12 +13,13 @@ use logstep_io::{
     thread,
 };
 use logstep_net::Secret;
-use logstep_state::ownership::{self, DRAFT};
 use logstep_store::{
     storage::{create_dir_durably, is_listed, patiently},
     stuck::write_until_it_returns,
 };
 use logstep_timing::{DATE_LAG, LOG_RETRY};
+
+use crate::ownership::{self, DRAFT};
 
 /// The file's first line. It tells a state folder from one with some other file of that name.
 const MAGIC: &[u8] = b"logstep secret\n";

@@ -1,0 +1,102 @@
+//! Leaving the last launch alone while it exists, if this command would undo it.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, bail};
+use logstep_protocol::message::record::{EpochRecord, Launch, SharedFile};
+use logstep_state::{
+    JobSpec,
+    commit_log::CommitLog,
+    heartbeat::Heartbeat,
+    life::{self, Door},
+    plans,
+    resume::changed_settings,
+    warn,
+};
+use logstep_store::{
+    anchor::Anchor,
+    storage::{patiently, refresh},
+};
+use logstep_timing::FALTERING;
+
+use super::{Planned, agreement::Objection, history::History, settings};
+
+const LEFT_ALONE: &str = "so this changed command leaves it alone: stop it first";
+
+/// Whether a refusal says only that the launch which this one would undo is alive.
+pub fn is_still_running(refusal: &anyhow::Error) -> bool {
+    format!("{refusal:#}").contains(LEFT_ALONE)
+}
+
+/// The last epoch of a launch that has not ended, if this command would undo it. It does so if it
+/// `discards` work, or is another command. The same command only takes a paused launch's work over.
+pub fn at_stake(
+    spec: &JobSpec,
+    history: &History,
+    planned: &Planned,
+    discards: bool,
+) -> Result<Option<EpochRecord>> {
+    let opening = life::open_epoch(history.commit_log, history.records)?;
+    let Some(opening) = opening.filter(|_| history.finished.is_none()) else { return Ok(None) };
+    Ok((discards || is_another_command(spec, planned, &opening.launch)?).then_some(opening))
+}
+
+/// Refuses to go on if the hosts of an `opening` are running or paused, in a log of so many `records`.
+/// Where no [`life`] shows, they are fenced, and their work can be [taken back](super::undo).
+///
+/// `is_own` tells the addresses of this command's hosts, which may have taken the place of those.
+pub fn check_has_ended(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    (opening, records): (&EpochRecord, u64),
+    is_own: impl Fn(SocketAddr) -> bool,
+) -> Result<()> {
+    let (state, commit_log) = (&spec.state, CommitLog::anchored(anchor, "planner"));
+    let look = || {
+        refresh(state);
+        // Under a wrong mount it would seem to have gone.
+        let found =
+            patiently(|| Heartbeat::read(state).and_then(|it| anchor.find(state).and(Ok(it))));
+        let found = found.with_context(|| format!("cannot read {}", state.display()))?;
+        anyhow::Ok(found.filter(|heartbeat| heartbeat.launch == opening.launch.id))
+    };
+    let first = look()?;
+    // Only a launch of several hosts can replace its leader, and it does so in its own time.
+    let theirs = first.as_ref().filter(|_| opening.view.hosts.len() > 1).map(|it| it.suspect_after);
+    let patience = FALTERING.max(2 * spec.options.suspect_after.max(theirs.unwrap_or_default()));
+    if patience > FALTERING {
+        warn(&[format!(
+            "the last run in {} did not end, so this changed command first watches it for {patience:.0?}",
+            state.display()
+        )]);
+    }
+    let mut doors = Door::of_hosts(state, &opening.view)?;
+    doors.retain(|door| !is_own(door.address));
+    let has_moved = || Ok(look()? != first || commit_log.count()? > records);
+    if let Some(account) = life::watch(&doors, patience, has_moved)?.account() {
+        // A host that cannot reach it is not to overrule this one.
+        bail!(Objection::Final(format!("the job in {} {account}, {LEFT_ALONE}", state.display())));
+    }
+    Ok(())
+}
+
+/// Whether its settings or shared files differ from those of a `launch`. Files that have come into
+/// an input folder do not count.
+fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Result<bool> {
+    let was_shared = |new: &SharedFile| {
+        let mut namesakes = launch.shared.iter().filter(|old| old.name == new.name);
+        namesakes.any(|old| {
+            old.checksum == new.checksum && (new.checksum.is_some() || old.stamp.is_like(new.stamp))
+        })
+    };
+    // A plan that cannot be read may have had any.
+    let has_other_planned_settings = || {
+        plans::read_dependencies(&spec.state, launch.id).ok().is_none_or(|old| {
+            !changed_settings(&old.settings, &planned.dependencies.settings, |_| true).is_empty()
+        })
+    };
+    Ok(!changed_settings(&launch.settings, &settings(spec), |_| true).is_empty()
+        || launch.input_options != spec.job.input_options()
+        || !planned.shared.iter().all(was_shared)
+        || (planned.dependencies.digest()? != launch.basis && has_other_planned_settings()))
+}

@@ -272,6 +272,8 @@ fn the_demo_deletes_no_calls_but_its_own() {
     job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 1
             mkdir calls; echo >calls/mine; logstep demo --output . 2>&1 | grep 'calls is in the way'");
     assert!(job.path("calls/mine").exists());
+    job.sh("logstep demo --nodes 1 --output d && echo >d/calls/mine && { logstep demo --nodes 1 --output d; true; }");
+    assert!(job.path("d/calls/mine").exists());
 }
 
 #[test]

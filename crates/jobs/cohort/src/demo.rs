@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::simulate;
+use crate::simulate::ownership::{in_the_way, is_taken};
 
 /// Where and on what to run.
 #[derive(clap::Args, Clone, Debug)]
@@ -22,7 +22,7 @@ pub struct Options {
     pub nodes: u32,
 }
 
-/// Says that the calls in a folder are a demo's, and so may be deleted.
+/// Says that the calls in a folder are a demo's, and so may be overwritten.
 const MARK: &str = ".demo";
 
 /// Runs each step as a child of this program, since nodes repeat their host's command line.
@@ -33,19 +33,16 @@ pub fn run(options: &Options) -> Result<()> {
     let vcf = calls.join("cohort.vcf.gz");
 
     let mark = folder.join(MARK);
-    if !simulate::is_taken(&mark)? {
-        simulate::refuse_taken([calls.clone(), state.clone()])?;
-    }
-    for old in [&calls, &state] {
-        if simulate::is_taken(old)? {
-            fs::remove_dir_all(old).with_context(|| format!("removing {}", old.display()))?;
-        }
+    let is_again = is_taken(&mark)?;
+    for path in [&calls, &state] {
+        ensure!(is_again || !is_taken(path)?, in_the_way(path));
     }
     step("simulate --patients 8 --genome-size 300k --skew 20 --output {}", &[folder])?;
     fs::write(&mark, "").with_context(|| format!("writing {}", mark.display()))?;
     step("index {}", &[&reference])?;
+    let (nodes, overwrite) = (options.nodes, if is_again { " --overwrite" } else { "" });
     let call =
-        format!("call --nodes {} --reference {{}} --samples {{}} --output {{}}", options.nodes);
+        format!("call --nodes {nodes} --reference {{}} --samples {{}} --output {{}}{overwrite}");
     step(&call, &[&reference, &sheet, &calls])?;
     step("score {} --truth {}", &[&vcf, &truth])?;
 

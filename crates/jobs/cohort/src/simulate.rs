@@ -7,16 +7,16 @@ mod coverage;
 mod genome;
 mod lanes;
 mod options;
+pub(crate) mod ownership;
 mod population;
 mod sequencer;
 mod territory;
 mod truth;
 
 use std::fmt;
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use fastrand::Rng;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::coverage::Coverage;
 use self::lanes::Lane;
 pub use self::options::Options;
+use self::ownership::Output;
 use self::population::Population;
 use self::sequencer::Sequencer;
 use self::territory::Territory;
@@ -45,8 +46,17 @@ pub struct Cohort {
 
 /// Writes a cohort into `options.output`, on all cores.
 pub fn run(options: &Options) -> Result<Cohort> {
-    let folder = &options.output;
-    claim(options)?;
+    let output = Output::open(&options.output)?;
+    // This only spares the wait. Every name is checked in the end.
+    let reference = options.reference.is_none().then_some(REFERENCE);
+    for name in [lanes::SHEET, TRUTH].into_iter().chain(reference) {
+        output.check_may_write(name.as_ref())?;
+    }
+    output.fill(options, |draft| write(options, draft))
+}
+
+/// Writes a cohort into an empty `folder`, and gives the paths that it will have in the output.
+fn write(options: &Options, folder: &Path) -> Result<Cohort> {
     let reference = options.reference.clone().unwrap_or_else(|| folder.join(REFERENCE));
     if options.reference.is_none() {
         genome::write(&reference, options.genome_size, options.reference_seed)?;
@@ -69,9 +79,9 @@ pub fn run(options: &Options) -> Result<Cohort> {
 
     let pairs: u64 = tasks.iter().map(|task| task.pairs.end - task.pairs.start).sum();
     Ok(Cohort {
-        reference,
-        sheet: folder.join(lanes::SHEET),
-        truth,
+        reference: options.reference.clone().unwrap_or_else(|| options.output.join(REFERENCE)),
+        sheet: options.output.join(lanes::SHEET),
+        truth: options.output.join(TRUTH),
         patients: options.patients,
         tasks: tasks.len(),
         bases: pairs * 2 * u64::from(options.read_length),
@@ -92,43 +102,7 @@ impl fmt::Display for Cohort {
 const REFERENCE: &str = "ref.fa";
 const TRUTH: &str = "truth.vcf.gz";
 
-/// Records the options, and marks the folder as one whose files may be replaced.
-const MARK: &str = "simulated.txt";
-
 const BASES: [u8; 4] = *b"ACGT";
-
-/// Whether anything has this name, even a link that leads nowhere.
-pub(crate) fn is_taken(path: &Path) -> Result<bool> {
-    match fs::symlink_metadata(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
-        found => found.map(|_| true).with_context(|| format!("cannot read {}", path.display())),
-    }
-}
-
-pub(crate) fn refuse_taken(paths: impl IntoIterator<Item = PathBuf>) -> Result<()> {
-    for path in paths {
-        if is_taken(&path)? {
-            bail!("{} is in the way: choose another --output", path.display());
-        }
-    }
-    Ok(())
-}
-
-/// Readies the output folder, unless that would overwrite files that we did not make.
-fn claim(options: &Options) -> Result<()> {
-    let folder = &options.output;
-    let reference = options.reference.is_none().then_some(REFERENCE);
-    let outputs = [lanes::SHEET, lanes::READS, TRUTH].into_iter().chain(reference);
-    if !is_taken(&folder.join(MARK))? {
-        refuse_taken(outputs.map(|name| folder.join(name)))?;
-    }
-    // An old sheet must never list files that are half rewritten.
-    let sheet = folder.join(lanes::SHEET);
-    fs::create_dir_all(folder)
-        .and_then(|()| fs::write(folder.join(MARK), format!("{options:#?}\n")))
-        .and_then(|()| if sheet.try_exists()? { fs::remove_file(sheet) } else { Ok(()) })
-        .with_context(|| format!("writing in {}", folder.display()))
-}
 
 fn cut_tasks(coverage: &Coverage, options: &Options) -> Vec<Lane> {
     let mut tasks = Vec::new();

@@ -130,3 +130,25 @@ fn it_replaces_its_own_files_but_nobody_elses() {
     simulate::run(&options).unwrap();
     simulate::run(&options).unwrap();
 }
+
+#[test]
+fn an_earlier_simulation_vouches_for_no_file_that_the_user_has_put_there_since() {
+    for name in
+        ["ref.fa", "ref.fa.fai", "samples.csv", "reads/P0002/00000_R1.fq.gz", "simulated.txt"]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let options = |patients| Options {
+            genome_size: 2000,
+            patients,
+            ..Options::new(folder.path().to_owned())
+        };
+        simulate::run(&options(1)).unwrap();
+        let (path, truth) = (folder.path().join(name), folder.path().join("truth.vcf.gz"));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "mine").unwrap();
+        let before = fs::read(&truth).unwrap();
+        let refusal = simulate::run(&options(2)).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("{name} is in the way")), "{refusal}");
+        assert_eq!((fs::read(path).unwrap(), fs::read(truth).unwrap()), (b"mine".into(), before));
+    }
+}

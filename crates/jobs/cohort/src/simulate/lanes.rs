@@ -13,7 +13,7 @@ use super::population;
 pub const SHEET: &str = "samples.csv";
 
 /// The folder beside it, which has a folder for each patient.
-pub const READS: &str = "reads";
+const READS: &str = "reads";
 
 /// One row of the sheet.
 pub struct Lane {

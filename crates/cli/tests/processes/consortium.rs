@@ -1,0 +1,73 @@
+//! The commands of `docs/consortium.md`, as they stand there.
+
+use crate::harness::{Job, machine};
+
+fn commands() -> Vec<&'static str> {
+    let guide = include_str!("../../../../docs/consortium.md");
+    guide.lines().filter_map(|line| line.strip_prefix("    ")).collect()
+}
+
+fn withdrawal() -> &'static str {
+    commands().into_iter().find(|line| line.contains("withdrawn.txt")).unwrap()
+}
+
+#[test]
+fn the_guide_leads_through_two_releases_and_a_withdrawal() {
+    let _turn = machine::take_turn(4);
+    let job = Job::new();
+    job.sh(r#"set -e
+        logstep simulate --output . --patients 3 --genome-size 120k --depth 20 >/dev/null
+        sed -i 's/^>chr2/>chrX/; s/^>chr3/>chr1_KI270706v1_random/' ref.fa; rm ref.fa.fai
+        grep -v ^P0003 samples.csv >batch1.csv; grep -v '^P000[12]' samples.csv >batch2.csv
+        printf 'P0002\r\n' >withdrawn.txt
+        printf 'F %s 0 0 2 0\n' P0001 P0003 >families.ped
+        printf '#IID SEX\nP0001 2\nP0003 2\n' >sexes.txt
+        printf 'chr1\t5000\t20000\n' >genes.bed"#);
+    let script = commands().join("\n").replace("plink2 ", "plink2 --memory 1000 ");
+    job.write("multiqc_config.yaml", "no_version_check: true\n");
+    job.sh(&format!("set -e\n{script}"));
+
+    assert_eq!(job.sh("bcftools query -l all.vcf.gz | xargs"), "P0001 P0003\n");
+    assert_eq!(job.sh("find release2 -path '*P0002*'; grep -rl P0002 release2 || true"), "");
+    let passed = job.sh("bcftools query -i 'FILTER=\"PASS\"' -f '%CHROM\\t%POS\\n' all.vcf.gz");
+    assert!(passed.contains("_random\t") && passed.contains("chrX\t"));
+    assert_eq!(job.sh("cat 0*.pvar | grep -v '^#'").lines().count(), passed.lines().count());
+    job.sh("grep -q P0002 multiqc/multiqc_report.html");
+}
+
+#[test]
+fn the_withdrawal_removes_exactly_the_people_named_however_the_files_were_saved() {
+    let job = Job::new();
+    let sheet = |names: &[&str]| {
+        let rows = names.iter().map(|name| format!("{name},{name},1,HB-12/{name}.fq"));
+        Vec::from_iter(["patient,sample,lane,fastq_1".to_owned()].into_iter().chain(rows))
+    };
+    for (start, ending, end) in [("", "\n", "\n"), ("\u{feff}", "\r\n", "\r\n\r\n"), ("", "\r", "")]
+    {
+        let save =
+            |name, lines: Vec<String>| job.write(name, [start, &lines.join(ending), end].concat());
+        save("batch1.csv", sheet(&["HB-12", "HB-12-M", "HB-1", "HB-12", "007"]));
+        save("batch2.csv", sheet(&["HB-20", "7"]));
+        for (withdrawn, left) in [
+            (&["HB-12 ", "\"7\""][..], &["HB-12-M", "HB-1", "007", "HB-20"][..]),
+            (&[], &["HB-12", "HB-12-M", "HB-1", "HB-12", "007", "HB-20", "7"]),
+        ] {
+            save("withdrawn.txt", withdrawn.iter().map(|&name| name.to_owned()).collect());
+            let made = job.sh(&format!("{} && cat release2.csv", withdrawal()));
+            assert_eq!(Vec::from_iter(made.trim_start_matches(start).lines()), sheet(left));
+        }
+    }
+}
+
+#[test]
+fn a_misspelt_withdrawal_gives_no_release() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples release2.csv".split(' '));
+    job.sh(&format!(
+        "logstep simulate --output . --patients 2 --genome-size 20k --depth 1; logstep index ref.fa
+        cp samples.csv batch1.csv; head -n 1 samples.csv >batch2.csv; echo P002 >withdrawn.txt
+        ! {}",
+        withdrawal()
+    ));
+    assert_eq!(job.sh("tail -n 1 release2.csv"), "# no such patient: P002\n");
+    job.run("").assert_refused(&["release2.csv"]);
+}

@@ -51,12 +51,12 @@ if ((${SLURM_JOB_NUM_NODES:-1} > 1)); then
   watch='trap "" USR1; until sinfo -h -n "$0" -t down -o %N | grep -q .; do sleep 10; done
     scontrol requeue "$SLURM_JOB_ID"'
   watchers=$((SLURM_JOB_NUM_NODES > 2 ? 2 : 1))
-  srun --overlap --mem=0 --no-kill --kill-on-bad-exit=0 --exclude="$SLURMD_NODENAME" --nodes=$watchers \
+  srun --export=ALL --overlap --mem=0 --no-kill --kill-on-bad-exit=0 --exclude="$SLURMD_NODENAME" --nodes=$watchers \
     --ntasks=$watchers --ntasks-per-node=1 sh -c "$watch" "$SLURMD_NODENAME" &>/dev/null &
 fi
 
 # Some sites end a whole step when one of its tasks ends, so say that this one is to go on.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none logstep "$@"
+srun --export=ALL --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none logstep "$@"
 status=$?
 
 # srun gives the worst status of its tasks, which for a host that was lost, has left or has failed
@@ -65,10 +65,11 @@ was_interrupted() { ((status == 75 || status > 128)) || [[ -e $LOGSTEP_EXITS/75 
 was_interrupted || [[ $status != 0 && -e $LOGSTEP_EXITS/0 ]] || finish $status
 after=$(logstep status --json "$state")
 # An ending counts only in a new epoch. Until a launch has begun, the status is the earlier job's.
+# The job's own state comes first. Each sample has one too.
 if $knows_before && ! is_same epoch; then
   case $after in
-  *'"state":"complete"'*) finish 0 ;;
-  *'"state":"failed"'*) finish 1 ;;
+  '{"state":"complete"'*) finish 0 ;;
+  '{"state":"failed"'*) finish 1 ;;
   esac
 fi
 was_interrupted || finish $status
@@ -82,5 +83,5 @@ echo >>"$in_vain" || finish $status
 echo "requeueing, to go on from what is saved" >&2
 # Requeueing sends this script SIGTERM.
 trap '' TERM
-scontrol requeue "$SLURM_JOB_ID"
+scontrol requeue "$SLURM_JOB_ID" || { echo "the work is saved: submit the job again" >&2; finish 1; }
 exit 75

@@ -141,6 +141,31 @@ fn but_not_if_it_is_refused_while_another_finishes_the_job() {
 }
 
 #[test]
+fn the_batch_script_requeues_a_stopped_campaign_that_has_a_bad_sample() {
+    let job = batch_job();
+    job.sh("logstep simulate --output c --patients 2 --genome-size 20k --depth 5; logstep index c/ref.fa
+        echo junk | gzip >>c/reads/P0001/00000_R1.fq.gz");
+    // The sound sample waits for its caller, so that the campaign is still running when it is stopped.
+    job.write(
+        "srun",
+        r#"printf '#!/bin/sh\n[ $1 = mpileup ] && exec sleep 300; exec %s "$@"' $(command -v bcftools) >bcftools
+        chmod +x bcftools
+        logstep call --reference c/ref.fa --samples c/samples.csv --output out --keep-going --caller bcftools &
+        until logstep status --json out.state | grep -q '"state":"failed"'; do sleep 0.1; done
+        kill -USR1 $!; wait $!"#,
+    );
+    job.run("").assert_code(75);
+    assert_eq!(job.sh("wc -l <requeues"), "1\n");
+}
+
+#[test]
+fn the_batch_script_fails_if_it_cannot_requeue() {
+    let job = batch_job();
+    job.sh("touch killed; echo exit 1 >scontrol");
+    job.run("").assert_refused(&["submit the job again"]);
+}
+
+#[test]
 fn the_batch_script_does_not_requeue_for_ever() {
     let job = batch_job();
     job.run("--dry-run").assert_success();

@@ -80,6 +80,16 @@ print(answer, file=open('answers', 'a'))";
 }
 
 #[test]
+fn the_batch_script_passes_on_its_path_under_export_none() {
+    let Some(slurm) = Slurm::up(1) else { return };
+    let job = Job::grouping(b"line\n");
+    let script = format!("{ROOT}/examples/slurm/campaign.sbatch");
+    job.sh(&format!(r#"sed "/^most_in_vain=/i export PATH='$PATH'" '{script}' >batch"#));
+    let sbatch = r#"shift; exec sbatch --wait --export=NONE -o log "$0" "$@""#;
+    job.finish([job.start_under(&["env", &slurm.variable(), "sh", "-c", sbatch, "batch"], "")]);
+}
+
+#[test]
 fn a_batch_job_outlives_a_host_and_its_time_limit_and_ends_on_fewer_hosts() {
     let Some(slurm) = Slurm::up(4) else { return };
     let job = Job::paced(&data::skewed(MIB), 100);

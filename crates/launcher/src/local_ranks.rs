@@ -112,8 +112,9 @@ pub(super) fn meet(
         rank => options.start_wait + 2 * POLL.limit * rank,
     };
     // Only the first script knows the hosts of a series. But any can find that a step is complete.
-    let may_take_over =
-        || task.local_rank == 0 || step.is_none_or(|output| !options.overwrite && output.exists());
+    let is_known_complete =
+        |output: &&Path| !options.overwrite && matches!(output.try_exists(), Ok(true));
+    let may_take_over = || task.local_rank == 0 || step.is_none_or(is_known_complete);
     loop {
         let began = Instant::now();
         let look = || match if is_alone { None } else { find_host(is_another_tasks)? } {

@@ -161,13 +161,14 @@ fn available_bytes() -> Option<u64> {
 fn cgroup_bytes(mount: &Path, groups: &str) -> Option<u64> {
     let files = groups.lines().filter_map(|line| {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        let file = match controllers {
-            "" => "memory.max",
-            _ if controllers.split(',').any(|name| name == "memory") => "memory.limit_in_bytes",
+        // Above `memory.high` a process is not killed, but all but stopped.
+        let files: &[&str] = match controllers {
+            "" => &["memory.max", "memory.high"],
+            _ if controllers.split(',').any(|name| name == "memory") => &["memory.limit_in_bytes"],
             _ => return None,
         };
-        let root = mount.join(controllers);
-        Some(Path::new(group).ancestors().map(move |group| root.join(group).join(file)))
+        let groups = Path::new(group).ancestors().map(move |it| mount.join(controllers).join(it));
+        Some(groups.flat_map(move |group| files.iter().map(move |file| group.join(file))))
     });
     files.flatten().filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }
@@ -226,6 +227,7 @@ mod tests {
         for (file, limit) in [
             ("job/memory.max", "500\n"),
             ("job/step/memory.max", "max\n"),
+            ("job/throttled/memory.high", "400\n"),
             ("memory/job/memory.limit_in_bytes", "300\n"),
             ("memory/job/step/memory.limit_in_bytes", "9223372036854771712\n"),
         ] {
@@ -235,6 +237,7 @@ mod tests {
         }
         assert_eq!(cgroup_bytes(mount.path(), "0::/job/step\n"), Some(500));
         assert_eq!(cgroup_bytes(mount.path(), "5:cpu:/\n4:memory:/job/step\n0::/\n"), Some(300));
+        assert_eq!(cgroup_bytes(mount.path(), "0::/job/throttled/step\n"), Some(400));
         assert_eq!(cgroup_bytes(mount.path(), "0::/other\n"), None);
     }
 }

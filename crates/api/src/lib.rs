@@ -53,7 +53,7 @@ pub use input_file::InputFile;
 #[doc(hidden)]
 pub use listing::Items;
 pub use listing::{Item, Source};
-pub use logstep_io::process::{print_line, printable};
+pub use logstep_io::process::{print_line, printable, shell_word};
 pub use logstep_store::{
     checksums,
     sum::{Sum, Summer},

@@ -34,7 +34,11 @@ use logstep_inputs::{
 use logstep_io::{fs::FileKind, sync::Mutex};
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
 use logstep_node::attempt;
-use logstep_output::{self as output, checksums::LIST};
+use logstep_output::{
+    self as output,
+    access::{Links, take_over_access},
+    checksums::LIST,
+};
 use logstep_planning::{self as planning, safeguards};
 use logstep_protocol::{message::orders::Parcel, shape::Shape};
 use logstep_state::{
@@ -72,6 +76,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let name = output.file_name().unwrap_or_default().display();
     let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));
     ownership::claim(&scratch)?;
+    planning::out_folder::inherit_from_output(output, &scratch)?;
 
     let (staging, trash) = (scratch.join("output"), scratch.join("replaced"));
     let done = Serial::new(job.as_ref(), plan, &slots, &scratch, options).and_then(|serial| {
@@ -110,7 +115,7 @@ fn has_old_output(JobSpec { output, options, .. }: &JobSpec) -> Result<bool> {
 /// Renames `staging` to the output, and any old output to `trash`.
 fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
     let (output, replaces) = (&spec.output, has_old_output(spec)?);
-    output::take_over_access(output, staging)?;
+    take_over_access(output, staging, Links::MayBePublished)?;
     let swap = || {
         sync_dir(staging)?;
         if replaces {

@@ -163,7 +163,11 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         secret => Some(secret?),
     };
     let Some(mut secret) = secret else { return Ok(None) };
-    await_others(has_company, || match ownership::keep_others_from_writing(workload.state()) {
+    let set_mode = match workload.options().series {
+        Some(_) => ownership::leave_closing_to_outer,
+        None => ownership::keep_others_from_writing,
+    };
+    await_others(has_company, || match set_mode(workload.state()) {
         // What it has met is not the job's folder. The other hosts see to that one.
         Err(_) if has_company && wrong_mount_over(&log_client.anchor).is_some() => Ok(()),
         closed => closed,

@@ -13,7 +13,7 @@ pub use file::{File, OpenOptions};
 pub use crate::traits::{
     Advice, FileKind, Filler, Mapping, Metadata, MountId, Place, Striping, Volume,
 };
-use crate::{machine, traits::Names};
+use crate::{access::Access, machine, traits::Names};
 
 /// The entries of a folder.
 pub struct ReadDir {
@@ -165,19 +165,19 @@ pub fn create_private_dir(path: impl AsRef<Path>) -> io::Result<()> {
     machine::current().files.create_private_dir(path.as_ref())
 }
 
-/// See [`FileSystem::copy_access`](crate::traits::FileSystem::copy_access).
-pub fn copy_access(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.copy_access(from.as_ref(), to.as_ref())
+/// See [`FileSystem::access`](crate::traits::FileSystem::access).
+pub fn access(path: impl AsRef<Path>) -> io::Result<Option<Access>> {
+    machine::current().files.access(path.as_ref())
 }
 
-/// See [`FileSystem::have_same_access`](crate::traits::FileSystem::have_same_access).
+/// See [`FileSystem::set_access`](crate::traits::FileSystem::set_access).
+pub fn set_access(path: impl AsRef<Path>, access: &Access) -> io::Result<()> {
+    machine::current().files.set_access(path.as_ref(), access)
+}
+
+/// Whether two files are known to have the same owner, group, mode and ACLs.
 pub fn have_same_access(one: impl AsRef<Path>, other: impl AsRef<Path>) -> io::Result<bool> {
-    machine::current().files.have_same_access(one.as_ref(), other.as_ref())
-}
-
-/// See [`FileSystem::copy_inheritance`](crate::traits::FileSystem::copy_inheritance).
-pub fn copy_inheritance(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.copy_inheritance(from.as_ref(), to.as_ref())
+    Ok(access(one)?.zip(access(other)?).is_some_and(|(one, other)| one == other))
 }
 
 /// See [`FileSystem::stripe`](crate::traits::FileSystem::stripe).

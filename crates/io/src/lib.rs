@@ -7,6 +7,7 @@
 //!
 //! Clippy keeps the engine's crates from calling the originals.
 
+pub mod access;
 pub mod fs;
 mod linux;
 mod machine;

@@ -1,5 +1,6 @@
 //! The real machine: Linux, with tokio for the event loops.
 
+pub mod access;
 mod children;
 mod clock;
 mod files;

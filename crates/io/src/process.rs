@@ -103,6 +103,13 @@ pub fn printable(text: impl std::fmt::Display) -> String {
     printable
 }
 
+/// A path as one word of a shell command that the user may copy.
+pub fn shell_word(path: impl AsRef<std::path::Path>) -> String {
+    let text = path.as_ref().to_string_lossy();
+    // Only a zero byte cannot be quoted, and no file's name has one.
+    shlex::try_quote(&text).unwrap_or_default().into_owned()
+}
+
 /// Whether a person is watching standard error.
 pub fn stderr_is_terminal() -> bool {
     machine::current().processes.stderr_is_terminal()

@@ -12,6 +12,7 @@
 )]
 #![expect(missing_docs, reason = "public only to the engine's other crates")]
 
+pub mod access;
 pub mod assembly;
 mod begun;
 pub mod delivery;
@@ -55,9 +56,7 @@ pub use publish::{
     Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, sync_rename,
 };
 use read_back::{Bookmarks, Reading};
-pub use replacement::{
-    check_has_only_its_own, check_output_is_free, empty_trash, is_output, take_over_access,
-};
+pub use replacement::{check_has_only_its_own, check_output_is_free, empty_trash, is_output};
 pub use whereabouts::{Whereabouts, check_is_whole, is_withdrawn, locate, what_is_lost};
 use writer::Writer;
 

@@ -165,7 +165,7 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     })?;
     inspection::inspect(&list, &folder, checked.as_slice(), &Bookmarks::new(state), quiet_since)?;
     tracing::info!("the last check is passed");
-    replacement::take_over_access(output, staging)?;
+    replacement::take_over_access(sealed)?;
     replacement::make_room(folder.anchor(), sealed)?;
     whereabouts::announce_rename(sealed)?;
     // This replaces an empty folder, and fails on anything else.

@@ -25,6 +25,7 @@ use logstep_store::{
 };
 
 use super::{
+    access::{Destination, Links},
     checksums::{LIST, List},
     inspection, named,
     whereabouts::{is_empty, parent},
@@ -104,18 +105,13 @@ pub fn check_has_only_its_own(output: &Path) -> Result<()> {
     }
 }
 
-/// Gives `staging` the mode, group and ACLs of the folder at `output`, if there is one. The user may
-/// have closed that to others.
-pub fn take_over_access(output: &Path, staging: &Path) -> Result<()> {
-    if !describe(output)?.is_some_and(|it| it.is_dir()) {
-        return Ok(());
-    }
-    match patiently(|| fs::copy_access(output, staging)) {
-        // Another process has renamed one of them, and has done this first.
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        copied => copied.and_then(|()| sync_dir(staging)).with_context(|| {
-            format!("cannot give {} the permissions of {}", staging.display(), output.display())
-        }),
+/// Gives a sealed folder the access that is due to the output.
+pub(super) fn take_over_access(sealed: &Sealed) -> Result<()> {
+    let destination = Destination::open(&sealed.output)?;
+    // Whoever has renamed the old output aside has done this first, and knew more. So this look comes second.
+    match sealed.replaces.map(|old| describe(&trash(sealed, old))).transpose()?.flatten() {
+        Some(_) if destination.is_vacant() => Ok(()),
+        _ => destination.admit(&sealed.staging, Links::MayBePublished),
     }
 }
 

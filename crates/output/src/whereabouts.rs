@@ -103,9 +103,10 @@ pub fn check_is_whole(state: &Anchor, sealed: &Sealed) -> Result<()> {
         _ => "",
     };
     bail!(
-        "{0} is not this job's output as it was committed: {damage}. `logstep verify {0}` names \
+        "{0} is not this job's output as it was committed: {damage}. `logstep verify {1}` names \
          every such file. Restore them, or {first}run the job again with --overwrite or another --output",
-        sealed.output.display()
+        sealed.output.display(),
+        logstep_api::shell_word(&sealed.output)
     )
 }
 

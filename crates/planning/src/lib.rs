@@ -46,7 +46,6 @@ use logstep_store::{anchor::Anchor, ranges::RangeSet};
 use self::{
     command::settings,
     freeze::Settled,
-    out_folder::inherit_from_outputs_folder,
     overwrite::Unconfirmed,
     peers::Peers,
     survey::{Survey, survey},
@@ -101,7 +100,7 @@ pub fn prepare(
     }
     let folders = Folders::new(anchor, &out, Arc::default());
     folders.create_after(sealed)?;
-    inherit_from_outputs_folder(spec, &out);
+    out_folder::inherit_from_output(&spec.output, &out)?;
     out_folder::stripe(&spec.output, &folders);
     let state_mark = mark_of(anchor)?;
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));

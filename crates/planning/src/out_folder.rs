@@ -7,9 +7,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_io::fs;
+use logstep_output::access::legacy_at;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{
-    JobSpec,
     files::{Folders, out_beside},
     ownership, plans, warn,
 };
@@ -39,23 +39,27 @@ pub(super) fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> R
     })
 }
 
-/// A rename keeps a file's group and ACL, and those are not to come from where the state folder lies.
-pub(super) fn inherit_from_outputs_folder(JobSpec { output, state, .. }: &JobSpec, out: &Path) {
-    if let Some(beside) = output.parent().filter(|&it| Some(it) != state.parent())
-        && out.starts_with(state)
-        && let Err(error) = patiently(|| fs::copy_inheritance(beside, out))
-    {
-        let beside = beside.display();
-        warn(&[format!("the output may not get the group and ACL of {beside}: {error}")]);
-    }
+/// Has what is made in `out` get the group and the ACL that it would in the output. A file can then be
+/// linked with an earlier output's or a delivered one, and counts against the right group's quota.
+pub fn inherit_from_output(output: &Path, out: &Path) -> Result<()> {
+    let inherit = || {
+        let Some(present) = fs::access(out)? else { return Ok(()) };
+        let due = present.passing_on(&legacy_at(output)?);
+        if due == present { Ok(()) } else { fs::set_access(out, &due) }
+    };
+    patiently(inherit).with_context(|| {
+        format!("cannot give {} the group and ACL of {}", out.display(), output.display())
+    })
 }
 
 /// Stripes the folders of large files. A rename keeps a file's layout too, so the output's is to come
 /// from the folder that it will replace, or else lie in.
 pub(super) fn stripe(output: &Path, Folders { runs, out, .. }: &Folders) {
-    let destination = output.ancestors().find(|it| fs::is_dir(it)).unwrap_or(output);
-    let striped =
-        patiently(|| fs::stripe(runs.path(), runs.path()).and(fs::stripe(out.path(), destination)));
+    let striped = patiently(|| {
+        let beside = output.parent().unwrap_or(output);
+        let destination = if fs::try_is_dir(output)? { output } else { beside };
+        fs::stripe(runs.path(), runs.path()).and(fs::stripe(out.path(), destination))
+    });
     if let Err(error) = striped {
         warn(&[cannot_stripe(&error)]);
     }

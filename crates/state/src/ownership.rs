@@ -22,6 +22,7 @@ use super::files::{self, list};
 pub const DRAFT: &str = ".logstep-draft-";
 
 const OTHERS: u32 = 0o077;
+const OTHERS_READ: u32 = 0o044;
 const OTHERS_WRITE: u32 = 0o022;
 const OTHERS_ENTER: u32 = 0o011;
 
@@ -55,6 +56,16 @@ pub fn keep_others_from_writing(state: &Path) -> Result<()> {
         Ok(new) if new.mode & writers_below(&found) == 0 => Ok(()),
         _ => set_mode(state, &folder, found.mode & !OTHERS),
     }
+}
+
+/// Opens a state folder that lies in another to those who may read new files, but not write them. The outer
+/// folder alone then decides whether they can see the job's status.
+pub fn leave_closing_to_outer(state: &Path) -> Result<()> {
+    let Some((folder, found)) = open_own(state)? else { return Ok(()) };
+    let new = patiently(|| new_file_in(state)).with_context(|| unusable(state))?;
+    let readers = new.mode & OTHERS_READ & !((new.mode & OTHERS_WRITE) << 1);
+    let mode = found.mode & !OTHERS | readers | readers >> 2;
+    if mode == found.mode { Ok(()) } else { set_mode(state, &folder, mode) }
 }
 
 /// Refuses a folder that is a link, or another account's, or that others may have put files in. It may

@@ -6,8 +6,12 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
-use logstep_engine::{job::print_line, ownership};
+use anyhow::Result;
+use logstep_engine::{
+    access::{Links, take_over_access},
+    job::print_line,
+    ownership,
+};
 use logstep_io::fs::{self, FileKind};
 
 /// Act on a folder of a Python script's
@@ -22,7 +26,7 @@ pub struct Args {
 enum Action {
     /// Make a private folder, or refuse one that is not the user's own
     Claim { folder: PathBuf, output: PathBuf },
-    /// Give a folder the mode, group and ACL of another
+    /// Give a folder, and all in it, the access that is due in the place of another
     CopyAccess { from: PathBuf, to: PathBuf },
     /// Delete the plain files that stdin names, one a line
     Remove { folder: PathBuf },
@@ -35,8 +39,7 @@ impl Args {
                 ownership::check_are_apart(&folder, &output)?;
                 ownership::claim(&folder)?;
             }
-            Action::CopyAccess { from, to } => fs::copy_access(&from, to)
-                .with_context(|| format!("cannot copy the permissions of {}", from.display()))?,
+            Action::CopyAccess { from, to } => take_over_access(&from, &to, Links::ArePrivate)?,
             Action::Remove { folder } => {
                 for name in io::read_to_string(io::stdin())?.lines() {
                     match fs::remove_below(&folder, name, FileKind::File) {

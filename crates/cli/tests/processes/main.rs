@@ -7,6 +7,7 @@
 // A test's helpers are part of the test.
 #![allow(clippy::unwrap_used)]
 
+mod access;
 mod answers;
 mod appending;
 mod bad_input;
@@ -17,6 +18,7 @@ mod builds;
 mod caches;
 mod call;
 mod caller_version;
+mod consortium;
 mod cram;
 mod cram_round_trip;
 mod crashes;

@@ -98,10 +98,11 @@ fn the_rights_of_a_group_that_the_user_is_not_in_do_not_pass_to_another() {
     }
     let job = job("old");
     job.sh("mkdir -m 777 lab; chgrp 4243 .; chmod 2777 .; setfacl -d -m g::rwx,o::- .");
-    let exit = job.start_under(&AS_A_USER, "--threads 1 --state lab/state").wait();
-    exit.assert_success();
-    assert!(exit.stderr.contains("may not get the group and ACL"), "{}", exit.stderr);
-    assert_eq!(job.sh("stat -c %a out out/part-00000 | xargs"), "700 600\n");
+    job.finish([job.start_under(&AS_A_USER, "--threads 1 --state lab/state")]);
+    assert_eq!(
+        job.sh("getfacl -cnE out out/part-00000 | grep -e ^group -e ^other | xargs"),
+        "group::--- group:4243:rwx other::--- group::--- group:4243:rw- other::---\n"
+    );
 }
 
 #[test]

@@ -25,7 +25,8 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Linux, folders, huge_pages, nfs_names};
+use super::{Linux, access, folders, huge_pages, nfs_names};
+use crate::access::Access;
 use crate::mounts::{self, Mount};
 use crate::traits::{
     Advice, FileKind, FileSystem, Filler, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags,
@@ -171,19 +172,14 @@ impl FileSystem for Linux {
         fs::DirBuilder::new().mode(0o700).create(path)
     }
 
-    fn copy_access(&self, from: &Path, to: &Path) -> io::Result<()> {
+    fn access(&self, path: &Path) -> io::Result<Option<Access>> {
         count_request();
-        folders::copy_access(from, to)
+        access::read(path)
     }
 
-    fn have_same_access(&self, one: &Path, other: &Path) -> io::Result<bool> {
+    fn set_access(&self, path: &Path, access: &Access) -> io::Result<()> {
         count_request();
-        folders::have_same_access(one, other)
-    }
-
-    fn copy_inheritance(&self, from: &Path, to: &Path) -> io::Result<()> {
-        count_request();
-        folders::copy_inheritance(from, to)
+        access::set(path, access)
     }
 
     fn stripe(&self, folder: &Path, model: &Path) -> io::Result<Striping> {

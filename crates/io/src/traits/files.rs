@@ -9,6 +9,8 @@ use std::{
     time::SystemTime,
 };
 
+use crate::access::Access;
+
 /// The names in a folder, in any order.
 pub type Names = Box<dyn Iterator<Item = io::Result<OsString>> + Send>;
 
@@ -116,20 +118,15 @@ pub trait FileSystem: Sync {
         self.create_dir(path)
     }
 
-    /// Gives the folder `to` the mode, group and ACLs of the folder `from`. Where that cannot be
-    /// done, or `from` is another account's, `to` is left no more open than either was.
-    fn copy_access(&self, _from: &Path, _to: &Path) -> io::Result<()> {
-        Ok(())
+    /// Who may use a regular file or a folder. It gives nothing for anything else, such as a symbolic link.
+    fn access(&self, _path: &Path) -> io::Result<Option<Access>> {
+        Ok(None)
     }
 
-    /// Whether two regular files are known to have the same owner, group, mode and ACLs.
-    fn have_same_access(&self, _one: &Path, _other: &Path) -> io::Result<bool> {
-        Ok(false)
-    }
-
-    /// Has what is made in the folder `to` get the group and the ACL that it would in the folder `from`.
-    fn copy_inheritance(&self, _from: &Path, _to: &Path) -> io::Result<()> {
-        Ok(())
+    /// Sets the group, mode and ACLs of something that this user owns. If the user is not in that group, or
+    /// the file system has no ACLs, it is left as near to that as can be, and never more open.
+    fn set_access(&self, _path: &Path, _access: &Access) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
     }
 
     /// Has large files that are made below a `folder` spread over many servers, where that must be asked

@@ -20,9 +20,10 @@ use logstep_store::{
 
 use super::{Depot, outbox};
 use crate::{
+    access::{Links, take_over_access},
     check_has_only_its_own, check_sizes,
     checksums::{LIST, List},
-    inspection, make_folder, named, sync_rename, take_over_access,
+    inspection, make_folder, named, sync_rename,
     whereabouts::is_empty,
     write_file, write_list,
 };
@@ -107,7 +108,8 @@ impl Courier<'_> {
         if !self.depot.takes_copies && !fs::is_dir(destination) {
             create_dir_durably(destination).with_context(|| cannot_create(destination))?;
         }
-        take_over_access(&place, new)?;
+        let links = if self.depot.takes_copies { Links::ArePrivate } else { Links::MayBePublished };
+        take_over_access(&place, new, links)?;
         // This replaces an empty folder, and fails on anything else.
         let is_taken = |kind| {
             matches!(

@@ -1,11 +1,17 @@
 //! Where deliveries go, and whether by links or by copies.
 
-use std::path::{self, Path, PathBuf};
+use std::{
+    io,
+    path::{self, Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::Delivery;
-use logstep_io::fs;
-use logstep_output::delivery::outbox;
+use logstep_api::{Delivery, parallel};
+use logstep_io::{access::Access, fs};
+use logstep_output::{
+    access::{legacy_at, legacy_of},
+    delivery::outbox,
+};
 use logstep_state::{JobSpec, files, ownership, warn};
 use logstep_store::storage::patiently;
 
@@ -13,8 +19,6 @@ use crate::out_folder::can_rename;
 
 /// How the name of the hidden folder starts in which copies are made ready.
 pub const HIDDEN: &str = ".deliver.logstep-";
-
-const OTHERS_READ: u32 = 0o004;
 
 /// Puts back any folder whose replacing was cut short, since the plan may need it.
 pub fn restore(spec: &JobSpec) -> Result<()> {
@@ -56,7 +60,12 @@ pub fn make_destination(
 fn can_link([from, to]: &[PathBuf; 2], destination: &Path) -> Result<bool> {
     let is_as_good = || {
         fs::write(from, "").and_then(|()| fs::write(to, ""))?;
-        Ok(fs::metadata(from)?.mode & OTHERS_READ != 0 || fs::have_same_access(from, to)?)
+        match fs::access(from)?.zip(fs::access(to)?) {
+            Some((link, copy)) => {
+                Ok(link.grants_as(&copy) && !has_folder_apart(destination, &copy)?)
+            }
+            None => Ok(true),
+        }
     };
     let destination = destination.display();
     if !can_rename(from, to)? {
@@ -66,10 +75,20 @@ fn can_link([from, to]: &[PathBuf; 2], destination: &Path) -> Result<bool> {
         patiently(is_as_good).with_context(|| format!("cannot write in {destination}"))?;
     if !is_as_good {
         warn(&[format!(
-            "--deliver copies each file, since {destination} gives its files another group or ACL than the output's"
+            "--deliver copies each file, since {destination} or a folder in it gives its files another group or ACL than the output's"
         )]);
     }
     Ok(is_as_good)
+}
+
+/// Whether any folder in the `destination` would give its files other access than is `usual` there.
+fn has_folder_apart(destination: &Path, usual: &Access) -> io::Result<bool> {
+    let from = &legacy_of(destination)?;
+    let is_apart =
+        |place: &PathBuf| Ok(!usual.as_if_made_under(from, &legacy_at(place)?).grants_as(usual));
+    let places = files::list(destination, |name| !name.starts_with(HIDDEN))?;
+    let are_apart: io::Result<Vec<_>> = parallel::map(&places, is_apart).into_iter().collect();
+    Ok(are_apart?.contains(&true))
 }
 
 /// Refuses a destination, or a group's folder in it, that overlaps the output or the state folder, and

@@ -1,0 +1,202 @@
+//! Who can use an output or a delivered folder. Real accounts try, so these tests need root.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use tempfile::TempDir;
+
+use crate::harness::{Job, machine};
+
+const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
+
+/// Runs the jobs. It is in the project's group 61005, but not in the clinic's, 61007.
+const ANALYST: &str = "setpriv --reuid 61001 --regid 61000 --groups 61005";
+
+/// One of the analyst's own group, a steward, a colleague, a clinician, one of two groups, and a stranger.
+const OTHERS: &str =
+    "61002:61000 61003:61009 61004:61005 61006:61007 61008:61000,61005 61010:61009";
+
+/// What a steward or the analyst may have done to the folder `$it`.
+const OWNERS: [&str; 5] =
+    ["61001:61000", "61001:61005", "61003:61000", "61003:61005", "61003:61007"];
+const MODES: [&str; 6] = ["00700", "00750", "00755", "2750", "2770", "00705"];
+const ACLS: [&str; 6] = [
+    "",
+    ",u:61006:rx",
+    ",g:61007:rx,u:61002:-",
+    ",d:g::-,d:o::-,d:g:61007:rx",
+    ",d:g::rx,d:o::-",
+    ",d:g::rwx,d:o::rx,d:u:61004:-",
+];
+
+/// What the analyst may do to a file or a subfolder before an `--overwrite`.
+const CLOSINGS: [&str; 5] =
+    ["chmod go=", "chmod o=", "chmod g=", "setfacl -m u:61002:-", "setfacl -m g:61005:-"];
+
+/// A project folder that any account can enter, with the program and a small cohort.
+struct Site {
+    job: Job,
+    folder: TempDir,
+}
+
+impl Site {
+    fn new() -> Self {
+        let site = Self { job: Job::new(), folder: TempDir::new_in("/tmp").unwrap() };
+        site.sh(&format!(
+            r#"chmod 755 .; chown 61001:61000 .; install "$(command -v logstep)" logstep
+            {ANALYST} ./logstep simulate --patients 1 --genome-size 20k --depth 8 --output c
+            {ANALYST} ./logstep index c/ref.fa"#
+        ));
+        site
+    }
+
+    fn sh(&self, script: &str) -> String {
+        self.job.sh(&format!("set -e; umask 022; cd {}; {script}", self.folder.path().display()))
+    }
+
+    fn call(&self, umask: &str, options: &str) {
+        self.sh(&format!(
+            "umask {umask}; {ANALYST} ./logstep call --reference c/ref.fa --samples c/samples.csv \
+             --cram --threads 1 --memory 256MiB {options}"
+        ));
+    }
+
+    /// A line for each account that can read or write something in `folder`.
+    fn rights(&self, folder: &str) -> BTreeSet<String> {
+        let lines = self.sh(&format!(
+            r#"for who in {OTHERS}; do
+                 setpriv --reuid ${{who%:*}} --regid 61009 --groups ${{who#*:}} sh -c '
+                   for name; do for how in -r -w; do
+                     if [ $how {folder}/$name ]; then echo $0 $how $name; fi
+                   done; done' $who $(cd {folder}; find .)
+               done"#
+        ));
+        lines.lines().map(str::to_owned).collect()
+    }
+
+    /// The rights if the analyst makes the same names as `folder` has in `twin`, by `mkdir` and `touch`.
+    fn rights_by_hand(&self, umask: &str, folder: &str, twin: &str) -> BTreeSet<String> {
+        self.sh(&format!(
+            "umask {umask}
+            find {folder} -type d -printf '{twin}/%P\n' | {ANALYST} xargs -n 1 mkdir -p
+            find {folder} -type f -printf '{twin}/%P\n' | {ANALYST} xargs touch"
+        ));
+        self.rights(twin)
+    }
+}
+
+/// Makes `$it` a folder in which the analyst can write, and perhaps an empty one, `name`, in that.
+fn random_folders(rng: &mut Rng, name: &str) -> String {
+    let count = rng.usize(1..=2);
+    let folders = ["$it".to_owned(), format!("$it/{name}")].into_iter().take(count);
+    let make = |it| {
+        let [owner, mode, acl] = [&OWNERS[..], &MODES, &ACLS].map(|it| rng.choice(it).unwrap());
+        format!(
+            "mkdir {it}; chown {owner} {it}; chmod {mode} {it}; setfacl -m u:61001:rwx{acl} {it}; "
+        )
+    };
+    folders.map(make).collect()
+}
+
+/// Nobody has more than is due. Nor has anybody less, with one exception. If the `script` has given a folder
+/// to a group that the analyst is not in, one of the analyst's takes its place, with no right that it lacked.
+#[track_caller]
+fn assert_rights(rights: BTreeSet<String>, due: BTreeSet<String>, script: &str) {
+    let (more, mut fewer) = (&rights - &due, &due - &rights);
+    if script.contains("chown 61003:61007") {
+        fewer.retain(|line| !line.contains("61000") && !line.contains("61005"));
+    }
+    assert!(more.is_empty() && fewer.is_empty(), "{script}\nmore: {more:?}\nfewer: {fewer:?}");
+}
+
+#[test]
+fn outputs_and_deliveries_are_as_open_as_files_made_by_hand_and_stay_closed_when_replaced() {
+    if !machine::have_root() {
+        return;
+    }
+    let (site, elsewhere) = (Site::new(), TempDir::new_in("/dev/shm").unwrap());
+    let elsewhere = elsewhere.path().to_str().unwrap();
+    site.sh(&format!("chmod 755 {elsewhere}; chown 61001 {elsewhere}"));
+    for seed in 0..std::env::var("LOGSTEP_SEEDS").map_or(24, |it| it.parse().unwrap()) {
+        let rng = &mut Rng::with_seed(seed);
+        let umask = rng.choice(["002", "022", "027", "077"]).unwrap();
+        let [lab, clinic, state] = ["lab", "clinic", "state"]
+            .map(|name| format!("{}/{name}{seed}", rng.choice([".", ".", elsewhere]).unwrap()));
+        let how = rng.choice(["--serial", "", &format!("--state {state}")]).unwrap().to_owned();
+        let options = format!("--output {lab}/out --deliver {clinic} {how}");
+        let places = [(lab, "out"), (clinic, "P0001")].map(|(parent, name)| {
+            let script = random_folders(rng, name);
+            site.sh(&format!("for it in {parent} {parent}.twin; do {script} done"));
+            (format!("{parent}/{name}"), format!("{parent}.twin/{name}"), script)
+        });
+
+        println!("seed {seed}: umask {umask}, {options}");
+        site.call(umask, &options);
+        for (folder, twin, script) in &places {
+            assert_rights(site.rights(folder), site.rights_by_hand(umask, folder, twin), script);
+        }
+
+        for (folder, ..) in &places {
+            for name in site.sh(&format!("find {folder} -mindepth 1 | sort")).lines() {
+                if rng.u8(..4) == 0 {
+                    site.sh(&format!("{} {name}", rng.choice(CLOSINGS).unwrap()));
+                }
+            }
+        }
+        let before = places.each_ref().map(|(folder, ..)| site.rights(folder));
+        site.call(umask, &format!("{options} --overwrite --keep-duplicates"));
+        for ((folder, _, script), due) in places.iter().zip(before) {
+            assert_rights(site.rights(folder), due, script);
+        }
+    }
+}
+
+#[test]
+fn a_reused_cram_is_no_more_open_than_a_new_file_in_the_new_output() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.call("022", "--output batch");
+    let before = site.rights("batch");
+    site.sh("for it in release twin; do mkdir $it; chown 61001 $it; setfacl -m d:o::- $it; done");
+    site.call("022", "--output release --reuse batch");
+    assert_eq!(site.rights("release"), site.rights_by_hand("022", "release", "twin"));
+    assert_eq!(site.rights("batch"), before);
+}
+
+#[test]
+fn a_destination_whose_group_makes_no_difference_still_gets_links() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.sh("mkdir clinic; chown 61003:61005 clinic; chmod 2775 clinic");
+    site.call("022", "--output out --deliver clinic");
+    site.sh("[ out/samples/P0001.cram -ef clinic/P0001/P0001.cram ]");
+}
+
+#[test]
+fn one_chmod_lets_colleagues_see_the_status_of_any_kind_of_job() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.call("022", "--output call");
+    site.sh(&format!(
+        r#"{ANALYST} ./logstep stream --input c/samples.csv --map cat --output stream
+        mkdir module; cp -r {MODULE} module; chmod -R a+rX module
+        echo 'import logstep
+with logstep.Job("python") as job:
+    job.run(range(3), map=lambda task: [(task, 1)])' >job.py
+        PATH=$PWD:/usr/bin:/bin PYTHONPATH=module {ANALYST} /usr/bin/python3 job.py </dev/null"#
+    ));
+    for kind in ["call", "stream", "python"] {
+        let status = |ids| format!("setpriv {ids} --clear-groups ./logstep status {kind}.state");
+        let [colleague, stranger] =
+            ["--reuid 61002 --regid 61000", "--reuid 61010 --regid 61009"].map(status);
+        site.sh(&format!("! {colleague}"));
+        site.sh(&format!("chmod g+rx {kind}.state; {colleague} | grep complete"));
+        site.sh(&format!("! {stranger}"));
+    }
+}

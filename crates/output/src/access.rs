@@ -1,0 +1,136 @@
+//! Giving a folder that is about to be published, and all in it, the access that is due in its new place.
+//!
+//! [`logstep_io::access`] says what that is.
+
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use logstep_api::parallel;
+use logstep_io::{
+    access::{Access, Legacy},
+    fs::{self, File, unless_absent},
+};
+use logstep_store::storage::{patiently, sync_dir};
+
+use crate::whereabouts::parent;
+
+/// What a second name of a file in the new folder may be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Links {
+    /// One in another output or in a delivered folder. Such a file is never opened further.
+    MayBePublished,
+    /// One of the job's own, which nobody else can reach.
+    ArePrivate,
+}
+
+/// Where a folder is about to be published.
+pub struct Destination {
+    path: PathBuf,
+    /// The folder that it will replace. Another process may rename that at any time.
+    old: Option<File>,
+}
+
+/// One file or folder of those that are moved.
+struct Entry<'a> {
+    path: &'a Path,
+    /// Where the one lies that it will replace, unless the folder of that is known to be absent.
+    old: Option<PathBuf>,
+    from: &'a Legacy,
+    to: &'a Legacy,
+    links: Links,
+}
+
+/// Readies the folder `new` for its rename to `place`.
+pub fn take_over_access(place: &Path, new: &Path, links: Links) -> Result<()> {
+    Destination::open(place)?.admit(new, links)
+}
+
+impl Destination {
+    pub fn open(path: &Path) -> Result<Self> {
+        let open = || match fs::symlink_metadata(path)?.is_dir() {
+            true => File::options().read(true).no_follow().open(path),
+            false => Err(ErrorKind::NotFound.into()),
+        };
+        let old = unless_absent(patiently(open)).with_context(|| fs::unreadable(path))?;
+        Ok(Self { path: path.to_owned(), old })
+    }
+
+    /// Whether there is no folder to replace.
+    pub fn is_vacant(&self) -> bool {
+        self.old.is_none()
+    }
+
+    /// Readies the folder `new` for its rename. Several processes may do so at once, or again.
+    pub fn admit(&self, new: &Path, links: Links) -> Result<()> {
+        let old = self.old.as_ref().map(|it| it.lasting_path().unwrap_or(self.path.clone()));
+        let old = old.map(|link| link.join("."));
+        let settle = || {
+            let (from, to) = (&legacy_of(parent(new))?, &legacy_of(parent(&self.path))?);
+            Entry { path: new, old, from, to, links }.settle()
+        };
+        settle().with_context(|| {
+            format!("cannot give {} the permissions of {}", new.display(), self.path.display())
+        })
+    }
+}
+
+/// What a folder that is published at `place` will pass on.
+pub fn legacy_at(place: &Path) -> io::Result<Legacy> {
+    match access_of(place)?.filter(Access::is_folder) {
+        Some(old) => Ok(old.legacy()),
+        None => legacy_of(parent(place)),
+    }
+}
+
+/// What a `folder` passes on. It may be named by way of a link.
+pub fn legacy_of(folder: &Path) -> io::Result<Legacy> {
+    Ok(access_of(&folder.join("."))?.map(|it| it.legacy()).unwrap_or_default())
+}
+
+impl Entry<'_> {
+    fn settle(&self) -> io::Result<()> {
+        // The old one comes first. It is deleted only once the new one has left its path, so a process that
+        // wakes late cannot take it for absent and open the new one again.
+        let old = self.old.as_deref().map(access_of).transpose()?.flatten();
+        let Some(present) = access_of(self.path)? else { return Ok(()) };
+        let due = old.iter().fold(present.as_if_made_under(self.from, self.to), Access::replacing);
+        if present.is_folder() {
+            let old = self.old.as_deref().filter(|_| old.is_some_and(|it| it.is_folder()));
+            // The folder comes last, since it tells what those in it were made with.
+            self.settle_contents(old, &present.legacy(), &due.legacy())?;
+        }
+        if due == present {
+            return Ok(());
+        }
+        let change = || {
+            if present.is_folder() {
+                return fs::set_access(self.path, &due).and_then(|()| sync_dir(self.path));
+            }
+            let is_shared =
+                self.links == Links::MayBePublished && fs::fresh_metadata(self.path)?.links > 1;
+            let due = if is_shared { &present.narrowed_to(&due) } else { &due };
+            fs::set_access(self.path, due).and_then(|()| File::open(self.path)?.sync_all())
+        };
+        unless_absent(patiently(change)).map(drop)
+    }
+
+    fn settle_contents(&self, old: Option<&Path>, from: &Legacy, to: &Legacy) -> io::Result<()> {
+        if old.is_none() && [from, to] == [&Legacy::default(); 2] {
+            return Ok(());
+        }
+        let list = || fs::read_dir(self.path)?.collect::<io::Result<Vec<_>>>();
+        let entries = unless_absent(patiently(list))?.unwrap_or_default();
+        let settled = parallel::map(&entries, |entry| {
+            let old = old.map(|old| old.join(entry.file_name()));
+            Entry { path: &entry.path(), old, from, to, links: self.links }.settle()
+        });
+        settled.into_iter().collect()
+    }
+}
+
+fn access_of(path: &Path) -> io::Result<Option<Access>> {
+    Ok(unless_absent(patiently(|| fs::access(path)))?.flatten())
+}

@@ -58,8 +58,10 @@ class Folder:
                 os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
         self._files = files
         if self._indexed != (study.reference, study.index_option):
+            # An index keeps its kind unless another is named.
+            option = study.index_option or ("--full" if self._indexed[1] else "")
             self._indexed = study.reference, study.index_option
-            run(self._program, "index", "ref.fa", *study.index_option.split(), cwd=self.root)
+            run(self._program, "index", "ref.fa", *option.split(), cwd=self.root)
 
     def holdings(self) -> dict[str, dict[str, str]]:
         """The digests in each output and each delivered folder."""

@@ -37,6 +37,10 @@ pub struct Args {
     /// sooner. It suits reads of 50 to 256 bases
     #[arg(long, conflicts_with = "no_fast_path")]
     no_minibwa: bool,
+
+    /// Leave nothing out. That is the default, unless an index of another kind is there already
+    #[arg(long, conflicts_with_all = ["no_fast_path", "no_minibwa"])]
+    full: bool,
 }
 
 impl Args {
@@ -44,7 +48,9 @@ impl Args {
         let wanted = match (self.no_fast_path, self.no_minibwa) {
             (true, _) => IndexKind::Compact,
             (_, true) => IndexKind::Lean,
-            _ => IndexKind::Fast,
+            _ if self.full => IndexKind::Fast,
+            // Saved work holds only for the kind that it was made with.
+            _ => index::present_kind(&self.reference)?.unwrap_or(IndexKind::Fast),
         };
         let (reference, started) = (self.reference.display(), Instant::now());
         let mut last_line = started;

@@ -95,7 +95,7 @@ fn an_old_index_is_refused_and_each_kind_of_index_has_an_answer_of_its_own() {
     job.sh(r#"cmp serial.vcf.gz out/cohort.vcf.gz && grep -q '"reads_by_proof": 0' out.state/report.json"#);
 
     // Work that was saved with one kind of index is not mixed with the other's.
-    in_data("logstep index ref.fa 2>&1 && test -e ref.fa.seeds");
+    in_data("logstep index --full ref.fa 2>&1 && test -e ref.fa.seeds");
     job.run("--nodes 3").assert_refused(&["ref.fa"]);
 
     in_data("logstep index --no-minibwa ref.fa 2>&1 && test ! -e ref.fa.mbw");
@@ -152,4 +152,20 @@ fn an_index_whose_checksums_were_forged_is_refused_and_can_be_made_again() {
         job.sh("logstep index --no-fast-path sim/ref.fa");
     }
     job.run("--samples sim/samples.csv --serial").assert_success();
+}
+
+#[test]
+fn an_index_that_is_made_again_keeps_its_kind_unless_another_is_named() {
+    let job = Job::new();
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 1");
+    let index = |options| job.sh(&format!("logstep index {options} ref.fa; ls ref.fa.*"));
+    let full = index("");
+    for kind in ["--no-minibwa", "--no-fast-path"] {
+        let files = index(kind);
+        assert_ne!(files, full);
+        assert_eq!(index(""), files);
+        job.sh("rm ref.fa.l2b");
+        assert_eq!(index(""), files);
+    }
+    assert_eq!(index("--full"), full);
 }

@@ -21,6 +21,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{AltContigs, Genome, Index, IndexKind, builder, with_suffix};
 use logstep_api::{Checksum, FileStamp, print_line};
+use logstep_io::fs::{access, if_present, set_access, unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -33,7 +34,7 @@ pub(crate) use self::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     format: u32,
-    reference: SizeAndDate,
+    reference: SizeAndDates,
     /// A hash of the reference's bytes.
     pub digest: String,
     /// Whether it has the fast path's seed table.
@@ -110,20 +111,25 @@ pub fn build_with(
         },
         None => {
             let scratch = scratch.as_ref().map_err(|error| anyhow!("{}: {error}", unwritable()))?;
+            check_are_own(reference)?;
             // Every host reads a slice of it. One stripe would only be slower, and `call` warns of that.
             _ = logstep_io::fs::stripe(scratch.path(), &folder);
             write_files(reference, stamp, kind, &scratch.path().join("index"), progress)?
         }
     };
     let scratch = scratch.with_context(unwritable)?;
-    write_manifest(&manifest, &scratch.path().join("manifest"), reference)
-        .with_context(unwritable)?;
+    replace_manifest(
+        &serde_json::to_string_pretty(&manifest)?,
+        &scratch.path().join("manifest"),
+        reference,
+    )
+    .with_context(unwritable)?;
     Ok(manifest)
 }
 
 /// Makes sure that `reference` has a whole index that was made from it.
 ///
-/// The reference is read only if it has its old size and a new time, as after a copy.
+/// The reference is read only if it has its old size and another stamp, as after a copy or a `chmod`.
 pub fn check(reference: &Path) -> Result<Manifest> {
     let stamp = FileStamp::of(reference)?;
     let shown = reference.display();
@@ -155,7 +161,7 @@ pub fn check(reference: &Path) -> Result<Manifest> {
         Genome::path(reference).display()
     );
     let unchanged = stamp.bytes == manifest.reference.bytes
-        && (same_time(stamp, manifest.reference) || digest(reference)? == manifest.digest);
+        && (manifest.reference == stamp.into() || digest(reference)? == manifest.digest);
     ensure!(unchanged, "the index of {shown} is stale, as the reference has changed: {remedy}");
     Ok(manifest)
 }
@@ -211,7 +217,7 @@ pub(crate) fn files(prefix: &Path, kind: IndexKind) -> Vec<PathBuf> {
 }
 
 pub(crate) fn remedy(reference: &Path) -> String {
-    format!("run `logstep index {}`", reference.display())
+    format!("run `logstep index {}`", logstep_api::shell_word(reference))
 }
 
 impl Manifest {
@@ -249,6 +255,20 @@ impl Manifest {
     }
 
     pub(crate) fn kind(&self) -> IndexKind {
+        Tables { fast_path: self.fast_path, lean: self.lean }.kind()
+    }
+}
+
+/// The part of a manifest that tells its kind. While the files are being replaced, it has no more than this.
+#[derive(Serialize, Deserialize)]
+struct Tables {
+    fast_path: bool,
+    #[serde(default)]
+    lean: bool,
+}
+
+impl Tables {
+    fn kind(self) -> IndexKind {
         match (self.fast_path, self.lean) {
             (true, false) => IndexKind::Fast,
             (true, true) => IndexKind::Lean,
@@ -257,16 +277,26 @@ impl Manifest {
     }
 }
 
-/// What a copy of the reference keeps of its stamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct SizeAndDate {
-    bytes: u64,
-    modified_ns: i64,
+/// The kind of the index beside `reference`, if its manifest tells, even if it is damaged or outdated.
+pub fn present_kind(reference: &Path) -> Result<Option<IndexKind>> {
+    let path = with_suffix(reference, MANIFEST);
+    let text = if_present(fs::read(&path)).with_context(|| unreadable(&path))?;
+    Ok(text.and_then(|text| serde_json::from_slice(&text).ok()).map(Tables::kind))
 }
 
-impl From<FileStamp> for SizeAndDate {
-    fn from(FileStamp { bytes, modified_ns, .. }: FileStamp) -> Self {
-        Self { bytes, modified_ns }
+/// The part of the reference's stamp that all clients of a file server see alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct SizeAndDates {
+    bytes: u64,
+    modified_ns: i64,
+    /// The indexes of 0.1.0 and 0.2.0 lack it.
+    #[serde(default)]
+    changed_ns: i64,
+}
+
+impl From<FileStamp> for SizeAndDates {
+    fn from(FileStamp { bytes, modified_ns, changed_ns, .. }: FileStamp) -> Self {
+        Self { bytes, modified_ns, changed_ns }
     }
 }
 
@@ -303,10 +333,13 @@ fn write_files(
     let file_crc32s =
         files(prefix, kind).iter().map(|file| Checksum::crc32_of(file)).collect::<Result<_>>()?;
 
-    // An old manifest must not vouch for a mix of old and new files.
-    for old in
-        [with_suffix(reference, MANIFEST)].into_iter().chain(files(reference, IndexKind::Fast))
-    {
+    for (new, old) in files(prefix, kind).iter().zip(files(reference, kind)) {
+        keep_as_closed(new, &old)?;
+    }
+    // An old manifest must not vouch for a mix of old and new files. This one says only whose they are.
+    let tables = Tables { fast_path: kind != IndexKind::Compact, lean: kind == IndexKind::Lean };
+    replace_manifest(&serde_json::to_string(&tables)?, &with_suffix(prefix, MANIFEST), reference)?;
+    for old in files(reference, IndexKind::Fast) {
         match fs::remove_file(old) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ => {}
@@ -324,8 +357,8 @@ fn write_files(
         format: FORMAT,
         reference: stamp.into(),
         digest,
-        fast_path: kind != IndexKind::Compact,
-        lean: kind == IndexKind::Lean,
+        fast_path: tables.fast_path,
+        lean: tables.lean,
         file_bytes,
         file_crc32s,
         layout_checksum,
@@ -335,17 +368,34 @@ fn write_files(
     })
 }
 
-fn write_manifest(manifest: &Manifest, draft: &Path, reference: &Path) -> Result<()> {
-    let mut file = File::create(draft)?;
-    writeln!(file, "{}", serde_json::to_string_pretty(manifest)?)?;
+fn replace_manifest(text: &str, draft: &Path, reference: &Path) -> Result<()> {
+    let (mut file, path) = (File::create(draft)?, with_suffix(reference, MANIFEST));
+    writeln!(file, "{text}")?;
+    keep_as_closed(draft, &path)?;
     file.sync_all()?;
-    Ok(fs::rename(draft, with_suffix(reference, MANIFEST))?)
+    Ok(fs::rename(draft, path)?)
 }
 
-/// `tar` and some file systems keep whole seconds only.
-fn same_time(now: FileStamp, then: SizeAndDate) -> bool {
-    let whole_seconds = then.modified_ns - then.modified_ns % 1_000_000_000;
-    now.modified_ns == then.modified_ns || now.modified_ns == whole_seconds
+/// Closes a `new` file to whoever is shut out of the `old` one that it will replace.
+fn keep_as_closed(new: &Path, old: &Path) -> Result<()> {
+    let keep = || match access(new)?.zip(if_present(access(old))?.flatten()) {
+        Some((present, old)) => set_access(new, &present.replacing(&old)),
+        None => Ok(()),
+    };
+    keep().with_context(|| format!("cannot keep the permissions of {}", old.display()))
+}
+
+/// Refuses to replace files that have the index's names, but no manifest. minibwa uses some of those names.
+fn check_are_own(reference: &Path) -> Result<()> {
+    let is_there = |it: &Path| it.try_exists().with_context(|| unreadable(it));
+    for file in files(reference, IndexKind::Fast) {
+        ensure!(
+            !is_there(&file)? || is_there(&with_suffix(reference, MANIFEST))?,
+            "{} is in the way, and no {MANIFEST} file shows it to be logstep's: move it elsewhere",
+            file.display()
+        );
+    }
+    Ok(())
 }
 
 fn digest(path: &Path) -> Result<String> {

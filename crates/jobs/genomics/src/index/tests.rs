@@ -144,3 +144,37 @@ fn nobody_else_can_reach_the_folder_in_which_an_index_is_built() {
     modes.dedup();
     assert_eq!(modes, [0o700]);
 }
+
+#[test]
+fn another_programs_file_is_not_replaced() {
+    let (_folder, path) = reference(FASTA);
+    for file in files(&path, IndexKind::Fast) {
+        fs::write(&file, "mine").unwrap();
+        assert_refused(build_with(&path, IndexKind::Lean, &mut |_| ()), "is in the way");
+        assert_eq!(fs::read(&file).unwrap(), b"mine");
+        fs::remove_file(file).unwrap();
+    }
+}
+
+#[test]
+fn files_that_the_user_has_closed_stay_closed() {
+    let (_folder, path) = reference(FASTA);
+    build(&path).unwrap();
+    let all = [files(&path, IndexKind::Fast), vec![with_suffix(&path, MANIFEST)]].concat();
+    all.iter().for_each(|it| fs::set_permissions(it, Permissions::from_mode(0o600)).unwrap());
+    rewrite(&path, &FASTA.replace("GATTACA", "GATTATTACA"));
+    build(&path).unwrap();
+    assert!(all.iter().all(|it| fs::metadata(it).unwrap().permissions().mode() & 0o077 == 0));
+}
+
+#[test]
+fn an_edit_that_keeps_the_size_and_the_date_is_noticed() {
+    let (_folder, path) = reference(FASTA);
+    build(&path).unwrap();
+    let (before, masked) = (FileStamp::of(&path).unwrap(), FASTA.replace("GATTACA", "NNNNNNN"));
+    while FileStamp::of(&path).unwrap().changed_ns == before.changed_ns {
+        fs::write(&path, &masked).unwrap();
+    }
+    File::options().write(true).open(&path).unwrap().set_modified(before.modified()).unwrap();
+    assert_refused(check(&path), "stale");
+}

@@ -9,7 +9,7 @@ from __future__ import annotations
 import os
 from contextlib import suppress
 from pathlib import Path
-from typing import Callable, Iterable
+from typing import Callable, Iterable, Mapping
 
 from . import _descriptors, _lead, _outline, _restart, _salt
 from ._errors import JobFailed, warn
@@ -19,6 +19,8 @@ from ._watcher import ask
 ENVIRONMENT = "the environment"
 _SUFFIX = ".environment"
 _NAMES_SHOWN = 5
+# Among the frozen variables: the folder that the state folder then lay in.
+_BEGAN_IN = "LOGSTEP_BEGAN_IN"
 # Set in a script that has been started again in a frozen environment.
 _ENTERED = "LOGSTEP_FROZEN"
 _REMEDY = "Undo that, name in host_var= what may differ, or pass overwrite=True to begin again"
@@ -29,7 +31,7 @@ class Frozen:
 
     def __init__(self, state: str, run: int, salt: str, host_vars: list[str]) -> None:
         self._file, self._salt = Path(state, "runs", f"{run}{_SUFFIX}"), salt
-        self._host_vars = host_vars
+        self._host_vars, self._folder = host_vars, os.path.dirname(os.path.abspath(state))
         self._launched = _salt.first_environment()
 
     def settle(self, is_due: bool, may_renew: Callable[[], bool] | None) -> dict[str, str]:
@@ -38,9 +40,10 @@ class Frozen:
         The first step tells whether this launch's environment may replace an earlier one.
         """
         renewals, frozen = self._read()
+        named = _outline.all_words() if may_renew and _restart.is_a_script() else set()
         if frozen is None and is_due:
             self._write(renewals)
-        elif may_renew and (differing := self._differences(frozen)) and may_renew():
+        elif may_renew and (differing := self._differences(frozen, named)) and may_renew():
             warn(
                 f"the job begins again, since the environment differs in {_listed(differing)}. "
                 "Name in host_var= what may differ"
@@ -54,10 +57,12 @@ class Frozen:
         Any package may have read any variable by now, and nothing shows whether one in C has. The
         `words` are those of each part of the step.
         """
-        differing = self._differences(self._read()[1]) if _restart.is_a_script() else {}
-        if not differing:
+        if not _restart.is_a_script():
             return
         words = {"the script": _outline.all_words(), **words}
+        differing = self._differences(self._read()[1], set().union(*words.values()))
+        if not differing:
+            return
         parts = {name: part for part, its in words.items() for name in its.intersection(differing)}
         # The user is likely to have meant such a change, so it is not undone in silence.
         if named := [it for it in sorted(parts) if os.environ.get(it) == self._launched.get(it)]:
@@ -83,11 +88,12 @@ class Frozen:
 
         The script may have set them itself, and a finished job has no frozen values.
         """
-        names = self._shared(set().union(*words.values()).intersection(os.environ))
+        named: set[str] = set().union(*words.values())
+        names = named.intersection(self._shared(os.environ, named))
         now = {name: digest([self._salt, os.environ[name]]) for name in names}
         first = keep(record, now) if any(words.values()) else {}
         differing = (it for it in now.keys() | first.keys() if now.get(it) != first.get(it))
-        changed = self._shared(differing)
+        changed = self._shared(dict.fromkeys(differing, ""), named)
         return {
             f"{part}: ${name}": now.get(name, "unset")
             for part, its_words in words.items()
@@ -99,7 +105,7 @@ class Frozen:
         named = set().union(*words.values())
         return {
             name: value
-            for name, value in self._differences(self._read()[1]).items()
+            for name, value in self._differences(self._read()[1], named).items()
             if name not in named and os.environ.get(name) == self._launched.get(name)
         }
 
@@ -111,20 +117,29 @@ class Frozen:
                 if name.endswith(_SUFFIX) and (record := recall(file))[1] is not None:
                     revise(file, [record[0], None])
 
-    def _differences(self, frozen: dict[str, str] | None) -> dict[str, str | None]:
-        """The frozen values of the variables in which this launch differs."""
+    def _differences(self, frozen: dict[str, str] | None, named: set[str]) -> dict[str, str | None]:
+        """The frozen values of the variables in which this launch differs, other than by a move."""
         if frozen is None:
             return {}
-        names = frozen.keys() | self._launched.keys()
-        differing = self._shared(it for it in names if frozen.get(it) != self._launched.get(it))
-        return {name: frozen.get(name) for name in differing}
+        old, new = self._shared(frozen, named), self._shared(self._launched, named)
+        began_in = frozen.get(_BEGAN_IN, self._folder)
+        return {
+            name: old.get(name)
+            for name in sorted(old.keys() | new.keys())
+            if name not in old
+            or new.get(name) not in (old[name], old[name].replace(began_in, self._folder))
+        }
 
-    def _shared(self, names: Iterable[str]) -> list[str]:
+    def _shared(self, variables: Mapping[str, str], named: Iterable[str]) -> dict[str, str]:
         """Those that are not each host's own."""
-        asked = sorted(name for name in names if name.isprintable())
-        return (
-            list(ask("shared_variables", names=asked, host_vars=self._host_vars)) if asked else []
-        )
+        asked = [
+            [name, value.encode(errors="replace").decode()]
+            for name, value in variables.items()
+            if name.isprintable()
+        ]
+        words = [name for name in variables.keys() & set(named) if name.isprintable()]
+        names = ask("shared_variables", variables=asked, host_vars=self._host_vars, words=words)
+        return {name: variables[name] for name in names}
 
     def _read(self) -> tuple[int, dict[str, str] | None]:
         refresh_name(self._file)
@@ -132,8 +147,9 @@ class Frozen:
         return renewals, frozen
 
     def _write(self, renewals: int) -> None:
-        values = {name: self._launched[name] for name in self._shared(self._launched)}
-        revise(self._file, [renewals, values])
+        # A later step may name any of them.
+        values = self._shared(self._launched, named=self._launched)
+        revise(self._file, [renewals, {**values, _BEGAN_IN: self._folder}])
 
 
 def _listed(variables: Iterable[str]) -> str:

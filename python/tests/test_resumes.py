@@ -327,7 +327,9 @@ def test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in(start, run
     if resumed.returncode == 0:
         raise Stale
     assert refuses(said, "table") and "the script then removed or emptied" in said
-    run(script.replace("threads=1", "threads=1, overwrite=True"))
+    # Nothing shows whether a task reads what others have written to a file that it maps.
+    excused = ", host_path=['go', 'table']" * ("mmap_mode" in fill)
+    run(script.replace("threads=1", f"threads=1, overwrite=True{excused}"))
 
 
 @pytest.mark.parametrize(
@@ -872,7 +874,7 @@ def test_a_function_may_pickle_what_workers_wrap(run):
 def test_variables_that_differ_in_each_launch_do_not_stop_a_resume(run):
     script = """
 import subprocess, tempfile
-for name in "SLURM_JOB_ID", "MY_SCRATCH_DIR", "TEMP", "MARK": os.environ[name] = str(os.getpid())
+for name in "SLURM_JOB_ID", "MY_SCRATCH_DIR", "TMPDIR", "TEMP", "MARK": os.environ[name] = str(os.getpid())
 def f(n):
     os.environ["SLURM_JOB_ID"], os.getenv("MY_SCRATCH_DIR"), os.environb[b"MARK"]
     tempfile.gettempdir(), os.environ.copy(), subprocess.run("true", env={**os.environ, "A": ""})

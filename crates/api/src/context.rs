@@ -254,22 +254,11 @@ impl Context {
         self.await_storage(|| table.note_uses(uses, is_last_stage))
     }
 
-    /// Says that a process of such a job is about to change a shared path. Any version of it is then
-    /// the job's own, until [`note_left`](Self::note_left).
+    /// Says that a process of such a job is about to change a shared path. That excuses what
+    /// other calls see of its name and its size, but never what they read in it. [`Change::Update`] is said
+    /// afterwards instead, of a call that has succeeded and left an existing file with other content.
     pub fn note_change(&self, path: &Path, change: Change) -> anyhow::Result<()> {
         self.node.uses.get().map_or(Ok(()), |table| table.note_change(path, change))
-    }
-
-    /// Says that so many `changes` of a path are over, and what they have `left` if that is something new.
-    /// It `is_read` if the same processes have read it.
-    pub fn note_left(
-        &self,
-        path: &Path,
-        changes: u32,
-        left: Option<Receipt>,
-        is_read: bool,
-    ) -> anyhow::Result<()> {
-        self.node.uses.get().map_or(Ok(()), |table| table.note_left(path, changes, left, is_read))
     }
 
     /// Says that such a process is about to set a shared path's mode, or an extended attribute.

@@ -1,5 +1,7 @@
 //! The variables that a job began with, which all its hosts and launches then use.
 
+mod hosts_own;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     env,
@@ -15,41 +17,33 @@ use logstep_io::fs::{self, File};
 use logstep_store::storage::{create_once, patiently, sync_dir};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The variables that say where and when a process runs, and what it has been given there.
-#[rustfmt::skip]
-const HOSTS_OWN: &[&str] = &[
-    "_", "PWD", "OLDPWD", "SHLVL", "HOST", "HOSTNAME", "TMPDIR", "TMP", "TEMP", "TEMPDIR",
-    "TERM", "COLORTERM", "COLUMNS", "LINES", "DISPLAY", "WAYLAND_DISPLAY", "XAUTHORITY", "WINDOWID",
-    "TMUX", "TMUX_PANE", "STY", "WINDOW", "GPG_TTY", "MOTD_SHOWN", "DBUS_SESSION_BUS_ADDRESS",
-    "XDG_RUNTIME_DIR", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID",
-    "KRB5CCNAME", "X509_USER_PROXY", "ENVIRONMENT", "JOB_ID", "JOB_NAME", "NSLOTS", "NCPUS",
-    "CUDA_VISIBLE_DEVICES", "NVIDIA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES",
-    "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "OMP_NUM_THREADS",
-];
-/// The same for whole families, by how their names start.
-#[rustfmt::skip]
-const HOSTS_OWN_FAMILIES: &[&str] = &[
-    "LOGSTEP_", "SLURM_", "SLURMD_", "SRUN_", "PBS_", "LSB_", "SGE_", "OMPI_", "PRTE_", "PMI_", "PMIX_",
-    "HYDRA_", "MPI_LOCAL", "MPIR_CVAR_", "I_MPI_", "FLUX_", "PALS_", "SLINGSHOT_", "SSH_", "XDG_SESSION_",
-];
+use self::hosts_own::is_hosts_own;
 
-/// Whether a variable may differ between hosts and launches. `named` are those of `--host-var`.
-pub fn is_host_variable(name: &OsStr, named: &[String]) -> bool {
-    name.to_str().is_some_and(|name| {
-        HOSTS_OWN.contains(&name)
-            || HOSTS_OWN_FAMILIES.iter().any(|family| name.starts_with(family))
-            || named.iter().any(|it| it == name)
-    })
-}
-
-/// All variables but the [host's own](is_host_variable). Their values may be secrets, so it shows none.
+/// All variables but those that are each host's own. Their values may be secrets, so it shows none.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Environment(BTreeMap<OsString, OsString>);
 
+/// What decides which of a job's variables may differ between hosts and launches.
+#[derive(Clone, Debug, Default)]
+pub struct VariableNames {
+    /// Those of `--host-var`.
+    pub excused: Vec<String>,
+    /// All words of the job's commands. A variable among them is as good as a part of the command, so a
+    /// resume with another value is refused, where it would otherwise go on with the frozen one.
+    pub words: BTreeSet<String>,
+}
+
 impl Environment {
     /// That of this process.
-    pub fn of_this_process(host_variables: &[String]) -> Self {
-        Self(env::vars_os().filter(|(name, _)| !is_host_variable(name, host_variables)).collect())
+    pub fn of_this_process(names: &VariableNames) -> Self {
+        Self::of(&env::vars_os().collect(), names)
+    }
+
+    /// That of a process with `all` these variables.
+    pub fn of(all: &BTreeMap<OsString, OsString>, names: &VariableNames) -> Self {
+        let mut shared = all.clone();
+        shared.retain(|name, _| !name.to_str().is_some_and(|it| is_hosts_own(it, all, names)));
+        Self(shared)
     }
 
     /// The value of a variable.
@@ -57,20 +51,42 @@ impl Environment {
         self.0.get(name.as_ref()).map(OsString::as_os_str)
     }
 
+    /// Those of its variables.
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.0.keys().map(|name| name.display().to_string())
+    }
+
+    /// Those among them that version 0.2.0 took for each host's own, and so did not keep.
+    pub fn names_once_unfrozen(&self) -> impl Iterator<Item = String> {
+        self.names().filter(|name| hosts_own::is_listed(name))
+    }
+
     /// All variables for a command: these, and this process's for those that are the host's own.
-    pub fn on_this_host(&self, host_variables: &[String]) -> BTreeMap<OsString, OsString> {
-        let is_hosts = |(name, _): &(OsString, OsString)| is_host_variable(name, host_variables);
-        let frozen = self.0.clone().into_iter().filter(|it| !is_hosts(it));
-        frozen.chain(env::vars_os().filter(is_hosts)).collect()
+    pub fn on_this_host(&self, names: &VariableNames) -> BTreeMap<OsString, OsString> {
+        let shared = Self::of_this_process(names);
+        let hosts = env::vars_os().filter(|(name, _)| shared.get(name).is_none());
+        hosts.chain(Self::of(&self.0, names).0).collect()
     }
 
     /// The names of the variables in which another differs.
-    pub fn differences(&self, other: &Self, host_variables: &[String]) -> Vec<String> {
-        let names: BTreeSet<_> = self.0.keys().chain(other.0.keys()).collect();
-        let differs = |name: &&OsString| {
-            self.get(name) != other.get(name) && !is_host_variable(name, host_variables)
-        };
-        names.into_iter().filter(differs).map(|name| name.display().to_string()).collect()
+    pub fn differences(&self, other: &Self, names: &VariableNames) -> Vec<String> {
+        let own = Self::of(&self.0, names);
+        let all: BTreeSet<_> = own.0.keys().chain(other.0.keys()).collect();
+        let differing = all.into_iter().filter(|name| own.get(name) != other.get(name));
+        differing.map(|name| name.display().to_string()).collect()
+    }
+
+    /// The same, with those of `other`'s values that differ only by a folder's move `from` one path `to` another.
+    #[must_use]
+    pub fn following(&self, other: &Self, from: &Path, to: &Path) -> Self {
+        let moved = |value: &OsStr| Some(value.to_str()?.replace(from.to_str()?, to.to_str()?));
+        let mut all = self.0.clone();
+        for (name, value) in &mut all {
+            if let Some(moved) = moved(value).filter(|it| other.get(name) == Some(it.as_ref())) {
+                *value = moved.into();
+            }
+        }
+        Self(all)
     }
 
     /// Makes it durable in a file that only its owner can read, unless there is such a file already. So

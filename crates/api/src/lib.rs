@@ -44,7 +44,7 @@ pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
 pub use delivery::{Delivered, Delivery};
 use derive_more::Display;
-pub use environment::{Environment, is_host_variable};
+pub use environment::{Environment, VariableNames};
 pub use errors::{BadGroup, Changed, Damage, FullDisk, NoFiles};
 #[doc(hidden)]
 pub use handover::Handovers;
@@ -70,7 +70,7 @@ use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
 #[doc(hidden)]
 pub use used::UseTable;
-pub use used::{Aspect, Change, EntryKind, Question, Use, Version, Watching};
+pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
 
 /// A MapReduce job. Every process builds its own from the same command line, so building one must
 /// be cheap and must not touch storage.
@@ -92,8 +92,8 @@ pub trait Job: Send + Sync + 'static {
     }
 
     /// Whether such a job leaves a path out of its uses and its listings, as one that may differ.
-    fn is_hosts_own(&self, _path: &Path) -> bool {
-        false
+    fn place_of(&self, _path: &Path) -> Place {
+        Place::Shared
     }
 
     // Gains files that no second attempt spoils. Off, because a hung host then costs a minute or

@@ -9,6 +9,7 @@
 mod question;
 
 use std::{
+    borrow::Cow,
     collections::BTreeMap,
     ffi::OsString,
     fmt, fs,
@@ -21,7 +22,7 @@ use anyhow::{Context as _, Result};
 use serde::{Deserialize, Serialize};
 
 pub use self::question::Question;
-use crate::{Environment, FileStamp, Receipt, Trust, Verdict};
+use crate::{Environment, FileStamp, Receipt, Trust, VariableNames, Verdict};
 
 /// What the engine must know of a job that runs a user's own code.
 #[derive(Clone, Debug, Default)]
@@ -31,15 +32,26 @@ pub struct Watching {
     /// This process's environment, if the engine is to freeze it. See
     /// [`Context::environment`](crate::Context::environment).
     pub environment: Option<Environment>,
-    /// The variables that may differ, beside those that [always may](crate::is_host_variable).
-    pub host_variables: Vec<String>,
-    /// Variables that are as good as a part of the command. A resume with another value is refused,
-    /// where it would otherwise go on with the frozen one.
-    pub named_variables: Vec<String>,
+    /// Which of its variables may differ.
+    pub variables: VariableNames,
+    /// The words of its commands that a shell may expand to names in the working folder, such as `*.sh`.
+    pub patterns: Vec<String>,
     /// Whether a finished job is refused once something that it has used has changed.
     pub checks_finished: bool,
     /// Whether a resume only warns if a file that tasks have appended to is gone, or shorter.
     pub may_lose_logs: bool,
+}
+
+/// How much of a path is compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// All hosts see the same there.
+    Shared,
+    /// Each host may have its own, as in `/tmp`. What tasks read there must be the same, but it may be gone
+    /// once they no longer need it.
+    Local,
+    /// It may differ.
+    Excused,
 }
 
 /// One version of one path.
@@ -79,13 +91,18 @@ pub enum Version {
         /// That size.
         bytes: u64,
     },
-    /// A file that has changed while it was in use, by no write that was seen. It is taken for the job's
-    /// own only if no other version of it has been used.
+    /// A file that has changed while it was open for reading, by no write that was seen. Nobody knows what
+    /// has been read of it, so it differs from every other use.
     Updated,
     /// Something that is not a symbolic link.
     NoLink,
     /// The answer to a question about its mode or attributes, in words.
     Answer(Question, String),
+    /// A version that need not be there any more, such as that of a file which the process has read and then
+    /// changed. Only another use can contradict it.
+    Former(Box<Self>),
+    /// A file that the process has written from its start, and then read.
+    ReadBack(Receipt),
 }
 
 /// What a listing says of a name, which is all that `find -type` goes by.
@@ -136,13 +153,6 @@ pub enum Change {
 pub trait UseTable: Send + Sync {
     fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()>;
     fn note_change(&self, path: &Path, change: Change) -> Result<()>;
-    fn note_left(
-        &self,
-        path: &Path,
-        changes: u32,
-        left: Option<Receipt>,
-        is_read: bool,
-    ) -> Result<()>;
     fn note_new_attributes(&self, path: &Path) -> Result<()>;
     fn environment(&self) -> Result<Option<Arc<Environment>>>;
 }
@@ -164,13 +174,13 @@ impl Use {
             Aspect::Answer(question) => return Version::of_answer(path, question),
             Aspect::Target | Aspect::Made => Version::of(path)?,
         };
-        let (&Version::File { receipt: was, is_read }, Some(stamp)) = (&self.version, now.stamp())
-        else {
+        let found = self.version.as_found();
+        let (&Version::File { receipt: was, is_read }, Some(stamp)) = (&*found, now.stamp()) else {
             return Ok(now);
         };
         let needs_sum = match trust.verdict(path, was.stamp, stamp) {
             Verdict::Stands if was.stamp == stamp || !trust.assumes(path) => {
-                return Ok(self.version.clone());
+                return Ok(found.into_owned());
             }
             verdict => verdict != Verdict::Changed && was.sum.is_some(),
         };
@@ -186,13 +196,16 @@ impl Use {
         trust: &Trust,
         of_note: &mut dyn FnMut(&Path) -> bool,
     ) -> Option<String> {
-        let was = &self.version;
+        let (was, now) = (&*self.version.as_found(), &*now.as_found());
         match (was, now) {
+            (Version::Updated, _) | (_, Version::Updated) => {
+                Some("was written while a task had it open for reading".into())
+            }
             _ if was == now => None,
             (Version::Listing(old), Version::Listing(new)) => {
-                let mut names =
-                    old.keys().chain(new.keys()).filter(|&it| old.get(it) != new.get(it));
-                let name = names.find(|name| of_note(&self.path.join(name)))?;
+                let names = old.keys().chain(new.keys()).filter(|&it| old.get(it) != new.get(it));
+                let counts = |name: &&OsString| !Version::is_of_database_log(name.as_ref());
+                let name = names.filter(counts).find(|name| of_note(&self.path.join(name)))?;
                 let how = match (old.contains_key(name), new.contains_key(name)) {
                     (true, true) => "has another type of file as",
                     (true, false) => "no longer has",
@@ -242,12 +255,25 @@ impl Version {
     pub fn of(path: &Path) -> Result<Self> {
         logstep_io::fs::revalidate(path);
         Self::found(path, fs::metadata(path), |found| match found.file_type() {
+            _ if found.len() == 0 && Self::is_of_database_log(path) => Self::Absent,
             kind if kind.is_dir() => Self::Folder,
             kind if kind.is_file() => {
                 Self::File { receipt: Receipt::without_sum((&found).into()), is_read: false }
             }
             _ => Self::Special,
         })
+    }
+
+    /// Whether a path is named as SQLite's write-ahead log is. Mere readers make an empty one, and remove
+    /// it again, so that is as good as none.
+    pub fn is_of_database_log(path: &Path) -> bool {
+        path.as_os_str().as_encoded_bytes().ends_with(b"-wal")
+    }
+
+    /// Whether a path is named as a shared library is.
+    pub fn is_of_library(path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name.starts_with("lib") && (name.ends_with(".so") || name.contains(".so."))
     }
 
     /// The names in a folder, or else what is in its place.
@@ -302,6 +328,26 @@ impl Version {
         }
     }
 
+    /// What the process has found, whatever it has done before or since.
+    pub fn as_found(&self) -> Cow<'_, Self> {
+        match self {
+            Self::Former(version) => version.as_found(),
+            &Self::ReadBack(receipt) => Cow::Owned(Self::File { receipt, is_read: true }),
+            version => Cow::Borrowed(version),
+        }
+    }
+
+    /// The same as a [former](Self::Former) one.
+    #[must_use]
+    pub fn into_former(self) -> Self {
+        if matches!(self, Self::Former(_)) { self } else { Self::Former(self.into()) }
+    }
+
+    /// Whether the process has read a file's content.
+    pub fn is_read(&self) -> bool {
+        matches!(*self.as_found(), Self::File { is_read: true, .. } | Self::Updated)
+    }
+
     /// That of a file.
     pub fn stamp(&self) -> Option<FileStamp> {
         if let Self::File { receipt, .. } = self { Some(receipt.stamp) } else { None }
@@ -314,6 +360,7 @@ impl Version {
             Self::Link(_) | Self::NoLink => Aspect::Link,
             Self::Answer(question, _) => Aspect::Answer(question.clone()),
             Self::Made { .. } => Aspect::Made,
+            Self::Former(version) => version.aspect(),
             _ => Aspect::Target,
         }
     }
@@ -326,7 +373,8 @@ impl fmt::Display for Version {
             Self::Forbidden => write!(f, "out of this user's reach"),
             Self::Folder | Self::Listing(_) => write!(f, "a folder"),
             Self::Special => write!(f, "a pipe, a socket or a device"),
-            Self::File { receipt, .. } => write!(f, "{}", receipt.stamp),
+            Self::File { receipt, .. } | Self::ReadBack(receipt) => write!(f, "{}", receipt.stamp),
+            Self::Former(version) => version.fmt(f),
             Self::Link(target) => write!(f, "a link to {}", target.display()),
             Self::Made { bytes } => write!(f, "written by a task, with {bytes} bytes"),
             Self::NoLink => write!(f, "no link"),

@@ -10,7 +10,8 @@
 //! - The leader compares all nodes' entries before it stages the output (`check_agreement`).
 //! - The next launch holds them all against storage, and takes them over (`review`).
 //!
-//! A version that the job's own processes have made is no difference (`changes`).
+//! All three go by one rule (`comparer`). It excuses what the job's own processes have done to a name or a
+//! size (`changes`), but never two contents that have been read.
 //!
 //! ```text
 //! used/launch-ID/head             what the launch has gone on from
@@ -19,6 +20,7 @@
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
 //! used/work-ID/*.changes          each node's changes
+//! used/work-ID/*.met              one for each path of which attempts have met two versions
 //! ```
 //!
 //! The folder `work-ID` is named after the launch that began the saved work. No entry passes through the
@@ -26,39 +28,43 @@
 
 mod census;
 mod changes;
+mod comparer;
+mod examiner;
 pub mod finished;
 mod guesses;
 mod journal;
 mod review;
+mod search_paths;
 mod table;
 #[cfg(test)]
 mod tests;
+mod variables;
+mod working_folder;
 
 use std::{
     collections::{HashMap, HashSet},
     ffi::OsString,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{Aspect, Job, Trust, Use, Version};
-use logstep_io::{fs, process};
+use logstep_api::{Use, Version};
+use logstep_io::process;
 use logstep_protocol::stored;
 use logstep_state::{JobSpec, commit_log::CommitLog, files};
 use logstep_store::{
     anchor::Anchor,
-    storage::{patiently, refresh, until_seen},
+    storage::{refresh, until_seen},
 };
 use serde::{Deserialize, Serialize};
 
-use self::changes::Changes;
 pub use self::{
     census::Census,
     review::{Review, changes_since_finished},
     table::Table,
 };
+use self::{comparer::Comparer, search_paths::SearchPaths, working_folder::Listed};
 use crate::receipts::audit::hash_of;
 
 const FOLDER: &str = "used";
@@ -88,6 +94,19 @@ struct Head {
     working: OsString,
     /// Each of the job's named variables, with a digest of its value, or of its having none.
     variables: Vec<(String, u64)>,
+    /// Where its tasks look for programs and modules. Version 0.2.0 did not keep that.
+    #[serde(default)]
+    search_paths: Option<SearchPaths>,
+    /// The last launch that has saved the environment anew, since the job had moved.
+    #[serde(default)]
+    moved_by: Option<u64>,
+}
+
+impl Head {
+    fn environment_file(&self, state: &Path) -> PathBuf {
+        let ending = self.moved_by.map(|launch| format!("-{launch:016x}")).unwrap_or_default();
+        work_folder(state, self.work).join(format!("{ENVIRONMENT}{ending}"))
+    }
 }
 
 logstep_protocol::stored!("used::": Entry, Head);
@@ -98,122 +117,76 @@ fn what_releases_have_stored_is_read() {
     logstep_protocol::stored::examples::read::<Head>();
 }
 
-/// Tells the versions of a path apart, as far as the job's answer can depend on them.
-struct Comparer {
-    /// Without it, no path is the host's own.
-    job: Option<Arc<dyn Job>>,
-    trust: Trust,
-    working: PathBuf,
-    /// The real path of the output.
-    output: PathBuf,
-    changes: Changes,
-}
-
-impl Comparer {
-    fn new(spec: &JobSpec, trust: Trust, head: Option<&Head>) -> Result<Self> {
-        let working = working_folder();
-        let output = patiently(|| fs::resolve(&spec.output))
-            .with_context(|| format!("cannot read {}", spec.output.display()))?;
-        Ok(Self {
-            job: Some(spec.job.clone()),
-            changes: Changes::new(&spec.state, head, &working),
-            trust,
-            working,
-            output,
-        })
-    }
-
-    /// How `now` differs from a version that was `used`, in a clause, unless the job itself is the cause.
-    fn difference(&self, used: &Use, now: &Version) -> Result<Option<String>> {
-        let find = || {
-            let mut of_note =
-                |path: &Path| !self.may_differ(path) && !self.changes.explain(path, used, now);
-            let how = used.difference(now, &self.trust, &mut of_note)?;
-            of_note(&used.path).then(|| format!("{} {how}", used.name()))
-        };
-        // Another node may have changed it since this one last looked.
-        match find() {
-            Some(_) => self.changes.refresh().map(|()| find()),
-            None => Ok(None),
-        }
-    }
-
-    fn may_differ(&self, path: &Path) -> bool {
-        self.job.as_ref().is_some_and(|job| job.is_hosts_own(path))
-            || self.is_output(path)
-            || self.trust.assumes(path)
-    }
-
-    /// Whether a path is of the output, or of the hidden folder in which that may be put together.
-    fn is_output(&self, path: &Path) -> bool {
-        let Ok(real) = fs::resolve(self.working.join(path)) else { return false };
-        let name = self.output.file_name().unwrap_or_default().display();
-        let hidden = ["logstep", "serial"].map(|kind| format!(".{name}.{kind}-"));
-        let beside = self.output.parent().and_then(|it| real.strip_prefix(it).ok()?.iter().next());
-        real.starts_with(&self.output)
-            || beside.is_some_and(|it| {
-                hidden.iter().any(|start| it.to_string_lossy().starts_with(start))
-            })
-    }
-
-    /// Python lists that folder for any import, and logs of the scheduler come and go in it.
-    fn is_listing_of_working_folder(&self, Use { path, version }: &Use) -> bool {
-        version.aspect() == Aspect::Listing && self.working.join(path) == self.working
-    }
-}
-
 /// Fails if any two nodes of a `launch` have used two versions of a path. All its work must be saved.
 pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<()> {
     if spec.job.watching().is_none() {
         return Ok(());
     }
     let (folder, head) = (launch_folder(&spec.state, launch), read_head(&spec.state, launch)?);
-    let key_of = |used: &Use| hash_of(&(&used.path, used.version.aspect()));
     census::check(&spec.state, launch)
         .context("cannot make the output (give --overwrite to do the work again)")?;
-    // Ten million entries would take gigabytes, so only those whose paths come twice are held.
-    let mut keys = Vec::new();
-    each_entry(&folder, |entries| {
-        keys.extend(entries.iter().map(|it| key_of(&it.used)));
-        Ok(())
-    })?;
+    let comparer = Comparer::new(spec, spec.options.trust().for_later_changes(), Some(&head))?;
+    let found = disagreement(&folder, &comparer, |_| true)?;
     // A copy of the state folder would lack the latest entries.
     anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    let Some((path, difference)) = found else { return Ok(()) };
+    comparer.note_met(anchor, &path)?;
+    bail!(
+        "the job's tasks have used two versions of one path, so there is no output: {difference}. Give \
+         --overwrite to do their work again. If hosts may differ in it, give --host-path"
+    )
+}
+
+/// The first path in which those of a launch's entries that count contradict each other, and how.
+fn disagreement(
+    folder: &Path,
+    comparer: &Comparer,
+    counts: impl Fn(&Entry) -> bool,
+) -> Result<Option<(PathBuf, String)>> {
+    let key_of = |used: &Use| hash_of(&comparer.key_of(used));
+    // Ten million entries would take gigabytes, so only those whose paths come twice are held.
+    let (mut keys, mut listed) = (Vec::new(), Listed::default());
+    each_entry(folder, |entries| {
+        for Entry { used, .. } in entries.iter().filter(|it| counts(it)) {
+            listed.add(comparer, used);
+            keys.push(key_of(used));
+        }
+        Ok(())
+    })?;
     keys.sort_unstable();
     let repeated: HashSet<_> =
         keys.array_windows().filter(|[a, b]| a == b).map(|[a, _]| *a).collect();
-    if repeated.is_empty() {
-        return Ok(());
+    if repeated.is_empty() && listed.is_empty() {
+        return Ok(None);
     }
-    let comparer = Comparer::new(spec, spec.options.trust().for_later_changes(), Some(&head))?;
-    let mut earlier = HashMap::<u64, Use>::new();
-    each_entry(&folder, |entries| {
-        for Entry { used, .. } in entries {
-            let key = key_of(&used);
-            if !repeated.contains(&key) || comparer.is_listing_of_working_folder(&used) {
-                continue;
-            }
-            let first = earlier.entry(key).or_insert_with(|| used.clone());
-            if let Some(difference) = comparer.difference(first, &used.version)? {
-                bail!(
-                    "the job's tasks have used two versions of one path, so there is no output: \
-                     {difference}. Give --overwrite to do their work again. If hosts may differ in it, \
-                     give --host-path"
-                );
-            }
-            if is_closer_look(&used, first) {
-                *first = used;
+    let (mut earlier, mut found) = (HashMap::<u64, Use>::new(), None);
+    let mut difference_of = |entry @ Entry { used, .. }: &Entry| {
+        let key = key_of(used);
+        let first = earlier.get(&key);
+        let difference = first.map(|it| comparer.difference(it, &used.version)).transpose()?;
+        if repeated.contains(&key) && first.is_none_or(|first| is_closer_look(used, first)) {
+            earlier.insert(key, used.clone());
+        }
+        anyhow::Ok(difference.flatten().or(listed.difference(comparer, entry)?))
+    };
+    each_entry(folder, |entries| {
+        for entry in entries.into_iter().filter(&counts) {
+            if found.is_none() {
+                found = difference_of(&entry)?.map(|how| (entry.used.path, how));
             }
         }
         Ok(())
-    })
+    })?;
+    Ok(found)
 }
 
 /// Once the output of a `launch` is in place, deletes its environment and its copies, and all of earlier launches.
 pub fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launch: u64) {
     let head = job.watching().and_then(|_| find_head(state, launch).ok()?);
     let Some(Head { work, .. }) = head else { return };
-    let _ = fs::remove_file(work_folder(state, work).join(ENVIRONMENT));
+    files::delete_all(&files::leftovers(&work_folder(state, work), |it| {
+        it.starts_with(ENVIRONMENT)
+    }));
     files::delete_all(&[folder_of_copies(state, launch)]);
     // A launch that was planned after the seal is one of `--overwrite`.
     let Ok(records) = commit_log.count() else { return };
@@ -231,10 +204,10 @@ pub fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launc
     }
 }
 
-/// Whether one use of a file shows more of it than an `earlier` one of the same version.
+/// Whether a use binds later ones more than an `earlier` one does, which it does not contradict.
 fn is_closer_look(used: &Use, earlier: &Use) -> bool {
-    let is_read = |it: &Use| matches!(it.version, Version::File { is_read: true, .. });
-    is_read(used) && !is_read(earlier)
+    let closeness = |it: &Use| (it.version.is_read(), !matches!(it.version, Version::ReadBack(_)));
+    closeness(used) > closeness(earlier)
 }
 
 /// Gives `take` all entries in a launch's folder, some at a time, and those that all nodes know first.

@@ -7,15 +7,38 @@ use std::{
     sync::Arc,
 };
 
-const SYSTEM: [&str; 12] = [
-    "/proc", "/sys", "/dev", "/run", "/etc", "/var", "/usr", "/lib", "/lib32", "/lib64", "/bin",
-    "/sbin",
-];
-const SCRATCH: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+use logstep_api::Place;
 
-/// Python checks these files against their sources, and the watcher sees that. Whoever comes first makes
-/// them, and users delete them at will.
-const BYTECODE: &str = "__pycache__";
+/// The system's programs, settings and state.
+#[rustfmt::skip]
+const SYSTEM: &[&str] = &[
+    "/proc", "/sys", "/dev", "/run", "/etc", "/usr", "/lib", "/lib32", "/lib64", "/bin", "/sbin",
+    "/var/cache", "/var/db", "/var/lib/dbus", "/var/lib/sss", "/var/lock", "/var/log", "/var/run",
+    "/var/spool", "/var/yp",
+];
+/// Where users keep their own files on one host.
+const LOCAL: &[&str] = &["/tmp", "/var", "/dev/shm", "/usr/local"];
+
+/// The variables that name a user's credentials, which are renewed as a job runs.
+const CREDENTIALS: &[&str] = &["KRB5CCNAME", "X509_USER_PROXY", "XAUTHORITY"];
+
+/// How the names of files start and end that whoever comes first makes, that others make again with other
+/// bytes, and that hold nothing of an answer. The caches among them are checked against their sources,
+/// and the watcher sees that.
+const HOUSEKEEPING: &[(&str, &str)] = &[
+    ("__pycache__", ""),
+    // numba's and matplotlib's caches.
+    ("", ".nbi"),
+    ("", ".nbc"),
+    ("fontlist-v", ".json"),
+    ("fontlist-v", ".matplotlib-lock"),
+    // The index of SQLite's log.
+    ("", "-shm"),
+    // Credentials in their usual places, and Java's counters.
+    ("krb5cc_", ""),
+    ("x509up_u", ""),
+    ("hsperfdata_", ""),
+];
 
 /// Sorts paths by the innermost of some folders that holds them.
 #[derive(Clone, Debug)]
@@ -30,8 +53,10 @@ pub struct Folders {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Kind {
     Shared,
-    /// The host's own, but a link in it may lead to something shared.
-    Scratch,
+    /// See [`Place::Local`]. A link in it may lead to something shared.
+    Local,
+    /// Only what its links lead to counts.
+    Links,
     Ignored,
     /// It is not compared, and may not be changed.
     Sealed,
@@ -48,9 +73,14 @@ impl Folders {
             inputs: Arc::default(),
         };
         SYSTEM.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Ignored)));
-        SCRATCH.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Scratch)));
+        LOCAL.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Local)));
         if let Some(folder) = env::var_os("TMPDIR").filter(|it| !it.is_empty()) {
-            folders.add(folder.as_ref(), Kind::Scratch);
+            folders.add(folder.as_ref(), Kind::Local);
+        }
+        for value in CREDENTIALS.iter().flat_map(env::var) {
+            // Kerberos puts a type in front, as in `FILE:/home/me/ticket`.
+            let path = value.find('/').map(|start| &value[start..]);
+            path.into_iter().for_each(|path| folders.add(path.as_ref(), Kind::Ignored));
         }
         folders.known.push((folders.working.clone(), Kind::Shared));
         Ok(host_paths.iter().fold(folders, |folders, path| folders.ignoring(path)))
@@ -83,7 +113,7 @@ impl Folders {
     /// The same, with a folder of the host's own whose links count as what they lead to.
     #[must_use]
     pub fn with_links_in(mut self, folder: &Path) -> Self {
-        self.add(folder, Kind::Scratch);
+        self.add(folder, Kind::Links);
         self
     }
 
@@ -109,6 +139,15 @@ impl Folders {
         self.kind_of(&self.working.join(path)) == Kind::Shared
     }
 
+    /// How much of a path is compared. It goes by the name alone.
+    pub fn place_of(&self, path: &Path) -> Place {
+        match self.kind_of(&self.working.join(path)) {
+            Kind::Shared => Place::Shared,
+            Kind::Local => Place::Local,
+            Kind::Links | Kind::Ignored | Kind::Sealed => Place::Excused,
+        }
+    }
+
     pub(crate) fn skips(&self, path: &Path) -> bool {
         self.skipped.as_deref() == Some(path)
     }
@@ -127,12 +166,22 @@ impl Folders {
     /// That of an absolute path.
     pub(crate) fn kind_of(&self, path: &Path) -> Kind {
         let path = without_dots(path);
-        if path.iter().any(|name| name == BYTECODE) {
+        if is_housekeeping(&path) {
             return Kind::Ignored;
         }
         let holders = self.known.iter().filter(|(folder, _)| path.starts_with(folder));
         holders.max_by_key(|(folder, _)| folder.as_os_str().len()).map_or(Kind::Shared, |it| it.1)
     }
+}
+
+/// Only a name that is known by its start alone may be a folder's.
+fn is_housekeeping(path: &Path) -> bool {
+    path.iter().rev().map(|name| name.as_encoded_bytes()).enumerate().any(|(height, name)| {
+        HOUSEKEEPING.iter().any(|(start, end)| {
+            name.starts_with(start.as_bytes())
+                && (end.is_empty() || height == 0 && name.ends_with(end.as_bytes()))
+        })
+    })
 }
 
 /// An absolute path with the links in its folders followed, if they exist.
@@ -167,10 +216,14 @@ mod tests {
             ("/data/cached", Kind::Shared),
             ("/data/cache/../table", Kind::Shared),
             ("/data/__pycache__/m.pyc", Kind::Ignored),
+            ("/data/a.db-shm", Kind::Ignored),
+            ("/data/b-cell-shm/table", Kind::Shared),
+            ("/tmp/krb5cc_1000", Kind::Ignored),
+            ("/usr/local/bin/tool", Kind::Local),
             ("/usr/bin/sort", Kind::Ignored),
             ("/var/project/m.sh", Kind::Shared),
-            ("/tmp/sort123", Kind::Scratch),
-            ("/dev/shm/a", Kind::Scratch),
+            ("/tmp/sort123", Kind::Local),
+            ("/dev/shm/a", Kind::Local),
         ] {
             assert_eq!(folders.kind_of(path.as_ref()), kind, "{path}");
         }

@@ -13,12 +13,14 @@
 
 mod fault;
 mod folders;
+mod mark;
 mod paths;
 #[cfg(target_arch = "x86_64")]
 mod trace;
 mod tree;
 
 use std::{
+    ffi::OsString,
     io::{self, Read, Write},
     os::{fd::OwnedFd, unix::process::CommandExt},
     path::{Path, PathBuf},
@@ -31,7 +33,11 @@ use std::{
 use anyhow::{Context as _, Result};
 use logstep_api::{Change, Context, Use};
 
-pub use crate::{fault::Fault, folders::Folders};
+pub use crate::{
+    fault::Fault,
+    folders::Folders,
+    mark::{Fate, Mark, Marker, Role},
+};
 use crate::{paths::Paths, tree::Tree};
 
 /// A watched process that looks for this path is let go, so that another watcher can attach to it.
@@ -41,8 +47,8 @@ pub const RELEASE: &str = "/.logstep/release";
 /// A bash that looks for this path has its pipelines judged from then on, and so have its subshells.
 pub const SHELL: &str = "/.logstep/shell";
 
-/// Such a shell looks for a path that starts with this, and goes on with `${PIPESTATUS[*]}`, to say that a
-/// command has failed and that nothing tests its status.
+/// Such a shell looks for a path that starts with this, to say that a command has failed and that nothing
+/// tests its status. It goes on with `$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}`.
 pub const STATUSES: &str = "/.logstep/statuses ";
 
 /// How a job that runs the user's code is held to one version of what that code uses.
@@ -90,7 +96,7 @@ pub struct Rules {
     pub folders: Folders,
     /// Who is told of changes.
     pub gate: Option<Gate>,
-    /// The job that is told what those changes have left, if the processes work for its calls.
+    /// The job that is told of other changes too, if the processes work for its calls.
     pub job: Option<Context>,
 }
 
@@ -107,8 +113,9 @@ impl Rules {
     /// For processes that work for calls of a job, whose changes the engine is told of.
     pub fn for_calls(folders: Folders, cx: &Context) -> Self {
         let (job, cx) = (Some(cx.clone()), cx.clone());
-        let gate = move |path: &Path, change| {
-            cx.note_change(path, change).map_err(|error| io::Error::other(format!("{error:#}")))
+        let gate = move |path: &Path, change: Change| {
+            let noted = if change.is_sure() { cx.note_change(path, change) } else { Ok(()) };
+            noted.map_err(|error| io::Error::other(format!("{error:#}")))
         };
         Self { folders, gate: Some(Box::new(gate)), job }
     }
@@ -187,6 +194,11 @@ impl Watcher {
     /// listings of folders that it has made. They leave out the logs that it has open.
     pub fn take_for_script(&self) {
         self.tree.paths().is_script = true;
+    }
+
+    /// Has a shell run what `mark` makes of each file that it [sources](Role::Source), and of `$BASH_ENV`.
+    pub fn mark_sourced_files_with(&self, mark: Marker, start_up: Option<OsString>) {
+        _ = self.tree.mark_sourced.set((mark, start_up));
     }
 
     /// While it is paused, it takes no notice of paths.

@@ -3,33 +3,26 @@
 //! A path is looked at just before its first use, and again when the record is taken. If the two agree,
 //! the processes have seen that version.
 
+mod record;
+mod sums;
+
 use std::{
     collections::{HashMap, HashSet},
-    fs, io, mem,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{LazyLock, Mutex, PoisonError},
 };
 
-use anyhow::Result;
-use logstep_api::{Change, Context, FileStamp, Question, Receipt, Use, Version};
+use anyhow::{Context as _, Result};
+use logstep_api::{Change, Context, FileStamp, Place, Question, Use, Version};
+use logstep_io::fs::unreadable;
 use rustix::io::Errno;
 
+pub use self::record::files_held_by;
 use crate::{
     Gate, Rules,
     folders::{Folders, Kind, with_real_folder},
 };
-
-/// A file of up to this size gets a checksum when it is opened, so that a copy or a `touch` is no change.
-/// Each node reads it once for that, though the program may need only a little of it.
-const SUMMED_IF_READ_BYTES: u64 = 64 << 20;
-/// The same for one that is only looked at, as Python does at the source of a module that it has cached.
-const SUMMED_IF_SEEN_BYTES: u64 = 256 << 10;
-/// The same for one of many inputs. To sum larger ones would be to read all of a job's data twice.
-const SUMMED_INPUT_BYTES: u64 = 1 << 20;
-
-/// So many checksums are kept for later attempts.
-const KEPT_SUMS: usize = 1 << 16;
 
 /// What a system call does with a path.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -67,11 +60,17 @@ pub enum Trouble {
     Storage(anyhow::Error),
 }
 
+impl From<anyhow::Error> for Trouble {
+    fn from(error: anyhow::Error) -> Self {
+        Self::Storage(error)
+    }
+}
+
 /// A path that the processes have changed, and may still be changing.
 struct Changing {
     before: Option<FileStamp>,
-    /// How many changes of it have passed the gate.
-    changes: u32,
+    /// They have made or emptied it, so it holds nothing that was there before.
+    is_own: bool,
     is_read: bool,
     /// It was opened for reading too. If it is then left alone, that is what it was opened for.
     may_be_read: bool,
@@ -94,9 +93,7 @@ pub struct Paths {
     asked: HashSet<(PathBuf, Question)>,
     /// What needs no second look.
     uses: Vec<Use>,
-    /// The files that have been both changed and read, as they were left.
-    read_back: Vec<Use>,
-    /// The inodes of those that have been read and then renamed.
+    /// The inodes of the files that have been read and then renamed.
     renamed: HashSet<u64>,
     /// By their real paths.
     changed: HashMap<PathBuf, Change>,
@@ -106,6 +103,12 @@ pub struct Paths {
     open: HashMap<PathBuf, PathBuf>,
     /// The real paths of those that are open for writing, and may not have been written.
     updatable: HashSet<PathBuf>,
+    /// The same for those that count as read only because one process has them open so.
+    presumed: HashSet<PathBuf>,
+    /// What the processes have made in the host's own folders, for this record or an earlier one.
+    scratch: HashSet<PathBuf>,
+    /// See [`note_code`](Self::note_code).
+    uncompared_code: HashSet<PathBuf>,
 }
 
 impl Paths {
@@ -121,11 +124,13 @@ impl Paths {
             listed: HashMap::new(),
             links: HashSet::new(),
             uses: Vec::new(),
-            read_back: Vec::new(),
             renamed: HashSet::new(),
             changed: HashMap::new(),
             open: HashMap::new(),
             updatable: HashSet::new(),
+            presumed: HashSet::new(),
+            scratch: HashSet::new(),
+            uncompared_code: HashSet::new(),
         }
     }
 
@@ -136,7 +141,8 @@ impl Paths {
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
         let path = match (self.classify(named, access), access) {
-            ((Kind::Shared, path), _) => path,
+            ((Kind::Local, _), Access::List | Access::SetAttributes) => return Ok(()),
+            ((Kind::Shared | Kind::Local, path), _) => path,
             (
                 (Kind::Sealed, _),
                 Access::Unlink
@@ -154,47 +160,102 @@ impl Paths {
             Access::List => self.list(path),
             Access::Ask => Ok(()),
             Access::SetAttributes => {
-                let (real, _) = self.real_target(&path, true);
+                let real = self.real_path(&path, true);
                 self.job.as_ref().map_or(Ok(()), |job| job.note_new_attributes(&real))
             }
-            Access::Unlink => {
-                // A call that is bound to fail must not make all below a folder the job's own.
-                let (real, kind) = self.real_target(&path, false);
-                let holds_names = || fs::read_dir(&real).is_ok_and(|mut it| it.next().is_some());
-                if kind.is_some_and(|kind| !(kind.is_dir() && holds_names())) {
-                    return self.change(real, Change::Remove).map(drop);
-                }
-                self.look(&path, false)
+            Access::Unlink => return self.unlink(&path),
+            Access::Open { present, absent, may_read } => {
+                return self.open_to_write(&path, [present, absent], may_read);
             }
-            Access::Open { present, absent, .. } | Access::Name { present, absent } => {
-                let follows = matches!(access, Access::Open { .. });
-                match self.real_target(&path, follows) {
-                    // A device, a pipe or a folder holds nothing that opening it could change.
-                    (_, Some(kind)) if follows && !kind.is_file() => {}
-                    (real, kind) => {
-                        let change = if kind.is_some() { present } else { absent };
-                        if change.map_or(Ok(false), |change| self.change(real.clone(), change))? {
-                            self.note_reading(&real, access);
-                            return Ok(());
-                        }
-                    }
-                }
-                self.look(&path, follows)
-            }
+            Access::Name { present, absent } => return self.set_name(&path, [present, absent]),
         };
-        noted.map_err(Trouble::Storage)
+        Ok(noted?)
     }
 
-    /// For a path that is being changed, notes what an `access` says of its being read too.
-    fn note_reading(&mut self, real: &Path, access: Access) {
-        let Some(changing) = self.changing.get_mut(real) else { return };
-        match access {
-            Access::Open { may_read: true, .. } => changing.may_be_read = true,
-            Access::Name { present: Some(Change::Remove), .. } if changing.is_read => {
-                self.renamed.extend(fs::symlink_metadata(real).map(|it| it.ino()));
-            }
-            _ => {}
+    fn unlink(&mut self, path: &Path) -> Result<(), Trouble> {
+        let real = self.real_path(path, false);
+        if self.is_anothers_database_log(&real) {
+            // It may have been filled and copied into the database since it was opened.
+            let version = self.version_of(path, true, None)?;
+            self.uses.push(Use { path: path.to_owned(), version });
+            return Ok(());
         }
+        // A call that is bound to fail must not make all below a folder the job's own.
+        let holds_names = || fs::read_dir(&real).is_ok_and(|mut it| it.next().is_some());
+        if entry_at(&real)?.is_some_and(|it| !(it.is_dir() && holds_names())) {
+            return self.change(&real, Change::Remove).map(drop);
+        }
+        Ok(self.look(path, false)?)
+    }
+
+    fn open_to_write(
+        &mut self,
+        path: &Path,
+        [present, absent]: [Option<Change>; 2],
+        may_read: bool,
+    ) -> Result<(), Trouble> {
+        let real = self.real_path(path, true);
+        let change = match entry_at(&real)? {
+            None if may_read && self.is_anothers_database_log(&real) => present,
+            None => absent,
+            // A device, a pipe or a folder holds nothing that opening it could change.
+            Some(entry) => present.filter(|_| entry.is_file()),
+        };
+        if let Some(change) = change
+            && let Some(changing) = self.change(&real, change)?
+        {
+            changing.is_own |= change == Change::Write;
+            changing.may_be_read |= may_read;
+            return Ok(());
+        }
+        let is_presumed = change == Some(Change::Update)
+            && !(self.is_script
+                || self.open.contains_key(&real)
+                || Version::is_of_database_log(&real));
+        self.look(path, may_read || self.is_script)?;
+        self.presumed.extend(is_presumed.then_some(real));
+        Ok(())
+    }
+
+    /// For a call that has been noted. The real path of its file, if that is only presumed to be read.
+    pub fn presumed_read(&self, named: &Named, access: Access) -> Option<PathBuf> {
+        let Access::Open { present: Some(Change::Update), .. } = access else { return None };
+        self.presumed.get(&self.real_path(&named.absolute, true)).cloned()
+    }
+
+    /// Notes that the process has not read it after all.
+    pub fn note_unread(&mut self, real: &Path) {
+        if self.presumed.remove(real)
+            && let Some(path) = self.open.remove(real)
+            && let Some((Version::File { is_read, .. }, _)) = self.seen.get_mut(&path)
+        {
+            *is_read = false;
+            self.changing.entry(real.to_owned()).and_modify(|it| it.is_read = false);
+        }
+    }
+
+    fn set_name(
+        &mut self,
+        path: &Path,
+        [present, absent]: [Option<Change>; 2],
+    ) -> Result<(), Trouble> {
+        let real = self.real_path(path, false);
+        let entry = entry_at(&real)?;
+        if let Some(change) = if entry.is_some() { present } else { absent }
+            && let Some(changing) = self.change(&real, change)?
+        {
+            changing.is_own = true;
+            if change == Change::Remove && changing.is_read {
+                self.renamed.extend(entry.map(|it| it.ino()));
+            }
+            return Ok(());
+        }
+        Ok(self.look(path, false)?)
+    }
+
+    /// Whoever opens a database makes and removes its log, so only a write makes that the processes' own.
+    fn is_anothers_database_log(&self, real: &Path) -> bool {
+        !self.is_script && Version::is_of_database_log(real) && !self.changed.contains_key(real)
     }
 
     /// Notes the answers that a call is about to get.
@@ -211,6 +272,20 @@ impl Paths {
         Ok(())
     }
 
+    /// Notes the name of a program that is run, or of a library, if nothing else of it is compared. A later
+    /// command's search paths must not lead to another of that name.
+    pub fn note_code(&mut self, path: &Path, is_run: bool) {
+        if (is_run || Version::is_of_library(path))
+            && !self.is_script
+            && !self.folders.shares(path)
+            && !path
+                .ancestors()
+                .any(|it| self.changed.contains_key(it) || self.scratch.contains(it))
+        {
+            self.uncompared_code.insert(path.to_owned());
+        }
+    }
+
     /// Whether a write to some open file may be the first to one that could have been only read.
     pub fn has_updatable(&self) -> bool {
         !self.updatable.is_empty()
@@ -219,125 +294,16 @@ impl Paths {
     /// Notes that a call is about to write to an open file.
     pub fn note_write(&mut self, real: PathBuf) -> Result<(), Trouble> {
         if self.updatable.contains(&real) {
-            self.change(real, Change::Write)?;
+            self.change(&real, Change::Write)?;
         }
         Ok(())
     }
 
-    /// Ends one record, and starts the next with the files that some `threads` still have open.
-    pub fn take(&mut self, threads: &[i32]) -> Result<Vec<Use>> {
-        for (path, stamp) in mem::take(&mut self.listed) {
-            if self.stamp_of_folder(&path) != stamp {
-                self.list(path)?;
-            }
-        }
-        let has_files = !self.open.is_empty() || !self.changing.is_empty();
-        let held = if has_files { files_held_by(threads) } else { HashSet::new() };
-        self.end_changes(&held);
-        let (mut uses, mut read_before) = (mem::take(&mut self.uses), Vec::new());
-        for (path, (first, is_read)) in mem::take(&mut self.seen) {
-            if self.is_changed(&path) {
-                // No job has been told of the change, so only this shows what it began from.
-                if is_read && self.is_script {
-                    read_before.push(Use { path, version: first });
-                }
-                continue;
-            }
-            let now = self.version_of(&path, is_read, Some(&first))?;
-            let versions = self.versions_seen(&path, first, now);
-            uses.extend(versions.into_iter().map(|version| Use { path: path.clone(), version }));
-        }
-        uses.retain(|it| match it.version {
-            Version::Listing(_) => self.listing_counts(&it.path),
-            _ => !self.is_changed(&it.path),
-        });
-        let read_and_changed = read_before.into_iter().chain(mem::take(&mut self.read_back));
-        uses.extend(read_and_changed.filter(|it| !self.is_a_scripts_log(&it.path)));
-        for (real, _) in mem::take(&mut self.changed) {
-            if let Some(file) = fs::symlink_metadata(&real).ok().filter(|it| it.is_file()) {
-                let path = real.strip_prefix(self.folders.working()).unwrap_or(&real).to_owned();
-                uses.push(Use { path, version: Version::Made { bytes: file.len() } });
-            }
-        }
-        self.listed.clear();
-        self.links.clear();
-        self.asked.clear();
-        self.carry_over_open_files(&held, &uses);
-        Ok(uses)
-    }
-
-    /// Whether a script has it open for appending. Its workers may then add to it, by no call that names it.
-    fn is_a_scripts_log(&self, path: &Path) -> bool {
-        self.is_script && {
-            let real = self.real_target(path, true).0;
-            self.changing.contains_key(&real) && self.changed.get(&real) == Some(&Change::Append)
-        }
-    }
-
-    /// Tells the job what has been left at each changed path that is not `held` open. It can then tell a
-    /// later edit from these changes, even if their attempt has failed.
-    pub fn end_changes(&mut self, held: &HashSet<PathBuf>) {
-        for (real, mut it) in mem::take(&mut self.changing) {
-            let left = match fs::symlink_metadata(&real) {
-                // The job then goes on taking any version for its own.
-                Err(error) if error.kind() != io::ErrorKind::NotFound => continue,
-                left => left.ok(),
-            };
-            let (stamp, is_held) = (left.as_ref().map(FileStamp::from), held.contains(&real));
-            let is_read = left.filter(|left| left.is_file()).is_some_and(|file| {
-                it.is_read
-                    || it.may_be_read && stamp == it.before
-                    || self.renamed.contains(&file.ino())
-            });
-            let is_used = is_read && !(is_held && it.is_recorded);
-            let receipt = stamp.map(|stamp| {
-                let is_summed = is_used && stamp.bytes <= SUMMED_IF_READ_BYTES;
-                let summed = is_summed.then(|| Receipt::of_start(&real, stamp).ok());
-                summed.flatten().unwrap_or(Receipt::without_sum(stamp))
-            });
-            if let Some(receipt) = receipt.filter(|_| is_used) {
-                let path = real.strip_prefix(self.folders.working()).unwrap_or(&real).to_owned();
-                self.read_back.push(Use { path, version: Version::File { receipt, is_read } });
-                it.is_recorded = true;
-            }
-            if is_held {
-                self.changing.insert(real, it);
-            } else if let Some(job) = &self.job {
-                let new = receipt.filter(|_| stamp != it.before);
-                _ = job.note_left(&real, it.changes, new, is_read);
-            }
-        }
-        self.renamed.clear();
-    }
-
-    /// What the processes may have seen of a path that was at `first` and is `now`.
-    fn versions_seen(&self, path: &Path, first: Version, now: Version) -> Vec<Version> {
-        if first == now {
-            return vec![now];
-        }
-        let (has_same_content, is_rewritten) = match (&first, &now) {
-            (Version::File { receipt: old, is_read }, Version::File { receipt: new, .. }) => {
-                (old.sum.is_some() && old.sum == new.sum, *is_read && !old.stamp.is_like(new.stamp))
-            }
-            _ => (false, false),
-        };
-        match (self.updatable.contains(&self.real_target(path, true).0), has_same_content) {
-            (true, false) => vec![Version::Updated],
-            // An edit may have been read, and then undone.
-            (false, true) if is_rewritten => vec![first, Version::Updated],
-            _ => vec![first, now],
-        }
-    }
-
-    /// A worker may read on from such a file in its next call, and name it no more.
-    fn carry_over_open_files(&mut self, held: &HashSet<PathBuf>, uses: &[Use]) {
-        self.open.retain(|real, _| held.contains(real));
-        self.updatable.retain(|real| held.contains(real));
-        let names: HashSet<_> = self.open.values().collect();
-        for Use { path, version } in uses {
-            if matches!(version, Version::File { .. }) && names.contains(path) {
-                self.seen.insert(path.clone(), (version.clone(), true));
-            }
+    /// Notes that a call goes back to the start of an open file. Whoever appends does that only to read.
+    pub fn note_rewind(&mut self, real: &Path) -> Result<()> {
+        match self.changing.get(real) {
+            Some(changing) if changing.may_be_read => self.look(&self.name_of(real), true),
+            _ => Ok(()),
         }
     }
 
@@ -351,10 +317,17 @@ impl Paths {
         let is_skipped =
             matches!(access, Access::Look | Access::Read) && self.folders.skips(absolute);
         match if is_skipped { Kind::Ignored } else { self.folders.kind_of(absolute) } {
-            Kind::Scratch => {
-                let (real, _) = self
-                    .real_target(absolute, !matches!(access, Access::Name { .. } | Access::Unlink));
-                (self.folders.kind_of(&real), real)
+            kind @ (Kind::Local | Kind::Links) => {
+                let follows = !matches!(access, Access::Name { .. } | Access::Unlink);
+                let real = self.real_path(absolute, follows);
+                let is_scratch = || real.ancestors().any(|it| self.scratch.contains(it));
+                match self.folders.kind_of(&real) {
+                    Kind::Local if kind == Kind::Links || self.is_script || is_scratch() => {
+                        (Kind::Ignored, real)
+                    }
+                    Kind::Local => (Kind::Local, absolute.components().collect()),
+                    kind => (kind, real),
+                }
             }
             Kind::Shared => {
                 let within = absolute.strip_prefix(self.folders.working()).ok();
@@ -365,36 +338,47 @@ impl Paths {
         }
     }
 
-    /// The real path of what a call would act on, and its kind if it exists.
-    fn real_target(&self, path: &Path, follows: bool) -> (PathBuf, Option<fs::FileType>) {
+    /// The real path of what a call would act on.
+    fn real_path(&self, path: &Path, follows: bool) -> PathBuf {
         let absolute = self.folders.working().join(path);
         let real = follows.then(|| fs::canonicalize(&absolute).ok()).flatten();
-        let real = real.unwrap_or_else(|| with_real_folder(&absolute));
-        let kind = fs::symlink_metadata(&real).ok().map(|it| it.file_type());
-        (real, kind)
+        real.unwrap_or_else(|| with_real_folder(&absolute))
     }
 
-    /// Says whether the path is now the processes' own.
-    fn change(&mut self, real: PathBuf, change: Change) -> Result<bool, Trouble> {
-        if self.changed.get(&real).is_some_and(|&earlier| earlier >= change || !change.is_sure()) {
-            return Ok(true);
+    /// The record's name for a real path.
+    fn name_of(&self, real: &Path) -> PathBuf {
+        real.strip_prefix(self.folders.working()).unwrap_or(real).to_owned()
+    }
+
+    fn is_local(&self, path: &Path) -> bool {
+        self.folders.place_of(path) == Place::Local
+    }
+
+    /// Gives nothing if it is not sure that the path will change.
+    fn change(&mut self, real: &Path, change: Change) -> Result<Option<&mut Changing>, Trouble> {
+        if self.changed.get(real).is_some_and(|&earlier| earlier >= change || !change.is_sure()) {
+            return Ok(self.changing.get_mut(real));
         }
-        self.gate.as_mut().map_or(Ok(()), |gate| gate(&real, change)).map_err(Trouble::Refused)?;
+        if !self.is_local(real) {
+            self.gate
+                .as_mut()
+                .map_or(Ok(()), |gate| gate(real, change))
+                .map_err(Trouble::Refused)?;
+        }
         if !change.is_sure() {
-            self.updatable.insert(real);
-            return Ok(false);
+            self.updatable.insert(real.to_owned());
+            return Ok(None);
         }
-        self.updatable.remove(&real);
-        let changing = self.changing.entry(real.clone()).or_insert_with(|| Changing {
-            before: fs::symlink_metadata(&real).ok().as_ref().map(FileStamp::from),
-            changes: 0,
-            is_read: self.open.contains_key(&real),
+        let before = entry_at(real)?.as_ref().map(FileStamp::from);
+        self.updatable.remove(real);
+        self.changed.insert(real.to_owned(), change);
+        Ok(Some(self.changing.entry(real.to_owned()).or_insert(Changing {
+            before,
+            is_own: before.is_none(),
+            is_read: self.open.contains_key(real),
             may_be_read: false,
             is_recorded: false,
-        });
-        changing.changes += 1;
-        self.changed.insert(real, change);
-        Ok(true)
+        })))
     }
 
     /// Whether the processes have changed it, or moved or linked a folder that holds it. The engine looks
@@ -410,16 +394,20 @@ impl Paths {
     }
 
     fn look(&mut self, path: &Path, is_read: bool) -> Result<()> {
-        if self.is_changed(path) {
-            // A link of the processes' own may lead to something that is not.
-            let (real, kind) = self.real_target(path, true);
-            self.changing.entry(real.clone()).and_modify(|it| it.is_read |= is_read);
-            let is_anothers =
-                kind.is_some() && self.folders.shares(&real) && !self.is_changed(&real);
-            return if is_anothers { self.look(&real, is_read) } else { Ok(()) };
+        if is_read && !self.presumed.is_empty() {
+            self.presumed.remove(&self.real_path(path, true));
         }
-        if self.seen.get(path).is_some_and(|&(_, was_read)| was_read || !is_read) {
+        if self.is_changed(path) {
+            return self.look_at_changed(path, is_read);
+        }
+        let is_known = |(version, _): &(Version, bool)| {
+            !is_read || version.is_read() || matches!(version, Version::Folder | Version::Special)
+        };
+        if self.seen.get(path).is_some_and(is_known) {
             return Ok(());
+        }
+        if is_read && !self.changed.is_empty() && self.is_changed(&self.real_path(path, true)) {
+            return self.look_at_changed(path, is_read);
         }
         let version = self.version_of(path, is_read, None)?;
         match version {
@@ -429,8 +417,8 @@ impl Paths {
                 let mut folders = path.ancestors().take_while(|it| !working.starts_with(it));
                 folders.try_for_each(|folder| self.note_link(folder, false))?;
             }
-            Version::File { .. } if is_read => {
-                self.open.insert(self.real_target(path, true).0, path.to_owned());
+            _ if version.is_read() || is_read && Version::is_of_database_log(path) => {
+                self.open.insert(self.real_path(path, true), path.to_owned());
             }
             _ => {}
         }
@@ -438,6 +426,21 @@ impl Paths {
             && (first.stamp() != version.stamp() || first.stamp().is_none() && first != version)
         {
             self.uses.push(Use { path: path.to_owned(), version: first });
+        }
+        Ok(())
+    }
+
+    fn look_at_changed(&mut self, path: &Path, is_read: bool) -> Result<()> {
+        let real = self.real_path(path, true);
+        if let Some(changing) = self.changing.get_mut(&real).filter(|it| is_read && !it.is_read) {
+            changing.is_read = true;
+            if !changing.is_own && !self.is_script {
+                self.seen.insert(path.to_owned(), (self.version_of(path, true, None)?, true));
+            }
+        }
+        // A link of the processes' own may lead to something that is not.
+        if self.folders.shares(&real) && !self.is_changed(&real) && entry_at(&real)?.is_some() {
+            self.look(&real, is_read)?;
         }
         Ok(())
     }
@@ -480,44 +483,16 @@ impl Paths {
     fn stamp_of_folder(&self, path: &Path) -> Option<FileStamp> {
         fs::metadata(self.folders.working().join(path)).ok().map(|it| FileStamp::from(&it))
     }
+}
 
-    /// What is at a path now. It is the `earlier` version if that has the same stamp.
-    fn version_of(&self, path: &Path, is_read: bool, earlier: Option<&Version>) -> Result<Version> {
-        let path = self.folders.working().join(path);
-        let version = Version::of(&path)?;
-        let Some(stamp) = version.stamp() else { return Ok(version) };
-        if let Some(earlier) = earlier.filter(|it| it.stamp() == Some(stamp)) {
-            return Ok(earlier.clone());
+/// What is at a real path. Where there is none, a process's own call fails too.
+fn entry_at(real: &Path) -> Result<Option<fs::Metadata>> {
+    const OUT_OF_REACH: [Errno; 5] =
+        [Errno::NOENT, Errno::NOTDIR, Errno::ACCESS, Errno::LOOP, Errno::NAMETOOLONG];
+    match fs::symlink_metadata(real) {
+        Err(error) if Errno::from_io_error(&error).is_some_and(|it| OUT_OF_REACH.contains(&it)) => {
+            Ok(None)
         }
-        let limit = match self.folders.inputs_like(&path) {
-            _ if !is_read => SUMMED_IF_SEEN_BYTES,
-            Some(inputs) => SUMMED_INPUT_BYTES.max(SUMMED_IF_READ_BYTES / inputs),
-            None => SUMMED_IF_READ_BYTES,
-        };
-        let summed = (stamp.bytes <= limit).then(|| receipt_of(&path, stamp)).flatten();
-        Ok(Version::File { receipt: summed.unwrap_or(Receipt::without_sum(stamp)), is_read })
+        found => found.map(Some).with_context(|| unreadable(real)),
     }
-}
-
-/// The real paths of what some threads have open.
-fn files_held_by(threads: &[i32]) -> HashSet<PathBuf> {
-    let tables = threads.iter().flat_map(|it| fs::read_dir(format!("/proc/{it}/fd")));
-    tables.flatten().flatten().flat_map(|it| fs::read_link(it.path())).collect()
-}
-
-/// Sums a file, unless this process has summed that version before. One that cannot be read is known by
-/// its stamp alone, which is the stricter way.
-fn receipt_of(path: &Path, stamp: FileStamp) -> Option<Receipt> {
-    static SUMMED: LazyLock<Mutex<HashMap<PathBuf, Receipt>>> = LazyLock::new(Mutex::default);
-    let summed = || SUMMED.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(&receipt) = summed().get(path).filter(|it| it.stamp == stamp) {
-        return Some(receipt);
-    }
-    let receipt = Receipt::of_file(path).ok()?;
-    let mut summed = summed();
-    if summed.len() >= KEPT_SUMS {
-        summed.clear();
-    }
-    summed.insert(path.to_owned(), receipt);
-    Some(receipt)
 }

@@ -1,16 +1,19 @@
 //! The thread that traces a tree of processes.
 
 mod calls;
+mod following;
+mod interpreters;
 mod mounts;
 mod pipelines;
 mod pretence;
 mod signals;
+mod sourcing;
 mod tracee;
 
 use std::{
     collections::{HashMap, HashSet},
     ffi::OsStr,
-    fs, io,
+    fs, io, mem,
     os::unix::{ffi::OsStrExt, fs::MetadataExt, process::ExitStatusExt},
     path::{Path, PathBuf},
     process::ExitStatus,
@@ -18,17 +21,19 @@ use std::{
     sync::{atomic::Ordering, mpsc},
 };
 
-use logstep_api::Change;
+use logstep_api::{Change, Question};
 
 use self::{
     calls::{Call, Target},
+    following::Following,
     mounts::Container,
     pipelines::Pipelines,
     signals::Signals,
     tracee::{Stop, Tracee},
 };
 use crate::{
-    Fault, Pretend, RELEASE, SHELL, STATUSES,
+    Fault, Pretend, RELEASE, Role, SHELL, STATUSES,
+    mark::Nesting,
     paths::{Access, Named, Trouble},
     tree::Tree,
 };
@@ -48,11 +53,12 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
         tree,
         threads: HashMap::new(),
         early: HashSet::new(),
+        has_begun: false,
         signals: Signals::default(),
         pipelines: Pipelines::default(),
     };
     let (process, program) = (Tracee(first).process_and_parent().0, Tracee(first).name().into());
-    tracer.add(first, Thread { process, program, is_shell: false, container: None });
+    tracer.add(first, Thread { process, program, ..Thread::default() });
     tracer.note_open_files(Tracee(first));
     tracer.pipelines.ignore_pipes_of(Tracee(first));
     _ = report.send(Ok(()));
@@ -67,17 +73,23 @@ struct Tracer<'a> {
     threads: HashMap<i32, Thread>,
     /// Threads that have been met before their parents have told of them.
     early: HashSet<i32>,
+    /// Whether a shell has [begun](SHELL) the command's own text.
+    has_begun: bool,
     signals: Signals,
     pipelines: Pipelines,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Thread {
     process: i32,
     /// For messages.
     program: Rc<str>,
     /// Whether it is the shell whose pipelines are judged, or a fork of that.
     is_shell: bool,
+    nesting: Nesting,
+    following: Vec<Following>,
+    /// The marked text of the file that it has sourced last.
+    _sourced: Option<Rc<fs::File>>,
     /// Set if it sees other mounts than the watcher.
     container: Option<Rc<Container>>,
 }
@@ -94,8 +106,9 @@ impl Tracer<'_> {
             Stop::JobControl => return tracee.stay_stopped(),
             Stop::Signal(signal) => {
                 self.handle_signal(tracee, signal);
-                return tracee.resume(signal);
+                return self.resume(tracee, signal);
             }
+            Stop::Edge => self.handle_edge(tracee),
             Stop::Call => self.handle_call(tracee),
             Stop::Started { child, may_be_thread } if !self.early.remove(&child) => {
                 let process =
@@ -105,15 +118,31 @@ impl Tracer<'_> {
             Stop::Executed { by } => self.handle_exec(tracee, by),
             Stop::Started { .. } | Stop::Other => {}
         }
-        tracee.resume(0);
+        self.resume(tracee, 0);
+    }
+
+    fn resume(&self, tracee: Tracee, signal: i32) {
+        match self.threads.get(&tracee.0).is_some_and(|it| !it.following.is_empty()) {
+            true => tracee.resume_to_edge(signal),
+            false => tracee.resume(signal),
+        }
+    }
+
+    fn handle_edge(&mut self, tracee: Tracee) {
+        let Some(thread) = self.threads.get_mut(&tracee.0) else { return };
+        thread.following.retain_mut(|following| {
+            let is_read = following.is_read(tracee);
+            if is_read == Some(false) {
+                self.tree.paths().note_unread(&following.file);
+            }
+            is_read.is_none()
+        });
     }
 
     fn add_child(&mut self, id: i32, parent: i32, process: i32) {
         let thread = match self.threads.get(&parent) {
             Some(parent) => Thread { process, ..parent.clone() },
-            None => {
-                Thread { process, program: "a process".into(), is_shell: false, container: None }
-            }
+            None => Thread { process, program: "a process".into(), ..Thread::default() },
         };
         self.signals.handle_start(id, self.threads.get(&parent).map(|it| it.process));
         self.add(id, thread);
@@ -139,14 +168,24 @@ impl Tracer<'_> {
                 let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
                 file.map_or(Ok(()), |file| self.tree.paths().note_write(file))
             }
+            Call::Rewind { descriptor } => {
+                let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
+                file.map_or(Ok(()), |file| Ok(self.tree.paths().note_rewind(&file)?))
+            }
             Call::Write { .. } | Call::Harmless => Ok(()),
             Call::Duplicate { from, to } => {
                 if is_shell {
-                    self.pipelines.handle_duplicate(tracee, from, to);
+                    self.pipelines.handle_duplicate(
+                        tracee,
+                        from,
+                        to,
+                        self.threads[&tracee.0].nesting.fate(),
+                    );
                     self.publish_stages();
                 }
                 Ok(())
             }
+            Call::Mark { descriptor } => return self.handle_mark(tracee, descriptor),
             Call::Kill { whom, signal } => {
                 let processes = self.threads.iter().map(|(&id, thread)| (id, thread.process));
                 return self.signals.handle_kill(tracee, process, whom, signal, processes);
@@ -194,10 +233,21 @@ impl Tracer<'_> {
         noted
     }
 
+    fn handle_mark(&mut self, tracee: Tracee, descriptor: i32) {
+        let Some(Thread { nesting, .. }) = self.threads.get_mut(&tracee.0) else { return };
+        match nesting.handle_close(descriptor).map(|mark| mark.role).filter(|_| self.has_begun) {
+            Some(Role::EarlyStage) => self.pipelines.handle_early_stage(tracee),
+            Some(Role::LastStage) => self.pipelines.handle_last_stage(tracee, nesting.fate()),
+            Some(Role::Call | Role::Source) | None => return,
+        }
+        self.publish_stages();
+    }
+
     fn handle_path(&mut self, tracee: Tracee, target: Target) -> Result<(), Trouble> {
         let name = match target.name.map(|address| tracee.read_string(address)) {
             None => Vec::new(),
             Some(Ok(name)) if name.is_empty() && !target.is_run => return Ok(()),
+            Some(Ok(name)) if target.is_rooted => [b"./", &name[..]].concat(),
             Some(Ok(name)) => name,
             Some(Err(error)) => {
                 if error.kind() == io::ErrorKind::PermissionDenied {
@@ -216,7 +266,11 @@ impl Tracer<'_> {
             return Ok(());
         }
         if name == SHELL.as_bytes() {
-            self.threads.entry(tracee.0).and_modify(|thread| thread.is_shell = true);
+            self.threads.entry(tracee.0).and_modify(|thread| {
+                thread.is_shell = true;
+                thread.nesting.begin_command();
+            });
+            self.has_begun = true;
             self.note_program(tracee);
             return Ok(());
         }
@@ -233,6 +287,7 @@ impl Tracer<'_> {
         if target.is_run {
             // If it is a script without `#!`, this fork of the shell goes on to run it as another shell would.
             self.threads.entry(tracee.0).and_modify(|thread| thread.is_shell = false);
+            self.note_interpreters(tracee, &named.absolute)?;
         }
         if target.is_run
             && gains_rights(&named.absolute)
@@ -244,15 +299,32 @@ impl Tracer<'_> {
         }
         let mut paths = self.tree.paths();
         paths.note(&named, target.access)?;
-        paths.ask(&named, target.questions).map_err(Trouble::Storage)
+        paths.note_code(&named.absolute, target.is_run);
+        paths.ask(&named, target.questions)?;
+        let followed = paths.presumed_read(&named, target.access).map(Following::new);
+        let thread = self.threads.get_mut(&tracee.0).filter(|it| it.container.is_none());
+        thread.into_iter().for_each(|it| it.following.extend(followed.clone()));
+        let (Some(thread), Some((mark, start_up))) =
+            (self.threads.get_mut(&tracee.0), self.tree.mark_sourced.get())
+        else {
+            return Ok(());
+        };
+        let is_starting =
+            !self.has_begun && start_up.as_ref().is_some_and(|it| it.as_bytes() == name);
+        if target.access == Access::Read
+            && (mem::take(&mut thread.nesting.is_sourcing) || is_starting && tracee.0 == self.first)
+        {
+            thread._sourced = sourcing::substitute(tracee, &named.absolute, *mark)?.map(Rc::new);
+        }
+        Ok(())
     }
 
     /// Where a name leads from an open folder, or from the working folder.
     fn locate(&self, tracee: Tracee, folder: i32, name: &Path) -> Option<Named> {
-        let (folder, name) = through_descriptor(name).unwrap_or((folder, name));
+        let (owner, folder, name) = through_process(tracee, name).unwrap_or((tracee, folder, name));
         let (absolute, was_relative) = match name.is_absolute() {
             true => (name.to_owned(), false),
-            false => (tracee.file(folder)?.join(name), true),
+            false => (owner.file(folder)?.join(name), true),
         };
         let absolute = match &self.threads[&tracee.0].container {
             Some(container) if !was_relative => container.host_path(&absolute),
@@ -281,16 +353,46 @@ impl Tracer<'_> {
             None
         });
         let (program, container) = (tracee.name().into(), container.map(Rc::new));
-        self.threads
-            .insert(tracee.0, Thread { process: tracee.0, program, is_shell: false, container });
+        self.threads.insert(
+            tracee.0,
+            Thread { process: tracee.0, program, container, ..Thread::default() },
+        );
         self.note_program(tracee);
+        self.pipelines.handle_exec(tracee);
+        self.publish_stages();
     }
 
     /// The kernel opens the interpreter of a script by itself.
     fn note_program(&self, tracee: Tracee) {
         let program = tracee.program().filter(|_| !self.tree.is_paused.load(Ordering::Relaxed));
         let program = program.and_then(|it| self.host_path(tracee, it));
-        program.into_iter().for_each(|program| self.note_open(program, Access::Read));
+        program
+            .into_iter()
+            .for_each(|absolute| self.note_run(&Named { absolute, was_relative: false }));
+    }
+
+    /// The kernel opens them by their names as they are written, which may lead through links.
+    fn note_interpreters(&self, tracee: Tracee, program: &Path) -> Result<(), Trouble> {
+        let mut program = program.to_owned();
+        for _ in 0..interpreters::MOST_LEVELS {
+            let name = interpreters::of(&program)?;
+            let Some(named) = name.and_then(|it| self.locate(tracee, libc::AT_FDCWD, &it)) else {
+                break;
+            };
+            self.note_run(&named);
+            program = named.absolute;
+        }
+        Ok(())
+    }
+
+    fn note_run(&self, program: &Named) {
+        let mut paths = self.tree.paths();
+        paths.note_code(&program.absolute, true);
+        let noted = paths.note(program, Access::Read);
+        let noted = noted.and_then(|()| Ok(paths.ask(program, vec![Question::MayRun])?));
+        if let Err(Trouble::Storage(error)) = noted {
+            self.tree.note_fault(Fault::Storage(format!("{error:#}")));
+        }
     }
 
     /// A fork may read from files that its parent has opened.
@@ -353,9 +455,6 @@ impl Tracer<'_> {
             }
             self.publish_stages();
         }
-        if self.threads.len() == 1 {
-            self.tree.paths().end_changes(&HashSet::new());
-        }
         if tracee.0 == self.first {
             self.tree.state().status.get_or_insert(status);
         }
@@ -364,7 +463,7 @@ impl Tracer<'_> {
 
     fn publish_stages(&mut self) {
         self.pipelines.take_failure().into_iter().for_each(|fault| self.tree.note_fault(fault));
-        self.tree.state().has_running_stages = self.pipelines.has_running_stages();
+        self.tree.state().running_stages = self.pipelines.running_stages();
     }
 
     fn give_up_on(&self, tracee: Tracee, how: &str) {
@@ -373,14 +472,28 @@ impl Tracer<'_> {
     }
 }
 
-/// For a name such as `/dev/fd/7/table`, the descriptor of the folder that it starts from, and the rest.
-fn through_descriptor(name: &Path) -> Option<(i32, &Path)> {
-    let below = |folder| name.strip_prefix(folder).ok();
-    let found = below("/proc/self/cwd").map(|rest| (libc::AT_FDCWD, rest)).or_else(|| {
-        let mut rest = below("/dev/fd").or_else(|| below("/proc/self/fd"))?.iter();
-        Some((rest.next()?.to_str()?.parse().ok()?, rest.as_path()))
-    });
-    found.filter(|(_, rest)| !rest.as_os_str().is_empty())
+/// For a name such as `/dev/fd/7/table` or `/proc/123/cwd/table`: the process, its descriptor of the folder
+/// that the name starts from, and the rest.
+fn through_process(tracee: Tracee, name: &Path) -> Option<(Tracee, i32, &Path)> {
+    let mut steps = name.strip_prefix("/").ok()?.iter();
+    let mut next = || steps.next()?.to_str();
+    let owner = match next()? {
+        "dev" => tracee,
+        "proc" => match next()? {
+            "self" | "thread-self" => tracee,
+            // Within a container, the watcher's numbers mean nothing.
+            _ if tracee.has_own("pid").unwrap_or(false) => tracee,
+            number => Tracee(number.parse().ok()?),
+        },
+        _ => return None,
+    };
+    let folder = match next()? {
+        "cwd" => libc::AT_FDCWD,
+        "root" => tracee::ROOT,
+        "fd" => next()?.parse().ok()?,
+        _ => return None,
+    };
+    Some((owner, folder, steps.as_path())).filter(|(.., rest)| !rest.as_os_str().is_empty())
 }
 
 /// Whether running a program would make a process another user, which no traced process may become.

@@ -2,8 +2,9 @@
 
 use std::{
     collections::HashSet,
+    ffi::OsString,
     process::ExitStatus,
-    sync::{Condvar, Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
+    sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -11,13 +12,15 @@ use anyhow::Result;
 use logstep_api::Use;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Fault, paths::Paths};
+use crate::{Fault, Marker, paths::Paths};
 
 pub struct Tree {
     state: Mutex<State>,
     changed: Condvar,
     /// Its holder may be waiting for storage, so nothing that kills or judges needs it.
     paths: Mutex<Paths>,
+    /// With the name of the file that the first shell reads as it starts.
+    pub mark_sourced: OnceLock<(Marker, Option<OsString>)>,
     pub is_paused: AtomicBool,
 }
 
@@ -27,11 +30,18 @@ pub struct State {
     pub threads: HashSet<i32>,
     /// That of the first process.
     pub status: Option<ExitStatus>,
-    pub has_running_stages: bool,
+    pub running_stages: Vec<RunningStage>,
     pub fault: Option<Fault>,
     pub may_miss_signals: bool,
     pub has_met_tracer: bool,
     is_killed: bool,
+}
+
+/// A stage of a pipeline that is yet to be judged.
+pub struct RunningStage {
+    pub process: i32,
+    /// The process at the other end of its pipe, unless it may well outlive that.
+    pub partner: Option<i32>,
 }
 
 impl Tree {
@@ -40,6 +50,7 @@ impl Tree {
             state: Mutex::default(),
             changed: Condvar::new(),
             paths: Mutex::new(paths),
+            mark_sourced: OnceLock::new(),
             is_paused: false.into(),
         }
     }
@@ -100,7 +111,19 @@ impl Tree {
 
 impl State {
     pub fn outcome(&self) -> Option<ExitStatus> {
-        self.status.filter(|status| !status.success() || !self.has_running_stages)
+        self.status.filter(|status| {
+            !status.success() || !self.running_stages.iter().any(RunningStage::is_awaited)
+        })
+    }
+}
+
+impl RunningStage {
+    /// One may close its output before it fails, and its shell need not wait for it. But one that keeps its
+    /// output, and its partner, has been left in the background on purpose.
+    fn is_awaited(&self) -> bool {
+        let lacks =
+            |process, entry| std::fs::read_link(format!("/proc/{process}/{entry}")).is_err();
+        lacks(self.process, "fd/1") || self.partner.is_some_and(|it| lacks(it, "exe"))
     }
 }
 

@@ -13,7 +13,9 @@ use std::{
 };
 
 use logstep_api::{Change, Use, Version};
-use logstep_watch::{Fault, Folders, Gate, RELEASE, Rules, SHELL, STATUSES, Watcher};
+use logstep_watch::{
+    Fate, Fault, Folders, Gate, Mark, RELEASE, Role, Rules, SHELL, STATUSES, Watcher,
+};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -42,7 +44,7 @@ impl Shell {
         };
         assert!(bash(setup).status().unwrap().success());
         let trap = format!(
-            r#"[[ -e {SHELL} ]]; set -E; trap '[[ -e "{STATUSES}${{PIPESTATUS[*]}}" ]]' ERR; "#
+            r#"[[ -e {SHELL} ]]; set -E; trap '[[ -e "{STATUSES}$? ${{#PIPESTATUS[@]}} " ]]' ERR; "#
         );
         let ((their_input, mut input), (output, their_output)) =
             (io::pipe().unwrap(), io::pipe().unwrap());
@@ -76,7 +78,7 @@ impl Shell {
         let describe = |Use { path, version }: Use| {
             let name = path.strip_prefix(&self.folder).ok()?.display();
             Some(match version {
-                Version::File { receipt, is_read: true } => {
+                Version::File { receipt, is_read: true } | Version::ReadBack(receipt) => {
                     format!("read {name} {}", receipt.sum?.bytes)
                 }
                 Version::File { .. } => format!("saw {name}"),
@@ -190,6 +192,8 @@ fn a_failed_stage_or_a_crash_is_a_fault_wherever_it_is() {
         "echo $(false | cat)",
         "echo $(echo | false)",
         "false | cat & wait",
+        "false | cat &",
+        "(exec >&-; sleep .3; false) | (cat; exec >&-; sleep .6) &",
         "cat <(exec >&-; sleep .1; false)",
         "echo | tee >(cat >/dev/null; exit 1) | cat",
         "if false | cat; then :; fi",
@@ -225,6 +229,7 @@ fn only_the_pipe_that_was_written_to_excuses_sigpipe_and_only_if_it_is_the_tasks
 
 #[test]
 fn what_bash_lets_pass_on_purpose_counts() {
+    let tested = Mark { role: Role::LastStage, fate: Fate::Tested, is_returned: false };
     for script in [
         "yes | head -1",
         "{ yes | cat; } | head -1",
@@ -237,7 +242,7 @@ fn what_bash_lets_pass_on_purpose_counts() {
         "false; n=$(false); true",
         "echo | grep z || true",
         "{ false >&3 || true; } 3>&1 | cat",
-        "{ exec 10>&1; } | false || true",
+        &format!("{{ exec 10>&1; }} | false {tested} || true"),
         "false > >(cat) || true",
         "timeout -s KILL .1 sleep 50 || true",
         "timeout .1 sleep 50 || true",

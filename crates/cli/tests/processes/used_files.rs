@@ -35,7 +35,7 @@ pub fn assert_resumes(job: &Job, wrapper: &[&str], options: &str) {
 }
 
 /// Runs such a job, and makes an `edit` after its second task.
-fn edited_as_it_runs(map: &str, set_up: &str, edit: &str) -> (Job, Exit) {
+pub fn edited_as_it_runs(map: &str, set_up: &str, edit: &str) -> (Job, Exit) {
     let wait = "until [ $LOGSTEP_TASK -lt 2 ] || [ -e go ]; do sleep 0.1; done";
     let job = four_tasks(&format!("{wait}; {map}"), set_up);
     let host = job.start_under(&MODULES, "--threads 1");
@@ -46,7 +46,7 @@ fn edited_as_it_runs(map: &str, set_up: &str, edit: &str) -> (Job, Exit) {
 }
 
 /// Tries some cases a few at a time, since each mostly waits.
-fn side_by_side<T: Sync>(cases: &[T], try_one: impl Fn(&T) + Sync) {
+pub fn side_by_side<T: Sync>(cases: &[T], try_one: impl Fn(&T) + Sync) {
     thread::scope(|scope| {
         for some in cases.chunks(4) {
             scope.spawn(|| some.iter().for_each(&try_one));
@@ -72,6 +72,15 @@ const CHANGES: &[[&str; 4]] = &[
     ["echo old >word", "cat /proc/self/cwd/word", "echo new >word", "word was"],
     ["cp $(which true) tool", "env -i ./tool", "cp $(which echo) tool", "tool was"],
     ["mkdir bin; cp /bin/sh bin/own; echo \"#!$PWD/bin/own\" >m; chmod +x m", "./m", "echo >>bin/own", "bin/own was"],
+    ["mkdir 1 2; cp /bin/sh 1; cp /bin/bash 2/sh; ln -s 1 now; echo \"#!$PWD/now/sh\" >m; chmod +x m", "./m", "ln -sfn 2 now", "now/sh was"],
+    ["echo '#!/bin/sh' >own; echo '#!own' >m; chmod +x m own", "./m", "echo >>own", "own was"],
+    ["cp /lib64/ld-linux-x86-64.so.2 ld; echo 'int main() {}' | cc -xc - -o m -Wl,-I$PWD/ld", "./m", "echo >>ld", "ld was"],
+    ["echo old >word", "cat /proc/$$/cwd/word", "echo new >word", "word was"],
+    ["echo old >word", "cat /proc/thread-self/root$PWD/word", "echo new >word", "word was"],
+    ["echo old >word", r#"perl -e 'syscall 437, -100, $n = "/word", $how = pack("Q3", 0, 0, 16), 24'"#, "echo new >word", "word was"],
+    ["echo old >word", r#"perl -e 'syscall 332, 3, $n = "word", 4096, 0, $to = "x" x 256' 3<."#, "echo new >word", "word was"],
+    ["echo old >word", r#"perl -e 'syscall 428, -100, $n = "word", 0'"#, "echo new >word", "word was"],
+    ["echo old >word", r#"perl -e 'syscall 303, -100, $n = "word", 0, 0, 0'"#, "echo new >word", "word was"],
     ["mkdir bin; echo '. \"${0%/*}/h\"' >bin/m; : >bin/h", "sh bin/m", "echo : >bin/h", "bin/h was"],
     ["mkdir own; : >own/h.sh", "python3 -c 'import os; os.system(\"sh \" + os.path.join(\"own\", \"h.sh\"))'", "echo : >own/h.sh", "own/h.sh was"],
     ["mkdir lib; : >lib/own.py; python3 -m compileall -q lib", "python3 -c '__import__(\"ow\" + \"n\")'", "echo 1 >lib/own.py", "lib/own.py was"],
@@ -132,7 +141,6 @@ const HARMLESS: &[[&str; 3]] = &[
     ["mkdir work", "echo : $LOGSTEP_TASK >work/plot.R; sh work/plot.R; ls work", ":"],
     [":", "[ -e cache/t ] || { mkdir -p cache; echo 1 >cache/t.$$; mv cache/t.$$ cache/t; }; cat cache/t", ":"],
     [":", "t=$(mktemp -p .); cat in >$t; rm $t", ":"],
-    [":", "python3 -c 'import sqlite3; sqlite3.connect(\"db\").execute(\"create table t'$LOGSTEP_TASK'(x)\")'", ":"],
     ["truncate -s 20M table", "head -c 1 table", "cp table new; mv new table"],
     ["truncate -s 4 out.bin", "echo | dd status=none of=out.bin bs=1 seek=$LOGSTEP_TASK conv=notrunc", ":"],
     ["echo : >m.sh", "chmod +x m.sh; ./m.sh", "touch m.sh"],
@@ -140,7 +148,10 @@ const HARMLESS: &[[&str; 3]] = &[
     ["echo : >m.sh; chmod 755 m.sh", "[ -r m.sh ] && ./m.sh; ls -l m.sh", "chmod g+w,o-rx m.sh"],
     ["echo old >word", ": >>word; cat word", "tar cf t word; rm word; tar xf t"],
     [":", "echo $LOGSTEP_TASK >last; cat last", "cp last new; mv new last"],
-    [":", "echo $LOGSTEP_TASK >>notes; tail -1 notes", "touch notes"],
+    ["mkdir d; ln -s d link", "echo $LOGSTEP_TASK >link/t; cat link/t; rm link/t", ":"],
+    ["touch 0 1 2 3", "cat $LOGSTEP_TASK; rm $LOGSTEP_TASK", ":"],
+    ["echo a | tee 0 1 2 >3", "sed -i s/a/b/ $LOGSTEP_TASK", ":"],
+    [":", "python3 -c 'print(1, file=open(\"notes\", \"a+\"))'", ":"],
     [":", "[ -e notes ] || echo head >>notes; echo >>notes", "echo again >notes"],
 ];
 
@@ -193,21 +204,6 @@ fn nor_does_it_if_that_change_is_undone_before_it_ends() {
         job.sh(&format!("echo {word} >word; touch go/{step}"));
     }
     job.finish([host]);
-}
-
-#[test]
-fn a_task_that_rewrites_what_others_read_gets_a_warning() {
-    let job = four_tasks("cat word >&2; [ $LOGSTEP_TASK != 1 ] || echo new >word; cat", ": >word");
-    job.finish([job.start("--threads 1")]);
-    assert!(job.sh("cat host-0.log").contains("warning: a task has changed word"));
-}
-
-#[test]
-fn so_does_a_new_name_in_the_working_folder_if_tasks_have_listed_that() {
-    let job = partly_saved("for x in *.sh; do sh $x; done", "echo cat >m.sh", &[]);
-    job.sh("echo : >plot.sh; touch ran");
-    assert_resumes(&job, &[], "");
-    assert!(job.sh("cat host-1.log").contains("Tasks have listed that folder"));
 }
 
 #[test]
@@ -300,19 +296,18 @@ fn what_a_killed_attempt_has_written_does_not_keep_a_job_from_resuming() {
 }
 
 #[test]
-fn a_killed_attempts_append_excuses_only_growth_and_only_until_the_next_launch() {
-    let wait = "[ $LOGSTEP_TASK != 3 ] || { touch waiting; until [ -e go ]; do sleep 0.1; done; [ -s go ]; }";
-    let job =
-        partly_saved(&format!("echo >>word; cat word >&2; {wait} && cat"), "echo old >word", &[]);
+fn an_edit_of_what_a_killed_attempt_was_changing_is_refused() {
+    let wait = "[ $LOGSTEP_TASK != 3 ] || { exec 3>>word; touch waiting; until [ -e go ]; do sleep 0.1; done; }";
+    let job = partly_saved(&format!("cat word >&2; {wait}; cat"), "echo old >word", &[]);
     let host = job.start("--threads 1");
-    wait_until("the last task has appended", || job.path("waiting").exists());
+    wait_until("the last task has opened it", || job.path("waiting").exists());
     host.kill();
-    job.sh("sed -i s/old/new/ word");
-    job.run("--threads 1").assert_refused(&["cannot resume", "word was"]);
-    job.sh("sed -i s/new/old/ word; touch go");
-    job.run("--threads 1").assert_refused(&["task 3"]);
-    job.sh("echo more >>word; echo >go");
-    job.run("--threads 1").assert_refused(&["cannot resume", "word was"]);
+    for edit in ["echo more >>word", "echo new >word"] {
+        job.sh(edit);
+        job.run("--threads 1").assert_refused(&["cannot resume", "word was"]);
+    }
+    job.sh("echo old >word; touch go; rm ran");
+    assert_resumes(&job, &[], "");
 }
 
 #[test]

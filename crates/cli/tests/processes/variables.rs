@@ -2,7 +2,7 @@
 
 use crate::{
     harness::{Host, Job, wait_until},
-    used_files::{assert_resumes, four_tasks, partly_saved},
+    used_files::{assert_resumes, four_tasks, partly_saved, side_by_side},
 };
 
 #[test]
@@ -49,11 +49,49 @@ fn another_value_of_a_variable_or_a_function_that_the_command_names_is_refused()
 
 #[test]
 fn a_finished_job_says_that_it_has_not_compared_other_variables() {
-    let job = four_tasks("sh m.sh", "echo cat >m.sh; echo exit >start");
+    let job = four_tasks("sh m.sh", "echo cat >m.sh");
     job.finish([job.start("")]);
-    job.finish([job.start_under(&["env", "BASH_ENV=start"], "")]);
+    job.finish([job.start_under(&["env", "WORD=new"], "")]);
     let said = job.sh("cat host-1.log");
     assert!(said.contains("is the earlier output") && said.contains("the variables"), "{said}");
+}
+
+#[test]
+fn a_finished_job_is_refused_if_its_programs_or_modules_would_now_be_found_elsewhere() {
+    let set_up = "mkdir bin same; cp $(which tac) bin/cat; cp $(which cat) $(which tac) same
+        echo \"python3 -c 'import json'; cat\" >m.sh";
+    let job = four_tasks("sh m.sh", set_up);
+    job.finish([job.start("")]);
+    let under = |variable: &str| {
+        job.start_under(&["sh", "-c", &format!(r#"{variable} exec "$@""#), "sh"], "")
+    };
+    under("PATH=$PWD/bin:$PATH").wait().assert_refused(&["$PATH now leads to another cat"]);
+    under("PYTHONPATH=lib").wait().assert_refused(&["$PYTHONPATH"]);
+    under("BASH_ENV=start").wait().assert_refused(&["$BASH_ENV"]);
+    job.finish([under("PATH=$PWD/same:$PATH:$PWD/bin PERL5LIB=lib LD_LIBRARY_PATH=same")]);
+}
+
+#[test]
+fn a_variable_is_frozen_and_compared_whatever_it_is_called() {
+    side_by_side(&["WINDOW", "TEMP", "LINES", "JOB_NAME", "ENVIRONMENT", "FLUX_LIMIT"], |name| {
+        let (old, new) = (format!("{name}=1"), format!("{name}=2"));
+        let named = partly_saved(&format!("test ${name} = 1 && cat"), ":", &["env", "STY=1", &old]);
+        named
+            .start_under(&["env", "STY=1", &new], "")
+            .wait()
+            .assert_refused(&[&format!("${name} has")]);
+        if *name != "FLUX_LIMIT" {
+            let set_up = format!("echo 'test ${name} = 1 && cat' >m.sh");
+            assert_resumes(&partly_saved("sh m.sh", &set_up, &["env", &old]), &["env", &new], "");
+        }
+    });
+}
+
+#[test]
+fn a_variable_that_an_exported_function_names_is_compared() {
+    let function = "BASH_FUNC_f%%=() { cat $MORE; }";
+    let job = partly_saved("f", ":", &["env", function]);
+    job.start_under(&["env", function, "MORE=-n"], "").wait().assert_refused(&["$MORE"]);
 }
 
 #[test]

@@ -1,21 +1,24 @@
 //! The paths that the job's own processes have changed: caches, logs, and files that tasks write.
 //!
-//! A change is written down before it is made. So another node that finds it can tell it from an edit, and
-//! so can a resume, even if the attempt was killed. What it has left is written down afterwards, and any
-//! later version is then somebody else's. In memory, a path is a digest of its real name.
+//! A change is written down before it is made. So another node that finds a new name or size can tell it
+//! from an edit, and so can a resume, even if the attempt was killed. No change excuses what tasks have
+//! read. In memory, a path is a digest of its real name.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::HashMap,
     ffi::OsString,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Change, FileStamp, Receipt, Use, Version};
+use logstep_api::{Change, Receipt};
 use logstep_io::{fs, sync::Mutex};
 use logstep_state::files;
-use logstep_store::{anchor::Anchor, storage::refresh, sum::Sum};
+use logstep_store::{
+    anchor::Anchor,
+    storage::{patiently, refresh},
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,14 +30,11 @@ use super::{
 
 pub const EXTENSION: &str = ".changes";
 
-/// A file whose changes weigh so much may have been removed or cut short by the job itself.
+/// A file whose changes weigh so much may have been removed or written anew by the job itself.
 const UNSETTLED: u8 = 2;
 
 /// A node that has no need of others' changes remembers so many of its own.
 const MOST_REMEMBERED: usize = 1 << 20;
-
-/// What a killed node has left gets a checksum up to this size, as what tasks read does.
-const SUMMED_BYTES: u64 = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Mark {
@@ -47,14 +47,15 @@ struct Mark {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Event {
-    /// A node begins to change the path. It may hold anything until that node's `Ended`.
+    /// A node is about to change the path.
     Began(Change),
-    /// The node makes a further change meanwhile.
+    /// The same. Only version 0.2.0 has written this and the next.
     Continued(Change),
-    /// With what has been left, unless that is nothing, or what was there before.
     Ended(Option<Receipt>),
     /// The node sets its mode or an extended attribute.
     SetAttributes,
+    /// An attempt has succeeded, and has left an existing file with other content.
+    Rewrote,
 }
 
 logstep_protocol::stored!("used::": Mark);
@@ -65,34 +66,13 @@ fn what_releases_have_stored_is_read() {
 }
 
 /// What the known marks of one path come to.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct History {
-    /// What the changes of all launches weigh together, if there are any.
+    /// What the changes weigh together, if there are any, up to [`UNSETTLED`].
     weight: Option<u8>,
+    was_removed: bool,
+    was_rewritten: bool,
     has_new_attributes: bool,
-    /// How many nodes have begun a change and not ended it. This and the rest leave out earlier launches,
-    /// since a launch's table starts from what those have left.
-    unended: i32,
-    /// The greatest of those changes, ended or not.
-    greatest: Option<Change>,
-    last: Option<Left>,
-}
-
-/// A version that the job has left.
-#[derive(Clone, Copy)]
-struct Left {
-    changed_ns: i64,
-    bytes: u64,
-    sum: Option<Sum>,
-}
-
-/// The paths whose `Began` this node has written, and not their `Ended`.
-#[derive(Default)]
-struct Own {
-    /// Each with the number of its changes that go on.
-    running: HashMap<PathBuf, u32>,
-    /// Each of which a change has ended, with the latest version that one has left.
-    left: HashMap<PathBuf, Option<Receipt>>,
 }
 
 pub struct Changes {
@@ -102,7 +82,6 @@ pub struct Changes {
     launch: u64,
     working: PathBuf,
     histories: Mutex<HashMap<[u8; 8], History>>,
-    own: Mutex<Own>,
 }
 
 impl Changes {
@@ -113,71 +92,36 @@ impl Changes {
             launch: head.map_or(0, |it| it.records),
             working: working.to_owned(),
             histories: Mutex::default(),
-            own: Mutex::default(),
         }
     }
 
-    /// Notes a change of a real path, and writes it down unless that would say nothing new.
+    /// Notes a change of a real path.
     pub fn add(&self, real: &Path, change: Change, journal: Option<&mut Journal>) -> Result<()> {
-        let History { weight, greatest, .. } = self.history(real);
-        let has_begun = self.own.lock().has(real);
-        if !has_begun {
-            self.write([(real, Event::Began(change))], journal)?;
-        } else if greatest < Some(extent_of(change))
-            || weight < Some(UNSETTLED) && weight_of(change) > 0
-        {
-            self.write([(real, Event::Continued(change))], journal)?;
-        }
-        *self.own.lock().running.entry(real.to_owned()).or_default() += 1;
-        Ok(())
-    }
-
-    /// Notes that so many `changes` of a real path are over, for [`write_ends`](Self::write_ends).
-    pub fn end(&self, real: &Path, changes: u32, left: Option<Receipt>) {
-        let mut own = self.own.lock();
-        let Some(running) = own.running.remove(real) else { return };
-        if running > changes {
-            own.running.insert(real.to_owned(), running - changes);
-        }
-        let latest = own.left.entry(real.to_owned()).or_default();
-        *latest = latest.iter().copied().chain(left).max_by_key(|it| it.stamp.changed_ns);
-    }
-
-    /// Whether there is anything for [`write_ends`](Self::write_ends).
-    pub fn have_ended(&self) -> bool {
-        let own = self.own.lock();
-        own.left.keys().any(|real| !own.running.contains_key(real))
-    }
-
-    /// Writes down what has been left at the paths that this node is no longer changing.
-    pub fn write_ends(&self, journal: Option<&mut Journal>) -> Result<()> {
-        let ended = {
-            let Own { running, left } = &mut *self.own.lock();
-            Vec::from_iter(left.extract_if(|real, _| !running.contains_key(real)))
-        };
-        self.write(ended.iter().map(|(real, left)| (&**real, Event::Ended(*left))), journal)
+        self.write(
+            real,
+            if change.is_sure() { Event::Began(change) } else { Event::Rewrote },
+            journal,
+        )
     }
 
     /// Notes that a real path is about to get another mode, or extended attribute.
     pub fn add_attributes(&self, real: &Path, journal: Option<&mut Journal>) -> Result<()> {
-        let is_news = !self.history(real).may_have_new_attributes();
-        self.write(is_news.then_some((real, Event::SetAttributes)), journal)
+        self.write(real, Event::SetAttributes, journal)
     }
 
-    fn write<'a>(
-        &self,
-        events: impl IntoIterator<Item = (&'a Path, Event)>,
-        journal: Option<&mut Journal>,
-    ) -> Result<()> {
-        let mark =
-            |(real, event)| Mark { path: self.stored(real).into(), launch: self.launch, event };
-        let marks = Vec::from_iter(events.into_iter().map(mark));
-        journal.map_or(Ok(()), |journal| journal.append(&marks, false))?;
+    /// Unless it would say nothing new.
+    fn write(&self, real: &Path, event: Event, journal: Option<&mut Journal>) -> Result<()> {
+        let known = self.history(real);
+        if known.after(event) == known {
+            return Ok(());
+        }
+        let mark = Mark { path: self.stored(real).into(), launch: self.launch, event };
+        journal.map_or(Ok(()), |journal| journal.append(&[&mark], false))?;
         let mut histories = self.histories.lock();
-        if !marks.is_empty() && histories.len() >= MOST_REMEMBERED && self.folder.is_some() {
+        if histories.len() >= MOST_REMEMBERED && self.folder.is_some() {
             histories.clear();
         }
-        marks.iter().for_each(|mark| mark.add_to(&mut histories, self.launch));
+        mark.add_to(&mut histories);
         Ok(())
     }
 
@@ -185,9 +129,29 @@ impl Changes {
     pub fn refresh(&self) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
         let mut histories = HashMap::new();
-        each_mark(folder, |mark| mark.add_to(&mut histories, self.launch))?;
+        each_mark(folder, |mark| mark.add_to(&mut histories))?;
         *self.histories.lock() = histories;
         Ok(())
+    }
+
+    /// Notes that attempts have met two versions of a path, so that the next launch does not count on their
+    /// never doing so.
+    pub fn note_met(&self, anchor: &Anchor, path: &Path) -> Result<()> {
+        match self.sign_of_meeting(path) {
+            Some(sign) if !self.was_met(path)? => journal::create(anchor, &sign, &[]),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether that has been noted.
+    pub fn was_met(&self, path: &Path) -> Result<bool> {
+        let Some(sign) = self.sign_of_meeting(path) else { return Ok(false) };
+        patiently(|| fs::try_exists(&sign)).with_context(|| fs::unreadable(&sign))
+    }
+
+    fn sign_of_meeting(&self, path: &Path) -> Option<PathBuf> {
+        let digest = u64::from_le_bytes(digest_of(self.stored(path)));
+        Some(self.folder.as_ref()?.join(format!("{digest:016x}.met")))
     }
 
     /// Whether the job has changed a path, what it leads to, or a folder that holds either.
@@ -195,44 +159,29 @@ impl Changes {
         self.greatest_weight(path).is_some()
     }
 
-    /// Whether they explain that a `path` is `now` other than it was `used`. It may be a name in a listing.
-    pub fn explain(&self, path: &Path, used: &Use, now: &Version) -> bool {
-        let any = |holds: fn(&History) -> bool| self.histories_of(path).iter().any(holds);
-        match (&used.version, now) {
-            (Version::File { receipt: was, is_read }, Version::File { receipt: now, .. }) => {
-                // The job may have made a link, and not the file that it leads to.
-                let real = fs::resolve(self.working.join(path)).unwrap_or_else(|_| path.to_owned());
-                let leads_there = |it: &History| it.leads_between(&real, [*was, *now]);
-                if *is_read {
-                    self.histories_of(&real).iter().any(leads_there)
-                } else {
-                    self.hold(&real)
-                }
-            }
-            (Version::File { is_read: true, .. }, Version::Absent)
-                if !fs::exists(self.working.join(path)) =>
-            {
-                any(|it| it.greatest == Some(Change::Remove))
-            }
-            (Version::Answer(..), Version::Answer(..)) => any(History::may_have_new_attributes),
-            (Version::Listing(_), Version::Listing(_)) if path == used.path => false,
-            _ => self.hold(path),
-        }
+    /// Whether it has removed one of those.
+    pub fn have_removed(&self, path: &Path) -> bool {
+        self.histories_of(path).iter().any(|it| it.was_removed)
     }
 
-    /// Whether a file that the job has written may rightly be gone, or shorter.
+    /// Whether it has given one of those other content than it had.
+    pub fn have_rewritten(&self, path: &Path) -> bool {
+        self.histories_of(path).iter().any(|it| it.was_rewritten)
+    }
+
+    /// Whether it may have given one of those another mode, or extended attribute.
+    pub fn have_set_attributes(&self, path: &Path) -> bool {
+        self.histories_of(path).iter().any(|it| it.has_new_attributes)
+    }
+
+    /// Whether a file that the job has written may rightly be gone, or another.
     pub fn may_have_undone(&self, path: &Path) -> bool {
-        self.greatest_weight(path).is_some_and(|weight| weight >= UNSETTLED)
+        self.greatest_weight(path) == Some(UNSETTLED)
     }
 
     /// Whether the job has only appended to a file.
     pub fn is_log(&self, path: &Path) -> bool {
         self.greatest_weight(path) == Some(0)
-    }
-
-    /// The same for a real path, in this launch.
-    pub fn has_only_appended(&self, real: &Path) -> bool {
-        self.history(real).greatest == Some(Change::Append)
     }
 
     fn greatest_weight(&self, path: &Path) -> Option<u8> {
@@ -272,37 +221,6 @@ pub fn paths_in(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// For a new launch. Ends the changes that killed nodes have begun with what is there now, so that they
-/// explain no later edit.
-pub fn end_abandoned(anchor: &Anchor, folder: &Path, working: &Path) -> Result<()> {
-    let mut unended = BTreeMap::new();
-    each_mark(folder, |Mark { path, launch, event }| {
-        let key = (path, launch);
-        let count = unended.remove(&key).unwrap_or(0) + event.nodes_begun();
-        unended.extend((count != 0).then_some((key, count)));
-    })?;
-    if unended.is_empty() {
-        return Ok(());
-    }
-    let mut marks = Vec::new();
-    for ((path, launch), &count) in &unended {
-        let real = working.join(path);
-        let left = fs::metadata(&real).ok().map(FileStamp::from).map(|stamp| {
-            let summed =
-                (stamp.bytes <= SUMMED_BYTES).then(|| Receipt::of_start(&real, stamp).ok());
-            summed.flatten().unwrap_or(Receipt::without_sum(stamp))
-        });
-        marks.extend((0..count).map(|_| Mark {
-            path: path.clone(),
-            launch: *launch,
-            event: Event::Ended(left),
-        }));
-    }
-    // Two planners that find the same changes write one file.
-    let name = format!("{:016x}{EXTENSION}", xxh3_64(&journal::frame(&unended)?));
-    journal::create(anchor, &folder.join(name), &journal::frame(&marks)?)
-}
-
 fn each_mark(folder: &Path, mut take: impl FnMut(Mark)) -> Result<()> {
     refresh(folder);
     let paths = files::list(folder, |name| name.ends_with(EXTENSION))
@@ -325,85 +243,25 @@ fn weight_of(change: Change) -> u8 {
     }
 }
 
-/// A change that is not sure is written down only once it has proved to be a write.
-fn extent_of(change: Change) -> Change {
-    if change.is_sure() { change } else { Change::Write }
-}
-
-impl Event {
-    /// What it adds to the number of nodes that are changing its path.
-    fn nodes_begun(self) -> i32 {
-        match self {
-            Self::Began(_) => 1,
-            Self::Ended(_) => -1,
-            Self::Continued(_) | Self::SetAttributes => 0,
-        }
-    }
-}
-
-impl Own {
-    fn has(&self, real: &Path) -> bool {
-        self.running.contains_key(real) || self.left.contains_key(real)
-    }
-}
-
 impl Mark {
-    /// For the table of a `launch`.
-    fn add_to(&self, histories: &mut HashMap<[u8; 8], History>, launch: u64) {
-        let it = histories.entry(digest_of(self.path.as_ref())).or_default();
-        if let Event::Began(change) | Event::Continued(change) = self.event {
-            it.weight = Some(it.weight.unwrap_or(0).saturating_add(weight_of(change)));
-        }
-        match self.event {
-            Event::SetAttributes => it.has_new_attributes = true,
-            _ if self.launch < launch => {}
-            Event::Began(change) | Event::Continued(change) => {
-                it.unended += self.event.nodes_begun();
-                it.greatest = it.greatest.max(Some(extent_of(change)));
-            }
-            Event::Ended(left) => {
-                it.unended -= 1;
-                let left = left.map(|Receipt { stamp, sum, .. }| Left {
-                    changed_ns: stamp.changed_ns,
-                    bytes: stamp.bytes,
-                    sum,
-                });
-                it.last =
-                    it.last.into_iter().chain(left).max_by_key(|it| (it.changed_ns, it.bytes));
-            }
-        }
+    fn add_to(&self, histories: &mut HashMap<[u8; 8], History>) {
+        let history = histories.entry(digest_of(self.path.as_ref())).or_default();
+        *history = history.after(self.event);
     }
 }
 
 impl History {
-    fn may_have_new_attributes(&self) -> bool {
-        self.has_new_attributes || self.weight > Some(0)
-    }
-
-    /// Whether the job may have turned one of two versions of a file into the other.
-    fn leads_between(&self, real: &Path, mut versions: [Receipt; 2]) -> bool {
-        let Some(greatest) = self.greatest else { return false };
-        versions.sort_by_key(|it| (it.stamp.changed_ns, it.stamp.bytes));
-        let [older, newer] = versions;
-        let sum_now = |of: Receipt| Receipt::of_start(real, of.stamp).ok()?.sum;
-        let is_left_by_job = |last: Left| {
-            // A `touch` or a restore gives the job's last version a later change time.
-            let is_copy = || {
-                (older.stamp.changed_ns, older.stamp.bytes) < (last.changed_ns, last.bytes)
-                    && newer.stamp.bytes == last.bytes
-                    && last.sum.is_none_or(|sum| newer.sum.or_else(|| sum_now(newer)) == Some(sum))
-            };
-            newer.stamp.changed_ns <= last.changed_ns || is_copy()
-        };
-        // Nothing is left to say when a file was last changed before the job removed it.
-        let is_gone = || !fs::exists(real);
-        let has_only_grown = || {
-            newer.stamp.bytes > older.stamp.bytes
-                && (older.sum.is_none() || sum_now(older) == older.sum || is_gone())
-        };
-        let is_in_time = self.unended > 0
-            || self.last.is_some_and(is_left_by_job)
-            || greatest == Change::Remove && is_gone();
-        is_in_time && (greatest != Change::Append || has_only_grown())
+    fn after(self, event: Event) -> Self {
+        match event {
+            Event::Began(change) | Event::Continued(change) => Self {
+                weight: Some(UNSETTLED.min(self.weight.unwrap_or(0) + weight_of(change))),
+                was_removed: self.was_removed || change == Change::Remove,
+                has_new_attributes: self.has_new_attributes || change != Change::Append,
+                ..self
+            },
+            Event::SetAttributes => Self { has_new_attributes: true, ..self },
+            Event::Rewrote => Self { was_rewritten: true, ..self },
+            Event::Ended(_) => self,
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! A Python script's steps are such jobs. A later step may rightly rewrite an earlier one's files.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     path::{Path, PathBuf},
 };
 
@@ -13,8 +13,11 @@ use logstep_protocol::message::record::Record;
 use logstep_state::{commit_log::CommitLog, files};
 
 use super::{
-    Comparer, FOLDER, Head, census, changes, changes::Changes, each_entry, find_head,
-    launch_folder, launch_of, review, work_folder,
+    Comparer, FOLDER, Head, census, changes,
+    changes::Changes,
+    each_entry,
+    examiner::{Examiner, Finding},
+    find_head, launch_folder, launch_of, review, work_folder,
 };
 
 /// The paths that are not as the job's last complete launch has found or left them.
@@ -33,8 +36,10 @@ pub fn changed_since(
     let changes = Changes::new(state, Some(&head), working);
     changes.refresh()?;
     let (trust, output) = (trust.clone(), state.to_owned());
-    let comparer = Comparer { job: None, trust, working: working.to_owned(), output, changes };
-    let mut changed = Vec::new();
+    let words = HashSet::new();
+    let comparer =
+        Comparer { job: None, words, trust, working: working.to_owned(), output, changes };
+    let (examiner, mut changed) = (Examiner::new(&comparer, &head, &[], is_excused), Vec::new());
     each_entry(&launch_folder(state, launch), |mut entries| {
         entries.retain(|it| !comparer.is_listing_of_working_folder(&it.used));
         // Users delete logs at will.
@@ -42,11 +47,9 @@ pub fn changed_since(
             it.used.version.aspect() != Aspect::Made || !comparer.changes.is_log(&it.used.path)
         });
         entries.iter_mut().for_each(|it| it.used.path = working.join(&it.used.path));
-        let old_working = Path::new(&head.working);
-        let differs =
-            |it: &super::Entry| review::differs(&it.used, &comparer, old_working, is_excused);
-        for (entry, differs) in entries.iter().zip(parallel::map(&entries, differs)) {
-            changed.extend(differs?.then(|| entry.used.path.clone()));
+        let findings = parallel::map(&entries, |it| examiner.examine(&it.used));
+        for (entry, finding) in entries.into_iter().zip(findings) {
+            changed.extend(matches!(finding?, Finding::Differs(_)).then_some(entry.used.path));
         }
         Ok(())
     })?;

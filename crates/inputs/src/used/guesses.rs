@@ -42,7 +42,7 @@ pub fn changed<'a>(
                 .strip_prefix("a value with checksum ")
                 .is_some_and(|was| was != format!("{:016x}", xxh3_64(now.as_bytes())))
         {
-            differences.push(super::review::has_another_value(variable));
+            differences.push(super::variables::has_another_value(variable));
         }
     }
     Ok(differences)

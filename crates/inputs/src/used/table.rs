@@ -4,17 +4,14 @@ use std::{
     collections::HashMap,
     io,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use logstep_api::{Aspect, Change, Environment, Receipt, Use, UseTable, Version};
+use logstep_api::{Aspect, Change, Environment, Use, UseTable, Version};
 use logstep_io::{fs, sync::Mutex};
 use logstep_protocol::stored;
-use logstep_state::{JobSpec, errors::is_not_found, warn};
+use logstep_state::{JobSpec, errors::is_not_found};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     storage::until_seen,
@@ -22,7 +19,7 @@ use logstep_store::{
 };
 
 use super::{
-    Comparer, ENVIRONMENT, Entry, MOST_COMMON_ENTRIES, USES, changes, first_path, is_closer_look,
+    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, changes, first_path, is_closer_look,
     journal::{self, Journal},
     launch_folder, read_head, work_folder,
 };
@@ -43,12 +40,13 @@ struct Opened {
     entries: Mutex<Entries>,
     /// It has a lock of its own, since a process waits while its change is written down.
     changes: Mutex<Option<Journal>>,
-    has_warned: AtomicBool,
+    anchor: Option<Anchor>,
 }
 
 #[derive(Default)]
 struct Entries {
     known: HashMap<Key, Entry>,
+    listed: Listed,
     unsynced: Vec<Entry>,
     /// How many have left that list.
     synced: usize,
@@ -69,7 +67,6 @@ impl Table {
     pub fn has_news(&self) -> bool {
         self.opened.lock().clone().is_some_and(|opened| {
             !opened.entries.lock().unsynced.is_empty()
-                || opened.comparer.changes.have_ended()
                 || opened.changes.lock().as_ref().is_some_and(Journal::has_unsynced)
         })
     }
@@ -84,7 +81,6 @@ impl Table {
         else {
             return Ok(());
         };
-        opened.comparer.changes.write_ends(opened.changes.lock().as_mut())?;
         let changes = opened.changes.lock().as_mut().map(Journal::take_unsynced);
         changes.map_or(Ok(()), |mut changes| changes.append(&[(); 0], true))?;
 
@@ -127,13 +123,13 @@ impl Table {
                 environment,
                 entries: <_>::default(),
                 changes: <_>::default(),
-                has_warned: false.into(),
+                anchor: None,
             };
             return Ok(slot.insert(Arc::new(opened)).clone());
         };
         let head = read_head(&spec.state, *launch)?;
         let work = head.work;
-        let path = work_folder(&spec.state, work).join(ENVIRONMENT);
+        let path = head.environment_file(&spec.state);
         let load = |_| {
             let found = until_seen(|| Environment::load(&path))?.map(Arc::new);
             let found = found.ok_or(io::Error::from(io::ErrorKind::NotFound));
@@ -146,7 +142,7 @@ impl Table {
             environment: own.map(load).transpose()?,
             entries: Mutex::default(),
             changes: Mutex::new(Some(changes)),
-            has_warned: false.into(),
+            anchor: Some(anchor.clone()),
         };
         Ok(slot.insert(Arc::new(opened)).clone())
     }
@@ -176,20 +172,26 @@ impl Table {
     fn add(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
         let opened = self.open()?;
         let mut entries = opened.entries.lock();
-        let mut new = opened.select_new(&entries.known, uses, is_of_reducer)?;
+        let mut new = opened.select_new(&entries, uses, is_of_reducer)?;
         if !entries.has_first[usize::from(is_of_reducer)] {
-            for first in self.first_entries(&new, is_of_reducer)? {
-                entries.known.entry(key_of(&first.used)).or_insert(first);
+            // Such an entry would contradict the very use that it is of.
+            let lasting = new.iter().filter(|it| it.used.version != Version::Updated);
+            for first in self.first_entries(&Vec::from_iter(lasting.cloned()), is_of_reducer)? {
+                entries.listed.add(&opened.comparer, &first.used);
+                entries.known.entry(opened.comparer.key_of(&first.used)).or_insert(first);
             }
             entries.has_first[usize::from(is_of_reducer)] = true;
             let uses = new.into_iter().map(|it| it.used).collect();
-            new = opened.select_new(&entries.known, uses, is_of_reducer)?;
+            new = opened.select_new(&entries, uses, is_of_reducer)?;
         }
+        new.iter().for_each(|it| entries.listed.add(&opened.comparer, &it.used));
         // What is forgotten is on storage, where the leader will compare it.
         if entries.known.len() > 2 * MOST_COMMON_ENTRIES && self.launch.is_some() {
             (entries.known, entries.has_first) = <_>::default();
         }
-        entries.known.extend(new.iter().map(|entry| (key_of(&entry.used), entry.clone())));
+        entries
+            .known
+            .extend(new.iter().map(|entry| (opened.comparer.key_of(&entry.used), entry.clone())));
         if self.launch.is_some() {
             entries.unsynced.extend(new);
         }
@@ -203,22 +205,9 @@ impl UseTable for Table {
     }
 
     fn note_change(&self, path: &Path, change: Change) -> Result<()> {
-        if !change.is_sure() {
-            return Ok(());
-        }
         self.open()
-            .and_then(|it| it.add_change(path, change))
+            .and_then(|it| it.comparer.changes.add(path, change, it.changes.lock().as_mut()))
             .map_err(|error| self.blame_mount(error))
-    }
-
-    fn note_left(
-        &self,
-        path: &Path,
-        changes: u32,
-        left: Option<Receipt>,
-        is_read: bool,
-    ) -> Result<()> {
-        self.open()?.end_changes(path, changes, left, is_read)
     }
 
     fn note_new_attributes(&self, path: &Path) -> Result<()> {
@@ -233,76 +222,48 @@ impl UseTable for Table {
 }
 
 impl Opened {
-    /// The entries that one attempt's uses add to the `known` ones, unless they contradict those or each other.
+    /// The entries that one attempt's uses add to the known ones, unless they contradict those or each other.
     fn select_new(
         &self,
-        known: &HashMap<Key, Entry>,
+        Entries { known, listed, .. }: &Entries,
         uses: Vec<Use>,
         is_of_reducer: bool,
     ) -> Result<Vec<Entry>> {
         let mut new = HashMap::<Key, Entry>::new();
         for used in uses {
-            let key = key_of(&used);
-            let Some(earlier) = new.get(&key).or_else(|| known.get(&key)) else {
-                if self.is_to_be_compared(&used)? {
-                    new.insert(key, Entry { used, is_of_reducer });
+            let (key, mut entry) = (self.comparer.key_of(&used), Entry { used, is_of_reducer });
+            let used = &entry.used;
+            let says_more = match new.get(&key).or_else(|| known.get(&key)) {
+                None => true,
+                Some(earlier) => {
+                    self.refuse(used, self.comparer.difference(&earlier.used, &used.version)?)?;
+                    entry.is_of_reducer &= earlier.is_of_reducer;
+                    is_closer_look(used, &earlier.used)
+                        || listed.is_narrowed_by(&self.comparer, used)
+                        || earlier.is_of_reducer && !is_of_reducer
                 }
-                continue;
             };
-            if !self.comparer.is_listing_of_working_folder(&used)
-                && let Some(difference) = self.comparer.difference(&earlier.used, &used.version)?
-            {
-                bail!(
-                    "{difference}. It has changed while the job ran, or it differs between hosts. If the \
-                     answer does not depend on it, give --host-path"
-                );
-            }
-            let is_rewritten = self.warn_if_rewritten(&earlier.used, &used);
-            let was_of_reducer = earlier.is_of_reducer;
-            let says_more = is_rewritten
-                || used.version == Version::Updated
-                || is_closer_look(&used, &earlier.used)
-                || was_of_reducer && !is_of_reducer;
-            if says_more && self.is_to_be_compared(&used)? {
-                new.insert(key, Entry { used, is_of_reducer: is_of_reducer && was_of_reducer });
+            if says_more && self.is_to_be_compared(used)? {
+                self.refuse(used, listed.difference(&self.comparer, &entry)?)?;
+                new.insert(key, entry);
             }
         }
         Ok(new.into_values().collect())
     }
 
-    /// For two uses that do not contradict each other. Caches are too common to refuse. Says whether
-    /// they have read two versions of a file.
-    fn warn_if_rewritten(&self, earlier: &Use, used: &Use) -> bool {
-        let is_read = |it: &Use| matches!(it.version, Version::File { is_read: true, .. });
-        let is_rewritten = is_read(earlier)
-            && is_read(used)
-            && earlier.difference(&used.version, &self.comparer.trust, &mut |_| true).is_some();
-        if is_rewritten && !self.has_warned.swap(true, Relaxed) {
-            warn(&[format!(
-                "a task has changed {}, and other tasks have read it before and after. Unless it is a \
-                 cache or a log, the output depends on the order of the tasks",
-                used.name()
-            )]);
-        }
-        is_rewritten
+    /// Fails if a use has met a `difference`.
+    fn refuse(&self, used: &Use, difference: Option<String>) -> Result<()> {
+        let Some(difference) = difference else { return Ok(()) };
+        self.anchor.iter().try_for_each(|it| self.comparer.note_met(it, &used.path))?;
+        bail!(
+            "{difference}. It has changed while the job ran, or it differs between hosts. If the answer \
+             does not depend on it, give --host-path"
+        )
     }
 
     /// For a use that is not yet in the table.
     fn is_to_be_compared(&self, used @ Use { path, version }: &Use) -> Result<bool> {
         let Comparer { output, working, .. } = &self.comparer;
-        if *version == Version::Updated {
-            // No attempt has left it alone, so it is for the tasks to write.
-            let real = fs::resolve(working.join(path))
-                .with_context(|| format!("cannot read {}", used.name()))?;
-            self.add_change(&real, Change::Update)?;
-            self.end_changes(
-                &real,
-                1,
-                Version::of(&real)?.stamp().map(Receipt::without_sum),
-                false,
-            )?;
-            return Ok(false);
-        }
         // A look at what is absent may have been for the output, but it costs a resume nothing.
         if *version == Version::Absent || !self.comparer.is_output(path) {
             return Ok(true);
@@ -317,28 +278,4 @@ impl Opened {
         );
         Ok(false)
     }
-
-    fn add_change(&self, real: &Path, change: Change) -> Result<()> {
-        self.comparer.changes.add(real, change, self.changes.lock().as_mut())
-    }
-
-    fn end_changes(
-        &self,
-        real: &Path,
-        count: u32,
-        left: Option<Receipt>,
-        is_read: bool,
-    ) -> Result<()> {
-        let mut journal = self.changes.lock();
-        self.comparer.changes.end(real, count, left);
-        // A log waits for the next save, so that it costs no writing for each task.
-        if is_read || journal.is_none() || !self.comparer.changes.has_only_appended(real) {
-            self.comparer.changes.write_ends(journal.as_mut())?;
-        }
-        Ok(())
-    }
-}
-
-fn key_of(used: &Use) -> Key {
-    (used.path.clone(), used.version.aspect())
 }

@@ -1,9 +1,11 @@
 //! Nodes' tables on one state folder. The tests on real processes cover resumes.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
 use clap::{Args, Command, FromArgMatches};
-use logstep_api::{Change, Context, Emit, Pairs, Part, Plan, Setting, TaskId, UseTable, Watching};
+use logstep_api::{
+    Change, Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId, UseTable, Watching,
+};
 use logstep_launcher::options::ClusterOptions;
 use tempfile::TempDir;
 

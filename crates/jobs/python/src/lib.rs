@@ -15,7 +15,8 @@ use std::{
 };
 
 use logstep_api::{
-    Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, TaskId, Watching, WrittenPart,
+    Context, Emit, Finish, Job, Pairs, Part, Place, Plan, Result, Setting, TaskId, Watching,
+    WrittenPart,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -110,8 +111,8 @@ impl Job for Step {
         Some(Watching { is_watched, may_lose_logs: true, ..Watching::default() })
     }
 
-    fn is_hosts_own(&self, path: &Path) -> bool {
-        self.workers.watch.folders().is_ok_and(|folders| !folders.shares(path))
+    fn place_of(&self, path: &Path) -> Place {
+        self.workers.watch.folders().map_or(Place::Shared, |folders| folders.place_of(path))
     }
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {

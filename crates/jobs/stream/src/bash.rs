@@ -1,18 +1,30 @@
 //! How bash is started for a command, and what it runs before the command's own text.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     env,
     ffi::{OsStr, OsString},
-    os::unix::process::CommandExt,
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        process::CommandExt,
+    },
     path::PathBuf,
     process::Command,
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Result, bail};
 use logstep_api::Context;
-use logstep_watch::{Folders, Options, SHELL, STATUSES};
-use rustix::fs::{Access, access};
+use logstep_watch::{Folders, SHELL, STATUSES};
+use rustix::{
+    fs::{Access, access},
+    io::Errno,
+};
+
+use crate::{
+    Options, look,
+    marks::marked,
+    syntax::{Script, unquoted},
+};
 
 /// Has bash wait for an empty line before its input. The watcher attaches meanwhile. Starting may also
 /// hang on storage for minutes, and another host may have done the task by then. The long limit overrides
@@ -25,25 +37,27 @@ pub struct Bash {
     program: PathBuf,
     variables: BTreeMap<OsString, OsString>,
     /// `$BASH_ENV`, which is not among those.
-    start_up: Option<OsString>,
+    pub start_up: Option<OsString>,
     /// Which paths count, unless commands are not watched.
     pub folders: Option<Folders>,
 }
 
 impl Bash {
-    pub fn new(watch: &Options, folders: &Folders, cx: &Context) -> Result<Self> {
+    pub fn new(options: &Options, folders: &Folders, cx: &Context) -> Result<Self> {
         let mut variables = match cx.environment()? {
-            Some(frozen) => frozen.on_this_host(&watch.host_var),
+            Some(frozen) => frozen.on_this_host(&options.variable_names()),
             None => env::vars_os().collect(),
         };
         variables.insert("LOGSTEP_SHARED".into(), cx.shared_dir().into());
         variables.retain(|name, _| name != "LOGSTEP_TASK" && name != "LOGSTEP_INPUT");
         let start_up = variables.remove(OsStr::new("BASH_ENV"));
         let path = variables.get(OsStr::new("PATH")).map_or(OsStr::new("/usr/bin:/bin"), |it| it);
-        let mut candidates = env::split_paths(path).map(|folder| folder.join("./bash"));
-        let program = candidates.find(|it| access(it, Access::EXEC_OK).is_ok() && it.is_file());
-        let program = program.context("it is not on the job's $PATH")?;
-        let folders = (!watch.unwatched).then(|| folders.clone().with_links_in(cx.shared_dir()));
+        let program = find_bash(path)?;
+        if !options.watch.unwatched {
+            variables.iter_mut().for_each(|(name, value)| mark_if_function(name, value));
+        }
+        let folders =
+            (!options.watch.unwatched).then(|| folders.clone().with_links_in(cx.shared_dir()));
         Ok(Self { program, variables, start_up, folders })
     }
 
@@ -53,7 +67,10 @@ impl Bash {
         // Under `ssh host logstep ...`, bash would read `~/.bashrc` in place of `$BASH_ENV`.
         command.arg0("bash").args(["--norc", "-c"]).env_clear().envs(&self.variables);
         // All on one line, so that the shell's messages give the command's own line numbers.
-        let text = self.prologue(script) + script;
+        let text = match self.folders {
+            Some(_) => self.prologue(script) + &String::from_utf8_lossy(&marked(script.as_bytes())),
+            None => unwatched_prologue() + script,
+        };
         match &self.start_up {
             None => command.arg([GATE, &text].concat()),
             // Bash reads that file before any text, so a shell without it does the waiting.
@@ -64,18 +81,14 @@ impl Bash {
         command
     }
 
-    /// The watcher sees how each process ends. But only bash knows whether an `if` or a `||` deals with
-    /// the last stage of a pipeline, so a trap tells it of the failures that nothing deals with.
+    /// Has the watcher judge this shell's pipelines. A trap tells it of failures in text that has no marks.
     fn prologue(&self, script: &str) -> String {
-        if self.folders.is_none() {
-            let lines = include_str!("unwatched.bash").lines().map(str::trim);
-            let code = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
-            return code.flat_map(|line| [line, " "]).collect();
-        }
         // A trap of the user's own takes the place of this one, and must not be inherited as this is.
-        let inherit = if script.contains("ERR") { "" } else { "builtin set -E; " };
-        let trap =
-            format!(r#"{inherit}builtin trap '[[ ! -e "{STATUSES}${{PIPESTATUS[*]}}" ]]' ERR"#);
+        let words = Script::parse(script).arguments.into_iter().map(|it| unquoted(&script[it]));
+        let has_own = words.skip_while(|it| it != "trap").any(|it| it == "ERR");
+        let inherit = if has_own { "" } else { "builtin set -E; " };
+        let words = "$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}";
+        let trap = format!(r#"{inherit}builtin trap '[[ ! -e "{STATUSES}{words}" ]]' ERR"#);
         match self.start_up {
             None => format!("[[ ! -e {SHELL} ]]; {trap}; "),
             Some(_) => {
@@ -85,9 +98,45 @@ impl Bash {
     }
 }
 
-/// The names that a command may have for a variable or an exported function: all its words.
-pub fn variables_named_in(script: &str) -> impl Iterator<Item = String> {
-    let words = script.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-    let names = words.filter(|word| word.starts_with(|it: char| !it.is_ascii_digit()));
-    names.flat_map(|name| [name.to_owned(), format!("BASH_FUNC_{name}%%")])
+fn unwatched_prologue() -> String {
+    let lines = include_str!("unwatched.bash").lines().map(str::trim);
+    let code = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
+    code.flat_map(|line| [line, " "]).collect()
+}
+
+fn find_bash(path: &OsStr) -> Result<PathBuf> {
+    for program in env::split_paths(path).map(|folder| folder.join("./bash")) {
+        if access(&program, Access::EXEC_OK) != Err(Errno::ACCESS)
+            && look::metadata(&program)?.is_some_and(|it| it.is_file())
+        {
+            return Ok(program);
+        }
+    }
+    bail!("it is not on the job's $PATH")
+}
+
+fn mark_if_function(name: &OsStr, value: &mut OsString) {
+    if name.as_bytes().starts_with(b"BASH_FUNC_") && value.as_bytes().starts_with(b"() {") {
+        let definition = [b"f", value.as_bytes()].concat();
+        *value = OsString::from_vec(marked(&definition).split_off(1));
+    }
+}
+
+/// Adds the names that a text may have for a variable or an exported function: all its words, and those of
+/// the functions that it names.
+pub fn add_words_of(text: &str, words: &mut BTreeSet<String>) {
+    for word in text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_') {
+        let function = format!("BASH_FUNC_{word}%%");
+        if !word.is_empty() && words.insert(word.to_owned()) {
+            env::var_os(&function).inspect(|body| add_words_of(&body.to_string_lossy(), words));
+            words.insert(function);
+        }
+    }
+}
+
+/// See [`Watching::patterns`](logstep_api::Watching::patterns).
+pub fn patterns_in(script: &str) -> impl Iterator<Item = String> {
+    let words = Script::parse(script).arguments.into_iter().map(|it| &script[it]);
+    let names = words.map(|it| unquoted(it.trim_start_matches("./")));
+    names.filter(|it| it.contains(['*', '?', '[']) && !it.contains('/'))
 }

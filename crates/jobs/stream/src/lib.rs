@@ -11,10 +11,12 @@ mod bash;
 mod inputs;
 mod lines;
 mod look;
+mod marks;
 mod memory;
 mod read;
 mod shell;
 mod survey;
+mod syntax;
 mod table;
 mod tasks;
 #[cfg(test)]
@@ -31,8 +33,8 @@ use std::{
 
 use anyhow::Context as _;
 use logstep_api::{
-    Context, Emit, Environment, FileStamp, Found, Job, Pairs, Part, Plan, Result, Setting, TaskId,
-    Watching,
+    Context, Emit, Environment, FileStamp, Found, Job, Pairs, Part, Place, Plan, Result, Setting,
+    TaskId, VariableNames, Watching,
 };
 
 use logstep_watch::Folders;
@@ -82,6 +84,12 @@ impl Options {
         [&self.map, &self.combine, &self.reduce].into_iter().flatten()
     }
 
+    fn variable_names(&self) -> VariableNames {
+        let mut words = BTreeSet::new();
+        self.commands().for_each(|script| bash::add_words_of(script, &mut words));
+        VariableNames { excused: self.watch.host_var.clone(), words }
+    }
+
     /// Fails if the commands are to be watched, and cannot be on this host. Call it before the engine
     /// starts, which waits for any child.
     pub fn check_watching(&self) -> Result<()> {
@@ -121,7 +129,7 @@ impl Stream {
         let bash = match self.bash.get() {
             Some(bash) => bash,
             None => {
-                let bash = cx.await_storage(|| Bash::new(&self.options.watch, self.folders()?, cx));
+                let bash = cx.await_storage(|| Bash::new(&self.options, self.folders()?, cx));
                 let bash = bash.with_context(|| format!("cannot start `bash` for {option}"))?;
                 self.bash.get_or_init(|| bash)
             }
@@ -157,21 +165,23 @@ impl Job for Stream {
     }
 
     fn watching(&self) -> Option<Watching> {
-        let (watch, commands) = (&self.options.watch, self.options.commands());
-        let named =
-            BTreeSet::from_iter(commands.flat_map(|script| bash::variables_named_in(script)));
+        let variables = self.options.variable_names();
         self.options.commands().next().map(|_| Watching {
-            is_watched: !watch.unwatched,
-            environment: Some(Environment::of_this_process(&watch.host_var)),
-            host_variables: watch.host_var.clone(),
-            named_variables: named.into_iter().filter(|it| !watch.host_var.contains(it)).collect(),
+            is_watched: !self.options.watch.unwatched,
+            environment: Some(Environment::of_this_process(&variables)),
+            variables,
+            patterns: self
+                .options
+                .commands()
+                .flat_map(|script| bash::patterns_in(script))
+                .collect(),
             checks_finished: true,
             may_lose_logs: true,
         })
     }
 
-    fn is_hosts_own(&self, path: &Path) -> bool {
-        self.folders().is_ok_and(|folders| !folders.shares(path))
+    fn place_of(&self, path: &Path) -> Place {
+        self.folders().map_or(Place::Shared, |folders| folders.place_of(path))
     }
 
     fn has_side_effects(&self) -> bool {

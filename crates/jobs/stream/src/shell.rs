@@ -22,7 +22,7 @@ use rustix::{
     pipe::fcntl_setpipe_size,
 };
 
-use crate::{Sink, bash::Bash, buffer_bytes, memory::Sampler, warden::Ward};
+use crate::{Sink, bash::Bash, buffer_bytes, marks::marked, memory::Sampler, warden::Ward};
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
 const PIPE_BYTES: usize = 256 << 10;
@@ -44,6 +44,8 @@ const GREP_HINT: &str = "\ngrep exits with 1 when it finds nothing. To allow tha
     `{ grep PATTERN || test $? = 1; }`, or `{ grep PATTERN || true; }` to allow its errors too.";
 const PIPEFAIL_HINT: &str = "\nUnder pipefail, bash fails a pipeline whose last stage has had enough, as \
     `head` has. Leave that option out: logstep checks every stage by itself.";
+const EVAL_HINT: &str = "\nIn text that `eval` takes from a variable, logstep cannot see an `if` or a `||` \
+    after a pipeline. Deal with the failure within the stage, as in `a | { b || c; }`.";
 const TRACER_HINT: &str = "\nA program has tried to trace another, as gdb, strace and LeakSanitizer do, \
     and logstep is tracing both. Give --unwatched to allow that.";
 
@@ -80,6 +82,9 @@ impl<'a> Shell<'a> {
         let option = self.option;
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
+        if let Some(watcher) = running.child.watcher() {
+            watcher.mark_sourced_files_with(marked, running.shell.bash.start_up.clone());
+        }
         running.feed(b"\n")?;
         source(&mut |bytes| running.feed(bytes))?;
         running.finish()
@@ -294,6 +299,7 @@ impl Running<'_> {
             _ if self.child.watcher().is_some_and(Watcher::has_met_tracer) => TRACER_HINT,
             Some(1) if script.contains("grep") => GREP_HINT,
             Some(141) if script.contains("pipefail") => PIPEFAIL_HINT,
+            Some(_) if script.contains("eval") => EVAL_HINT,
             _ => "",
         };
         match String::from_utf8_lossy(shown).trim_end() {

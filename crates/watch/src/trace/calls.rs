@@ -5,12 +5,12 @@ use std::{ffi::OsString, os::unix::ffi::OsStringExt};
 use libc::*;
 use logstep_api::{Change, Question};
 
-use super::tracee::{Tracee, number_in};
-use crate::paths::Access;
+use super::tracee::{FOREIGN_CALL, Tracee, number_in};
+use crate::{mark::SECOND_DESCRIPTOR, paths::Access};
 
 /// The calls that are always stopped.
 #[rustfmt::skip]
-const STOPPED: [c_long; 60] = [
+const STOPPED: [c_long; 66] = [
     SYS_openat, SYS_open, SYS_openat2, SYS_creat, SYS_execve, SYS_execveat, SYS_stat, SYS_lstat,
     SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_chdir, SYS_getdents,
     SYS_getdents64, SYS_truncate, SYS_ftruncate, SYS_pwrite64, SYS_mkdir, SYS_mkdirat, SYS_mknod,
@@ -20,10 +20,12 @@ const STOPPED: [c_long; 60] = [
     SYS_seccomp, SYS_ptrace, SYS_prctl, SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_fchmodat2,
     SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,
     SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
+    SYS_newfstatat, SYS_statx, SYS_open_tree, SYS_name_to_handle_at, SYS_GETXATTRAT, SYS_LISTXATTRAT,
 ];
 
-/// The calls that are stopped unless they ask about an open file, each with the place of its flags.
-const STATS: [(c_long, u32); 2] = [(SYS_newfstatat, 3), (SYS_statx, 2)];
+/// Linux has had these since 6.13.
+const SYS_GETXATTRAT: c_long = 464;
+const SYS_LISTXATTRAT: c_long = 465;
 
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 /// The calls of x32 programs have this bit in their numbers.
@@ -40,9 +42,17 @@ pub enum Call {
     Write {
         descriptor: i32,
     },
+    /// It goes back to the start of one.
+    Rewind {
+        descriptor: i32,
+    },
     Duplicate {
         from: i32,
         to: i32,
+    },
+    /// It closes a descriptor of a [`Mark`](crate::Mark).
+    Mark {
+        descriptor: i32,
     },
     Kill {
         whom: Whom,
@@ -66,6 +76,8 @@ pub struct Target {
     pub name: Option<u64>,
     pub access: Access,
     pub is_run: bool,
+    /// Even a name that starts with `/` starts from the descriptor.
+    pub is_rooted: bool,
     /// What the call finds out, besides what is there.
     pub questions: Vec<Question>,
 }
@@ -88,24 +100,30 @@ pub fn filter() -> Vec<sock_filter> {
     let skip_if = |test, k, count| instruction(BPF_JMP | test, k, count, 0);
     let answer = |action| instruction(BPF_RET, action, 0, 0);
     let (allow, stop) = (answer(SECCOMP_RET_ALLOW), answer(SECCOMP_RET_TRACE));
-    let stop_foreign = answer(SECCOMP_RET_TRACE | 1);
+    let stop_foreign = answer(SECCOMP_RET_TRACE | u32::from(FOREIGN_CALL));
 
     let mut filter = vec![load(architecture), skip_if(BPF_JEQ, AUDIT_ARCH_X86_64, 1), stop_foreign];
     filter.extend([load(number), skip_unless(BPF_JGE, X32, 1), stop_foreign]);
     // A ring could open files unseen. Programs do without, as they must on older kernels.
     filter.push(skip_unless(BPF_JEQ, SYS_io_uring_setup as u32, 1));
     filter.push(answer(SECCOMP_RET_ERRNO | ENOSYS as u32));
-    for (call, flags) in STATS {
-        filter.extend([
-            skip_unless(BPF_JEQ, call as u32, 6),
-            load(argument(0)),
-            skip_if(BPF_JEQ, AT_FDCWD as u32, 3),
-            load(argument(flags)),
-            skip_unless(BPF_JSET, AT_EMPTY_PATH as u32, 1),
-            allow,
-            stop,
-        ]);
-    }
+    filter.extend([
+        skip_unless(BPF_JEQ, SYS_close as u32, 4),
+        load(argument(0)),
+        skip_if(BPF_JGE, SECOND_DESCRIPTOR as u32, 1),
+        allow,
+        stop,
+    ]);
+    // Both the offset and `SEEK_SET` are 0.
+    filter.extend([
+        skip_unless(BPF_JEQ, SYS_lseek as u32, 6),
+        load(argument(1)),
+        skip_unless(BPF_JEQ, 0, 2),
+        load(argument(2)),
+        skip_if(BPF_JEQ, 0, 1),
+        allow,
+        stop,
+    ]);
     let distances = (1..=STOPPED.len() as u8).rev();
     filter.extend(STOPPED.iter().zip(distances).map(|(&it, far)| skip_if(BPF_JEQ, it as u32, far)));
     filter.extend([allow, stop]);
@@ -117,7 +135,14 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
     let Some(number) = number else { return Call::Hides("is a 32-bit program") };
     let int = |place: usize| arguments[place] as i32;
     let target = |folder, name, access| {
-        Some(Target { folder, name, access, is_run: false, questions: Vec::new() })
+        Some(Target {
+            folder,
+            name,
+            access,
+            is_run: false,
+            is_rooted: false,
+            questions: Vec::new(),
+        })
     };
     // The path at one place among the arguments, and the same after the descriptor of its folder.
     let path = |place: usize, access| target(AT_FDCWD, Some(arguments[place]), access);
@@ -127,8 +152,8 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
     let run =
         |target: Option<Target>| ask(target.map(|it| Target { is_run: true, ..it }), rights(X_OK));
     let open_file = |access| target(int(0), None, access);
-    let attribute = || {
-        let name = tracee.read_string(arguments[1]).map(OsString::from_vec);
+    let attribute = |place: usize| {
+        let name = tracee.read_string(arguments[place]).map(OsString::from_vec);
         Vec::from_iter(name.ok().and_then(Question::of_attribute))
     };
     let look = |flags: i32| match flags & AT_SYMLINK_NOFOLLOW {
@@ -139,10 +164,14 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_open => one(path(0, opening(int(1)))),
         SYS_openat => one(path_at(0, opening(int(2)))),
         SYS_openat2 => {
-            let mut flags = [0; 4];
-            _ = tracee.read(arguments[2], &mut flags);
-            one(path_at(0, opening(i32::from_le_bytes(flags))))
+            let mut how = [[0; 8]; 3];
+            _ = tracee.read(arguments[2], how.as_flattened_mut());
+            let [flags, _mode, resolve] = how.map(u64::from_le_bytes);
+            let is_rooted = resolve & RESOLVE_IN_ROOT != 0;
+            one(path_at(0, opening(flags as i32)).map(|it| Target { is_rooted, ..it }))
         }
+        // No later call names what these give access to.
+        SYS_open_tree | SYS_name_to_handle_at => one(path_at(0, Access::Read)),
         SYS_creat => one(path(0, opening(O_CREAT | O_WRONLY | O_TRUNC))),
         SYS_truncate => one(path(0, opening(O_WRONLY | O_TRUNC))),
         SYS_execve => run(path(0, Access::Read)),
@@ -150,8 +179,10 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_stat | SYS_chdir => one(path(0, Access::Look)),
         SYS_access => ask(path(0, Access::Look), rights(int(1))),
         SYS_faccessat | SYS_faccessat2 => ask(path_at(0, Access::Look), rights(int(2))),
-        SYS_getxattr | SYS_lgetxattr => ask(path(0, Access::Look), attribute()),
-        SYS_fgetxattr => ask(open_file(Access::Ask), attribute()),
+        SYS_getxattr | SYS_lgetxattr => ask(path(0, Access::Look), attribute(1)),
+        SYS_GETXATTRAT => ask(path_at(0, Access::Look), attribute(3)),
+        SYS_LISTXATTRAT => ask(path_at(0, Access::Look), vec![Question::AttributeNames]),
+        SYS_fgetxattr => ask(open_file(Access::Ask), attribute(1)),
         SYS_listxattr | SYS_llistxattr => {
             ask(path(0, Access::Look), vec![Question::AttributeNames])
         }
@@ -177,6 +208,8 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_unlink | SYS_rmdir => one(path(0, Access::Unlink)),
         SYS_unlinkat => one(path_at(0, Access::Unlink)),
         SYS_pwrite64 | SYS_ftruncate => Call::Write { descriptor: int(0) },
+        SYS_lseek => Call::Rewind { descriptor: int(0) },
+        SYS_close if int(0) >= SECOND_DESCRIPTOR => Call::Mark { descriptor: int(0) },
         SYS_dup2 => Call::Duplicate { from: int(0), to: int(1) },
         SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo => {
             Call::Kill { whom: Whom::Named(int(0)), signal: int(1) }
@@ -222,6 +255,9 @@ fn opening(flags: i32) -> Access {
     let absent = has(O_CREAT).then_some(if only_adds { Change::Append } else { Change::Write });
     match (present, absent) {
         (None, None) => Access::Read,
-        _ => Access::Open { present, absent, may_read: flags & O_ACCMODE != O_WRONLY },
+        _ => {
+            let may_read = flags & O_ACCMODE != O_WRONLY && !has(O_CREAT | O_EXCL);
+            Access::Open { present, absent, may_read }
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! For `b <(a)` and `a >(b)`, the shell itself moves one end to a high descriptor. The pipe of `$(a)` is
 //! read where it is, so it never gets a reader in this sense, and `a` is not a stage.
 //!
-//! The last stage of a pipeline is left to bash, which knows whether `if` or `||` tests its status.
+//! The last stage of a pipeline may fail if the command deals with that, as its [`Mark`](crate::Mark) says.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -20,10 +20,16 @@ use std::{
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::tracee::Tracee;
-use crate::Fault;
+use crate::{Fate, Fault, tree::RunningStage};
 
 /// Scripts use the descriptors below this one, and the shell takes the others for itself.
 const FIRST_HIGH_DESCRIPTOR: i32 = 10;
+
+/// These programs say "no" by exiting with 1, and have another status for errors.
+#[rustfmt::skip]
+const QUESTIONS: &[&str] = &[
+    "grep", "egrep", "fgrep", "zgrep", "bzgrep", "xzgrep", "zstdgrep", "rg", "cmp", "diff",
+];
 
 /// A pipe's inode.
 type PipeId = u64;
@@ -33,9 +39,19 @@ pub struct Pipelines {
     pipes: HashMap<PipeId, Pipe>,
     /// Each running process that must succeed if its pipe has a reader, with that pipe.
     stages: HashMap<i32, Vec<PipeId>>,
+    last_stages: HashMap<i32, LastStage>,
+    /// The stages that have been started with no output at all.
+    silent: HashSet<i32>,
     /// Those that the processes have inherited from logstep.
     outer: HashSet<PipeId>,
     failure: Option<Fault>,
+}
+
+struct LastStage {
+    fate: Fate,
+    /// If it has no mark, it is a stage only if another writes to this. It may be a here-document.
+    input: Option<PipeId>,
+    output: Option<PipeId>,
 }
 
 #[derive(Default)]
@@ -49,7 +65,7 @@ struct Pipe {
     is_substituted: bool,
     /// A process has found that nobody reads it any more.
     is_broken: bool,
-    /// How its stage has failed, until it is known to be one.
+    /// How the process at one end has failed, until the other shows that it was a stage.
     failure: Option<Fault>,
 }
 
@@ -60,8 +76,8 @@ impl Pipelines {
         self.outer.extend(files.filter_map(|file| pipe_or_fifo(&file.path())));
     }
 
-    /// For the shell or a fork of it that is about to call `dup2`.
-    pub fn handle_duplicate(&mut self, shell: Tracee, from: i32, to: i32) {
+    /// For the shell or a fork of it that is about to call `dup2`, within a command of this `fate`.
+    pub fn handle_duplicate(&mut self, shell: Tracee, from: i32, to: i32, fate: Fate) {
         let Some(id) = pipe_at(shell, from).filter(|id| !self.outer.contains(id)) else { return };
         let pipe = self.pipes.entry(id).or_default();
         let is_stage = if is_write_end(&shell.entry(&format!("fd/{from}"))) {
@@ -72,14 +88,43 @@ impl Pipelines {
         } else {
             if !pipe.has_reader && !pipe.is_substituted {
                 pipe.partner = Some(shell.0);
+                // Text without marks may hold an `if`, or may not.
+                let fate = if fate == Fate::Tested { fate } else { Fate::Asked };
+                let last = LastStage { fate, input: Some(id), output: pipe_at(shell, 1) };
+                self.last_stages.extend(
+                    (to == 0 && !self.last_stages.contains_key(&shell.0))
+                        .then_some((shell.0, last)),
+                );
             }
             pipe.has_reader = true;
-            self.failure = self.failure.take().or(pipe.failure.take());
             to == 0 && pipe.is_substituted
         };
         if is_stage && !pipe.has_stage {
             pipe.has_stage = true;
             self.stages.entry(shell.0).or_default().push(id);
+            self.last_stages.remove(&shell.0);
+        }
+        if pipe.has_stage && pipe.has_reader {
+            self.failure = self.failure.take().or(pipe.failure.take());
+        }
+    }
+
+    /// For a marked one. That may be in another bash, to which a function has been exported.
+    pub fn handle_early_stage(&mut self, stage: Tracee) {
+        self.handle_duplicate(stage, 1, 1, Fate::Dropped);
+        let output = pipe_at(stage, 1).and_then(|id| self.pipes.get_mut(&id));
+        output.into_iter().for_each(|pipe| pipe.has_reader = true);
+    }
+
+    pub fn handle_last_stage(&mut self, stage: Tracee, fate: Fate) {
+        self.last_stages
+            .insert(stage.0, LastStage { fate, input: None, output: pipe_at(stage, 1) });
+    }
+
+    /// For a process that runs a new program.
+    pub fn handle_exec(&mut self, process: Tracee) {
+        if fs::read_link(process.entry("fd/1")).is_err() {
+            self.silent.insert(process.0);
         }
     }
 
@@ -94,22 +139,51 @@ impl Pipelines {
 
     /// For a process that has ended. It `is_meant` to if the task has killed it.
     pub fn handle_end(&mut self, process: i32, program: &str, status: ExitStatus, is_meant: bool) {
-        for id in self.stages.remove(&process).unwrap_or_default() {
-            let pipe = self.pipes.entry(id).or_default();
-            if status.success() || is_meant || pipe.is_broken && !pipe.is_substituted {
-                continue;
-            }
-            let stage =
-                if program == "bash" { "a stage".into() } else { format!("the stage `{program}`") };
-            let place = if pipe.has_reader { &mut self.failure } else { &mut pipe.failure };
-            place.get_or_insert(Fault::Stage { stage, status });
+        let (pipes, last) = (self.stages.remove(&process), self.last_stages.remove(&process));
+        self.silent.remove(&process);
+        if status.success() || is_meant {
+            return;
+        }
+        let stage =
+            if program == "bash" { "a stage".into() } else { format!("the stage `{program}`") };
+        let fault = Fault::Stage { stage, status };
+        let is_broken =
+            |id| self.pipes.get(&id).is_some_and(|it| it.is_broken && !it.is_substituted);
+        let mut failed =
+            Vec::from_iter(pipes.into_iter().flatten().filter(|&id| !is_broken(id)).map(Some));
+        if let Some(LastStage { fate, input, output }) = last {
+            let is_dealt_with = match fate {
+                Fate::Dropped => false,
+                Fate::Asked => status.code() == Some(1) && QUESTIONS.contains(&program),
+                Fate::Tested => true,
+            };
+            // Whether SIGPIPE is a fault is decided as for any process.
+            let has_lost_reader =
+                status.signal() == Some(libc::SIGPIPE) || output.is_some_and(is_broken);
+            failed.extend((!is_dealt_with && !has_lost_reader).then_some(input));
+        }
+        for id in failed {
+            let in_doubt = id
+                .and_then(|id| self.pipes.get_mut(&id))
+                .filter(|it| !(it.has_stage && it.has_reader));
+            in_doubt
+                .map_or(&mut self.failure, |pipe| &mut pipe.failure)
+                .get_or_insert(fault.clone());
         }
     }
 
-    /// For a shell that tells the statuses of a pipeline, or of a lone command, that has failed untested.
-    pub fn judge_last_stage(&mut self, shell: Tracee, statuses: &str) {
-        let statuses = Vec::from_iter(statuses.split(' ').flat_map(str::parse::<i32>));
-        let [_, .., last @ 1..=255] = statuses[..] else { return };
+    /// For a shell that tells of a command that has failed untested, in the `words` of [`STATUSES`](crate::STATUSES).
+    /// That shows a last stage that has no mark, or no process of its own.
+    pub fn judge_last_stage(&mut self, shell: Tracee, words: &str) {
+        let words = Vec::from_iter(words.splitn(3, ' '));
+        let [status, stages, start] = words[..] else { return };
+        let (Ok(last @ 1..=255), Ok(2..)) = (status.parse::<i32>(), stages.parse::<u32>()) else {
+            return;
+        };
+        // These two leave the statuses of an earlier pipeline.
+        if ["((", "[["].contains(&start) {
+            return;
+        }
         let output = pipe_at(shell, 1).and_then(|id| self.pipes.get(&id));
         if !output.is_some_and(|pipe| pipe.is_broken) {
             let status = ExitStatus::from_raw(last << 8);
@@ -121,13 +195,13 @@ impl Pipelines {
         self.failure.take()
     }
 
-    /// Whether some stage is yet to be judged. One may close its output before it fails, and its shell need
-    /// not wait for it. But one whose partner runs on too has been left in the background on purpose.
-    pub fn has_running_stages(&self) -> bool {
-        let mut pipes = self.stages.values().flatten().filter_map(|id| self.pipes.get(id));
-        pipes.any(|pipe| {
-            pipe.has_reader && pipe.partner.is_none_or(|it| Tracee(it).program().is_none())
-        })
+    pub fn running_stages(&self) -> Vec<RunningStage> {
+        let early = self.stages.iter().flat_map(|(&process, ids)| {
+            let pipes = ids.iter().filter_map(|id| self.pipes.get(id)).filter(|it| it.has_reader);
+            pipes.map(move |pipe| RunningStage { process, partner: pipe.partner })
+        });
+        let last = self.last_stages.keys().map(|&process| RunningStage { process, partner: None });
+        early.chain(last).filter(|it| !self.silent.contains(&it.process)).collect()
     }
 }
 

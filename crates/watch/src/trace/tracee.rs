@@ -15,6 +15,12 @@ use std::{
 
 use libc::{c_int, c_uint, sock_filter, user_regs_struct};
 
+/// Stands for a descriptor of a process's root folder.
+pub const ROOT: i32 = i32::MIN;
+
+/// What the filter says of a call of 32-bit code. The kernel itself says 1 or 2 at a call's edges.
+pub const FOREIGN_CALL: u16 = 32;
+
 const PAGE_BYTES: u64 = 4096;
 /// The segment of 64-bit code.
 const USER_CS: u64 = 0x33;
@@ -51,7 +57,9 @@ pub enum Stop {
     Executed {
         by: i32,
     },
-    /// It is new, has been interrupted or woken, or is at the edge of a call that is being stepped over.
+    /// It is at the start or the end of a call, and was told to stop there.
+    Edge,
+    /// It is new, or has been interrupted or woken.
     Other,
 }
 
@@ -91,7 +99,7 @@ impl Tracee {
             self.request(libc::PTRACE_SYSCALL, 0, signal as u64)?;
             let (_, status) = self.wait()?;
             signal = match self.stop_of(status) {
-                Stop::Other if libc::WSTOPSIG(status) == libc::SIGTRAP | 0x80 => return Ok(()),
+                Stop::Edge => return Ok(()),
                 Stop::Signal(signal) => signal,
                 _ => 0,
             };
@@ -145,6 +153,11 @@ impl Tracee {
         _ = self.request(libc::PTRACE_CONT, 0, signal as u64);
     }
 
+    /// The same, up to the next start or end of any call.
+    pub fn resume_to_edge(self, signal: i32) {
+        _ = self.request(libc::PTRACE_SYSCALL, 0, signal as u64);
+    }
+
     /// Leaves it stopped until it gets SIGCONT.
     pub fn stay_stopped(self) {
         _ = self.request(libc::PTRACE_LISTEN, 0, 0);
@@ -154,10 +167,10 @@ impl Tracee {
         _ = self.request(libc::PTRACE_DETACH, 0, 0);
     }
 
-    /// The call that it is about to make. One of 32-bit code has no number.
+    /// The call that it is about to make, or has made. One of 32-bit code has no number.
     pub fn call(self) -> Option<(Option<i64>, [u64; 5])> {
         let it = self.registers().ok()?;
-        let is_native = it.cs == USER_CS && self.event_message() == 0;
+        let is_native = it.cs == USER_CS && self.event_message() != i32::from(FOREIGN_CALL);
         Some((
             is_native.then_some(it.orig_rax.cast_signed()),
             [it.rdi, it.rsi, it.rdx, it.r10, it.r8],
@@ -194,6 +207,19 @@ impl Tracee {
             self.step(0)?;
             self.set_registers(&user_regs_struct { rax: self.registers()?.rax, ..own })
         });
+    }
+
+    /// For a thread that is about to open a file for reading. Has it open the one at an absolute `path`.
+    /// The C library's `open` has no further use for the registers that this changes.
+    pub fn open_instead(self, path: &str) -> io::Result<()> {
+        let own = self.registers()?;
+        let mut name = path.as_bytes().to_vec();
+        name.resize((name.len() + 1).next_multiple_of(8), 0);
+        let address = own.rsp - RED_ZONE_BYTES - name.len() as u64;
+        let words = name.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        self.write(address, &Vec::from_iter(words))?;
+        let (orig_rax, rdx) = (libc::SYS_openat.cast_unsigned(), libc::O_RDONLY as u64);
+        self.set_registers(&user_regs_struct { orig_rax, rsi: address, rdx, ..own })
     }
 
     /// How the signal that it is about to get was sent, and by which process if by one.
@@ -242,9 +268,13 @@ impl Tracee {
         format!("/proc/{}/{name}", self.0).into()
     }
 
-    /// The path of one of its open files, or of its working folder for `AT_FDCWD`.
+    /// The path of one of its open files, of its working folder for `AT_FDCWD`, or of its [`ROOT`].
     pub fn file(self, descriptor: i32) -> Option<PathBuf> {
-        let name = if descriptor == libc::AT_FDCWD { "cwd" } else { &format!("fd/{descriptor}") };
+        let name = match descriptor {
+            libc::AT_FDCWD => "cwd",
+            ROOT => "root",
+            _ => &format!("fd/{descriptor}"),
+        };
         fs::read_link(self.entry(name)).ok().filter(|path| path.is_absolute())
     }
 
@@ -299,6 +329,7 @@ impl Tracee {
         }
         match (status >> 16, libc::WSTOPSIG(status)) {
             (0, signal) if signal & 0x80 == 0 => Stop::Signal(signal),
+            (0, _) => Stop::Edge,
             (libc::PTRACE_EVENT_SECCOMP, _) => Stop::Call,
             (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => Stop::JobControl,
             (libc::PTRACE_EVENT_EXEC, _) => match self.event_message() {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Trust, is_host_variable};
+use logstep_api::{Environment, Trust, VariableNames};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -34,8 +34,9 @@ enum Request {
     Restart,
     /// Those of the names that are not each host's own.
     SharedVariables {
-        names: Vec<String>,
+        variables: Vec<(String, String)>,
         host_vars: Vec<String>,
+        words: Vec<String>,
     },
     /// The files that the script has written since the step before.
     NewlyWritten,
@@ -130,9 +131,10 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::Pause => json!(script.pause()?),
         Request::Resume => json!(script.resume()),
         Request::Restart => json!(script.restart()),
-        Request::SharedVariables { mut names, host_vars } => {
-            names.retain(|name| !is_host_variable(name.as_ref(), &host_vars));
-            json!(names)
+        Request::SharedVariables { variables, host_vars, words } => {
+            let all = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
+            let names = VariableNames { excused: host_vars, words: words.into_iter().collect() };
+            json!(Vec::from_iter(Environment::of(&all.collect(), &names).names()))
         }
         Request::NewlyWritten => json!(script.newly_written()),
         Request::OwnAmong { paths, folders } => json!(script.own_among(paths, &folders)),

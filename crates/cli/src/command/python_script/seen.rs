@@ -35,7 +35,8 @@ pub fn in_uses(uses: impl Iterator<Item = Use>, is_own: impl Fn(&Path) -> bool) 
                 }
                 note("left", content(receipt));
             }
-            Version::Made { .. } | Version::Updated => {}
+            Version::Made { .. } | Version::Updated | Version::Former(_) | Version::ReadBack(_) => {
+            }
             _ if is_own(&path) => {}
             Version::File { receipt, is_read } => {
                 note("status", format!("{} bytes", receipt.stamp.bytes));

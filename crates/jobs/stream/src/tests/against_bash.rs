@@ -192,6 +192,86 @@ fn generated_commands_give_bashs_answer_and_fail_if_a_program_is_killed() {
     assert!(kills > seeds / 2, "{kills}");
 }
 
+/// Ways to leave the status of a pipeline `P` alone. An error of any stage must fail the attempt.
+const CARELESS: [&str; 20] = [
+    "P",
+    "P && echo and",
+    "true && P && echo and",
+    "P & wait",
+    "P >/dev/null && echo and & wait",
+    "echo \"$(P)\"",
+    "v=$(P) && echo \"$v\"",
+    "[ -n \"$(P)\" ] && echo some",
+    "if [ -z \"$(P)\" ]; then echo none; fi",
+    "cat <(P)",
+    "(P) && echo and",
+    "for k in 1 2; do P; done && echo and",
+    "p() { P; }; p && echo and",
+    "p() { P; echo on; }; p || echo or",
+    "p() { P; }; q() { p; echo on; }; q || echo or",
+    "eval 'P && echo and'",
+    "echo 'P && echo and' >lib; . ./lib",
+    "echo 'p() { P; }' >lib; source lib; p && echo and",
+    "(IFS=,; P; echo ERR001)",
+    "(trap : ERR; P; ((n++)); echo on)",
+];
+
+/// Ways to deal with it. Only an error of an early stage may fail the attempt.
+const CAREFUL: [&str; 12] = [
+    "P || echo or",
+    "P && echo and || echo or",
+    "! P",
+    "if P; then echo yes; else ((n++)); fi",
+    "if P && true; then echo yes; fi",
+    "while P; do break; done",
+    "v=$(P) || echo \"or $v\"",
+    "{ echo in; (P); } || echo or",
+    "p() { P; }; q() { p; }; q || echo or",
+    "eval 'P || echo or'",
+    "echo 'P || echo or' >lib; . ./lib",
+    "echo 'p() { P; }' >lib; source lib; if p; then echo yes; fi",
+];
+
+/// Each with whether an early stage fails, and whether the last does. `./tool` shows that it has run.
+const PIPELINES: [(&str, bool, bool); 4] = [
+    ("./tool 0 | tee ran | sort", false, false),
+    ("./tool 0 | tee ran absent/file 2>&- | sort", true, false),
+    ("./tool 0 | sort | tee ran absent/file 2>&-", false, true),
+    ("./tool 0 | { tee ran; exit 3; }", false, true),
+];
+
+#[test]
+fn generated_idioms_fail_if_a_stage_does_unheeded_and_give_bashs_answer_otherwise() {
+    let idioms = CARELESS.map(|it| (it, false)).into_iter().chain(CAREFUL.map(|it| (it, true)));
+    let cases = Vec::from_iter(idioms.flat_map(|idiom| PIPELINES.map(|it| (idiom, it))));
+    let seeds = std::env::var("LOGSTEP_COMMANDS").map_or(512, |it| it.parse().unwrap());
+    let mut failures = 0;
+    for (seed, &((idiom, is_careful), (pipeline, early, last))) in
+        (0..seeds).zip(cases.iter().cycle())
+    {
+        let mut generator = Generator { rng: Rng::with_seed(seed), numbers: 0, tools: 0 };
+        let around = if seed < cases.len() as u64 { "./tool 0".into() } else { generator.list(2) };
+        let idiom = format!("{{ {}; echo after; }}", idiom.replace('P', pipeline));
+        let script = around.replace("./tool 0", &idiom) + "; echo end";
+        let trial = Trial::new(&script);
+        // See `known_issues::commands` for text that `eval` takes from a variable.
+        let is_known_issue =
+            around.contains("read -rd") && (is_careful && last || around.contains("bash -c"));
+        if is_known_issue
+            || String::from_utf8_lossy(&trial.under_bash().stderr).contains("syntax error")
+        {
+            continue;
+        }
+        if (early || last && !is_careful) && trial.0.dir.path().join("ran").exists() {
+            assert!(trial.under_logstep().is_err(), "{script}");
+            failures += 1;
+        } else {
+            trial.assert_as_in_bash();
+        }
+    }
+    assert!(failures > seeds / 4, "{failures}");
+}
+
 #[test]
 fn a_program_that_is_killed_to_the_left_of_an_and_fails_the_attempt() {
     for script in [

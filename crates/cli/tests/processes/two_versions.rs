@@ -1,0 +1,95 @@
+//! If tasks have read two contents of a path there is no output, whoever has changed it and wherever it lies.
+
+use crate::{
+    harness::{Job, wait_until},
+    used_files::{assert_resumes, edited_as_it_runs, four_tasks, partly_saved, side_by_side},
+};
+
+#[test]
+fn a_task_that_rewrites_what_others_read_stops_the_job() {
+    let uses = [
+        "cat word; [ $LOGSTEP_TASK != 1 ] || echo new >word",
+        "cat word; [ $LOGSTEP_TASK != 0 ] || sed -i s/old/new/ word",
+        "cat word; rm -f word",
+        "echo $LOGSTEP_TASK >>word; tail -1 word",
+        r#"python3 -c 'f = open("word", "a+"); f.write("more"); f.seek(0); f.read()'"#,
+        r#"python3 -c 'f = open("word", "r+"); f.write(f.read())'"#,
+        "sqlite3 word.db \"create table t$LOGSTEP_TASK(x)\"",
+    ];
+    side_by_side(&uses, |uses| {
+        let job = four_tasks(&format!("{{ {uses}; }} >&2 </dev/null; cat"), "echo old >word");
+        job.run("--threads 1").assert_refused(&["word", "changed while the job ran"]);
+        job.assert_no_output();
+        job.finish([job.start("--threads 1 --host-path word --host-path word.db")]);
+    });
+}
+
+#[test]
+fn an_edit_does_not_hide_behind_an_open_for_writing() {
+    let wait = "touch waiting; until [ -e go ]; do sleep 0.1; done";
+    let job = four_tasks(&format!("exec 3<>word; cat <&3; {wait}"), "echo old >word");
+    let host = job.start("--threads 1");
+    wait_until("the first task waits", || job.path("waiting").exists());
+    job.sh("echo new 1<>word; touch go");
+    host.wait().assert_refused(&["word was written while a task had it open"]);
+}
+
+#[test]
+fn nor_in_the_log_of_a_database() {
+    let set_up = "sqlite3 db 'pragma journal_mode=wal; create table t(x)'";
+    let edit =
+        "sqlite3 db '.dbconfig no_ckpt_on_close on' 'insert into t values(1)'; test -s db-wal";
+    let map = "sqlite3 db 'select * from t'";
+    edited_as_it_runs(map, set_up, edit).1.assert_refused(&["db", "changed while the job ran"]);
+    let job = partly_saved(map, set_up, &[]);
+    job.sh(edit);
+    job.run("").assert_refused(&["cannot resume", "db-wal"]);
+}
+
+#[test]
+fn a_table_in_tmp_is_compared() {
+    let folder = tempfile::tempdir_in("/tmp").unwrap();
+    let table = folder.path().join("table").display().to_string();
+    let (map, edit) = (format!("cat {table} >&2; cat"), format!("echo more >>{table}"));
+    edited_as_it_runs(&map, &edit, &edit).1.assert_refused(&["table was"]);
+    let job = partly_saved(&map, ":", &[]);
+    job.sh(&edit);
+    job.run("").assert_refused(&["cannot resume", "table was"]);
+    job.sh(&format!("rm {table}"));
+    job.run("").assert_refused(&["table was", "is now absent"]);
+    job.finish([job.start("--overwrite")]);
+}
+
+#[test]
+fn a_new_file_that_the_commands_pattern_fits_is_refused() {
+    let job = partly_saved("echo *.sh >&2; cat", ": >a.sh", &[]);
+    job.sh(": >b.sh; : >slurm-2.out");
+    job.run("").assert_refused(&["cannot resume", "b.sh"]);
+    assert_resumes(&job, &[], "--assume-unchanged b.sh");
+    job.sh(": >c.sh");
+    job.run("").assert_refused(&["c.sh"]);
+}
+
+#[test]
+fn a_name_that_comes_or_goes_in_the_working_folder_stops_the_job_once_a_task_uses_it() {
+    let (map, set_up) =
+        ("sh all; cat", "echo 'for x in *.sh; do sh $x; done' >all; touch a.sh b.sh");
+    for (edit, name) in [(": >c.sh", "c.sh"), ("rm b.sh", "b.sh")] {
+        let (job, exit) = edited_as_it_runs(map, set_up, edit);
+        exit.assert_refused(&[name, "listing"]);
+        job.assert_no_output();
+    }
+    let job = partly_saved(map, set_up, &[]);
+    job.sh(": >c.sh");
+    job.run("").assert_refused(&["c.sh", "listing"]);
+    job.finish([job.start("--overwrite")]);
+}
+
+#[test]
+fn a_moved_project_stops_if_its_command_looks_for_a_table_in_the_old_place() {
+    let said = Job::new().sh(r#"top=$PWD; mkdir a; cd a; seq 4 >in; touch fail-3 word
+        run() { logstep stream --input in --output out --task-lines 1 --threads 1 --keep-going \
+            --map "[ ! -e fail-\$LOGSTEP_TASK ] && { cat $top/a/word; cat; }" 2>&1; }
+        run >/dev/null; rm fail-3; cd ..; mv a b; cd b; ! run"#);
+    assert!(said.contains("a/word was") && said.contains("is now absent"), "{said}");
+}

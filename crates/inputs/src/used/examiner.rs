@@ -1,0 +1,157 @@
+//! Holding one entry of the table against what is on storage now.
+//!
+//! A difference rules the work out at once, unless it is known to be one that tasks may never meet. The
+//! entry then stays as it was, and stops the job if one does.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use glob::{MatchOptions, Pattern};
+use logstep_api::{Aspect, EntryKind, Place, Use, Version};
+
+use super::{Comparer, Head};
+
+pub struct Examiner<'a> {
+    comparer: &'a Comparer,
+    /// The folder that the job ran in.
+    old_working: &'a Path,
+    /// See [`Watching::patterns`](logstep_api::Watching::patterns).
+    patterns: Vec<Pattern>,
+    is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
+}
+
+/// What is made of one entry.
+pub enum Finding {
+    /// With the entries that take its place in the next launch.
+    Stands(Vec<Use>),
+    Differs(String),
+}
+
+impl<'a> Examiner<'a> {
+    /// For the table of the launch with this `head`. `is_excused` is asked about each path that differs.
+    pub fn new(
+        comparer: &'a Comparer,
+        head: &'a Head,
+        patterns: &[String],
+        is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
+    ) -> Self {
+        let patterns = patterns.iter().flat_map(|it| Pattern::new(it)).collect();
+        Self { comparer, old_working: head.working.as_ref(), patterns, is_excused }
+    }
+
+    pub fn examine(&self, used: &Use) -> Result<Finding> {
+        let places = self.places_of(used)?;
+        let mut standing = Vec::new();
+        // Tasks may still look for it where it was before the job moved.
+        if !places.contains(&used.path) && used.version.aspect() == Aspect::Target {
+            standing.push(Use { version: used.version.clone().into_former(), ..used.clone() });
+        }
+        for path in places {
+            match self.examine_in_place(Use { path, version: used.version.clone() })? {
+                Finding::Stands(uses) => standing.extend(uses),
+                differs => return Ok(differs),
+            }
+        }
+        Ok(Finding::Stands(standing))
+    }
+
+    fn examine_in_place(&self, used: Use) -> Result<Finding> {
+        let (comparer @ Comparer { changes, trust, .. }, path) = (self.comparer, &used.path);
+        let stands_as = |version| Ok(Finding::Stands(vec![Use { path: path.clone(), version }]));
+        if matches!(used.version, Version::Former(_) | Version::Updated)
+            && !changes.was_met(path)?
+        {
+            return stands_as(used.version.clone());
+        }
+        let now = used.now(trust)?;
+        if used.difference(&now, trust, &mut |_| true).is_none() {
+            return stands_as(match (&used.version, now) {
+                (Version::Made { .. }, _) => used.version.clone(),
+                (Version::ReadBack(_), Version::File { receipt, .. }) => Version::ReadBack(receipt),
+                (_, now) => now,
+            });
+        }
+        if let (Version::Listing(old), Version::Listing(new)) = (&used.version, &now)
+            && comparer.is_listing_of_working_folder(&used)
+        {
+            return self.examine_working_folder(&used, old, new);
+        }
+        let is_made = used.version.aspect() == Aspect::Made;
+        if used.version.is_read() && self.is_past_use(&used, &now) && !changes.was_met(path)? {
+            return stands_as(used.version.clone().into_former());
+        }
+        match comparer.difference_but(&used, &now, self.is_excused)? {
+            Some(how) => Ok(Finding::Differs(how)),
+            None if is_made || matches!(used.version, Version::ReadBack(_)) => {
+                Ok(Finding::Stands(Vec::new()))
+            }
+            None => stands_as(now),
+        }
+    }
+
+    /// Tasks use files up, and each host's own folders are emptied between launches.
+    fn is_past_use(&self, Use { path, version }: &Use, now: &Version) -> bool {
+        let Comparer { changes, trust, .. } = self.comparer;
+        let is_local =
+            || self.comparer.place_of(path) == Place::Local && !path.starts_with(self.old_working);
+        let is_explained = match now {
+            Version::Absent => changes.have_removed(path) || is_local(),
+            _ => changes.have_rewritten(path),
+        };
+        is_explained && !matches!(version, Version::ReadBack(_)) && !trust.assumes(path)
+    }
+
+    /// A name that has come or gone counts only if a command's pattern fits it, or a task has used it.
+    fn examine_working_folder(
+        &self,
+        used: &Use,
+        old: &BTreeMap<OsString, EntryKind>,
+        new: &BTreeMap<OsString, EntryKind>,
+    ) -> Result<Finding> {
+        let as_in_bash = MatchOptions { require_literal_leading_dot: true, ..MatchOptions::new() };
+        let mut of_note = old.clone();
+        for name in old.keys().chain(new.keys()).filter(|&it| old.get(it) != new.get(it)) {
+            let path = Path::new(name);
+            if self.patterns.iter().any(|it| it.matches_path_with(path, as_in_bash))
+                || self.comparer.trust.assumes(path)
+                || !old.contains_key(name) && self.comparer.changes.was_met(path)?
+            {
+                of_note.remove(name);
+                of_note.extend(new.get(name).map(|&kind| (name.clone(), kind)));
+            }
+        }
+        let version = Version::Listing(of_note);
+        Ok(match self.comparer.difference_but(used, &version, self.is_excused)? {
+            Some(how) => Finding::Differs(how),
+            None => Finding::Stands(vec![Use { path: used.path.clone(), version }]),
+        })
+    }
+
+    /// Where tasks will now find what they have used. If the job's folder has been moved or copied, a full
+    /// path within it may come to be spelt in either way.
+    fn places_of(&self, Use { path, version }: &Use) -> Result<Vec<PathBuf>> {
+        let (working, old_working) = (&self.comparer.working, self.old_working);
+        let Some(within) = path.strip_prefix(old_working).ok().filter(|_| working != old_working)
+        else {
+            return Ok(vec![path.clone()]);
+        };
+        let (old, new) = (path.clone(), working.join(within));
+        let is_absent = |path: &Path| Version::of(path).map(|found| found == Version::Absent);
+        Ok(match (is_absent(&old)?, is_absent(&new)?) {
+            _ if *version == Version::Absent => vec![old, new],
+            (_, true) => vec![old],
+            (true, false) => vec![new],
+            // Such a folder is as likely to be another's as a copy.
+            (false, false)
+                if version.aspect() == Aspect::Listing && within.as_os_str().is_empty() =>
+            {
+                vec![new]
+            }
+            (false, false) => vec![old, new],
+        })
+    }
+}

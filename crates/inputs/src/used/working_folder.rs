@@ -1,0 +1,81 @@
+//! What a listing of the working folder says.
+//!
+//! Python lists that folder for any import, and the scheduler's logs come and go in it. So its listings
+//! need not be equal. Each only says that the names which it lacks were absent, and that matters once
+//! another attempt has used one of them.
+
+use std::{
+    collections::BTreeSet,
+    ffi::{OsStr, OsString},
+    path::{Component, Path},
+};
+
+use anyhow::Result;
+use logstep_api::{Use, Version};
+
+use super::{Comparer, Entry};
+
+/// The names that every listing has had, if there was any.
+#[derive(Clone, Default)]
+pub struct Listed(Option<BTreeSet<OsString>>);
+
+impl Listed {
+    /// Whether no attempt has listed the folder.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// Whether a use is the first such listing, or one that lacks a name which all others have had.
+    pub fn is_narrowed_by(&self, comparer: &Comparer, used: &Use) -> bool {
+        let Version::Listing(names) = &used.version else { return false };
+        let lacks_one = |common: &BTreeSet<_>| common.iter().any(|name| !names.contains_key(name));
+        comparer.is_listing_of_working_folder(used) && self.0.as_ref().is_none_or(lacks_one)
+    }
+
+    /// Takes in any use.
+    pub fn add(&mut self, comparer: &Comparer, used: &Use) {
+        if let Version::Listing(names) = &used.version
+            && self.is_narrowed_by(comparer, used)
+        {
+            let common = self.0.get_or_insert_with(|| names.keys().cloned().collect());
+            common.retain(|name| names.contains_key(name));
+        }
+    }
+
+    /// How an entry contradicts a listing, in a clause, if it does.
+    pub fn difference(&self, comparer: &Comparer, entry: &Entry) -> Result<Option<String>> {
+        let Use { path, version } = &entry.used;
+        let (Some(common), Some(name)) = (&self.0, name_in_folder(comparer, path)) else {
+            return Ok(None);
+        };
+        if common.contains(name)
+            || *version.as_found() == Version::Absent
+            // A new reducer keeps the mappers' work, and may come with a new script.
+            || entry.is_of_reducer && is_spelt_out(comparer, name)
+        {
+            return Ok(None);
+        }
+        let absence = Use { path: name.into(), version: Version::Absent };
+        let differs = comparer.difference(&absence, &Version::Folder)?.is_some();
+        Ok(differs.then(|| {
+            format!(
+                "a task has used {}, which another's listing of its folder lacked",
+                name.display()
+            )
+        }))
+    }
+}
+
+/// The name in the working folder that a path starts with, if it does.
+pub fn name_in_folder<'a>(comparer: &Comparer, path: &'a Path) -> Option<&'a OsStr> {
+    match path.strip_prefix(&comparer.working).unwrap_or(path).components().next()? {
+        Component::Normal(name) => Some(name),
+        _ => None,
+    }
+}
+
+fn is_spelt_out(comparer: &Comparer, name: &OsStr) -> bool {
+    let name = name.to_string_lossy();
+    let words = name.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    words.filter(|word| !word.is_empty()).all(|word| comparer.words.contains(word))
+}

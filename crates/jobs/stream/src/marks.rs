@@ -1,0 +1,140 @@
+//! Puts the watcher's [`Mark`]s into a text, which say what becomes of each pipeline's status.
+//!
+//! A last stage that has none, as in the text that `eval` takes from a variable, must succeed. So whatever is
+//! not understood here can only make the watcher stricter.
+
+use logstep_watch::{Fate, Mark, Role};
+
+use crate::syntax::{Command, Kind, List, Place, Script, Span, Substitution, unquoted};
+
+/// These run no pipeline, so a mark would only slow their loops down. `exec` would keep it for good.
+#[rustfmt::skip]
+const PLAIN_BUILTINS: &[&str] = &[
+    ":", "[", "break", "continue", "declare", "echo", "exec", "exit", "export", "false", "getopts", "let",
+    "local", "printf", "read", "return", "set", "shift", "test", "true", "unset",
+];
+
+/// The same text with marks. It does just the same, also where nobody watches.
+pub fn marked(text: &[u8]) -> Vec<u8> {
+    // No other character means anything to bash, and the text need not be UTF-8.
+    let ascii =
+        String::from_iter(text.iter().map(|&it| if it.is_ascii() { it.into() } else { '%' }));
+    let mut marks = Vec::new();
+    Marker { text: &ascii, offset: 0, marks: &mut marks }.script();
+    marks.sort_by_key(|&(at, _)| at);
+    let (mut all, mut done) = (Vec::new(), 0);
+    for (at, mark) in marks {
+        all.extend([&text[done..at], mark.to_string().as_bytes()].concat());
+        done = at;
+    }
+    [&all, &text[done..]].concat()
+}
+
+struct Marker<'a> {
+    text: &'a str,
+    /// That of the text, in the one that is being marked.
+    offset: usize,
+    marks: &'a mut Vec<(usize, Mark)>,
+}
+
+/// What becomes of the statuses in a list, or in a command.
+#[derive(Clone, Copy)]
+struct Fates {
+    last: Fate,
+    /// As in a [`Mark`], for the last.
+    is_returned: bool,
+    others: Fate,
+}
+
+impl Fates {
+    const DROPPED: Self = Self { last: Fate::Dropped, is_returned: false, others: Fate::Dropped };
+    /// Those of a whole text, or of a function.
+    const OF_CALLEE: Self = Self { is_returned: true, ..Self::DROPPED };
+
+    /// Those in a command that is not the last.
+    fn of_other(self) -> Self {
+        Self { last: self.others, is_returned: false, ..self }
+    }
+
+    /// The same under a test. That may ask a question deep down, as `[ "$(a | grep b)" ]` does.
+    fn under(self, test: Fate) -> Self {
+        Self { last: self.last.max(test), others: Fate::Asked, ..self }
+    }
+}
+
+impl Marker<'_> {
+    fn script(&mut self) {
+        let Script { body, is_whole, in_documents, .. } = Script::parse(self.text);
+        self.list(&body, if is_whole { Fates::OF_CALLEE } else { Fates::DROPPED });
+        in_documents.iter().for_each(|it| self.list(&it.body, Fates::DROPPED));
+    }
+
+    fn list(&mut self, list: &List, fates: Fates) {
+        for (place, statement) in list.iter().enumerate() {
+            let is_last = place + 1 == list.len() && !statement.is_background;
+            let fates = if is_last { fates } else { fates.of_other() };
+            for (place, pipeline) in statement.pipelines.iter().enumerate() {
+                let fates = match pipeline.is_tested {
+                    true => fates.under(Fate::Tested),
+                    false if place + 1 < statement.pipelines.len() => fates.under(Fate::Asked),
+                    false => fates,
+                };
+                let Some((last, early)) = pipeline.stages.split_last() else { continue };
+                for stage in early {
+                    self.add(stage, Role::EarlyStage, Fates::DROPPED);
+                    self.command(stage, fates.of_other());
+                }
+                if !early.is_empty() {
+                    self.add(last, Role::LastStage, fates);
+                }
+                self.command(last, fates);
+            }
+        }
+    }
+
+    fn command(&mut self, command: &Command, fates: Fates) {
+        match &command.kind {
+            Kind::Simple(words) => self.simple_command(command, words, fates),
+            Kind::Function(body) => self.command(body, Fates::OF_CALLEE),
+            Kind::Compound(parts) => parts.iter().for_each(|(place, list)| match place {
+                Place::Condition => self.list(list, fates.under(Fate::Tested)),
+                Place::Branch => self.list(list, fates),
+            }),
+        }
+        let only_assigns = matches!(&command.kind, Kind::Simple(words) if words.is_empty());
+        for (place, Substitution { is_of_process, body }) in
+            command.substitutions.iter().enumerate()
+        {
+            let gives_status =
+                only_assigns && !is_of_process && place + 1 == command.substitutions.len();
+            self.list(body, if gives_status { fates } else { fates.of_other() });
+        }
+    }
+
+    fn simple_command(&mut self, command: &Command, words: &[Span], fates: Fates) {
+        let text = self.text;
+        let mut words = words.iter().map(|word| (word.start, &text[word.clone()]));
+        let Some((_, name)) = words.find(|(_, it)| !["command", "builtin", "-p"].contains(it))
+        else {
+            return;
+        };
+        match &*unquoted(name) {
+            "source" | "." => self.add(command, Role::Source, fates),
+            name if PLAIN_BUILTINS.contains(&name) => {}
+            // Bash then runs the last command in its own place, as it would without marks.
+            _ if fates.is_returned && fates.last == Fate::Dropped => {}
+            _ => self.add(command, Role::Call, fates),
+        }
+        if let ("eval", Some((at, code)), None) | ("trap", Some((at, code)), Some(_)) =
+            (name, words.next(), words.next())
+            && let ["", text, ""] = Vec::from_iter(code.split('\''))[..]
+        {
+            Marker { text, offset: self.offset + at + 1, marks: self.marks }.script();
+        }
+    }
+
+    fn add(&mut self, command: &Command, role: Role, fates: Fates) {
+        let mark = Mark { role, fate: fates.last, is_returned: fates.is_returned };
+        self.marks.push((self.offset + command.before_redirections, mark));
+    }
+}

@@ -1,0 +1,110 @@
+//! What a shell's text can tell the watcher about one command in it.
+//!
+//! Only the text says whether `if` or `||` deals with a pipeline's status. A mark is a pair of redirections
+//! that close descriptors which no process has. So it changes nothing for the command, and the watcher sees
+//! it in the very process that runs the command. Where that is the shell itself, as for a function, bash
+//! afterwards undoes the two in the opposite order.
+
+use std::fmt;
+
+/// Linux gives out no descriptor so high. This one follows each of the others.
+pub(crate) const SECOND_DESCRIPTOR: i32 = 2_147_483_600;
+
+/// Puts marks into a text.
+pub type Marker = fn(&[u8]) -> Vec<u8>;
+
+/// Displays as the redirections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    /// What the command is.
+    pub role: Role,
+    /// What its own text does with its status.
+    pub fate: Fate,
+    /// Whether a failure also becomes that of its function or file, for the caller to deal with.
+    pub is_returned: bool,
+}
+
+/// What a marked command is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A stage of a pipeline that another follows.
+    EarlyStage,
+    /// The stage whose status is its pipeline's.
+    LastStage,
+    /// A lone command that may be a function, or `eval`.
+    Call,
+    /// `source`: the next file that the shell opens is text for it to run.
+    Source,
+}
+
+/// What becomes of a command's status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fate {
+    /// Nothing.
+    Dropped,
+    /// It may be the answer to a question, as in `a | grep -q x && b`. Nothing deals with an error.
+    Asked,
+    /// `if`, `while`, `!` or `||` deals with it.
+    Tested,
+}
+
+impl Mark {
+    fn all() -> impl Iterator<Item = (i32, Self)> {
+        let fates = [Fate::Dropped, Fate::Asked, Fate::Tested];
+        let roles = [Role::EarlyStage, Role::LastStage, Role::Call, Role::Source];
+        let pairs = roles.into_iter().flat_map(move |role| fates.map(|fate| (role, fate)));
+        let marks = pairs.flat_map(|(role, fate)| {
+            [false, true].map(|is_returned| Self { role, fate, is_returned })
+        });
+        (SECOND_DESCRIPTOR + 1..).zip(marks)
+    }
+
+    pub(crate) fn of(descriptor: i32) -> Option<Self> {
+        Self::all().find(|it| it.0 == descriptor).map(|it| it.1)
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (descriptor, _) = Self::all().find(|it| it.1 == *self).ok_or(fmt::Error)?;
+        write!(f, " {descriptor}>&- {SECOND_DESCRIPTOR}>&- ")
+    }
+}
+
+/// The marked commands that one process of a shell is within.
+#[derive(Clone, Default)]
+pub(crate) struct Nesting {
+    fates: Vec<Fate>,
+    /// The descriptor that it has closed last, unless that has completed a pair.
+    half: Option<i32>,
+    /// Whether the next file that it opens is one to source.
+    pub is_sourcing: bool,
+}
+
+impl Nesting {
+    /// For a process that closes one of the marks' descriptors. Gives the mark, if its command now begins.
+    pub fn handle_close(&mut self, descriptor: i32) -> Option<Mark> {
+        let Some(first) = self.half.take() else {
+            self.half = Some(descriptor);
+            return None;
+        };
+        let begun = Mark::of(first);
+        match begun {
+            Some(Mark { fate, is_returned: true, .. }) => self.fates.push(fate.max(self.fate())),
+            Some(Mark { fate, .. }) => self.fates.push(fate),
+            None => drop(self.fates.pop()),
+        }
+        self.is_sourcing = begun.is_some_and(|it| it.role == Role::Source);
+        begun
+    }
+
+    /// For the shell that runs the command itself.
+    pub fn begin_command(&mut self) {
+        self.fates = vec![Fate::Dropped];
+    }
+
+    /// That of the innermost. A script that calls an exported function must check its status itself.
+    pub fn fate(&self) -> Fate {
+        self.fates.last().copied().unwrap_or(Fate::Tested)
+    }
+}

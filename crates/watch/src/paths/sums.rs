@@ -1,0 +1,67 @@
+//! Which files get a checksum, and the ones that this process has taken.
+
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::{LazyLock, Mutex, PoisonError},
+};
+
+use anyhow::Result;
+use logstep_api::{FileStamp, Receipt, Version};
+
+use super::Paths;
+
+/// A file of up to this size gets a checksum when it is opened, so that a copy or a `touch` is no change.
+/// Each node reads it once for that, though the program may need only a little of it.
+const SUMMED_IF_READ_BYTES: u64 = 64 << 20;
+/// The same for one that is only looked at, as Python does at the source of a module that it has cached.
+const SUMMED_IF_SEEN_BYTES: u64 = 256 << 10;
+/// The same for one of many inputs. To sum larger ones would be to read all of a job's data twice.
+const SUMMED_INPUT_BYTES: u64 = 1 << 20;
+/// The same for one in a host's own folder. Each host's copy has its own date, so nothing else compares them.
+const SUMMED_LOCAL_BYTES: u64 = 16 << 30;
+
+/// So many checksums are kept for later attempts.
+const KEPT_SUMS: usize = 1 << 16;
+
+impl Paths {
+    /// What is at a path now. It is the `earlier` version if that has the same stamp.
+    pub(super) fn version_of(
+        &self,
+        path: &Path,
+        is_read: bool,
+        earlier: Option<&Version>,
+    ) -> Result<Version> {
+        let path = self.folders.working().join(path);
+        let version = Version::of(&path)?;
+        let Some(stamp) = version.stamp() else { return Ok(version) };
+        if let Some(earlier) = earlier.filter(|it| it.stamp() == Some(stamp)) {
+            return Ok(earlier.clone());
+        }
+        let limit = match self.folders.inputs_like(&path) {
+            _ if self.is_local(&path) => u64::from(is_read) * SUMMED_LOCAL_BYTES,
+            _ if !is_read => SUMMED_IF_SEEN_BYTES,
+            Some(inputs) => SUMMED_INPUT_BYTES.max(SUMMED_IF_READ_BYTES / inputs),
+            None => SUMMED_IF_READ_BYTES,
+        };
+        let summed = (stamp.bytes <= limit).then(|| receipt_of(&path, stamp)).flatten();
+        Ok(Version::File { receipt: summed.unwrap_or(Receipt::without_sum(stamp)), is_read })
+    }
+}
+
+/// Sums a file, unless this process has summed that version before. One that cannot be read is known by
+/// its stamp alone, which is the stricter way.
+fn receipt_of(path: &Path, stamp: FileStamp) -> Option<Receipt> {
+    static SUMMED: LazyLock<Mutex<HashMap<PathBuf, Receipt>>> = LazyLock::new(Mutex::default);
+    let summed = || SUMMED.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(&receipt) = summed().get(path).filter(|it| it.stamp == stamp) {
+        return Some(receipt);
+    }
+    let receipt = Receipt::of_file(path).ok()?;
+    let mut summed = summed();
+    if summed.len() >= KEPT_SUMS {
+        summed.clear();
+    }
+    summed.insert(path.to_owned(), receipt);
+    Some(receipt)
+}

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, path::Path};
 
 use anyhow::Result;
 
-use crate::Context;
+use crate::{Context, checksums::List};
 
 /// Gives each of the [`Plan::group_names`](crate::Plan::group_names) a folder of that name, with all
 /// the files that its reducers have added to the job's output.
@@ -30,6 +30,11 @@ pub trait Delivery: Sync {
         _cx: &Context,
     ) -> Result<Vec<(String, Vec<u8>)>> {
         Ok(Vec::new())
+    }
+
+    /// Whether a job of this kind may have delivered a folder with these files. No other is replaced.
+    fn could_have_delivered(&self, folder: &List) -> bool {
+        !folder.0.contains_key(crate::EVIDENCE_MANIFEST) && !folder.0.contains_key("part-00000")
     }
 
     /// How each of the folders that are `found` differs from what the job would deliver, if it does.

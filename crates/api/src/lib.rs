@@ -34,6 +34,7 @@ mod stamp;
 mod used;
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -71,6 +72,9 @@ pub use stamp::FileStamp;
 #[doc(hidden)]
 pub use used::UseTable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
+
+/// The file that marks an output with evidence, which may be all that is left of its inputs.
+pub const EVIDENCE_MANIFEST: &str = "evidence/manifest.json";
 
 /// A MapReduce job. Every process builds its own from the same command line, so building one must
 /// be cheap and must not touch storage.
@@ -121,6 +125,18 @@ pub trait Job: Send + Sync + 'static {
     /// same, and give its plan without them. If they would not, it fails with [`Changed`].
     fn plan_by_output(&self, _output: &std::path::Path) -> Result<Option<Plan>> {
         Ok(None)
+    }
+
+    /// Whether a job of this kind may have made a folder with these files. `--overwrite` deletes no other.
+    fn recognises(&self, folder: &checksums::List) -> bool {
+        !folder.0.contains_key(EVIDENCE_MANIFEST)
+    }
+
+    /// What would be lost with each of some `old` folders, which the output `new` has replaced, in words for
+    /// the user. They are outputs, or were [delivered](Delivery). Those that it names are kept, and all are if it
+    /// fails. The default suits a job that can make any output again.
+    fn losses(&self, _old: &[PathBuf], _new: &Path) -> Result<BTreeMap<PathBuf, String>> {
+        Ok(BTreeMap::new())
     }
 
     /// Fails unless a resume may keep groups whose first stage was the work of a build with these

@@ -38,6 +38,7 @@ use logstep_output::{
     self as output,
     access::{Links, take_over_access},
     checksums::LIST,
+    replaced::{self, Tag},
 };
 use logstep_planning::{self as planning, safeguards};
 use logstep_protocol::{message::orders::Parcel, shape::Shape};
@@ -78,27 +79,26 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     ownership::claim(&scratch)?;
     planning::out_folder::inherit_from_output(output, &scratch)?;
 
-    let (staging, trash) = (scratch.join("output"), scratch.join("replaced"));
+    let (staging, tag) = (scratch.join("output"), Tag::random());
     let done = Serial::new(job.as_ref(), plan, &slots, &scratch, options).and_then(|serial| {
         used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
         let warnings = serial.write(&staging)?;
         let cx = Context::new(serial.node.clone());
-        deliveries::deliver(spec, serial.parcels.lock().values(), (&scratch, &staging), &cx)?;
-        commit(spec, &staging, &trash)?;
+        deliveries::deliver(spec, serial.parcels.lock().values(), (&scratch, &staging), tag, &cx)?;
+        commit(spec, &staging, &tag.beside(output))?;
         warn(&warnings);
-        output::empty_trash(&trash);
+        replaced::review(&**job, output, tag);
         Ok(())
     });
     for own in [staging, scratch.join("shared"), scratch.join("created")] {
         let _ = fs::remove_dir_all(own);
     }
-    // These stay if the old output, or anything of the user's, is still in the trash.
-    let _ = [trash, scratch].map(fs::remove_dir);
+    let _ = fs::remove_dir(scratch);
     done
 }
 
-/// With no log to tell its own output from another's, `--overwrite` replaces any job's.
-fn has_old_output(JobSpec { output, options, .. }: &JobSpec) -> Result<bool> {
+/// With no log to tell its own output from another's, `--overwrite` replaces that of any job of its kind.
+fn has_old_output(JobSpec { job, output, options, .. }: &JobSpec) -> Result<bool> {
     let kind = |path: &Path| {
         let found =
             files::describe(path).with_context(|| format!("cannot read {}", path.display()));
@@ -107,7 +107,9 @@ fn has_old_output(JobSpec { output, options, .. }: &JobSpec) -> Result<bool> {
     let is_an_output = kind(output)? == Some(FileKind::Folder)
         && kind(&output.join(LIST))? == Some(FileKind::File);
     match options.overwrite && is_an_output {
-        true => output::check_has_only_its_own(output).map(|()| true),
+        true => replaced::check_is_its_kind(&**job, output)
+            .and_then(|()| output::check_has_only_its_own(output))
+            .map(|()| true),
         false => output::check_output_is_free(output).map(|()| false),
     }
 }

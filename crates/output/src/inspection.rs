@@ -108,7 +108,7 @@ pub fn outputs_in(folder: &Path) -> Result<Vec<PathBuf>> {
     if has_list(folder) || !fs::is_dir(folder) {
         return Ok(Vec::new());
     }
-    let mut found = files::list(folder, |_| true)
+    let mut found = files::list(folder, |name| name != crate::replaced::SHELF)
         .with_context(|| format!("cannot read {}", folder.display()))?;
     let is_hidden =
         |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));

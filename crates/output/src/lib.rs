@@ -25,6 +25,7 @@ pub mod notes;
 pub mod packs;
 mod publish;
 pub mod read_back;
+pub mod replaced;
 mod replacement;
 #[cfg(test)]
 mod tests;
@@ -53,10 +54,11 @@ use logstep_store::{
     sum::Sum,
 };
 pub use publish::{
-    Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, sync_rename,
+    Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, review_replaced,
+    sync_rename,
 };
 use read_back::{Bookmarks, Reading};
-pub use replacement::{check_has_only_its_own, check_output_is_free, empty_trash, is_output};
+pub use replacement::{check_has_only_its_own, check_output_is_free, is_output};
 pub use whereabouts::{Whereabouts, check_is_whole, is_withdrawn, locate, what_is_lost};
 use writer::Writer;
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
+use logstep_api::Job;
 use logstep_io::{
     fs::{self, File, unreadable},
     process, thread,
@@ -28,6 +29,7 @@ use logstep_state::{
 };
 use logstep_store::{
     anchor::Anchor,
+    log::LogId,
     run::{Error, Traffic},
     storage::{is_listed, is_local, patiently, sync_dir, sync_metadata},
 };
@@ -37,6 +39,7 @@ use super::{
     checksums::{LIST, List},
     inspection,
     read_back::Bookmarks,
+    replaced::{self, Tag},
     replacement::{self, check_output_is_free},
     whereabouts::{self, Whereabouts, locate, parent, withdrawn},
 };
@@ -109,30 +112,36 @@ fn settle(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Res
     }
 }
 
-/// Deletes the work behind an output that is in place, and any output that this has replaced. Even if
-/// that has been done before, a node that woke later may have written there since.
-pub fn remove_work(commit_log: &CommitLog, sealed: &Sealed) {
+/// Deletes the work behind an output that is in place, and deletes or keeps any output that this has replaced.
+/// Even if that has been done before, a node that woke later may have written there since.
+pub fn remove_work(job: &dyn Job, commit_log: &CommitLog, sealed: &Sealed) {
     let receipt = whereabouts::leave_receipt(commit_log.anchor(), sealed);
     if let Err(error) = receipt {
         return tracing::info!(%error, "the work is left for a rerun to delete");
     }
     let Some(pinned) = pin(commit_log, sealed) else { return };
-    replacement::remove_old(sealed);
+    replacement::empty_trash_folders(job, sealed);
     cleanup::remove_scratch(&pinned);
     cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
 }
 
 /// Both, for a process that has no nodes to help it.
 pub fn publish_and_clear_up(
+    job: &dyn Job,
     commit_log: &CommitLog,
     sealed: &Sealed,
     traffic: Arc<Traffic>,
 ) -> Result<Fate> {
     let fate = publish(commit_log, sealed, traffic)?;
     if fate == Fate::Published {
-        remove_work(commit_log, sealed);
+        remove_work(job, commit_log, sealed);
     }
     Ok(fate)
+}
+
+/// [Reviews](replaced::review) what the job of this `log` has replaced. One process does that for all.
+pub fn review_replaced(job: &dyn Job, log: LogId, sealed: &Sealed) {
+    replaced::review(job, &sealed.output, Tag { log, epoch: cleanup::epoch_of_seal(sealed) });
 }
 
 /// Makes the last check of a sealed folder, and renames it.

@@ -12,11 +12,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::parallel;
+use logstep_api::{Job, parallel};
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, FileKind, Metadata, unreadable};
 use logstep_protocol::message::record::{OldOutput, Sealed};
-use logstep_state::{files, warn};
+use logstep_state::files;
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     run::{Error, Folder},
@@ -26,18 +26,19 @@ use logstep_store::{
 
 use super::{
     access::{Destination, Links},
-    checksums::{LIST, List},
+    checksums::List,
     inspection, named,
+    replaced::{self, Tag},
     whereabouts::{is_empty, parent},
 };
 
-const MARKER: &str = ".replaced";
+pub(super) const MARKER: &str = ".replaced";
 
 /// In a folder with this bit, an entry is replaced only by its owner, the folder's, or root.
 const STICKY: u32 = 0o1000;
 
 /// Snakemake leaves this empty file in a `directory` output, and makes it again.
-const TIMESTAMP: &str = ".snakemake_timestamp";
+pub(super) const TIMESTAMP: &str = ".snakemake_timestamp";
 
 /// Whether `output` is a folder whose list of checksums has this sum.
 pub fn is_output(output: &Path, list: Sum) -> Result<bool> {
@@ -189,44 +190,25 @@ fn put_back_if_another(trash: &Path, old: OldOutput, output: &Path) -> Result<()
     }
 }
 
-/// Once the new output is in place, deletes the older ones. There may be several, since a run can
-/// be killed before it gets here and then be replaced itself.
-pub(super) fn remove_old(sealed: &Sealed) {
+/// Once the new output is in place, takes the older ones out of their trash folders. There may be several,
+/// since a run can be killed before it gets here and then be replaced itself.
+pub(super) fn empty_trash_folders(job: &dyn Job, sealed: &Sealed) {
     let Some(old) = sealed.replaces else { return };
-    let is_older = |name: &str| {
-        let epoch = name.strip_suffix(&trash_suffix(old)).and_then(|it| it.parse().ok());
-        epoch.is_some_and(|epoch| Epoch(epoch) <= old.epoch)
+    let suffix = trash_suffix(old);
+    let epoch_of = |trash: &Path| {
+        let epoch = trash.file_name()?.to_str()?.strip_suffix(&suffix)?.parse().ok()?;
+        Some(Epoch(epoch)).filter(|&epoch| epoch <= old.epoch)
     };
-    let trash_folders = files::leftovers(parent(&sealed.staging), is_older);
-    trash_folders
-        .iter()
-        .filter(|it| fs::exists(it.join(MARKER)))
-        .for_each(|trash| empty_trash(trash));
-}
-
-/// Deletes those files of an old output that its list names. It leaves anything else, and says so.
-pub fn empty_trash(trash: &Path) {
-    let Ok((list, _)) = List::read(&Folder::new(trash, Arc::default())) else { return };
-    let remove = |&(name, kind): &(&Path, FileKind)| match fs::remove_below(trash, name, kind) {
-        Err(error) if error.kind() == ErrorKind::NotFound => true,
-        removed => removed.is_ok(),
-    };
-    let entries = entries_of(&list);
-    let (files, folders) = entries.split_at(list.0.len());
-    // The list stays while any of its files does, so that a rerun tries again.
-    if parallel::map(files, remove).into_iter().all(|is_gone| is_gone) {
-        remove(&(LIST.as_ref(), FileKind::File));
-    }
-    folders.iter().for_each(|folder| _ = remove(folder));
-    remove(&(TIMESTAMP.as_ref(), FileKind::File));
-    let kept = files::leftovers(trash, |name| name != MARKER && name != LIST);
-    if let Some(kept) = kept.iter().min() {
-        warn(&[format!("{} is left of the old output, and is yours to remove", kept.display())]);
+    for trash in files::leftovers(parent(&sealed.staging), |name| name.ends_with(&suffix)) {
+        if let (Some(epoch), Ok(Some(_))) = (epoch_of(&trash), describe(&trash.join(MARKER))) {
+            let kept = Tag { log: old.log, epoch }.beside(&sealed.output);
+            replaced::empty_trash(job, &trash, &kept, &sealed.output);
+        }
     }
 }
 
 /// The files that a list names, and then their folders, the deepest first.
-fn entries_of(list: &List) -> Vec<(&Path, FileKind)> {
+pub(super) fn entries_of(list: &List) -> Vec<(&Path, FileKind)> {
     let folders = named::subfolders(list.0.keys().map(String::as_str)).into_iter().rev();
     let files = list.0.keys().map(|name| (name.as_ref(), FileKind::File));
     files.chain(folders.map(|name| (name, FileKind::Folder))).collect()

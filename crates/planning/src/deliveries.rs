@@ -3,6 +3,7 @@
 
 mod destination;
 mod inventory;
+mod undoing;
 
 use anyhow::{Result, ensure};
 use logstep_api::Source;
@@ -15,8 +16,11 @@ use logstep_state::{
 };
 use logstep_store::ranges::RangeSet;
 
-pub use self::destination::{make_destination, restore};
 use self::{destination::absolute, inventory::Inventory};
+pub use self::{
+    destination::{make_destination, restore},
+    undoing::bring_back,
+};
 use super::{history::saved_by, planned::Planned};
 
 /// Refuses a plan whose groups cannot all be delivered, and otherwise notes in it which of those that the

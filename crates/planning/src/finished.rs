@@ -328,7 +328,7 @@ pub fn finish(
         return Ok(false);
     }
     let commit_log = CommitLog::anchored(anchor, "finisher").expecting(launch.log);
-    let publish = || output::publish_and_clear_up(&commit_log, sealed, traffic.clone());
+    let publish = || output::publish_and_clear_up(&*spec.job, &commit_log, sealed, traffic.clone());
     // Keep the result of publishing out of the check's result. That is shared with other hosts as a
     // verdict on the inputs, and a failure to publish may be temporary.
     let mut fate = None;
@@ -344,6 +344,7 @@ pub fn finish(
             bail!("{} has been removed", sealed.output.display());
         }
         if let Ok(Fate::Published) = fate.insert(publish()) {
+            output::review_replaced(&*spec.job, launch.log, sealed);
             shared::sweep(state, &commit_log, &[]);
             used::sweep(spec, &commit_log, launch.id);
         }

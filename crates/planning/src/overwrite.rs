@@ -132,6 +132,7 @@ pub fn check_output(spec: &JobSpec, old_output: Option<OldOutput>) -> Result<()>
     if !old_output.map_or(Ok(false), |old| output::is_output(output, old.list))? {
         return output::check_output_is_free(output);
     }
+    output::replaced::check_is_its_kind(&*spec.job, output)?;
     ensure!(
         spec.options.overwrite,
         "{} is the output of an earlier run of this job: give --overwrite to replace it",

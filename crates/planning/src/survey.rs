@@ -71,7 +71,7 @@ pub(super) fn survey(
         && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
     {
         output::check_is_no_copy(&commit_log, sealed, output)?;
-        output::publish_and_clear_up(&commit_log, sealed, Arc::default())?;
+        output::publish_and_clear_up(&*spec.job, &commit_log, sealed, Arc::default())?;
         history = History::read(&commit_log, records, output)?;
     }
     // A wrong mount that hides the log would have this job's output taken for another's.

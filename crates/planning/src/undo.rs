@@ -28,6 +28,9 @@ pub fn undo(state: &Path) -> Result<u64> {
             state.display()
         );
     }
+    super::deliveries::bring_back(state).context(
+        "the saved work is back, but not every delivered folder. The earlier command will try again",
+    )?;
     Ok(commit_log.last_progress()?.saved_tasks)
 }
 

@@ -7,6 +7,7 @@ use logstep_api::Context;
 use logstep_output::{
     delivery::{Depot, parcel::Courier},
     read_back::Bookmarks,
+    replaced::Tag,
 };
 use logstep_planning::deliveries::make_destination;
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
@@ -18,12 +19,13 @@ pub fn deliver<'a>(
     spec: &JobSpec,
     mut parcels: impl Iterator<Item = &'a Parcel>,
     (scratch, output): (&Path, &Path),
+    tag: Tag,
     cx: &Context,
 ) -> Result<()> {
     let Some(delivery) = spec.job.delivery() else { return Ok(()) };
     let copies = make_destination(spec, scratch, |_| Ok(()))?;
     let folder = Folder::new(copies.as_deref().unwrap_or(scratch), Arc::default());
-    let outbox = folder.child(&format!("serial-{:016x}", fastrand::u64(..)));
+    let outbox = folder.child(&tag.to_string());
     let depot = &Depot {
         folder,
         bookmarks: Bookmarks::new(&outbox.path_of("staging")),

@@ -9,6 +9,7 @@ mod chunk;
 mod contents;
 mod extent;
 pub mod format_1;
+pub mod losses;
 mod maker;
 mod manifest;
 mod pack;

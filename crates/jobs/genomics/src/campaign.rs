@@ -15,7 +15,7 @@ mod weigher;
 mod work;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -26,7 +26,7 @@ use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
     Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions,
-    Result, Setting, Source, Stage, TaskId, WrittenPart, print_line,
+    Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
 };
 
 use self::{
@@ -262,6 +262,14 @@ impl Job for Campaign {
 
     fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {
         plan::by_output(&self.reference, &self.sheet, &self.options, output, &self.folders)
+    }
+
+    fn recognises(&self, folder: &List) -> bool {
+        folder.0.contains_key(logstep_api::EVIDENCE_MANIFEST)
+    }
+
+    fn losses(&self, old: &[PathBuf], new: &Path) -> Result<BTreeMap<PathBuf, String>> {
+        crate::archive::losses::of(old, new)
     }
 
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {

@@ -156,6 +156,10 @@ impl Job for Stream {
         all
     }
 
+    fn recognises(&self, folder: &logstep_api::checksums::List) -> bool {
+        folder.0.keys().all(|name| name.starts_with("part-"))
+    }
+
     fn uncompared(&self) -> Option<String> {
         let what = match self.options.watch.unwatched {
             true => "the programs, data files and variables that the commands may use",

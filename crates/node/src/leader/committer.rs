@@ -400,7 +400,8 @@ impl Committer {
 
     /// Deletes whatever the nodes have left of the work, so that nothing depends on them.
     fn conclude(&self, sealed: &Sealed) -> Stop {
-        output::remove_work(&self.writer.log(), sealed);
+        output::remove_work(self.runtime.job(), &self.writer.log(), sealed);
+        output::review_replaced(self.runtime.job(), self.writer.opening.launch.log, sealed);
         Stop::Sealed(Ok(()))
     }
 }

@@ -18,13 +18,17 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, unreadable};
-use logstep_state::files;
+use logstep_state::{files, warn};
 use logstep_store::{
     log::LogId,
     storage::{patiently, refresh},
 };
 
-use crate::{check_sizes, empty_trash};
+use crate::{
+    check_sizes,
+    replaced::{self, SHELF, Tag},
+    whereabouts::{is_empty, parent},
+};
 
 const OPEN: &str = "outbox";
 const CLOSED: &str = "closed";
@@ -34,7 +38,7 @@ pub const TRASH: &str = "grave";
 
 /// The name of an epoch's outbox in the depot.
 pub fn name(log: LogId, epoch: Epoch) -> String {
-    format!("{epoch}-{:016x}.{OPEN}", log.0)
+    format!("{}.{OPEN}", Tag { log, epoch })
 }
 
 /// Makes an outbox.
@@ -100,17 +104,31 @@ fn close(folder: &Path) -> Result<PathBuf> {
     }
 }
 
-/// Deletes the folder in a `trash` folder if another has taken its place in the `destination`, and otherwise
-/// puts it back. If that fails it stays, for the next leader.
+/// Puts the folder in a `trash` folder back in the `destination`, or [on its shelf](replaced) if another has
+/// taken its place. If that fails it stays, for the next leader.
 pub fn settle_trash(trash: &Path, destination: &Path) {
-    for old in files::leftovers(trash, |_| true) {
-        let place = destination.join(old.file_name().unwrap_or_default());
-        match files::describe(&place) {
-            Ok(Some(_)) => empty_trash(&old),
-            Ok(None) if check_sizes(&old).is_ok() => _ = fs::rename(&old, &place),
-            _ => {}
+    let shelf = destination.join(SHELF).join(parent(trash).file_stem().unwrap_or_default());
+    let settle = |old: &Path| {
+        let name = old.file_name().unwrap_or_default();
+        let place = destination.join(name);
+        let is_free = fs::unless_absent(patiently(|| is_empty(&place)))?.unwrap_or(true);
+        if is_free && check_sizes(old).is_ok() {
+            return Ok(files::rename(old, &place)?);
         }
-        let _ = fs::remove_dir(old);
+        match files::describe(&shelf.join(name))? {
+            // The epoch has replaced two folders of this name, since another job has delivered in between.
+            Some(_) => replaced::shelve(old, &shelf.with_extension(fastrand::u32(..).to_string())),
+            None => replaced::shelve(old, &shelf),
+        }
+    };
+    for old in files::leftovers(trash, |_| true) {
+        // Another process may have been quicker.
+        if let (Err(error), Ok(Some(_)) | Err(_)) = (settle(&old), files::describe(&old)) {
+            warn(&[format!(
+                "the replaced folder {} is left where it is: {error:#}",
+                old.display()
+            )]);
+        }
     }
     let _ = fs::remove_dir(trash);
 }

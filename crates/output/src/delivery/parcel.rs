@@ -143,7 +143,7 @@ impl Courier<'_> {
     /// Whether the `new` folder is to replace what is in its `place`. Fails if it ought to, and may not.
     fn must_replace(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<bool> {
         refresh(self.delivery.destination());
-        let problem = match Occupant::of(place, true)? {
+        let problem = match Occupant::of(place, self.delivery, true)? {
             Occupant::None => bail!("{} keeps changing", place.display()),
             Occupant::Foreign(refusal) => bail!(refusal),
             Occupant::Damaged(flaw) => flaw,
@@ -166,11 +166,18 @@ pub const REMEDY: &str = "Give --overwrite to deliver afresh, or move what is in
 
 impl Occupant {
     /// If it is `thorough`, it also finds a file that has been edited.
-    pub fn of(place: &Path, thorough: bool) -> Result<Self> {
+    pub fn of(place: &Path, delivery: &dyn Delivery, thorough: bool) -> Result<Self> {
         let describe = |path: &Path| files::describe(path).with_context(|| unreadable(path));
         let Some(found) = describe(place)? else { return Ok(Self::None) };
+        let was_delivered = || match List::read(&Folder::new(place, Arc::default())) {
+            Ok((list, _)) => Ok(delivery.could_have_delivered(&list)),
+            // That is a flaw, and no folder is replaced without its list.
+            Err(Error::Damaged { .. }) => Ok(true),
+            Err(error) => Err(error),
+        };
         let flawed = if found.is_dir()
             && describe(&place.join(LIST))?.is_some_and(|it| it.is_file())
+            && was_delivered()?
         {
             match check_sizes(place).and_then(|()| Ok(thorough && is_edited(place)?)) {
                 Ok(false) => return Ok(Self::Whole),

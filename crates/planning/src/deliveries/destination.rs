@@ -11,6 +11,7 @@ use logstep_io::{access::Access, fs};
 use logstep_output::{
     access::{legacy_at, legacy_of},
     delivery::outbox,
+    replaced::SHELF,
 };
 use logstep_state::{JobSpec, files, ownership, warn};
 use logstep_store::storage::patiently;
@@ -20,7 +21,7 @@ use crate::out_folder::can_rename;
 /// How the name of the hidden folder starts in which copies are made ready.
 pub const HIDDEN: &str = ".deliver.logstep-";
 
-/// Puts back any folder whose replacing was cut short, since the plan may need it.
+/// Puts back any folder whose replacing, or the undoing of that, was cut short, since the plan may need it.
 pub fn restore(spec: &JobSpec) -> Result<()> {
     let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(()) };
     outbox::settle_trash_folders(&spec.state.join("out"), &destination);
@@ -30,7 +31,7 @@ pub fn restore(spec: &JobSpec) -> Result<()> {
         ownership::check(&depot)?;
         outbox::settle_trash_folders(&depot, &destination);
     }
-    Ok(())
+    super::bring_back(&spec.state)
 }
 
 /// Makes the destination, and a hidden folder in it that `check_is_shared` may write in. That stays, and is
@@ -112,7 +113,7 @@ pub fn check_places(spec: &JobSpec, destination: &Path, groups: &[(u64, &str)]) 
         }
     }
     let is_odd = |name: &str| {
-        matches!(name, "" | "." | "..")
+        matches!(name, "" | "." | ".." | SHELF)
             || name.len() > 255
             || name.contains(['/', '\0'])
             || name.starts_with(HIDDEN)

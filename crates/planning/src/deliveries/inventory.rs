@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Delivered, Delivery, Source, parallel};
-use logstep_io::fs;
+use logstep_io::fs::unreadable;
 use logstep_output::{
     check_has_only_its_own,
     checksums::LIST,
@@ -73,7 +73,8 @@ impl Inventory {
             let place = destination.join(name);
             let is_as_delivered =
                 marks.get(slot).is_some_and(|&mark| mark_of(&place) == Some(mark));
-            let occupant = Occupant::of(&place, spec.options.overwrite || !is_as_delivered)?;
+            let occupant =
+                Occupant::of(&place, delivery, spec.options.overwrite || !is_as_delivered)?;
             anyhow::Ok((occupant, is_as_delivered))
         };
         for (&(slot, name), occupant) in present.iter().zip(parallel::map(&present, occupant)) {
@@ -97,7 +98,7 @@ impl Inventory {
         for (((slot, flaw), it), difference) in slots.into_iter().zip(listed).zip(differences) {
             let place = destination.join(it.name);
             match flaw.or(difference.map(|it| describe_misfit(&place, &it))) {
-                Some(problem) if fs::exists(&place) => found.misfits.push((slot, place, problem)),
+                Some(problem) if is_there(&place)? => found.misfits.push((slot, place, problem)),
                 // The user has taken it away just now.
                 Some(_) => found.vacant.add(&slot.into()),
                 None if it.is_from_saved_work => {}
@@ -106,8 +107,9 @@ impl Inventory {
         }
 
         let stray = |path: &PathBuf| {
-            let is_delivered =
-                fs::exists(path.join(LIST)) && path.file_name() != spec.output.file_name();
+            // Another account's folder may be closed, and is then no stray of this job's either.
+            let is_delivered = matches!(is_there(&path.join(LIST)), Ok(true))
+                && path.file_name() != spec.output.file_name();
             is_delivered.then(|| path.file_name().unwrap_or_default().display().to_string())
         };
         found.strays.extend(parallel::map(&Vec::from_iter(entries), stray).into_iter().flatten());
@@ -151,9 +153,13 @@ impl Inventory {
     }
 }
 
+pub(super) fn is_there(path: &Path) -> Result<bool> {
+    Ok(files::describe(path).with_context(|| unreadable(path))?.is_some())
+}
+
 /// The [mark](mark_of) that each of some `groups`' folders had when it was last delivered. Another job may
 /// have replaced it since, or a launch that has been undone.
-fn marks_of(groups: &RangeSet, state: &Path) -> Result<HashMap<u64, u64>> {
+pub(super) fn marks_of(groups: &RangeSet, state: &Path) -> Result<HashMap<u64, u64>> {
     let (log, mut marks) = (CommitLog::open(state, "planner"), HashMap::new());
     let mut records =
         log.read_back(if groups.is_empty() { 0 } else { log.count()? }, RECORDS_AT_ONCE);

@@ -112,6 +112,12 @@ impl Contents {
         sums.collect::<Option<_>>().filter(|_| self.old_hashes.is_empty())
     }
 
+    /// Whether it has the bytes of each file of `other`, under any name. There is no answer without checksums.
+    pub fn includes(&self, other: &Self) -> Option<bool> {
+        let (ours, theirs) = (HashSet::<_>::from_iter(self.sums()?), other.sums()?);
+        (!ours.is_empty() && !theirs.is_empty()).then(|| theirs.iter().all(|it| ours.contains(it)))
+    }
+
     /// As it is stored.
     pub fn bytes(&self) -> Result<Vec<u8>> {
         Ok(self.pieces()?.concat())

@@ -4,12 +4,12 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::{
-    Sum,
+    EVIDENCE_MANIFEST, Sum,
     checksums::{LIST, List},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Extent, FOLDER, Maker, Receipt, format_1};
+use super::{Extent, Maker, Receipt, format_1};
 use crate::{
     cram::{self, Checksums},
     digests::{self, CallerVersion},
@@ -56,8 +56,6 @@ pub(super) struct CramEntry {
 /// The name under which the provenance has the digest of the index's files.
 pub const INDEX_DIGEST: &str = "the index's digest";
 
-const NAME: &str = "manifest.json";
-
 /// The version of the folder's layout: of this file, and of the frames in the others. What the
 /// frames hold is covered by the evidence's digest.
 pub(super) const FORMAT: u32 = 4;
@@ -84,12 +82,12 @@ impl Manifest {
         let samples = samples.into_iter().map(entry).collect();
         let (made_with, windows) = (study.provenance.clone(), study.extent.clone());
         let manifest = Self { format: FORMAT, made_with, windows, samples };
-        Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&manifest)?))
+        Ok((EVIDENCE_MANIFEST.into(), serde_json::to_vec_pretty(&manifest)?))
     }
 
     /// Whether a `folder` has one.
     pub fn is_in(folder: &Path) -> Result<bool> {
-        let path = folder.join(FOLDER).join(NAME);
+        let path = folder.join(EVIDENCE_MANIFEST);
         match path.try_exists() {
             Err(error) if is_absence(&error) => Ok(false),
             found => found.with_context(|| format!("cannot read {}", path.display())),
@@ -105,7 +103,7 @@ impl Manifest {
             #[serde(default)]
             format: u32,
         }
-        let path = output.join(FOLDER).join(NAME);
+        let path = output.join(EVIDENCE_MANIFEST);
         logstep_io::fs::revalidate(&path);
         let text = fs::read(&path).with_context(|| {
             format!(
@@ -142,7 +140,7 @@ impl Manifest {
             Err(error) if is_absence(&error) => None,
             read => List::decode(&read.with_context(|| format!("cannot read {}", path.display()))?),
         };
-        let is_its_own = |list: &List| list.0.get(&format!("{FOLDER}/{NAME}")) == Some(&own);
+        let is_its_own = |list: &List| list.0.get(EVIDENCE_MANIFEST) == Some(&own);
         let list = list.filter(is_its_own).unwrap_or_default();
         for Entry { sample, cram, .. } in &mut self.samples {
             if let Some(cram) = cram {
@@ -183,6 +181,22 @@ impl Manifest {
         );
         let has_other_targets = self.made_with.get(TARGETS) != study.provenance.get(TARGETS);
         Ok(has_other_targets && self.windows != study.extent)
+    }
+
+    /// Whether its evidence has every window that the `other`'s has.
+    pub(super) fn has_windows_of(&self, other: &Self) -> bool {
+        let targets = self.made_with.get(TARGETS);
+        match (&self.windows, &other.windows) {
+            (Some(own), Some(theirs)) => own.covers(theirs),
+            _ => {
+                targets.is_some_and(|it| it == NO_TARGETS)
+                    || targets == other.made_with.get(TARGETS)
+            }
+        }
+    }
+
+    pub(super) fn samples(&self) -> &[Entry] {
+        &self.samples
     }
 
     /// Its samples, each with its maker.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context as _, bail, ensure};
-use logstep_api::{Context, Delivered, Delivery, Result, parallel};
+use logstep_api::{Context, Delivered, Delivery, Result, checksums::List, parallel};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{
@@ -56,6 +56,10 @@ impl Delivery for Campaign {
             ("qc.tsv".into(), qc::own_tsv(sample, &profile, study).into_bytes()),
             Manifest::write(study, [(sample, (receipt, maker))])?,
         ])
+    }
+
+    fn could_have_delivered(&self, folder: &List) -> bool {
+        folder.0.contains_key(SETTINGS)
     }
 
     fn check(&self, found: &[Delivered]) -> Result<Vec<Option<String>>> {

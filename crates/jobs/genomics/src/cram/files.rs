@@ -43,15 +43,18 @@ pub fn checksums_in(list: &List, sample: &str) -> Option<Checksums> {
 }
 
 /// Where an earlier `output`, or a folder that was delivered, has the file of this `name`.
-fn path_in(output: &Path, name: &str) -> PathBuf {
+fn path_in(output: &Path, name: &str) -> Result<PathBuf> {
     let at_the_top = output.join(delivered_name(name));
-    if at_the_top.exists() { at_the_top } else { output.join(name) }
+    let is_there =
+        at_the_top.try_exists().with_context(|| format!("cannot read {}", at_the_top.display()))?;
+    Ok(if is_there { at_the_top } else { output.join(name) })
 }
 
 /// Fails if a `sample`'s CRAM file in an `output` is gone or cut short, or has lost its index. Either must
 /// have its checksum, unless it is over `most_read` bytes.
 pub fn check_is_whole(output: &Path, sample: &str, sums: Checksums, most_read: u64) -> Result<()> {
     let [cram, index] = names(sample).map(|name| path_in(output, &name));
+    let (cram, index) = (cram?, index?);
     let ends_well = || {
         let (file, mut end) = (File::open(&cram)?, vec![0; END_MARKER.len()]);
         let start = file.metadata()?.len().checked_sub(end.len() as u64);
@@ -76,9 +79,9 @@ impl ArchivedCram {
     pub fn take(&self, sample: &str, cx: &Context) -> Result<()> {
         let ([cram, index], [cram_sum, index_sum]) = (names(sample), self.checksums);
         if !cx.link_output(&cram, &self.output)? {
-            copy(&path_in(&self.output, &cram), &cram, cram_sum, cx)?;
+            copy(&path_in(&self.output, &cram)?, &cram, cram_sum, cx)?;
         }
-        copy(&path_in(&self.output, &index), &index, index_sum, cx)
+        copy(&path_in(&self.output, &index)?, &index, index_sum, cx)
     }
 }
 

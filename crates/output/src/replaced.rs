@@ -1,0 +1,268 @@
+//! What becomes of a folder that `--overwrite` has replaced: an output, or one that was delivered.
+//!
+//! Nothing else deletes such a folder. It goes only once the job's new output is in place, and the job has
+//! found that this [lacks nothing](Job::losses) of it. Until then, or for good, it lies whole where the user
+//! sees it:
+//!
+//! ```text
+//! OUTPUT.replaced-TAG/
+//! DESTINATION/_replaced/TAG/NAME/
+//! ```
+//!
+//! See `journal/last-copy.md`.
+
+use std::{
+    fmt,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    slice,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use logstep_api::{Job, parallel};
+use logstep_collective::view::Epoch;
+use logstep_io::fs::{self, FileKind, unreadable};
+use logstep_state::{files, panics, warn};
+use logstep_store::{
+    log::LogId,
+    run::Folder,
+    storage::{patiently, refresh, sync_dir},
+};
+
+use super::{
+    checksums::{LIST, List},
+    replacement::{MARKER, TIMESTAMP, entries_of},
+    whereabouts::parent,
+};
+
+/// The folder of a destination in which replaced ones lie. They are a level deeper than the delivered
+/// ones, so that no pattern for those finds them.
+pub const SHELF: &str = "_replaced";
+
+/// The name that a folder's list gets before any of its files is deleted. What a kill leaves of it is
+/// then not judged again.
+const DOOMED_LIST: &str = ".doomed";
+
+/// Names the epoch that a replaced folder is kept from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tag {
+    pub log: LogId,
+    pub epoch: Epoch,
+}
+
+impl Tag {
+    /// One for a run that has no log.
+    pub fn random() -> Self {
+        Self { log: LogId(fastrand::u64(..)), epoch: Epoch::default() }
+    }
+
+    /// Where an old `output` is kept.
+    pub fn beside(self, output: &Path) -> PathBuf {
+        output.with_file_name(format!("{}{self}", prefix_of(output)))
+    }
+
+    /// Where folders of a `destination` are kept.
+    pub fn shelf_in(self, destination: &Path) -> PathBuf {
+        destination.join(SHELF).join(self.to_string())
+    }
+
+    /// Whether some `text` starts with this tag, or with that of an earlier epoch of its log.
+    fn reaches(self, text: &str) -> bool {
+        text.split_once(&format!("-{:016x}", self.log.0))
+            .is_some_and(|(epoch, _)| epoch.parse().is_ok_and(|it| Epoch(it) <= self.epoch))
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.epoch, self.log.0)
+    }
+}
+
+/// Refuses to replace an `output` that another kind of job has made.
+pub fn check_is_its_kind(job: &dyn Job, output: &Path) -> Result<()> {
+    ensure!(
+        job.recognises(&list_of(output)?),
+        "{} was made by another kind of job, so --overwrite leaves it alone: choose another \
+         --output, or move it elsewhere",
+        output.display()
+    );
+    Ok(())
+}
+
+/// Once the `output` is in place, deletes the kept folders that it makes needless, if they are from the epochs
+/// up to the `last`. It tells the user of all that stay.
+pub fn review(job: &dyn Job, output: &Path, last: Tag) {
+    let delivered = job.delivery().map(|it| review_shelves(job, output, it.destination(), last));
+    for error in [review_outputs(job, output, last)].into_iter().chain(delivered) {
+        warn(error.err().map(|it| format!("replaced folders may be left: {it:#}")).as_slice());
+    }
+}
+
+fn review_outputs(job: &dyn Job, output: &Path, last: Tag) -> Result<()> {
+    let prefix = prefix_of(output);
+    let kept = match files::list(parent(output), |name| name.starts_with(&prefix)) {
+        // An output may lie in a folder that its user may only write in.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Vec::new(),
+        listed => listed.with_context(|| unreadable(parent(output)))?,
+    };
+    for folder in kept {
+        let is_own = name_of(&folder).strip_prefix(&prefix).is_some_and(|tag| last.reaches(tag));
+        match reason_to_keep(job, &folder, output) {
+            None if is_own => delete(&folder),
+            None => tell(&folder, &format!("{} lacks nothing of it", output.display())),
+            Some(reason) => tell(&folder, &reason),
+        }
+    }
+    Ok(())
+}
+
+fn review_shelves(job: &dyn Job, output: &Path, destination: &Path, last: Tag) -> Result<()> {
+    let root = destination.join(SHELF);
+    for shelf in entries_in(&root)? {
+        let folders = entries_in(&shelf)?;
+        if last.reaches(&name_of(&shelf)) {
+            for (folder, reason) in folders.iter().zip(reasons_to_keep(job, &folders, output)) {
+                reason.map_or_else(|| delete(folder), |reason| tell(folder, &reason));
+            }
+            let _ = fs::remove_dir(&shelf).and_then(|()| fs::remove_dir(&root));
+        } else if !folders.is_empty() {
+            let names = Vec::from_iter(folders.iter().map(|it| name_of(it))).join(", ");
+            tell(&shelf, &format!("another job has replaced the folders of {names}"));
+        }
+    }
+    Ok(())
+}
+
+/// Empties the `trash` in which an old output lies, and which must itself stay where it is. Unless the new
+/// `output` makes them needless, its files move to the folder `kept`.
+pub(super) fn empty_trash(job: &dyn Job, trash: &Path, kept: &Path, output: &Path) {
+    let empty = || {
+        if !is_there(&trash.join(LIST))? {
+            delete(trash);
+            return Ok(());
+        }
+        // A move that was cut short has left too little to judge by.
+        match is_there(kept)? || reason_to_keep(job, trash, output).is_some() {
+            true => move_contents(trash, kept)?,
+            false => delete(trash),
+        }
+        anyhow::Ok(())
+    };
+    if let Err(error) = empty() {
+        tell(trash, &format!("it could not be moved to {}: {error:#}", kept.display()));
+    }
+}
+
+/// Moves a delivered `folder` to a `shelf`, durably.
+pub fn shelve(folder: &Path, shelf: &Path) -> Result<()> {
+    let place = shelf.join(name_of(folder));
+    fs::create_dir_all(shelf)
+        .and_then(|()| shelf.ancestors().skip(1).take(2).try_for_each(sync_dir))
+        .and_then(|()| files::rename(folder, &place))
+        .and_then(|()| sync_dir(shelf))
+        .with_context(|| format!("cannot move {} to {}", folder.display(), place.display()))
+}
+
+fn reason_to_keep(job: &dyn Job, old: &Path, new: &Path) -> Option<String> {
+    reasons_to_keep(job, slice::from_ref(&old.to_owned()), new).remove(0)
+}
+
+/// Why each of the `old` folders may not be deleted, if it may not. A failure to find out is such a reason.
+fn reasons_to_keep(job: &dyn Job, old: &[PathBuf], new: &Path) -> Vec<Option<String>> {
+    let losses = panics::catch("losses", || job.losses(old, new)).map_err(|it| format!("{it:#}"));
+    let reason = |folder: &PathBuf| {
+        if is_there(&folder.join(DOOMED_LIST))? || entries_in(folder)?.is_empty() {
+            return Ok(None);
+        }
+        ensure!(job.recognises(&list_of(folder)?), "another kind of job has made it");
+        let losses = losses.as_ref().map_err(|it| anyhow::Error::msg(it.clone()))?;
+        Ok(losses.get(folder).map(|loss| {
+            format!("it has {loss}, which nothing in {} is known to replace", new.display())
+        }))
+    };
+    let unknown = |error| Some(format!("it cannot be compared with {}: {error:#}", new.display()));
+    parallel::map(old, |folder| reason(folder).unwrap_or_else(unknown))
+}
+
+fn tell(kept: &Path, reason: &str) {
+    let path = kept.display();
+    warn(&[format!(
+        "{path} is kept from an --overwrite: {reason}. Once you need none of it, or if it may not \
+         be kept, remove it: rm -r {}",
+        logstep_api::shell_word(kept)
+    )]);
+}
+
+/// Several processes may do this at once. The list goes last, so a rerun goes on after a kill.
+fn move_contents(from: &Path, to: &Path) -> Result<()> {
+    let mut entries = entries_in(from)?;
+    entries.retain(|it| !it.ends_with(MARKER));
+    entries.sort_by_key(|it| it.ends_with(LIST));
+    // Another process has judged it meanwhile.
+    if !entries.last().is_some_and(|it| it.ends_with(LIST)) {
+        return Ok(());
+    }
+    match fs::create_private_dir(to) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        made => made?,
+    }
+    fs::copy_access(from, to)?;
+    sync_dir(parent(to))?;
+    for entry in entries {
+        files::rename(&entry, &to.join(entry.file_name().unwrap_or_default()))?;
+    }
+    Ok(sync_dir(to)?)
+}
+
+/// Deletes those files of a folder that its list names, and then the folder. It leaves anything else, and says so.
+fn delete(folder: &Path) {
+    let doomed = folder.join(DOOMED_LIST);
+    let _ = fs::rename(folder.join(LIST), &doomed);
+    let remove = |&(name, kind): &(&Path, FileKind)| match fs::remove_below(folder, name, kind) {
+        Err(error) if error.kind() == ErrorKind::NotFound => true,
+        removed => removed.is_ok(),
+    };
+    if let Some(list) = patiently(|| fs::read(&doomed)).ok().and_then(|it| List::decode(&it)) {
+        let entries = entries_of(&list);
+        let (files, folders) = entries.split_at(list.0.len());
+        let are_gone = parallel::map(files, remove).into_iter().all(|is_gone| is_gone);
+        folders.iter().for_each(|folder| _ = remove(folder));
+        remove(&(TIMESTAMP.as_ref(), FileKind::File));
+        // The list stays while any of its files does, so that a rerun tries again.
+        if are_gone {
+            remove(&(DOOMED_LIST.as_ref(), FileKind::File));
+        }
+    }
+    match files::leftovers(folder, |name| name != MARKER && name != DOOMED_LIST).iter().min() {
+        Some(left) => {
+            warn(&[format!("{} is left of the old output, and is yours to remove", left.display())])
+        }
+        None => _ = fs::remove_dir(folder),
+    }
+}
+
+/// All that a folder holds, in order. It is nothing if there is no such folder.
+pub fn entries_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    refresh(folder);
+    let mut entries = files::list(folder, |_| true).with_context(|| unreadable(folder))?;
+    entries.sort();
+    Ok(entries)
+}
+
+fn list_of(folder: &Path) -> Result<List> {
+    Ok(List::read(&Folder::new(folder, Arc::default()))?.0)
+}
+
+fn is_there(path: &Path) -> Result<bool> {
+    Ok(files::describe(path).with_context(|| unreadable(path))?.is_some())
+}
+
+fn prefix_of(output: &Path) -> String {
+    format!("{}.replaced-", name_of(output))
+}
+
+fn name_of(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
